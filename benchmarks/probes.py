@@ -35,17 +35,18 @@ class Footprint:
         cores = {role: (s - early.cpu_s[role]) / span_s for role, s in self.cpu_s.items()}
         leading = [share for role, share in cores.items() if role.startswith("controller")]
         return {
+            "node_mb": self.held["memory_mb"] / nodes,
+            "node_descriptors": self.held["descriptors"] / nodes,
             "leader_cores": max(leading, default=0.0),
             "node_millicores": [1000 * cores.get(role, 0) / nodes for role in _NODE_ROLES],
             "node_packets_per_s": (self.packets - early.packets) / span_s / nodes,
         }
 
 
-def footprint(pid: int, out: Path) -> Footprint:
+def footprint(processes: Sequence[psutil.Process], out: Path) -> Footprint:
     """Memory is proportional: a shared page counts once in all."""
     held, cpu_s = Counter[str](), Counter[str]()
     at, packets = time.monotonic(), network_count("TCPOrigDataSent")
-    processes = psutil.Process(pid).children(recursive=True)
     for process in processes:
         with contextlib.suppress(psutil.Error):
             cpu_s[_role(process)] += sum(process.cpu_times()[:2])

@@ -14,6 +14,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 from benchmarks import probes
 from benchmarks.case import Case
 from benchmarks.peers import environment
@@ -112,8 +114,6 @@ def _measure(case: Case, contender: str, options: Options, folder: Path) -> Figu
         early, late = footprints
         figures |= {name: [early.held[name], late.held[name]] for name in late.held}
         figures |= late.rates_since(early, workload.nodes)
-        figures["node_mb"] = late.held["memory_mb"] / workload.nodes
-        figures["node_descriptors"] = late.held["descriptors"] / workload.nodes
     if "disk_share" in workload.extras:
         limit = probes.disk_bytes_per_s(folder, workload.nodes)
         figures["disk_share"] = 2 * case.snapshot_bytes / wall_s / limit
@@ -164,7 +164,7 @@ def _watch(
         if strangers and (slow := case.workload.slowdown):
             strangers.set_active(slow.first_step <= published < slow.last_step)
         if marks and published >= marks[0]:
-            footprints.append(probes.footprint(process.pid, out))
+            footprints.append(probes.footprint(psutil.Process(process.pid).children(True), out))
             del marks[0]
         time.sleep(_POLL_S)
     if strangers:

@@ -212,7 +212,7 @@ WORKLOADS: dict[str, Callable[[Size], Workload]] = {
     "slow": slow,
     **{
         f"nodes-{side**3 // 8}-{load}": _with(many_nodes, side=side, load=load)
-        for side in (4, 8, 16, 20)
+        for side in (4, 8, 10, 16, 20)
         for load in ("even", "drift", "spot", "slow")
     },
     "snapshot-cluster": _with(snapshots, nodes=4, cores=6, nbytes=1.5e9),

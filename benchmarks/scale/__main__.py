@@ -14,13 +14,14 @@ import click
 import lockstep
 from benchmarks.case import write_case
 from benchmarks.runs import digest_of
-from benchmarks.scale import faults, long
+from benchmarks.scale import faults, long, machines
 from benchmarks.scale.witness import Witness, await_nodes
-from benchmarks.workloads import WORKLOADS, Size
+from benchmarks.workloads import WORKLOADS, Size, Workload
 from tests.faults import sandbox
 
 _NODES = click.option("--nodes", type=click.Choice(["8", "27", "64", "512", "1000"]), default="512")
 _CLUSTER = click.option("--cluster", "access", type=Path, help="A running cluster's access file.")
+_SHAPE = click.option("--shape", type=(int, int), help="Other nodes and cores a node.")
 _SUMMARY = ("wall_s", "recoveries", "partitions_moved", "tasks_shipped")
 _KEEP = click.option("--keep", type=Path, help="A new folder for the cluster, which is kept.")
 
@@ -33,6 +34,11 @@ def _folder(keep: Path | None, parent: str | None) -> Iterator[Path]:
     else:
         with tempfile.TemporaryDirectory(dir=parent) as folder:
             yield Path(folder)
+
+
+def _workload(name: str, shape: tuple[int, int] | None, seed: int) -> Workload:
+    workload = WORKLOADS[name](Size(seed, quick=False))
+    return workload.on(*shape) if shape else workload
 
 
 @click.group()
@@ -79,14 +85,13 @@ def watch(nodes: str, access: Path | None, steps: int) -> None:
     "names", nargs=-1, required=True, type=click.Choice(list(WORKLOADS)), metavar="NAMES"
 )
 @_CLUSTER
-@click.option("--shape", type=(int, int), help="Other nodes and cores a node.")
+@_SHAPE
 @click.option("--seed", default=0)
 def submit(names: list[str], access: Path | None, shape: tuple[int, int] | None, seed: int) -> None:
     """Run workloads of `python -m benchmarks` on a cluster of your own."""
     cluster = lockstep.connect(access)
     for name in names:
-        workload = WORKLOADS[name](Size(seed, quick=False))
-        workload = workload.on(*shape) if shape else workload
+        workload = _workload(name, shape, seed)
         await_nodes(cluster, nodes := workload.nodes)
         with _folder(None, None) as folder:
             case = write_case(workload, folder)
@@ -101,6 +106,34 @@ def submit(names: list[str], access: Path | None, shape: tuple[int, int] | None,
         }
         row["gaps_s"] = [round(b[0] - a[0], 1) for a, b in itertools.pairwise(results)]
         click.echo(json.dumps(row))
+
+
+@main.command()
+@click.argument("name", type=click.Choice(list(WORKLOADS)), metavar="NAME")
+@click.argument("addresses", nargs=-1, required=True)
+@click.option("--control", required=True, help="Comma-separated addresses for the controllers.")
+@click.option("--data", required=True, help="A folder on every machine.")
+@_SHAPE
+@click.option("--seed", default=0)
+def describe(
+    name: str,
+    addresses: list[str],
+    control: str,
+    data: str,
+    shape: tuple[int, int] | None,
+    seed: int,
+) -> None:
+    """Print a cluster file that deals a workload's nodes out. Repeat an address for more."""
+    workload = _workload(name, shape, seed)
+    click.echo(machines.cluster_file(workload, addresses, control.split(","), data))
+
+
+@main.command()
+@click.argument("data", type=click.Path(exists=True, path_type=Path))
+@click.option("--seconds", default=20.0, show_default=True)
+def probe(data: Path, seconds: float) -> None:
+    """On one machine of such a cluster: what its nodes and its controller use."""
+    click.echo(json.dumps(machines.usage(data, seconds)))
 
 
 @main.command(name="long")

@@ -106,6 +106,7 @@ def _services(share: Share, folder: Path) -> list[Service]:
                 "cpus": share.cpus,
                 "cores": share.cores if share.cores is not None else _allotted_cores(),
                 "virtual-cores": share.virtual_cores,
+                "slowdown": share.slowdown or None,
             },
         )
     return services

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model.settings import read_settings, read_toml
@@ -36,6 +36,7 @@ class Host(Struct, forbid_unknown_fields=True, kw_only=True):
     cores: _Cores | None = None
     cpus: str | None = None
     node: bool = True
+    slowdown: Annotated[float, Meta(ge=1, le=1000)] | UnsetType = UNSET
 
 
 class ClusterFile(Struct, forbid_unknown_fields=True, kw_only=True):
@@ -70,6 +71,7 @@ class Share(Struct, kw_only=True):
     etcd: str | None
     etcd_members: list[str]
     credentials: dict[Role, str]
+    slowdown: float | UnsetType = UNSET
 
     def at(self, offset: int) -> str:
         return format_address(self.address, self.port + offset)
@@ -139,6 +141,7 @@ def divide(cluster: ClusterFile, authority: Authority) -> list[Share]:
                 for role, played in plays.items()
                 if played
             },
+            slowdown=host.slowdown,
         )
         sharing[address] += 1
     for share in shares.values():
@@ -154,6 +157,8 @@ def _check(cluster: ClusterFile, hosts: dict[str, Host], control: list[str]) -> 
             raise LockstepError(f"{twice[0]} is in `{key}` twice")
     if unknown := [name for name in (*control, *cluster.host) if name not in hosts]:
         raise LockstepError(f"the cluster file speaks of {unknown[0]}, which is not in `hosts`")
+    if not cluster.virtual_cores and any(host.slowdown for host in hosts.values()):
+        raise LockstepError("only virtual cores can be slowed: add `virtual_cores = true`")
     if sum(host.node for host in hosts.values()) < 2:
         raise LockstepError(
             "a cluster needs nodes on at least 2 hosts, because every step is saved on two"
