@@ -3,6 +3,7 @@
 stall-SUFFIX   fsyncs of files with that suffix wait; `stalled` says that one does
 fail-SUFFIX    one such fsync fails
 slow           writes of bulk data wait
+scrubbing      if it is there at the start, days pass in moments
 synced         a folder that gets each file as it was when its last fsync began
 """
 
@@ -12,6 +13,7 @@ import sys
 import time
 from pathlib import Path
 
+from lockstep.vault import scrub, service
 from lockstep.vault.__main__ import main
 
 real_sync, real_write = os.fdatasync, os.pwrite
@@ -48,5 +50,8 @@ def write(fd, data, offset):
     return real_write(fd, data, offset)
 
 
+if fault("scrubbing").exists():
+    scrub.FIRST_AFTER_S = scrub.EVERY_S = 0.1
+    service._IDLE_TICK_S = 0.1
 os.fdatasync, os.pwrite = sync, write
 main(sys.argv[1:])

@@ -110,11 +110,16 @@ class VaultClient:
 
     def download_copy(self, key: Key, path: Path) -> Copy:
         """Writes a piece, carried state or published result to a checksummed, fsynced file."""
+        manifest, chunks = self.open_copy(key)
+        self._download(path, copy_head(manifest), manifest.checked(chunks))
+        return manifest.copy
+
+    def open_copy(self, key: Key) -> tuple[Manifest, Iterator[Chunk]]:
+        """A copy of any size. The caller reads all its chunks, and checks them."""
         self._send(bulk.GetCopies([key]), DISK_TIMEOUT_S)
         manifest = self._expect(bulk.Found).manifest
         self._channel.socket.settimeout(self._timeout_s)
-        self._download(path, copy_head(manifest), manifest.checked(self._chunks(manifest.nbytes)))
-        return manifest.copy
+        return manifest, self._chunks(manifest.nbytes)
 
     def upload_copy(self, run: str, path: Path) -> Copy:
         """Stores a file from `download_copy` as generation 0 of a run that is uploading."""

@@ -7,6 +7,7 @@ In reading order:
     A copy's way to this disk  dispatch, gather, intake, store
     Pieces and carried state   shelf, segment
     Its way to a second disk   sender, wire, server, visit
-    Results, programs, logs    archive, bundles, logs, fetcher
+    Results, programs, logs    archive, bundles, logs
+    Finding and mending rot    scrub, fetcher
     Parts                      files, lanes, meter, huddle
 """

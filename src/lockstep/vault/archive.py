@@ -20,7 +20,7 @@ from lockstep import durable
 from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest
 from lockstep.protocol.record import Key, Kind, RunRecord
 from lockstep.vault import rules
-from lockstep.vault.files import DISK_FORMAT, check_format
+from lockstep.vault.files import DISK_FORMAT, check_format, uncache
 from lockstep.vault.rules import Urgency
 from lockstep.vault.space import Space
 from lockstep.vault.store import Missing, Store
@@ -121,6 +121,17 @@ class Archive(Store[Row]):
                 raise Missing(key)
             self._share(row)
             return row
+
+    def read_back(self, key: Key) -> int:
+        """Checks a result on disk, even if readers share it in memory. Returns its size."""
+        with self._lock:
+            row = self._select(key)
+        return len(row.data) if row else 0
+
+    def uncache(self) -> None:
+        with self._lock:
+            self.close()  # Closing any other descriptor of the file would drop SQLite's lock.
+            uncache(self._path)
 
     def salvage(self, key: Key) -> Row | None:
         """Looks in the files that were set aside. Most of a damaged one is usually readable."""

@@ -2,8 +2,10 @@
 
 import contextlib
 import logging
+import os
 import shutil
 import threading
+import time
 import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator
@@ -13,6 +15,7 @@ from lockstep import durable
 from lockstep.errors import LockstepError
 from lockstep.net.checked_files import checked_bundle, file_digest, read_chunks
 from lockstep.protocol.bulk import BUNDLE_BYTES_MAX, Chunk, Damaged
+from lockstep.vault.files import uncache
 from lockstep.vault.rules import Urgency
 from lockstep.vault.space import Space
 
@@ -42,6 +45,7 @@ class Bundles:
         self._unpacked: set[bytes] = set()  # By this process: unpacked files are not fsynced.
         self._unpacking = threading.Lock()
         self._fetching = threading.Lock()
+        self._arriving = threading.Lock()
         for path in folder.glob(durable.DRAFTS):
             path.unlink()
 
@@ -59,6 +63,8 @@ class Bundles:
 
     def store(self, digest: bytes, chunks: Iterable[Chunk]) -> None:
         self._make_folder(self._folder)
+        with self._arriving, contextlib.suppress(FileNotFoundError):
+            os.utime(self._zip(digest))  # Or `drop_others` could take the new file for the old.
         durable.replace_file(self._zip(digest), checked_bundle(chunks, digest), racing=True)
         try:
             with _opened(self._zip(digest)):
@@ -82,6 +88,24 @@ class Bundles:
         except (Damaged, FileNotFoundError) as error:
             self._forget(digest, error)
             raise
+
+    def read_back(self, digest: bytes) -> Iterator[int]:
+        uncache(self._zip(digest))
+        with self.read(digest) as (_, chunks):
+            yield from map(len, chunks)
+
+    def drop_others(self, digest: bytes, age_s: float) -> None:
+        """Removes the other bundles, except for zip files that came in the last `age_s`."""
+        with self._unpacking, self._arriving:
+            self._unpacked &= {digest}
+            for path in self._folder.glob("[0-9a-f]" * 32 + "*"):
+                if path.stem == digest.hex():
+                    continue
+                if path.is_dir():
+                    shutil.rmtree(path, ignore_errors=True)
+                elif time.time() - path.stat().st_mtime > age_s:
+                    self._checked.discard(bytes.fromhex(path.name[:32]))
+                    path.unlink()
 
     def unpack(self, digest: bytes) -> Path:
         """Raises `Damaged` if the zip file has gone bad, and forgets it."""

@@ -35,7 +35,7 @@ class DataFolder:
         self.revoked: Register[frozenset[str]] = Register(root / "revoked", frozenset[str])
         self._runs: dict[str, Run] = {}
         self._added = threading.Condition()
-        for path in (root / "records").iterdir():
+        for path in (*(root / "records").iterdir(), *(root / "runs").iterdir()):
             if RUN_ID.fullmatch(path.stem):
                 self.run(path.stem)
 

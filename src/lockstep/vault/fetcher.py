@@ -1,4 +1,4 @@
-"""Gets from other vaults what this one lacks: a bundle to run, or what a keeper must keep."""
+"""Gets from other vaults what this one lacks: a bundle to run, or what it must keep."""
 
 import contextlib
 import logging
@@ -78,10 +78,12 @@ class Fetcher:
     def _heal(self, run: Run) -> None:
         for timeout_s in _rounds():
             try:
-                if not run.is_keeper or self._fill(run, timeout_s):
+                for key in run.rotten():
+                    self._get_copy(run, key, timeout_s)
+                if (not run.is_keeper or self._fill(run, timeout_s)) and not run.rotten():
                     break
             except OSError as error:
-                log.warning("could not complete the archive of run %s: %s", run.id, error)
+                log.warning("could not mend the copies of run %s: %s", run.id, error)
         with self._lock:
             self._healing.remove(run)
         run.tidy()  # A gap may have opened since the last look.
@@ -118,6 +120,26 @@ class Fetcher:
             if run.bundles.has(digest):
                 return True
         return False
+
+    def _get_copy(self, run: Run, key: Key, timeout_s: float) -> None:
+        """A piece or carried state, from its other holder."""
+        record = run.latest
+        if record is None or not record.plan.layouts:
+            return
+        plan = record.plan
+        names = plan.layout(key.step).holders(key.partition)
+        if restore := plan.restore(key.kind, key.step):
+            names.append(restore.source(key.partition))
+        for name in (set(names) - {self._node}).intersection(plan.member):
+            with (
+                contextlib.suppress(OSError, LockstepError),
+                self._connect(plan.member[name], timeout_s) as client,
+            ):
+                manifest, chunks = client.open_copy(key)
+                with Intake(run, record.generation, [manifest]) as intake:
+                    intake.fill(0, chunks)
+                    intake.commit()
+                return
 
     def _get_results(
         self, run: Run, gaps: list[Key], sources: list[Member], timeout_s: float

@@ -1,5 +1,6 @@
 """The disk's format number and small parts: folders, and values that survive a torn write."""
 
+import contextlib
 import errno
 import os
 import struct
@@ -32,6 +33,12 @@ def check_format(found: int, path: Path) -> None:
 def write_at(fd: int, data: Chunk, offset: int) -> None:
     while (count := os.pwrite(fd, data, offset)) < len(data):
         data, offset = data[count:], offset + count
+
+
+def uncache(path: Path) -> None:
+    """Has the next reads come from the disk: the page cache would hide rot."""
+    with contextlib.suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def make_folder(folder: Path) -> None:

@@ -36,6 +36,14 @@ def may_delete(kept: RunRecord | None, key: Key) -> bool:
     return kept is not None and kept.is_obsolete(key)
 
 
+def bundle_grace_s(kept: RunRecord) -> float:
+    """How long to keep a bundle that the record does not name.
+
+    A client uploads a changed program first, and only then asks for a record that names it.
+    """
+    return 600.0 if kept.phase.active else 86_400.0
+
+
 def result_key(kept: RunRecord | None, step: int) -> Key | None:
     """The one result of `step` that readers may see."""
     if kept is None or is_deleted(kept) or not kept.first_result <= step <= kept.published:

@@ -11,7 +11,7 @@ from typing import Any
 
 from lockstep import durable
 from lockstep.protocol.bulk import Damaged, Manifest
-from lockstep.protocol.record import Kind, Phase, RunRecord
+from lockstep.protocol.record import Key, Kind, Phase, RunRecord
 from lockstep.protocol.vault import Cause, Done, Failed, Reply, Surveyed
 from lockstep.vault import rules
 from lockstep.vault.archive import Archive
@@ -45,6 +45,7 @@ class Run:
         self._keeping: Lanes[Respond] = Lanes(self._keep)
         self._tidying: Lanes[None] = Lanes(self._tidy)
         self._step_bytes = 0
+        self._attempt_tidied = 0
 
         lock = threading.RLock()  # For the four values below.
         self.changed = threading.Condition(lock)  # A record is on disk, or the fence has moved.
@@ -69,6 +70,13 @@ class Run:
     def is_keeper(self) -> bool:
         kept = self.kept
         return kept is not None and self._node in kept.keepers and not rules.is_deleted(kept)
+
+    def rotten(self) -> list[Key]:
+        """A stopped run's copies that were found bad here. A running run recovers instead."""
+        kept = self.kept
+        if kept is None or not kept.phase.stopped:
+            return []
+        return self.pieces.dropped(kept) + self.carried.dropped(kept)
 
     def keep(self, record: RunRecord, respond: Respond) -> None:
         with self.changed:
@@ -101,6 +109,10 @@ class Run:
                 self.logs.rotate("output")
             if short_of_space:
                 self.tidy()
+
+    def drop_old_bundles(self) -> None:
+        if (kept := self.kept) and kept.spec.bundle == (self.latest or kept).spec.bundle:
+            self.bundles.drop_others(kept.spec.bundle, rules.bundle_grace_s(kept))
 
     def survey(self, generation: int, respond: Respond) -> None:
         """Replies under the lock under which intakes announce copies, so none is overlooked."""
@@ -175,6 +187,11 @@ class Run:
         spares_max = 0 if kept.phase.stopped or self.id in starved else 1 if starved else None
         try:
             done = [shelf.prune(kept, spares_max) for shelf in (self.pieces, self.carried)]
+            if kept.attempt != self._attempt_tidied:
+                self._attempt_tidied = kept.attempt
+                self.drop_old_bundles()
+            if self.rotten():
+                self._on_gap(self)
             if self.is_keeper and kept.phase is not Phase.UPLOADING:
                 complete = self.archive.advance(kept)
                 if not complete or not self.bundles.known(kept.spec.bundle):

@@ -54,7 +54,12 @@ class _Head(msgspec.Struct, array_like=True):
 
 class Entry(NamedTuple):
     manifest: Manifest
+    packed: bytes  # The manifest as it lies on disk, just before the data.
     data_offset: int
+
+    @property
+    def fields(self) -> tuple[int, int, int]:
+        return len(self.packed), self.manifest.nbytes, xxhash.xxh3_64_intdigest(self.packed)
 
 
 def entry_bytes(packed: bytes, nbytes: int) -> int:
@@ -195,6 +200,19 @@ class Segment:
         data = _ENTRY.pack(*fields)
         return data + xxhash.xxh3_64_digest(data, seed=self.head.salt ^ offset)
 
+    def mend_heads(self) -> None:
+        """Rewrites the rotten heads that only a restart would read, from what memory knows."""
+        with self._writing:
+            heads = {0: self.head.pack()}
+            for entry in list(self.entries.values()):
+                offset = entry.data_offset - len(entry.packed) - _ENTRY_BYTES
+                heads[offset] = self.entry_head(offset, True, *entry.fields) + entry.packed
+            rotten = [at for at, data in heads.items() if os.pread(self._fd, len(data), at) != data]
+            for offset in rotten:
+                write_at(self._fd, heads[offset], offset)
+        if rotten:
+            self.sync()
+
     def recover(self) -> None:
         """Reads a file from before this process. Nothing is appended to it again."""
         try:
@@ -241,7 +259,7 @@ class Segment:
         packed = os.pread(self._fd, length, offset)
         if xxhash.xxh3_64_intdigest(packed) != checksum:
             return None
-        return Entry(msgspec.msgpack.decode(packed, type=Manifest), offset + length)
+        return Entry(msgspec.msgpack.decode(packed, type=Manifest), packed, offset + length)
 
     def _is_intact(self, entry: Entry) -> bool:
         try:
@@ -270,8 +288,8 @@ class SegmentSlot:
     def __init__(self, segment: Segment, offset: int, manifest: Manifest, packed: bytes) -> None:
         self.segment = segment
         self.offset = offset
-        self.entry = Entry(manifest, offset + _ENTRY_BYTES + len(packed))
-        self._fields = len(packed), manifest.nbytes, xxhash.xxh3_64_intdigest(packed)
+        self.entry = Entry(manifest, packed, offset + _ENTRY_BYTES + len(packed))
+        self._fields = self.entry.fields
         self.nbytes = entry_bytes(packed, self._fields[1])
         self._held = bytearray(packed)
         self._written = self._flushed = self.entry.data_offset

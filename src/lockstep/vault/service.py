@@ -30,6 +30,7 @@ from lockstep.vault.lanes import Lanes, spawn
 from lockstep.vault.meter import Meter
 from lockstep.vault.outbox import Outbox
 from lockstep.vault.run import FENCED, Respond, Run
+from lockstep.vault.scrub import Scrubber
 from lockstep.vault.sender import Outlet
 from lockstep.vault.server import Server
 
@@ -62,6 +63,7 @@ class Service:
         self._revoked.update(disk.revoked.load() or ())
         self._outlet = Outlet(credential, arena, self._revoked, Meter())
         self._server = Server(address, credential, disk, self._revoked, self._announce, self._stir)
+        self._scrubber = Scrubber(disk.runs)
         self._dispatcher = Dispatcher(self._outlet, node)
         self._registering: Lanes[Chore] = Lanes(_do_chores)
         self._logging: Lanes[Chore] = Lanes(_do_chores)
@@ -162,6 +164,7 @@ class Service:
             busy = self._dispatcher.tick()
             self._server.evict()
             self._huddle.tick()
+            self._scrubber.tick()
             space.lay_ballast()
             starved = space.starved()
             for run in self._disk.runs():

@@ -7,11 +7,13 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
+from msgspec import structs
 
 from lockstep import durable
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest
 from lockstep.protocol.record import LAG_STEPS_MAX, Key, RunRecord
 from lockstep.vault import rules
+from lockstep.vault.files import uncache
 from lockstep.vault.rules import Urgency, group_of
 from lockstep.vault.segment import UNKNOWN, Entry, Segment, SegmentSlot, create_spare, entry_bytes
 from lockstep.vault.space import Space
@@ -102,6 +104,32 @@ class Shelf(Store[SegmentSlot]):
     def is_damaged(self, kept: RunRecord | None) -> bool:
         with self._lock:
             return bool(self._unreadable) or any(each.damaged for each in self._needed(kept))
+
+    def dropped(self, kept: RunRecord) -> list[Key]:
+        """The copies that were bad when read, and are still needed."""
+        with self._lock:
+            return [
+                structs.replace(segment.head.key, partition=partition)
+                for segment in self._needed(kept)
+                for partition in segment.damaged - {UNKNOWN}
+                if segment.head.key
+            ]
+
+    def read_back(self, kept: RunRecord) -> Iterator[int]:
+        """Checks every copy that is needed, and yields the size of each read."""
+        manifests = self.manifests(kept)
+        with self._arranging:  # So that none becomes a spare meanwhile.
+            with self._lock:
+                segments = [each for each in self._needed(kept) if self._pin(each)]
+            with contextlib.ExitStack() as pins:
+                for segment in segments:
+                    pins.callback(segment.unpin)
+                for segment in segments:
+                    uncache(segment.path)
+                    segment.mend_heads()
+        for manifest in manifests:
+            with contextlib.suppress(Damaged), self.read(manifest.key) as (_, chunks):
+                yield from map(len, chunks)
 
     def prune(self, kept: RunRecord, spares_max: int | None) -> bool:
         """Turns obsolete files into spares. False if one of them is still in use."""

@@ -1,0 +1,73 @@
+"""Reads back what lies at rest, so that a copy that rots is mended while the other is still good.
+
+It only reads. A store that meets a bad copy drops it, as on any read, and the fetcher mends it.
+"""
+
+import contextlib
+import logging
+import random
+import time
+from collections.abc import Callable, Iterator
+
+from lockstep.protocol.bulk import CHUNK_BYTES, Damaged
+from lockstep.protocol.record import Phase
+from lockstep.vault import rules
+from lockstep.vault.lanes import spawn
+from lockstep.vault.run import Run
+
+FIRST_AFTER_S = 600.0
+EVERY_S = 86_400.0
+BYTES_PER_S = 16 << 20
+_READ_BYTES_MIN = 1 << 16  # A small read costs a disk about as much as this.
+
+log = logging.getLogger(__name__)
+
+
+class Scrubber:
+    def __init__(self, runs: Callable[[], list[Run]]) -> None:
+        self._runs = runs
+        self._due_at: float | None = _soon(FIRST_AFTER_S)  # None during a pass.
+
+    def tick(self) -> None:
+        if self._due_at is not None and time.monotonic() >= self._due_at:
+            self._due_at = None
+            spawn(self._pass)
+
+    def _pass(self) -> None:
+        """In random order, so that a node that often restarts neglects nothing."""
+        runs, unpaid = self._runs(), 0
+        for run in random.sample(runs, len(runs)):
+            try:
+                for nbytes in _read_back(run):
+                    unpaid += max(nbytes, _READ_BYTES_MIN)
+                    if unpaid >= CHUNK_BYTES:
+                        time.sleep(unpaid / BYTES_PER_S)
+                        unpaid = 0
+            except OSError as error:
+                log.warning("could not check run %s: %s", run.id, error)
+        self._due_at = _soon(EVERY_S)
+
+
+def _soon(within_s: float) -> float:
+    return time.monotonic() + within_s * random.uniform(0.5, 1)
+
+
+def _read_back(run: Run) -> Iterator[int]:
+    """Yields the size of each read."""
+    kept = run.kept
+    if kept is None or rules.is_deleted(kept) or kept.phase is Phase.UPLOADING:
+        return
+    run.drop_old_bundles()
+    if not kept.phase.active:  # A running run replaces its snapshots within seconds.
+        yield from run.pieces.read_back(kept)
+        yield from run.carried.read_back(kept)
+    if run.is_keeper:
+        with contextlib.suppress(Damaged, FileNotFoundError):
+            yield from run.bundles.read_back(kept.spec.bundle)
+        steps = range(kept.first_result, kept.published + 1)
+        start = random.randrange(len(steps) or 1)
+        run.archive.uncache()
+        for index in range(start - len(steps), start):
+            if key := rules.result_key(run.kept, steps[index]):
+                yield run.archive.read_back(key)
+    run.tidy()

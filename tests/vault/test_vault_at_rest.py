@@ -1,0 +1,114 @@
+"""What happens to copies and bundles that nobody reads."""
+
+import os
+import time
+
+import pytest
+import xxhash
+
+from lockstep.protocol import vault as v
+from lockstep.protocol.record import Kind, Layout, Phase, Plan, pack_indices
+from tests.vault.harness import (
+    BUNDLE,
+    BUNDLE_DIGEST,
+    RUN,
+    flip,
+    key,
+    noise,
+    packed_result,
+    until,
+    zipped,
+)
+
+
+@pytest.fixture
+def pair(lab):
+    hurt = lab.node(faulty=True, start=False)
+    hurt.fault("scrubbing").touch()
+    return hurt.start(), lab.node()
+
+
+def stop(nodes, published):
+    names = tuple(node.name for node in nodes)
+    layout = Layout(0, names, pack_indices([0] * 32 + [1] * 32), names[::-1])
+    plan = Plan(members=tuple(node.member for node in nodes), layouts=(layout,))
+    for node in nodes:
+        node.keep(published, nodes=nodes, phase=Phase.PAUSED, plan=plan)
+
+
+def rot(node, needle):
+    """Returns once the node has the good bytes again."""
+    flip(node.folder, needle)
+
+    def is_mended():
+        files = (path for path in node.folder.rglob("*") if path.suffix != ".partial")
+        try:
+            return any(needle in path.read_bytes() for path in files if path.is_file())
+        except FileNotFoundError:
+            return False
+
+    until(is_mended)
+
+
+def test_a_rotten_result_is_mended_before_its_twin_is_lost(pair):
+    hurt, whole = pair
+    for node in pair:
+        for step in range(5):
+            node.write_result(step, nbytes=50_000)
+    stop(pair, 4)
+    until(lambda: hurt.disk.archived == {RUN: 4})
+    hurt.kill()
+    flip(hurt.folder, needle := noise(50_000, 3)[50:66])
+    results = hurt.start().folder / "runs" / RUN / "results"
+    until(lambda: needle in (results / "results.db").read_bytes())
+    whole.kill()
+    with hurt.restart().client() as client:
+        assert client.result(RUN, 3) == packed_result(3, nbytes=50_000)
+
+
+@pytest.mark.parametrize("kind", [Kind.PIECE, Kind.CARRY])
+def test_a_stopped_run_s_rotten_copy_is_mended(pair, kind):
+    hurt, whole = pair
+    data = noise(3_000_000)
+    for node in pair:
+        copy = node.write(key(1, 40, kind=kind), a=data)
+    stop(pair, 0)
+    rot(hurt, data[2_000_000:2_000_016])
+    until(lambda: hurt.survey() == ({copy}, False))
+    whole.kill()
+    assert hurt.restart().survey() == ({copy}, False)
+    assert hurt.load(copy) == {"a": data}
+
+
+@pytest.mark.parametrize("needle", [b"LSSEGMNT", b"a-long-name"])
+def test_rotten_heads_are_written_again(pair, needle):
+    hurt, _ = pair
+    copy = hurt.write(key(1), **{"a-long-name": noise(100_000)})
+    stop(pair, 0)
+    rot(hurt, needle)
+    assert hurt.restart().survey() == ({copy}, False)
+
+
+def test_a_rotten_bundle_is_mended(pair, lab):
+    stop(pair, 0)
+    for node in pair:
+        with node.client() as client:
+            client.upload_bundle(RUN, lab.file("bundle.zip", BUNDLE))
+    rot(pair[0], b"print(1)")
+
+
+def test_a_resume_drops_old_bundles_but_not_one_that_a_later_record_may_name(lab):
+    node = lab.node()
+    node.keep(nodes=[node])
+    second, third = (zipped({"main.py": text}) for text in "23")
+    with node.client() as client:
+        for data in (BUNDLE, second, third):
+            client.upload_bundle(RUN, lab.file("bundle.zip", data))
+    node.call(v.Unpack(RUN, BUNDLE_DIGEST))
+    folder = node.folder / "runs" / RUN / "bundles"
+    digests = [xxhash.xxh3_128_digest(data) for data in (second, third)]
+    zips = [folder / f"{digest.hex()}.zip" for digest in digests]
+    for path in (folder / f"{BUNDLE_DIGEST.hex()}.zip", zips[0]):
+        os.utime(path, (time.time() - 3600,) * 2)
+    node.keep(generation=2, nodes=[node], bundle=digests[0])
+    until(lambda: set(folder.iterdir()) == set(zips))
