@@ -84,6 +84,7 @@ class Disk(Struct, frozen=True):
     write_busy: float = 0.0  # The share of recent time with a write or an fsync under way.
     send_busy: float = 0.0  # The same for sending copies, apart from the receiver's disk.
     archived: dict[str, int] = {}  # By run that it keeps: it has every result up to this step.
+    unrecorded: tuple[str, ...] = ()  # Runs of which it has files, but no record.
 
 
 class Report(Message, frozen=True):

@@ -256,6 +256,11 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         return self.spec.steps - 1 if self.stop_after is None else self.stop_after
 
     @property
+    def reach(self) -> int:
+        """The last step that is not to be simulated again: saved, or adopted by a recovery."""
+        return self.live[-1].step if self.live else self.saved
+
+    @property
     def degraded(self) -> bool:
         """Only one machine is left, so nothing new can be saved."""
         return bool(self.plan.layouts) and "" in self.plan.layouts[-1].partners
