@@ -10,11 +10,10 @@ from lockstep.vault import rules
 from lockstep.vault.gather import Gatherer, share_of
 from lockstep.vault.intake import Intake
 from lockstep.vault.job import Job
-from lockstep.vault.lanes import Lanes
+from lockstep.vault.lanes import BULK_LANES, Lanes
 from lockstep.vault.run import FENCED, Run
 from lockstep.vault.sender import Outlet, Sender
 
-_WRITE_LANES = 2
 _WRITE_REPLIES: dict[Verdict, Reply] = {
     Verdict.STORED: Done(),
     Verdict.FENCED: FENCED,
@@ -76,8 +75,8 @@ class Dispatcher:
         queue = run, key.generation, key.kind
         with self._lock:
             if queue not in self._writers:
-                write = functools.partial(self._write, run, key.generation, threading.Lock())
-                self._writers[queue] = Lanes(write, _WRITE_LANES, Job.weigh)
+                write = functools.partial(self._write, run, key.generation)
+                self._writers[queue] = Lanes(write, BULK_LANES, Job.weigh)
             self._writers[queue].put(*jobs)
 
     def _queue_sends(self, run: Run, generation: int, target: Member, jobs: list[Job]) -> None:
@@ -91,14 +90,13 @@ class Dispatcher:
                 self._senders[route] = Sender(self._outlet, run, generation, target)
             self._senders[route].send(jobs)
 
-    def _write(self, run: Run, generation: int, turn: threading.Lock, jobs: list[Job]) -> list[Job]:
+    def _write(self, run: Run, generation: int, jobs: list[Job]) -> list[Job]:
         with Intake(run, generation, [job.manifest for job in jobs if job.manifest]) as intake:
-            with turn:  # One lane fills while the other waits for its fsync.
-                for index, (job, wanted) in enumerate(zip(jobs, intake.wanted, strict=True)):
-                    if wanted:
-                        # A second copy is checked on arrival, but a result may have only this one.
-                        check = job.key.kind is Kind.RESULT
-                        intake.fill(index, job.chunks(self._outlet.arena), check)
+            for index, (job, wanted) in enumerate(zip(jobs, intake.wanted, strict=True)):
+                if wanted:
+                    # A second copy is checked on arrival, but a result may have only this one.
+                    check = job.key.kind is Kind.RESULT
+                    intake.fill(index, job.chunks(self._outlet.arena), check)
             intake.commit()
         waiting = []
         for job, verdict in zip(jobs, intake.verdicts, strict=True):

@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import os
 import threading
 import time
 from collections.abc import Callable, Collection
@@ -10,6 +11,9 @@ from typing import Generic, TypeVar
 T = TypeVar("T")
 
 RETRY_S = 0.1
+BULK_LANES = min(max(len(os.sched_getaffinity(0)) // 4, 2), 8)
+"""Beside a running task, a thread gets half a core at best. These start only for a backlog."""
+
 _LINGER_S = 20.0
 _BATCH_BYTES = 16 << 20
 _LANE_BYTES = 8 << 20

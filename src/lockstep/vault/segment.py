@@ -1,4 +1,4 @@
-"""One file with a node's copies of one step, kind and generation. See docs/formats.md.
+"""A file with some or all of a node's copies of one step, kind and generation. See docs/formats.md.
 
 They all become obsolete together, and then the file is reused with a new salt. Entries are
 checksummed with the salt, so nothing from an earlier use can pass for an entry.
@@ -126,6 +126,7 @@ class Segment:
         self.write(_Head().pack(), 0)
         if self.capacity > 2 * self.end + CHUNK_BYTES:
             os.ftruncate(self._fd, self.end)
+            self.capacity = self.end
 
     def grow(self, capacity: int) -> None:
         try:

@@ -1,8 +1,7 @@
 """Sends one generation's copies of one kind to one node.
 
-Each lane offers a batch on a link of its own and waits for the verdicts. They take turns: one
-sends while the other waits for the target's fsync. Generations share no links, and so cannot
-delay each other.
+Each lane offers a batch on a link of its own and waits for the verdicts. Generations share no
+links, and so cannot delay each other.
 """
 
 import socket
@@ -20,14 +19,13 @@ from lockstep.protocol.record import Member
 from lockstep.protocol.vault import Cause, Done, Failed, Reply
 from lockstep.vault import rules
 from lockstep.vault.job import Job
-from lockstep.vault.lanes import Lanes
+from lockstep.vault.lanes import BULK_LANES, Lanes
 from lockstep.vault.meter import Meter
 from lockstep.vault.run import FENCED, Run
 from lockstep.vault.wire import Wire
 
 UNREACHABLE_AFTER_S = 4.0
 _IDLE_S = 60.0
-_STREAMS = 2
 _EAGER_BYTES = 16 << 20
 """Up to here, a new copy goes without asking first. It is nearly always wanted."""
 
@@ -52,8 +50,7 @@ class Sender:
         self.generation = generation
         self._outlet = outlet
         self._target = target
-        self._lanes: Lanes[Job] = Lanes(self._send, _STREAMS, Job.weigh)
-        self._turn = threading.Lock()
+        self._lanes: Lanes[Job] = Lanes(self._send, BULK_LANES, Job.weigh)
         self._lock = threading.Lock()
         self._serial = ""  # Of the target's credential, once it has shown one.
         self._pending: set[Job] = set()
@@ -161,7 +158,7 @@ class Sender:
             if not isinstance(reply := link.receive(), bulk.Wanted):
                 raise ProtocolError(f"it answered {reply}")
             wanted = reply.each
-        with self._turn, self._outlet.sending:
+        with self._outlet.sending:
             for job, is_wanted in zip(jobs, wanted, strict=True):
                 if is_wanted:
                     self._stream(link, job)

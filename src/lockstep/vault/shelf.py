@@ -1,10 +1,13 @@
 """One run's pieces, or its carried state: a few segment files that are used over and over."""
 
+import bisect
 import contextlib
+import itertools
 import logging
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec import structs
@@ -15,13 +18,28 @@ from lockstep.protocol.record import LAG_STEPS_MAX, Key, RunRecord
 from lockstep.vault import rules
 from lockstep.vault.files import uncache
 from lockstep.vault.rules import Urgency, group_of
-from lockstep.vault.segment import UNKNOWN, Entry, Segment, SegmentSlot, create_spare, entry_bytes
+from lockstep.vault.segment import (
+    HEAD_BYTES,
+    UNKNOWN,
+    Entry,
+    Segment,
+    SegmentSlot,
+    create_spare,
+    entry_bytes,
+)
 from lockstep.vault.space import Space
 from lockstep.vault.store import Missing, Store
 
 _GROWTH_BYTES = 1 << 16
+_SHARED_BYTES = 32 << 20
+"""Copies share a file up to this size. The kernel lets one thread at a time write to a file."""
 
 log = logging.getLogger(__name__)
+
+
+class _Spare(NamedTuple):
+    capacity: int
+    path: Path
 
 
 class Shelf(Store[SegmentSlot]):
@@ -34,7 +52,8 @@ class Shelf(Store[SegmentSlot]):
         self._groups: dict[Key, list[Segment]] = {}  # Oldest first.
         self._arranging = threading.Lock()  # For everything below.
         self._recovered = False
-        self._spares: list[Path] = []
+        self._spares: list[_Spare] = []  # Smallest first.
+        self._numbers = itertools.count(1)
         self._serial = 0
         self._unreadable: list[Path] = []  # Kept, so that a restart finds the damage again.
         self._suspect_through: int | None = None  # The last step that they can have held.
@@ -42,16 +61,22 @@ class Shelf(Store[SegmentSlot]):
     def reserve(self, manifest: Manifest, urgency: Urgency) -> SegmentSlot:
         self._recover()
         packed = msgspec.msgpack.encode(manifest)
-        with self._arranging:
-            segment = self._pin_appendable(group_of(manifest.key), urgency)
-            try:
-                end = segment.end + entry_bytes(packed, manifest.nbytes)
-                if end > segment.capacity:
-                    self._grow(segment, end + -end % _GROWTH_BYTES, urgency)
-                self.step_bytes = max(self.step_bytes, end)
-                return segment.append(manifest, packed)
-            finally:
-                segment.unpin()
+        group, nbytes = group_of(manifest.key), entry_bytes(packed, manifest.nbytes)
+        with contextlib.ExitStack() as stack:
+            own = None
+            if nbytes > _SHARED_BYTES:
+                own = self._pin_own(group, nbytes, urgency)
+                stack.callback(own.unpin)
+            with self._arranging:
+                if own:
+                    segment = self._begin(own, group)
+                else:
+                    segment = self._pin_shared(manifest.key, nbytes, urgency)
+                    stack.callback(segment.unpin)
+                    self._make_room(segment, group, nbytes, urgency)
+                slot = segment.append(manifest, packed)
+                self.step_bytes = max(self.step_bytes, self._group_bytes(group))
+                return slot
 
     def holds(self, manifest: Manifest) -> bool:
         self._recover()
@@ -138,24 +163,30 @@ class Shelf(Store[SegmentSlot]):
             with self._lock:
                 obsolete = [key for key in self._groups if rules.may_delete(kept, key)]
                 free = [key for key in obsolete if not any(s.pins for s in self._groups[key])]
+                if free:
+                    self.step_bytes = max(map(self._group_bytes, self._groups))
                 retired = [segment for key in free for segment in self._groups.pop(key)]
-                if retired:
-                    live = (each for group in self._groups.values() for each in group)
-                    self.step_bytes = max(each.end for each in (*retired, *live))
             for segment in retired:
                 self._retire(segment)
             while spares_max is not None and len(self._spares) > spares_max:
-                self._spares.pop().unlink(missing_ok=True)
+                self._spares.pop(0).path.unlink(missing_ok=True)
             self._outlive_unreadable(kept)
         return len(free) == len(obsolete)
 
-    def _grow(self, segment: Segment, capacity: int, urgency: Urgency) -> None:
-        nbytes = capacity - segment.capacity
+    def _make_room(self, segment: Segment, group: Key, nbytes: int, urgency: Urgency) -> None:
+        end = segment.end + nbytes
+        if end <= segment.capacity:
+            return
+        capacity = end + -end % _GROWTH_BYTES
+        needed = capacity - segment.capacity
         if urgency is Urgency.LATER:
             # The oldest step may turn out as large, and the headroom does not know that yet.
-            nbytes += max(0, capacity - self.step_bytes)
-        with self._space.taking(nbytes, urgency):
+            needed += max(0, self._group_bytes(group) + capacity - segment.end - self.step_bytes)
+        with self._space.taking(needed, urgency):
             segment.grow(capacity)
+
+    def _group_bytes(self, group: Key) -> int:
+        return sum(segment.end for segment in self._groups.get(group, ()))
 
     def _needed(self, kept: RunRecord | None) -> Iterator[Segment]:
         for key, group in self._groups.items():
@@ -179,30 +210,54 @@ class Shelf(Store[SegmentSlot]):
             return False
         return True
 
-    def _pin_appendable(self, group: Key, urgency: Urgency) -> Segment:
-        with self._lock:
-            for segment in self._groups.get(group, ()):
-                if segment.appendable and self._pin(segment):
-                    return segment
-        self._serial += 1
-        segment = Segment(self._take_spare(urgency))
-        segment.pin()
-        segment.begin(group, self._serial)
-        with self._lock:
-            self._groups.setdefault(group, []).append(segment)
+    def _pin_own(self, group: Key, nbytes: int, urgency: Urgency) -> Segment:
+        """A file for one large copy. It grows without the lock, as fresh pages take their time."""
+        with self._arranging:
+            segment = self._pin_spare(nbytes, urgency)
+        try:
+            self._make_room(segment, group, nbytes, urgency)
+        except OSError:
+            segment.unpin()
+            with self._arranging:
+                self._add_spare(segment)
+            raise
         return segment
 
-    def _take_spare(self, urgency: Urgency) -> Path:
+    def _pin_shared(self, key: Key, nbytes: int, urgency: Urgency) -> Segment:
+        with self._lock:
+            for segment in reversed(self._groups.get(group_of(key), ())):
+                fits = segment.end + nbytes <= HEAD_BYTES + _SHARED_BYTES
+                if fits and segment.appendable and self._pin(segment):
+                    return segment
+                if key.partition in segment.entries or key.partition in segment.damaged:
+                    break  # After a restart, this copy would count instead of one in an older file.
+        return self._begin(self._pin_spare(min(self.step_bytes, _SHARED_BYTES), urgency), key)
+
+    def _begin(self, segment: Segment, key: Key) -> Segment:
+        self._serial += 1
+        segment.begin(group_of(key), self._serial)
+        with self._lock:
+            self._groups.setdefault(group_of(key), []).append(segment)
+        return segment
+
+    def _pin_spare(self, nbytes: int, urgency: Urgency) -> Segment:
+        """The smallest that has room, or else the largest."""
         if self._spares:
             if urgency is Urgency.LATER:
                 self._space.demand(0, urgency)  # Without headroom, the oldest step needs the spare.
-            return self._spares.pop()
-        with self._space.taking(_GROWTH_BYTES, urgency):
-            self._make_folder(self._folder)
-            while (path := self._folder / f"{self._serial}.segment").exists():
-                self._serial += 1
-            create_spare(path)
-        return path
+            index = bisect.bisect_left(self._spares, (nbytes,))
+            path = self._spares.pop(min(index, len(self._spares) - 1)).path
+        else:
+            with self._space.taking(_GROWTH_BYTES, urgency):
+                self._make_folder(self._folder)
+                names = (self._folder / f"{number}.segment" for number in self._numbers)
+                create_spare(path := next(name for name in names if not name.exists()))
+        segment = Segment(path)
+        segment.pin()
+        return segment
+
+    def _add_spare(self, segment: Segment) -> None:
+        bisect.insort(self._spares, _Spare(segment.capacity, segment.path))
 
     def _retire(self, segment: Segment) -> None:
         if not segment.failed and not segment.damaged:
@@ -212,7 +267,7 @@ class Shelf(Store[SegmentSlot]):
                     segment.blank()
                 finally:
                     segment.unpin()
-                self._spares.append(segment.path)
+                self._add_spare(segment)
                 return
         segment.path.unlink(missing_ok=True)
 
@@ -251,7 +306,10 @@ class Shelf(Store[SegmentSlot]):
         if UNKNOWN in segment.damaged:
             log.warning("%s is damaged", segment.path)
         if segment.head.key is None:
-            (self._unreadable if segment.damaged else self._spares).append(segment.path)
+            if segment.damaged:
+                self._unreadable.append(segment.path)
+            else:
+                self._add_spare(segment)
             return
         with self._lock:
             group = self._groups.setdefault(segment.head.key, [])
