@@ -68,6 +68,15 @@ def jostled(cells, spacing, seed=0, amount=0.12):
     return (sites + noise) * spacing, np.array(cells) * spacing
 
 
+def droplet_in_gas(spacing=1.68, cells=(18, 15, 12), centre=(0.1, 0.3, 0.9)):
+    """A ball of crystal across the periodic faces, with a few atoms around it."""
+    positions, lengths = jostled(cells, spacing)
+    apart = (positions - lengths * centre + lengths / 2) % lengths - lengths / 2
+    keep = np.linalg.norm(apart, axis=1) < 4 * spacing
+    keep |= np.random.default_rng(0).random(len(keep)) < 0.01
+    return positions[keep], lengths
+
+
 def write_data(path, positions, lengths, types=None, masses=(1.0,), velocities=None, origin=0.0):
     types = np.ones(len(positions), int) if types is None else types
     lines = ["title", f"{len(positions)} atoms", f"{len(masses)} atom types"]

@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 from lockstep.client.inline import inline_results
-from tests.md.harness import run_file
+from tests.md.harness import droplet_in_gas, run_file, write_data
 
 # Both partitions are dense enough to split into slabs, and the thermostat sums over them.
 KEYS = {
@@ -29,6 +29,18 @@ def test_other_nodes_and_an_extension_change_no_digit(tmp_path):
     for steps, nodes, cores in [(2, 2, 1), (4, 3, 2)]:
         code, log = on_cluster(
             run_file(tmp_path, **KEYS, steps=steps), tmp_path / "out", nodes, cores
+        )
+        assert code == 0, log
+        assert (tmp_path / "out/results.jsonl").read_bytes().splitlines() == expected[:steps]
+
+
+def test_domains_that_follow_a_droplet_change_no_digit_either(tmp_path):
+    name = write_data(tmp_path / "start.data", *droplet_in_gas())
+    keys = {"input": name, "grid": [3, 2, 2], "timesteps_per_step": 10, "initial_temperature": 1}
+    expected = [each.line for each in inline_results(run_file(tmp_path, **keys, steps=4))]
+    for steps, nodes, cores in [(2, 3, 1), (4, 2, 2)]:
+        code, log = on_cluster(
+            run_file(tmp_path, **keys, steps=steps), tmp_path / "out", nodes, cores
         )
         assert code == 0, log
         assert (tmp_path / "out/results.jsonl").read_bytes().splitlines() == expected[:steps]

@@ -1,26 +1,32 @@
 """Lets the analysis treat one partition as a whole system, and gathers all their results."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any
 
 import lockstep
-
-_NEIGHBOURS = 26
 
 
 class Solo:
     """An analysis step as it would be if there were no other partition."""
 
     partition, partitions = 0, 1
+    neighbours = (0,) * 26
 
     def __init__(self, step: lockstep.AnalysisStep) -> None:
         self._step = step
         self._published: list[Any] = []
+        self._sent: dict[Hashable, Any] = {}
         self.number, self.names = step.number, step.names
         self.snapshot, self.carried, self.carry = step.snapshot, step.carried, step.carry
 
-    def exchange(self, block: Any) -> list[Any]:
-        return [block] * _NEIGHBOURS
+    def exchange(self, block: Any, *, to: Sequence[int], sources: Sequence[int]) -> list[Any]:
+        return [block] * len(sources)
+
+    def send(self, key: Hashable, block: Any, to: int) -> None:
+        self._sent[key] = block
+
+    def receive(self, key: Hashable, source: int) -> Any:
+        return self._sent[key]
 
     def reduce(self, combine: Callable[[Any, Any], Any], block: Any) -> Any:
         return block

@@ -4,7 +4,8 @@ In reading order:
 
     From a run file to a program  program, settings, units, inputs, potentials, decomposition
     A step                        snapshot, start, simulation, stage, layout
-    A timestep                    halo, forces, integrator, noise, kernel
+    Following the density         domains, balance, dealing
+    A timestep                    halo, forces, integrator, noise, kernel, lanes
     What is published             thermo, analysis
 """
 

@@ -1,13 +1,11 @@
-"""Hands atoms and ghosts between partitions, with one block for each face of a cell.
+"""Hands atoms and ghosts between partitions, with one block for each face of a domain.
 
 A face's block is a flat array: a header, the points near the face sorted by zone, and every atom
-that has left the cell. A zone is two bits per axis: near the low face, near the high face. A
+that has left the domain. A zone is two bits per axis: near the low face, near the high face. A
 neighbour across an edge or a corner takes one of the faces that meet there, and reads only the
 zones that face it. So a point crosses the network about once, and a task has only six such outputs.
 """
 
-import functools
-import itertools
 import math
 from collections.abc import Sequence
 from typing import Annotated, NamedTuple
@@ -16,6 +14,7 @@ import numpy as np
 from numba import types
 
 import lockstep
+from lockstep.apps.md.domains import Domains
 from lockstep.apps.md.kernel import (
     In1,
     In2,
@@ -27,8 +26,7 @@ from lockstep.apps.md.kernel import (
     load_all,
     unsigned,
 )
-from lockstep.apps.md.layout import ATOM, IMAGE, POINT
-from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.layout import ATOM, IMAGE, POINT, TYPE
 
 WIDTH_MIN = 1.5
 """The least width of a cell, in cutoffs, along an axis that is divided."""
@@ -40,80 +38,75 @@ FACES = 6
 
 _ZONES = 1 << FACES
 _COLUMNS = _ZONES + 1  # After where each zone starts, and where the last one ends.
-_HEADER = _COLUMNS + 1
-_AROUND = 27
+_SIZE = _COLUMNS + 1
+_HEADER = _SIZE + 1
 _ZONES_OF_FACE = np.arange(_ZONES) >> np.arange(FACES)[:, None] & 1
-_NOTHING = np.zeros(_HEADER)
-_NOTHING.flags.writeable = False
+_HEARING = (1 + MOVE_MAX + WIDTH_MIN) / 2  # In cutoffs: an atom from further off cannot matter.
 
-# The rows of `Cell.box`, after the low and the high corner.
-_ORIGIN, _END, _LENGTHS, _REACH = 2, 3, 4, 5
+# The rows of a chart, after the domain's low and high corner. Then comes a row for each periodic
+# image around the domain: its shift, which border it is, and which zone bits face the domain.
+_ORIGIN, _END, _LENGTHS, _REACH, _HEARD, _IMAGES = 2, 3, 4, 5, 6, 7
+_BORDER, _FACING = 3, 4
 
-_Borders = Annotated[tuple[Reals, ...], types.UniTuple(In1.__metadata__[0], _AROUND)]
 _Faces = Annotated[tuple[Reals, ...], types.UniTuple(Out1.__metadata__[0], FACES)]
 
 
-class Cell(NamedTuple):
-    partition: int
-    box: Reals
+class Surroundings(NamedTuple):
     readers: list[list[int]]
     """For each face, the other partitions that read it."""
     borders: list[tuple[int, int]]
     """The partitions and faces that it reads, starting with one face of each partition."""
-    partitions: int
-    images: Reals
-    """For each periodic image around the cell: which border, which zone bits, and the shift."""
+    chart: Reals
+    """All that a task needs to know of them."""
 
 
-@functools.lru_cache(maxsize=4096)
-def cell_of(system: System, partition: int) -> Cell:
-    grid, lengths, reach = system.grid, np.array(system.lengths), system.cutoff * (1 + 1e-9)
-    home, spans = np.array(grid.cell(partition)), np.ceil(reach * np.array(grid.shape) / lengths)
-    axes = sorted(range(3), key=lambda axis: grid.shape[axis] == 1)
+def surroundings(domains: Domains, partition: int) -> Surroundings:
+    system, bounds = domains.system, domains.bounds(partition)
+    axes = sorted(range(3), key=lambda axis: system.grid.shape[axis] == 1)
     readers: list[set[int]] = [set() for _ in range(FACES)]
     seen = []
-    for offset in itertools.product(*(range(-span, span + 1) for span in spans.astype(int))):
-        if faces := [2 * axis + int(offset[axis] < 0) for axis in axes if offset[axis]]:
-            readers[faces[0]].add(grid.partition((home - offset).tolist()))
-            border = (grid.partition((home + offset).tolist()), faces[0])
-            shift = (home + offset) // grid.shape * lengths
-            seen.append((border, sum(1 << face for face in faces), shift))
+    for other, laps, sides in domains.near(bounds, _HEARING * system.cutoff):
+        if faces := [2 * axis + (sides[axis] < 0) for axis in axes if sides[axis]]:
+            readers[faces[0] ^ 1].add(other)
+            seen.append(((other, faces[0]), sum(1 << face for face in faces), laps))
     one_each = dict([(partition, 0), *(border for border, _, _ in seen)])
     borders = list(dict.fromkeys([*one_each.items(), *(border for border, _, _ in seen)]))
-    images = np.array([[borders.index(border), bits, *shift] for border, bits, shift in seen])
-    corners = [[system.edges(axis)[end] for axis in range(3)] for end in (0, -1)]
-    box = np.array([*system.bounds(partition), *corners, lengths, [reach] * 3])
-    others = [sorted(each - {partition}) for each in readers]
-    return Cell(partition, box, others, borders, len(one_each), images)
+
+    chart = np.zeros((_IMAGES + len(seen), _FACING + 1))
+    chart[:_ORIGIN, :3], chart[_LENGTHS, :3] = bounds, system.lengths
+    chart[_ORIGIN, :3], chart[_END, :3] = system.origin, np.add(system.origin, system.lengths)
+    chart[_REACH], chart[_HEARD] = system.cutoff * (1 + 1e-9), len(one_each)
+    chart[_IMAGES:] = [[*laps, borders.index(border), bits] for border, bits, laps in seen]
+    chart[_IMAGES:, :3] *= system.lengths
+    return Surroundings([sorted(each - {partition}) for each in readers], borders, chart)
 
 
 def declare(
-    step: lockstep.Step, cell: Cell, faces: Sequence[lockstep.Block]
+    step: lockstep.Step, around: Surroundings, faces: Sequence[lockstep.Block]
 ) -> list[lockstep.Block]:
-    """Gives out a cell's faces, and returns the borders for `receive`."""
-    known = {(cell.partition, face): block for face, block in enumerate(faces)}
+    """Gives out a domain's faces, and returns the borders for `receive`."""
+    known = {(step.partition, face): block for face, block in enumerate(faces)}
     for face, block in enumerate(faces):
-        if readers := cell.readers[face]:
-            sources = cell.readers[face ^ 1]
+        if readers := around.readers[face]:
+            sources = around.readers[face ^ 1]
             heard = step.exchange(block, to=readers, sources=sources)
             known |= {(source, face): each for source, each in zip(sources, heard, strict=True)}
-    return [known[border] for border in cell.borders]
+    return [known[border] for border in around.borders]
 
 
-def send(cell: Cell, atoms: Reals, columns: int) -> tuple[Reals, ...]:
+def send(chart: Reals, atoms: Reals, columns: int) -> tuple[Reals, ...]:
     """The atoms that stay, then the faces, with that many columns. It reorders `atoms`."""
     zones, counts = np.empty(len(atoms), np.int32), np.zeros(_ZONES, np.int32)
-    staying = _classify(atoms, cell.box, zones, counts)
+    staying = _classify(atoms, chart, zones, counts)
     sizes = (_ZONES_OF_FACE @ counts).tolist()
     faces = tuple(np.empty(_HEADER + size * columns + atoms[staying:].size) for size in sizes)
     _pack(atoms, staying, zones, counts, columns, faces)
     return atoms[:staying], *faces
 
 
-def receive(cell: Cell, borders: Sequence[Reals]) -> tuple[Reals, Reals]:
-    """The atoms that have arrived in the cell, and its ghosts."""
-    padded = (*borders, *[_NOTHING] * (_AROUND - len(borders)))
-    return _unpack(padded, cell.partitions, cell.box, cell.images)
+def receive(chart: Reals, borders: Sequence[Reals]) -> tuple[Reals, Reals]:
+    """The atoms that have arrived in the domain, and its ghosts."""
+    return _unpack(np.concatenate(borders), len(borders), chart)
 
 
 def load() -> None:
@@ -121,13 +114,13 @@ def load() -> None:
 
 
 @Kernel
-def _classify(atoms: Out2, box: In2, zones: IndicesOut, counts: IndicesOut) -> int:
+def _classify(atoms: Out2, chart: In2, zones: IndicesOut, counts: IndicesOut) -> int:
     """Moves the atoms that have left to the end, wrapped into the box, and counts the zones."""
-    staying, i, reach = len(atoms), 0, box[_REACH, 0]
+    staying, i, reach = len(atoms), 0, chart[_REACH, 0]
     while i < staying:
         zone, inside = 0, True
         for axis in range(3):
-            x, low, high = atoms[unsigned(i), axis], box[0, axis], box[1, axis]
+            x, low, high = atoms[unsigned(i), axis], chart[0, axis], chart[1, axis]
             zone |= (int(x < low + reach) | int(x >= high - reach) << 1) << 2 * axis
             inside &= (low <= x) & (x < high)
         if inside:
@@ -136,10 +129,10 @@ def _classify(atoms: Out2, box: In2, zones: IndicesOut, counts: IndicesOut) -> i
             i += 1
             continue
         for axis in range(3):
-            x, origin, end = atoms[i, axis], box[_ORIGIN, axis], box[_END, axis]
+            x, origin, end = atoms[i, axis], chart[_ORIGIN, axis], chart[_END, axis]
             if not origin <= x < end:
-                laps = math.floor((x - origin) / box[_LENGTHS, axis])
-                x -= laps * box[_LENGTHS, axis]
+                laps = math.floor((x - origin) / chart[_LENGTHS, axis])
+                x -= laps * chart[_LENGTHS, axis]
                 if x >= end:  # Rounding put it on the far face.
                     laps, x = laps + 1, origin
                 atoms[i, axis] = max(x, origin)
@@ -172,53 +165,61 @@ def _pack(
                 for column in range(POINT, columns):
                     out[unsigned(at + column)] = atoms[i, column]
                 count += 1
-        out[_ZONES], out[_COLUMNS], at = count, columns, _HEADER + count * columns
+        out[_ZONES], out[_COLUMNS], out[_SIZE] = count, columns, len(out)
+        at = _HEADER + count * columns
         for left in range(len(atoms) - staying):
             for column in range(ATOM):
                 out[at + left * ATOM + column] = atoms[staying + left, column]
 
 
 @Kernel
-def _unpack(borders: _Borders, partitions: int, box: In2, images: In2) -> tuple[Reals, Reals]:
-    columns, reach = int(borders[0][_COLUMNS]), box[_REACH, 0]
+def _unpack(joined: In1, borders: int, chart: In2) -> tuple[Reals, Reals]:
+    starts = np.zeros(borders + 1, np.int64)
+    for index in range(borders):
+        starts[index + 1] = starts[index] + int(joined[starts[index] + _SIZE])
+    columns, reach, partitions = int(joined[_COLUMNS]), chart[_REACH, 0], int(chart[_HEARD, 0])
     room = loose = 0
     for index in range(partitions):
-        border = borders[index]
+        border = joined[starts[index] : starts[index + 1]]
         loose += (len(border) - _HEADER - int(border[_ZONES]) * columns) // ATOM
-    for image in range(len(images)):
-        border, facing = borders[int(images[image, 0])], int(images[image, 1])
-        for zone in range(_ZONES):
-            room += int(border[zone + 1] - border[zone]) if zone & facing == facing else 0
-    arrived = np.empty((loose, ATOM))
-    ghosts = np.empty((room + loose * (len(images) + 1), columns))
-
-    count, flat = 0, ghosts.reshape(-1)
-    for image in range(len(images)):
-        border, facing, first = borders[int(images[image, 0])], int(images[image, 1]), count
+    for image in range(_IMAGES, len(chart)):
+        first, facing = starts[int(chart[image, _BORDER])], int(chart[image, _FACING])
         for zone in range(_ZONES):
             if zone & facing == facing:
-                at, points = (
-                    _HEADER + int(border[zone]) * columns,
-                    int(border[zone + 1] - border[zone]),
-                )
-                for value in range(points * columns):
-                    flat[unsigned(count * columns + value)] = border[unsigned(at + value)]
-                count += points
-        for axis in range(3):
-            shift = images[image, 2 + axis]
-            for ghost in range(first, count if shift else first):
-                ghosts[unsigned(ghost), axis] += shift
+                room += int(joined[first + zone + 1] - joined[first + zone])
+    arrived = np.empty((loose, ATOM))
+    ghosts = np.empty((room + loose * (len(chart) - _IMAGES + 1), columns))
+
+    count = 0
+    x0, y0, z0 = chart[0, 0] - reach, chart[0, 1] - reach, chart[0, 2] - reach
+    x1, y1, z1 = chart[1, 0] + reach, chart[1, 1] + reach, chart[1, 2] + reach
+    for image in range(_IMAGES, len(chart)):
+        first, facing = starts[int(chart[image, _BORDER])], int(chart[image, _FACING])
+        dx, dy, dz = chart[image, 0], chart[image, 1], chart[image, 2]
+        for zone in range(_ZONES):
+            if zone & facing != facing:
+                continue
+            for point in range(int(joined[first + zone]), int(joined[first + zone + 1])):
+                at, row = first + _HEADER + point * columns, unsigned(count)
+                ghosts[row, 0] = x = joined[unsigned(at)] + dx
+                ghosts[row, 1] = y = joined[unsigned(at + 1)] + dy
+                ghosts[row, 2] = z = joined[unsigned(at + 2)] + dz
+                ghosts[row, TYPE] = joined[unsigned(at + TYPE)]
+                for column in range(POINT, columns):
+                    ghosts[row, column] = joined[unsigned(at + column)]
+                # A neighbour's face may reach far beyond this domain.
+                count += (x0 <= x) & (x <= x1) & (y0 <= y) & (y <= y1) & (z0 <= z) & (z <= z1)
 
     arrivals, laps = 0, np.empty((2, 3), np.int64)
     for index in range(partitions):
-        border = borders[index]
+        border = joined[starts[index] : starts[index + 1]]
         for at in range(_HEADER + int(border[_ZONES]) * columns, len(border), ATOM):
             inside = True
             for axis in range(3):
-                x, length = border[at + axis], box[_LENGTHS, axis]
-                inside &= box[0, axis] <= x < box[1, axis]
-                laps[0, axis] = math.ceil((box[0, axis] - reach - x) / length)
-                laps[1, axis] = math.ceil((box[1, axis] + reach - x) / length)
+                x, length = border[at + axis], chart[_LENGTHS, axis]
+                inside &= chart[0, axis] <= x < chart[1, axis]
+                laps[0, axis] = math.ceil((chart[0, axis] - reach - x) / length)
+                laps[1, axis] = math.ceil((chart[1, axis] + reach - x) / length)
             if inside:
                 for column in range(ATOM):
                     arrived[arrivals, column] = border[at + column]
@@ -229,8 +230,8 @@ def _unpack(borders: _Borders, partitions: int, box: In2, images: In2) -> tuple[
                         if not (inside and a == b == c == 0):
                             for column in range(columns):
                                 ghosts[count, column] = border[at + column]
-                            ghosts[count, 0] += a * box[_LENGTHS, 0]
-                            ghosts[count, 1] += b * box[_LENGTHS, 1]
-                            ghosts[count, 2] += c * box[_LENGTHS, 2]
+                            ghosts[count, 0] += a * chart[_LENGTHS, 0]
+                            ghosts[count, 1] += b * chart[_LENGTHS, 1]
+                            ghosts[count, 2] += c * chart[_LENGTHS, 2]
                             count += 1
     return arrived[:arrivals], ghosts[:count]

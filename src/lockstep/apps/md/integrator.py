@@ -11,8 +11,8 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md import halo, noise
-from lockstep.apps.md.kernel import In1, In2, Kernel, Out2, Reals, signed, unsigned
-from lockstep.apps.md.layout import ATOM, ID, TYPE, VELOCITY
+from lockstep.apps.md.kernel import In1, In2, Kernel, Out2, Reals, load_all, signed, unsigned
+from lockstep.apps.md.layout import ID, TYPE, VELOCITY
 from lockstep.apps.md.settings import Thermostat
 from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.units import UNITS
@@ -38,12 +38,10 @@ class Integrator:
         self.rescales = thermostat is not None and thermostat.kind == "csvr"
 
     def load(self) -> None:
-        _move.load()
+        load_all(_move, noise.key)
 
-    def advance(
-        self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None
-    ) -> tuple[Reals, float]:
-        """Goes from `timestep` to the next one. Gives the atoms and their kinetic energy.
+    def advance(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> float:
+        """Moves the atoms from `timestep` to the next one, and gives their kinetic energy.
 
         `kinetic` is the sum of the last such energies, where the thermostat needs it.
         """
@@ -55,9 +53,7 @@ class Integrator:
         scale, dt = self._scale(timestep, kinetic), self._system.dt
         return self._move(atoms, forces, timestep, (scale, kick, dt, memory, heat, key))
 
-    def finish(
-        self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None
-    ) -> tuple[Reals, float]:
+    def finish(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> float:
         """Brings the velocities level with the positions."""
         scale, kick = self._scale(timestep, kinetic), self._system.dt / 2
         return self._move(atoms, forces, timestep, (scale, kick, 0.0, 1.0, 0.0, 0))
@@ -68,13 +64,11 @@ class Integrator:
         forces: Reals,
         timestep: int,
         terms: tuple[float, float, float, float, float, int],
-    ) -> tuple[Reals, float]:
-        moved, longest = lockstep.empty(atoms.shape), halo.MOVE_MAX * self._system.cutoff
-        kinetic, runaway = _move(
-            atoms, forces, self._inertia, *terms, longest / self._system.dt, moved
-        )
+    ) -> float:
+        longest = halo.MOVE_MAX * self._system.cutoff
+        kinetic, runaway = _move(atoms, forces, self._inertia, *terms, longest / self._system.dt)
         if runaway >= 0:
-            speed = math.hypot(*moved[runaway, VELOCITY : VELOCITY + 3])
+            speed = math.hypot(*atoms[runaway, VELOCITY : VELOCITY + 3])
             what = (
                 f"would move by {speed * self._system.dt:.3g}, and the limit is {longest:.3g}"
                 if math.isfinite(speed)
@@ -84,7 +78,7 @@ class Integrator:
                 f"the simulation blew up at timestep {timestep}: atom {int(atoms[runaway, ID])} "
                 f"{what}; use a smaller dt, and check that no atoms overlap"
             )
-        return moved, kinetic
+        return kinetic
 
     def _thermal_energy(self, timestep: int) -> float:
         assert self._thermostat is not None
@@ -102,7 +96,7 @@ class Integrator:
 
 @Kernel
 def _move(
-    atoms: In2,
+    atoms: Out2,
     forces: In2,
     inertia: In1,
     scale: float,
@@ -112,7 +106,6 @@ def _move(
     heat: float,
     key: int,
     speed_max: float,
-    out: Out2,
 ) -> tuple[float, int]:
     """Returns the kinetic energy, and the first atom that is too fast, or -1."""
     kinetic, kind, mass, push, jolt = 0.0, -1.0, 0.0, 0.0, 0.0
@@ -122,8 +115,6 @@ def _move(
             mass = inertia[int(kind)]
             # Uniform noise of the right variance does as well as Gaussian, at far less cost.
             push, jolt = kick / mass, math.sqrt(12 * heat / mass) / 2**_NOISE_BITS
-        for column in range(ATOM):
-            out[i, column] = atoms[i, column]
         drawn = signed(noise.bits(unsigned(key), unsigned(atoms[i, ID])))
         square = travel = 0.0
         for axis in range(3):
@@ -131,8 +122,8 @@ def _move(
             draw = (drawn >> axis * _NOISE_BITS & 2**_NOISE_BITS - 1) - (2**_NOISE_BITS - 1) / 2
             after = before * memory + draw * jolt
             mean = (before + after) * 0.5
-            out[i, axis] = atoms[i, axis] + mean * dt
-            out[i, VELOCITY + axis] = after
+            atoms[i, axis] += mean * dt
+            atoms[i, VELOCITY + axis] = after
             square, travel = square + after * after, travel + mean * mean
         kinetic += mass * square
         if not travel < speed_max * speed_max:

@@ -14,6 +14,7 @@ VELOCITY = 6
 ID = 9
 IMAGE = 10
 ATOM = 13
+SAVED_ENERGY = EMBEDDING  # Once the last forces are known, the column is free.
 
 # A force has its components in columns 0 to 2. When tallying, the atom's shares of totals follow.
 FORCE = 3

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from lockstep.apps.md.kernel import Reals, inlined
+from lockstep.apps.md.kernel import Kernel, Reals, inlined, signed, unsigned
 
 # Streams that are no timestep.
 TYPES, SPEEDS, DIRECTIONS = -1, -4, -7
@@ -28,9 +28,10 @@ def _bits(key: Any, index: Any) -> Any:
 bits = inlined(_bits)
 
 
+@Kernel
 def key(seed: int, stream: int) -> int:
-    start, index = np.array([[seed], [stream]]).view(np.uint64)
-    return int(_bits(_bits(start, start), index).view(np.int64)[0])
+    start = unsigned(seed)
+    return signed(bits(bits(start, start), unsigned(stream)))
 
 
 def uniform(seed: int, stream: int, ids: NDArray[np.int64]) -> Reals:

@@ -62,7 +62,7 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         analysis.warm_up()
 
     return lockstep.Program(
-        start=Start(system, source, temperature, settings.seed).declare,
+        start=Start(system, source, temperature, settings.seed, simulation.balancer).declare,
         simulate=simulation.declare,
         analyse=analyse,
         partitions=system.grid.size,

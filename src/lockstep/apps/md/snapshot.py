@@ -10,7 +10,8 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 | `velocities` | float64 | (n, 3) | At the same instant as the positions                          |
 | `images`     | int32   | (n, 3) | Unwrapped position = position + image * `System.lengths`      |
 | `energies`   | float64 | (n,)   | Each atom's share of the potential energy                     |
-| `sums`       | float64 | (5,)   | The partition's totals, indexed by `Sum`                      |
+| `sums`       | float64 | (5,)   | Totals over the partition's domain, indexed by `Sum`          |
+| `plan`       | float64 | (m,)   | The next step's domains (see `balance`); may be absent        |
 
 The box is periodic along all three axes. Along an axis with more than one partition, a cell is
 wider than the cutoff. An axis with one partition may be shorter than the cutoff.
@@ -31,6 +32,7 @@ VELOCITIES = "velocities"
 IMAGES = "images"
 ENERGIES = "energies"
 SUMS = "sums"
+PLAN = "plan"
 
 BYTES_PER_ATOM = 80
 

@@ -6,63 +6,76 @@ gets nothing but its own points and those within the cutoff of them.
 
 import itertools
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 import lockstep
 from lockstep.apps.md import halo
 from lockstep.apps.md.kernel import In2, Indices, IndicesOut, Kernel, Out2, Reals, unsigned
-from lockstep.apps.md.layout import POINT
-from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.layout import ATOM, POINT
 
 _LAYERS = 1024
 
 Field = Callable[[Reals, Reals], Reals]
 Use = Callable[..., Sequence[Any]]
-"""Takes the partition's number, its atoms, their values, and the stage's other arguments."""
+"""Takes the chart, a copy of the atoms to change, their values, and the stage's other arguments."""
+
+
+class Place(NamedTuple):
+    """A partition's domain during one step."""
+
+    around: halo.Surroundings
+    chart: lockstep.Block
+    slabs: int
 
 
 class Stage:
-    def __init__(self, name: str, system: System, field: Field, use: Use, outputs: int) -> None:
-        def whole(partition: int, atoms: Reals, borders: list[Reals], *more: Any) -> Any:
-            arrived, ghosts = halo.receive(halo.cell_of(system, partition), borders)
-            atoms = _joined(atoms, arrived)
-            return use(partition, atoms, field(atoms, ghosts), *more)
+    def __init__(
+        self, name: str, cutoff: float, field: Field, use: Use, returns_atoms: bool = True
+    ) -> None:
+        empty = lockstep.empty if returns_atoms else np.empty
 
-        def cut(partition: int, atoms: Reals, borders: list[Reals], slabs: int) -> Any:
-            cell = halo.cell_of(system, partition)
-            arrived, ghosts = halo.receive(cell, borders)
+        def joined(atoms: Reals, arrived: Reals) -> Reals:
+            return np.concatenate([atoms, arrived], out=empty((len(atoms) + len(arrived), ATOM)))
+
+        def whole(chart: Reals, atoms: Reals, borders: list[Reals], *more: Any) -> Any:
+            arrived, ghosts = halo.receive(chart, borders)
+            atoms = joined(atoms, arrived)
+            return use(chart, atoms, field(atoms, ghosts), *more)
+
+        def cut(chart: Reals, atoms: Reals, borders: list[Reals], slabs: int) -> Any:
+            arrived, ghosts = halo.receive(chart, borders)
             points = np.concatenate([each[:, : ghosts.shape[1]] for each in (atoms, arrived)])
-            return arrived, *_cut(cell, points, ghosts, system.cutoff, slabs)
+            return arrived, *_cut(chart[:2, :3], points, ghosts, cutoff, slabs)
 
         def slab(rows: Reals) -> Reals:
             points, end = rows[0, 0, :2].astype(int) + 1
             return field(rows[0, 1:points], rows[0, points:end])
 
-        def join(partition: int, atoms: Reals, given: list[Any], *more: Any) -> Any:
+        def join(chart: Reals, atoms: Reals, given: list[Any], *more: Any) -> Any:
             arrived, places, *values = given
             ordered = np.concatenate(values).take(places, axis=0)
-            return use(partition, _joined(atoms, arrived), ordered, *more)
+            return use(chart, joined(atoms, arrived), ordered, *more)
 
-        self._name, self._system, self._outputs = name, system, outputs
+        self._name = name
         self._whole, self._cut = lockstep.task(whole), lockstep.task(cut)
         self._slab, self._join = lockstep.task(slab), lockstep.task(join)
 
     def declare(
-        self, step: lockstep.Step, slabs: int, state: Sequence[Any], *more: Any
+        self, step: lockstep.Step, place: Place, state: Sequence[Any], *more: Any, outputs: int
     ) -> list[lockstep.Block]:
         """`state` is what `halo.send` returned."""
-        name, partition, atoms = self._name, step.partition, state[0]
-        borders = halo.declare(step, halo.cell_of(self._system, partition), state[1:])
+        name, atoms, (around, chart, slabs) = self._name, state[0], place
+        borders = halo.declare(step, around, state[1:])
         if slabs == 1:
-            last, given = self._whole.options(name=name, outputs=self._outputs), borders
+            last, given = self._whole.options(name=name, outputs=outputs), borders
         else:
             cut = self._cut.options(name=f"cut for {name}", outputs=3)
-            *given, stack = cut(partition, atoms, borders, slabs)
+            *given, stack = cut(chart, atoms, borders, slabs)
             given += map(self._slab.options(name=f"slab of {name}"), stack.split(slabs))
-            last = self._join.options(name=f"join for {name}", outputs=self._outputs)
-        blocks: list[lockstep.Block] = last(partition, atoms, given, *more)
+            last = self._join.options(name=f"join for {name}", outputs=outputs)
+        blocks: list[lockstep.Block] = last(chart, atoms, given, *more)
         return blocks
 
 
@@ -70,20 +83,16 @@ def load() -> None:
     _sort_into_layers.load()
 
 
-def _joined(atoms: Reals, arrived: Reals) -> Reals:
-    return np.concatenate([atoms, arrived]) if len(arrived) else atoms
-
-
 def _cut(
-    cell: halo.Cell, points: Reals, ghosts: Reals, cutoff: float, slabs: int
+    bounds: Reals, points: Reals, ghosts: Reals, cutoff: float, slabs: int
 ) -> tuple[Indices, Reals]:
     """Each point's place in slab order, and a stack of slabs with equal numbers of points.
 
     A slab is a row that says where its points and its ghosts end, then those, then padding.
     """
-    sizes = cell.box[1] - cell.box[0]
+    sizes = bounds[1] - bounds[0]
     axis = int(sizes.argmax())
-    low, per_layer = cell.box[0, axis] - cutoff, _LAYERS / (sizes[axis] + 2 * cutoff)
+    low, per_layer = bounds[0, axis] - cutoff, _LAYERS / (sizes[axis] + 2 * cutoff)
     reach = int(cutoff * per_layer) + 2
 
     def layered(rows: Reals) -> tuple[Reals, Indices, Indices]:

@@ -8,6 +8,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md import noise, snapshot
+from lockstep.apps.md.balance import Balancer
 from lockstep.apps.md.inputs.source import Source
 from lockstep.apps.md.integrator import freedoms
 from lockstep.apps.md.kernel import Reals
@@ -18,14 +19,15 @@ from lockstep.apps.md.units import UNITS
 
 class Start:
     def __init__(
-        self, system: System, source: Source, temperature: float | None, seed: int
+        self,
+        system: System,
+        source: Source,
+        temperature: float | None,
+        seed: int,
+        balancer: Balancer,
     ) -> None:
-        self._system, self._source, self._temperature, self._seed = (
-            system,
-            source,
-            temperature,
-            seed,
-        )
+        self._system, self._source, self._balancer = system, source, balancer
+        self._temperature, self._seed = temperature, seed
         self._place = lockstep.task(outputs=len(STATE) + 1)(self.place)
         self._draw = lockstep.task(outputs=2)(self.draw)
         self._settle = lockstep.task(self.settle)
@@ -37,6 +39,7 @@ class Start:
             piece[snapshot.VELOCITIES] = self._settle(drawn, step.allreduce(operator.add, moments))
         for name, block in piece.items():
             step.save(name, block)
+        self._balancer.declare(step, piece[snapshot.POSITIONS])
 
     def place(self, partition: int) -> tuple[Any, ...]:
         atoms, system = self._source.atoms_of(self._system, partition), self._system

@@ -14,7 +14,7 @@ from lockstep.apps.md.analysis.kernels import Array
 from lockstep.apps.md.analysis.render.colours import Colouring
 from lockstep.apps.md.analysis.render.frame import Renderer
 from lockstep.apps.md.analysis.settings import AnalysisSettings, Distances, is_due
-from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.snapshot import System, Vector
 
 _CLUSTER_ARRAYS = ("cluster", "cluster_size")
 
@@ -63,17 +63,23 @@ class Analysis:
         if "masses" in self._needs:
             values["masses"] = masses_of(values[snapshot.TYPES], system.masses)
 
-        ghosts, border_rows = halo.declare_halo(step, system, self._distances.halo, periodic)
-        counts, values["coordination"], roots = pairs.count_pairs(
-            values[snapshot.POSITIONS], ghosts, system.lengths, self._rule
+        ids, positions = values[snapshot.IDS], values[snapshot.POSITIONS]
+        bounds = system.bounds(step.partition).tolist()
+        border, rows = halo.find_border(
+            positions, values[snapshot.TYPES], bounds, self._distances.halo
+        )
+        per_atom = not self._needs.isdisjoint(_CLUSTER_ARRAYS)
+        to_label = (ids, rows) if settings.clusters or per_atom else None
+        examine = find_neighbours.options(outputs=5 if to_label else 3)
+        where = (system.grid, step.partition, periodic)
+        ghosts, counts, values["coordination"], *labelled = examine(
+            positions, halo.swap(step, border), where, system.lengths, self._rule, to_label
         )
         step.publish_all(
             pairs.summarise_pairs(step.reduce(np.add, counts), system.volume, self._rule)
         )
-        per_atom = not self._needs.isdisjoint(_CLUSTER_ARRAYS)
-        if settings.clusters or per_atom:
-            ids = values[snapshot.IDS]
-            arrays = clusters.declare_clusters(step, ids, roots, ghosts, border_rows, per_atom)
+        if labelled:
+            arrays = clusters.declare_clusters(step, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))
         if settings.msd or "displacement" in self._needs:
             values["displacement"] = declare_displacement(step, system.lengths)
@@ -92,12 +98,29 @@ class Analysis:
         ids, types = np.ones(1, np.int64), np.ones(1, np.int32)
         positions = self.system.bounds(0).mean(axis=0, keepdims=True)
         border, rows = halo.find_border(positions, types, self.system.bounds(0).tolist(), 0.0)
-        ghosts = halo.collect_halo([border] * 26, self.system.grid, 0, (True, True, True))
-        _, _, roots = pairs.count_pairs(positions, ghosts, self.system.lengths, self._rule)
-        components, labels = clusters.label_components(ids, roots, rows)
+        where = (lockstep.Grid((1, 1, 1)), 0, (True, True, True))
+        ghosts, _, _, components, labels = find_neighbours(
+            positions, [border], where, self.system.lengths, self._rule, (ids, rows)
+        )
         clusters.resolve_clusters(clusters.take_census(components, ghosts, [labels]))
         if self._settings.frame_every:
             self._renderer.warm_up(self.system, positions, types, ghosts)
+
+
+@lockstep.task
+def find_neighbours(
+    positions: Array,
+    borders: list[Array],
+    where: tuple[lockstep.Grid, int, halo.Periodic],
+    lengths: Vector,
+    rule: pairs.PairRule,
+    to_label: tuple[Array, Array] | None,
+) -> tuple[Any, ...]:
+    """All that follows from the borders, as one task, because each part alone is too short."""
+    ghosts = halo.collect_halo(borders, *where)
+    counts, coordination, roots = pairs.count_pairs(positions, ghosts, lengths, rule)
+    labelled = clusters.label_components(roots, *to_label) if to_label else ()
+    return ghosts, counts, coordination, *labelled
 
 
 @lockstep.task

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.md.analysis.halo import Halo
+from lockstep.apps.md.analysis.halo import Halo, swap
 from lockstep.apps.md.analysis.kernels import Array, inner, kernel
 
 
@@ -29,18 +29,20 @@ class Census(NamedTuple):
 
 
 def declare_clusters(
-    step: lockstep.AnalysisStep, ids: Any, roots: Any, halo: Any, border_rows: Any, per_atom: bool
+    step: lockstep.AnalysisStep, ids: Any, labelled: list[Any], halo: Any, per_atom: bool
 ) -> Any:
-    """Publishes the sizes. With `per_atom`, returns blocks of each atom's cluster and its size."""
-    components, border_labels = label_components(ids, roots, border_rows)
-    census = take_census(components, halo, step.exchange(border_labels))
+    """Publishes the sizes. With `per_atom`, returns blocks of each atom's cluster and its size.
+
+    `labelled` is what `label_components` returned.
+    """
+    components, border_labels = labelled
+    census = take_census(components, halo, swap(step, border_labels))
     values, joined = resolve_clusters(step.reduce(merge_censuses, census))
     step.publish_all(values)
     return clusters_of_atoms(components, step.broadcast(joined), ids) if per_atom else ()
 
 
-@lockstep.task(outputs=2)
-def label_components(ids: Array, roots: Array, border_rows: Array) -> tuple[Components, Array]:
+def label_components(roots: Array, ids: Array, border_rows: Array) -> tuple[Components, Array]:
     owned = len(ids)
     [firsts] = (roots[:owned] == np.arange(owned)).nonzero()
     numbers = np.full(len(roots), -1)

@@ -11,7 +11,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis.halo import join_records
+from lockstep.apps.md.analysis.halo import join_records, swap
 from lockstep.apps.md.analysis.kernels import Array
 from lockstep.apps.md.snapshot import Vector
 
@@ -23,8 +23,8 @@ def declare_displacement(step: lockstep.AnalysisStep, lengths: Vector) -> Any:
     """Publishes `msd`, and returns a block of how far each atom has moved."""
     ids = step.snapshot(snapshot.IDS)
     origins, unknown, leavers = match_origins(step.carried(ORIGINS), ids)
-    arrivals, claimed = claim_origins(step.exchange(leavers), ids, unknown)
-    strays = step.allreduce(join_records, find_strays(leavers, step.exchange(claimed)))
+    arrivals, claimed = claim_origins(swap(step, leavers), ids, unknown)
+    strays = step.allreduce(join_records, find_strays(leavers, swap(step, claimed)))
     origins, distances, sums = measure_displacement(
         origins,
         unknown,

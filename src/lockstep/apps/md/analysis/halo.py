@@ -1,13 +1,12 @@
 """Gives each partition the atoms that lie just outside it."""
 
+import functools
 from typing import Any, NamedTuple
 
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis.kernels import Array
-from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.analysis.kernels import Array, frozen, kernel
 
 Periodic = tuple[bool, bool, bool]
 
@@ -22,17 +21,10 @@ class Halo(NamedTuple):
     rows: Array  # Their places in all neighbours' borders, joined.
 
 
-def declare_halo(
-    step: lockstep.AnalysisStep, system: System, depth: float, periodic: Periodic
-) -> tuple[Any, Any]:
-    """Blocks for the halo, and for the rows of the atoms that this partition gave out."""
-    border, rows = find_border(
-        step.snapshot(snapshot.POSITIONS),
-        step.snapshot(snapshot.TYPES),
-        system.bounds(step.partition).tolist(),
-        depth,
-    )
-    return collect_halo(step.exchange(border), system.grid, step.partition, periodic), rows
+def swap(step: lockstep.AnalysisStep, block: Any) -> list[lockstep.Block]:
+    """The neighbours' blocks, each one once: a flat grid fills 26 places with 9 partitions."""
+    around = sorted(set(step.neighbours))
+    return step.exchange(block, to=around, sources=around)
 
 
 @lockstep.task(outputs=2)
@@ -51,27 +43,42 @@ def find_border(
     return border, rows
 
 
-@lockstep.task
 def collect_halo(
     borders: list[Array], grid: lockstep.Grid, partition: int, periodic: Periodic
 ) -> Halo:
+    """`borders` are from `swap`."""
+    sources, facing, wraps = _directions(grid, partition, periodic)
+    joined, firsts = join_records(*borders), np.cumsum([0, *map(len, borders)])
+    begins, ends = firsts[sources], firsts[sources + 1]
+    rows, counts = np.empty((ends - begins).sum(), np.intp), np.empty(len(sources), np.intp)
+    _choose(frozen(joined["faces"], np.uint32), begins, ends, facing, rows, counts)
+    rows = rows[: counts.sum()]
+    atoms = joined.take(rows)
+    return Halo(atoms["position"].copy(), atoms["type"].copy(), wraps.repeat(counts, axis=0), rows)
+
+
+@functools.lru_cache(maxsize=4096)
+def _directions(grid: lockstep.Grid, partition: int, periodic: Periodic) -> tuple[Array, ...]:
+    """For each of the 26: which border lies there, the bits that face us, and the wraps."""
     offsets = np.array(grid.offsets)
     wraps = (offsets + grid.cell(partition)) // grid.shape
     facing = ((offsets > 0) + 2 * (offsets < 0)) @ [1, 4, 16]
     facing[(wraps[:, np.logical_not(periodic)] != 0).any(axis=1)] = 0x80  # No atom has this bit.
-    chosen = [
-        (border["faces"] & faces == faces).nonzero()[0]
-        for border, faces in zip(borders, facing.tolist(), strict=True)
-    ]
-    atoms = join_records(*map(np.ndarray.take, borders, chosen))
-    counts = [len(each) for each in chosen]
-    firsts = np.cumsum([0, *map(len, borders[:-1])])
-    return Halo(
-        atoms["position"].copy(),
-        atoms["type"].copy(),
-        wraps.astype(np.int8).repeat(counts, axis=0),
-        np.concatenate(chosen) + firsts.repeat(counts),
-    )
+    _, sources = np.unique(grid(partition, grid.size), return_inverse=True)
+    return sources, facing, wraps.astype(np.int8)
+
+
+@kernel
+def _choose(
+    faces: Array, begins: Array, ends: Array, facing: Array, rows: Array, counts: Array
+) -> None:
+    count = 0
+    for direction in range(len(facing)):
+        before, wanted = count, facing[direction]
+        for row in range(begins[direction], ends[direction]):
+            rows[count] = row
+            count += faces[row] & wanted == wanted
+        counts[direction] = count - before
 
 
 def join_records(*parts: Array) -> Array:

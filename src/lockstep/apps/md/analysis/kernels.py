@@ -1,7 +1,7 @@
 """How the analysis compiles its loops.
 
 Numba renews a cached kernel only when the kernel's own file changes. After you edit an `inner`
-function or `lanes.py`, delete the `__pycache__` folders.
+function, delete the `__pycache__` folders.
 """
 
 from collections.abc import Callable

@@ -20,7 +20,6 @@ class PairRule(NamedTuple):
     neighbour_distance: float
 
 
-@lockstep.task(outputs=3)
 def count_pairs(
     positions: Array, halo: Halo, lengths: Vector, rule: PairRule
 ) -> tuple[Array, Array, Array]:

@@ -10,8 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lockstep.apps.md.forces import lanes
-from lockstep.apps.md.forces.lanes import WIDTH
+from lockstep.apps.md import lanes
 from lockstep.apps.md.kernel import (
     In1,
     In2,
@@ -27,6 +26,7 @@ from lockstep.apps.md.kernel import (
     unsigned,
 )
 
+WIDTH = lanes.DOUBLES
 FAR = 1e30
 _BINS_PER_POINT = 4
 _BINS_PER_CUTOFF_MAX = 12
@@ -36,10 +36,6 @@ _SLACK = 1 + 1e-9  # Rounding must never hide a pair.
 _SIDE, _HEIGHT, _COUNT, _REACH = 3, 4, 5, 8
 
 _OWN_COLUMN = 4  # Among the 3 x 3 around a point.
-_CHUNK_STARTS = np.arange(WIDTH, dtype=np.int32) * WIDTH
-_SET_BITS = np.array(
-    [sorted(range(WIDTH), key=lambda bit: ~bits >> bit & 1) for bits in range(2**WIDTH)], np.int32
-)
 
 
 class Columns(NamedTuple):
@@ -177,48 +173,49 @@ def _find_chunks(
     Sorted points look forward, into their own column and four others. Ghosts look all around.
     """
     size, count, bins = len(table[0]), signed(firsts[done]), np.empty((9, 2, WIDTH), np.int32)
-    zero, one = lanes.spread(0.0), lanes.spread(1.0)
-    across, deep = lanes.spread(frame[_COUNT]), lanes.spread(frame[_COUNT + 1])
-    top = lanes.spread(frame[_COUNT + 2])
-    per_side, per_height = lanes.spread(1 / frame[_SIDE]), lanes.spread(1 / frame[_HEIGHT])
+    zero, one = lanes.doubles(0.0), lanes.doubles(1.0)
+    across, deep = lanes.doubles(frame[_COUNT]), lanes.doubles(frame[_COUNT + 1])
+    top = lanes.doubles(frame[_COUNT + 2])
+    per_side, per_height = lanes.doubles(1 / frame[_SIDE]), lanes.doubles(1 / frame[_HEIGHT])
     # At a distance d from a column, the cutoff sphere reaches less than reach - d^2 / (2 reach).
-    limit, reach = lanes.spread((frame[_REACH] / frame[_SIDE]) ** 2), lanes.spread(frame[_REACH])
+    limit, reach = lanes.doubles((frame[_REACH] / frame[_SIDE]) ** 2), lanes.doubles(frame[_REACH])
     narrowing = reach * per_height / (limit + limit)
     for batch in range(done, size, WIDTH):
-        x = (lanes.load(table, batch) - lanes.spread(frame[0])) * per_side
-        y = (lanes.load(table, size + batch) - lanes.spread(frame[1])) * per_side
-        z = (lanes.load(table, 2 * size + batch) - lanes.spread(frame[2])) * per_height
-        first_view = 0 if batch >= starts[-1] else _OWN_COLUMN
-        for view in range(first_view, 9):
-            a = lanes.floor(x) + lanes.spread(view // 3 - 1.0)
-            b = lanes.floor(y) + lanes.spread(view % 3 - 1.0)
+        x = (lanes.load(table, batch) - lanes.doubles(frame[0])) * per_side
+        y = (lanes.load(table, size + batch) - lanes.doubles(frame[1])) * per_side
+        z = (lanes.load(table, 2 * size + batch) - lanes.doubles(frame[2])) * per_height
+        is_sorted, views = batch < starts[-1], 0
+        for view in range(_OWN_COLUMN if is_sorted else 0, 9):
+            a = lanes.floor(x) + lanes.doubles(view // 3 - 1.0)
+            b = lanes.floor(y) + lanes.doubles(view % 3 - 1.0)
             gap_x = x - lanes.clamp(x, a, a + one)
             gap_y = y - lanes.clamp(y, b, b + one)
             outside = (a - lanes.clamp(a, zero, across - one), b - lanes.clamp(b, zero, deep - one))
             gap = gap_x * gap_x + gap_y * gap_y
             half = reach * per_height - gap * narrowing
             gap = gap + outside[0] * outside[0] + outside[1] * outside[1]
+            if not lanes.less_bits(gap, limit):
+                continue  # Most ghosts face only three columns.
             bottom = (a * deep + b) * (top + one)
             low = bottom + lanes.floor(lanes.clamp(z - half, zero, top))
             high = bottom + lanes.floor(lanes.clamp(z + half + one, zero, top))
-            lanes.store_whole(bins, 2 * view * WIDTH, lanes.where_less(gap, limit, low))
-            lanes.store_whole(bins, (2 * view + 1) * WIDTH, lanes.where_less(gap, limit, high))
+            lanes.store_whole(bins, 2 * views * WIDTH, lanes.where_less(gap, limit, low))
+            lanes.store_whole(bins, (2 * views + 1) * WIDTH, lanes.where_less(gap, limit, high))
+            views += 1
         for lane in range(WIDTH):
             if count + size // WIDTH + 10 * WIDTH > len(chunks):
                 return batch
-            for view in range(first_view, 9):
+            for view in range(views):
                 begin = signed(starts[unsigned(bins[unsigned(view), 0, lane])])
                 end = signed(starts[unsigned(bins[unsigned(view), 1, lane])])
-                if view == first_view == _OWN_COLUMN:
+                if is_sorted and view == 0:
                     begin = min(batch + lane + 1, end)
                 # Usual lengths take no branch that could be mispredicted.
                 added = (end - begin + WIDTH - 1) >> 3
-                lanes.copy_shifted(chunks, count, _CHUNK_STARTS, 0, begin)
+                lanes.store_strides(chunks, count, begin)
                 if added > WIDTH:
                     for more in range(WIDTH, added, WIDTH):
-                        lanes.copy_shifted(
-                            chunks, count + more, _CHUNK_STARTS, 0, begin + more * WIDTH
-                        )
+                        lanes.store_strides(chunks, count + more, begin + more * WIDTH)
                 count += added
             firsts[unsigned(batch + lane + 1)] = count
     return size
@@ -229,14 +226,13 @@ def _list(
     table: In2, chunks: IndicesIn, cutoff: float, firsts: IndicesOut, others: IndicesOut
 ) -> None:
     """Replaces the places in `firsts`, which are in `chunks`, with places in `others`."""
-    size, limit, begin, count = table.shape[1], lanes.spread(cutoff * cutoff), 0, 0
+    size, limit, begin, count = table.shape[1], lanes.doubles(cutoff * cutoff), 0, 0
     for i in range(size):
-        x, y, z = lanes.spread(table[0, i]), lanes.spread(table[1, i]), lanes.spread(table[2, i])
+        x, y, z = lanes.doubles(table[0, i]), lanes.doubles(table[1, i]), lanes.doubles(table[2, i])
         for chunk in range(begin, firsts[i + 1]):
             j = signed(chunks[unsigned(chunk)])
             dx, dy = x - lanes.load(table, j), y - lanes.load(table, size + j)
             dz = z - lanes.load(table, 2 * size + j)
-            near = lanes.bits_less(lanes.fma(dx, dx, lanes.fma(dy, dy, dz * dz)), limit)
-            lanes.copy_shifted(others, count, _SET_BITS, signed(near) * WIDTH, j)
-            count += lanes.count_bits(near)
+            near = lanes.less_bits(lanes.fma(dx, dx, lanes.fma(dy, dy, dz * dz)), limit)
+            count = lanes.append_bits(others, count, near, j)
         begin, firsts[i + 1] = firsts[i + 1], count

@@ -6,8 +6,9 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md.forces import columns, lanes
-from lockstep.apps.md.forces.lanes import WIDTH
+from lockstep.apps.md import lanes
+from lockstep.apps.md.forces import columns
+from lockstep.apps.md.forces.columns import WIDTH
 from lockstep.apps.md.inputs.eam_files import Tables
 from lockstep.apps.md.kernel import (
     In1,
@@ -82,9 +83,9 @@ def _splines(values: Reals) -> Reals:
 @inlined
 def _locate(place: Any, intervals: int) -> tuple[Any, Any]:
     """The interval, and how far into it. Beyond the table, the last sample holds."""
-    zero = lanes.spread(0.0)
-    interval = lanes.floor(lanes.clamp(place, zero, lanes.spread(intervals - 1.0)))
-    return interval, lanes.clamp(place - interval, lanes.spread(-math.inf), lanes.spread(1.0))
+    zero = lanes.doubles(0.0)
+    interval = lanes.floor(lanes.clamp(place, zero, lanes.doubles(intervals - 1.0)))
+    return interval, lanes.clamp(place - interval, lanes.doubles(-math.inf), lanes.doubles(1.0))
 
 
 @inlined
@@ -101,15 +102,15 @@ def _cubic(cubics: Reals, first: int, rows: Any, t: Any) -> tuple[Any, Any]:
 def _reach(table: Reals, i: int, j: Any, cubics: Reals, per_dr: float) -> tuple[Any, ...]:
     """From slot `i` to slots `j`: the vector, the distance, and where that lies in `cubics`."""
     size, (kinds, _, intervals, width) = table.shape[1], cubics.shape
-    dx = lanes.look_up(table, 0, j) - lanes.spread(table[0, i])
-    dy = lanes.look_up(table, size, j) - lanes.spread(table[1, i])
-    dz = lanes.look_up(table, 2 * size, j) - lanes.spread(table[2, i])
+    dx = lanes.look_up(table, 0, j) - lanes.doubles(table[0, i])
+    dy = lanes.look_up(table, size, j) - lanes.doubles(table[1, i])
+    dz = lanes.look_up(table, 2 * size, j) - lanes.doubles(table[2, i])
     r = lanes.sqrt(lanes.fma(dx, dx, lanes.fma(dy, dy, dz * dz)))
-    rows, t = _locate(r * lanes.spread(per_dr), intervals)
+    rows, t = _locate(r * lanes.doubles(per_dr), intervals)
     if kinds > 1:
-        pair = lanes.spread(table[TYPE, i] * kinds) + lanes.look_up(table, TYPE * size, j)
-        rows = lanes.fma(pair, lanes.spread(float(intervals)), rows)
-    return dx, dy, dz, r, rows * lanes.spread(float(width)), t
+        pair = lanes.doubles(table[TYPE, i] * kinds) + lanes.look_up(table, TYPE * size, j)
+        rows = lanes.fma(pair, lanes.doubles(float(intervals)), rows)
+    return dx, dy, dz, r, rows * lanes.doubles(float(width)), t
 
 
 @Kernel
@@ -118,9 +119,9 @@ def _densities(
 ) -> None:
     lane = lanes.load(_LANE_NUMBERS, 0)
     for i in range(table.shape[1]):
-        total = lanes.spread(0.0)
+        total = lanes.doubles(0.0)
         for pair in range(firsts[i], firsts[i + 1], WIDTH):
-            j, left = lanes.load_whole(others, pair), lanes.spread(float(firsts[i + 1] - pair))
+            j, left = lanes.load_whole(others, pair), lanes.doubles(float(firsts[i + 1] - pair))
             _, _, _, _, rows, t = _reach(table, i, j, cubics, 1 / dr)
             felt = _cubic(cubics, _FELT, rows, t)[0]
             given = _cubic(cubics, _GIVEN, rows, t)[0] if len(cubics) > 1 else felt
@@ -131,13 +132,13 @@ def _densities(
 
 @Kernel
 def _embed(table: In2, density: In1, cubics: In4, drho: float, rho_max: float, out: Out2) -> None:
-    size, intervals, per_drho = table.shape[1], cubics.shape[2], lanes.spread(1 / drho)
+    size, intervals, per_drho = table.shape[1], cubics.shape[2], lanes.doubles(1 / drho)
     for i in range(0, len(density), WIDTH):
         rho, kind = lanes.load(density, i), lanes.load(table, TYPE * size + i)
         interval, t = _locate(rho * per_drho, intervals)
-        rows = lanes.fma(kind, lanes.spread(float(intervals)), interval) * lanes.spread(4.0)
+        rows = lanes.fma(kind, lanes.doubles(float(intervals)), interval) * lanes.doubles(4.0)
         value, slope = _cubic(cubics, 0, rows, t)
-        beyond = lanes.where_less(lanes.spread(rho_max), rho, rho - lanes.spread(rho_max))
+        beyond = lanes.where_less(lanes.doubles(rho_max), rho, rho - lanes.doubles(rho_max))
         lanes.store(out, i, slope * per_drho)
         lanes.store(out, size + i, lanes.fma(slope * per_drho, beyond, value))
 
@@ -146,19 +147,19 @@ def _embed(table: In2, density: In1, cubics: In4, drho: float, rho_max: float, o
 def _forces(
     table: In2, firsts: IndicesIn, others: IndicesIn, cubics: In4, dr: float, out: Out2
 ) -> None:
-    size, lane, half = table.shape[1], lanes.load(_LANE_NUMBERS, 0), lanes.spread(0.5)
+    size, lane, half = table.shape[1], lanes.load(_LANE_NUMBERS, 0), lanes.doubles(0.5)
     for i in range(size):
-        fx = fy = fz = lanes.spread(0.0)
+        fx = fy = fz = lanes.doubles(0.0)
         for pair in range(firsts[i], firsts[i + 1], WIDTH):
-            j, left = lanes.load_whole(others, pair), lanes.spread(float(firsts[i + 1] - pair))
+            j, left = lanes.load_whole(others, pair), lanes.doubles(float(firsts[i + 1] - pair))
             dx, dy, dz, r, rows, t = _reach(table, i, j, cubics, 1 / dr)
             felt = _cubic(cubics, _FELT, rows, t)[1]
             given = _cubic(cubics, _GIVEN, rows, t)[1] if len(cubics) > 1 else felt
             product, rise = _cubic(cubics, _PAIR, rows, t)
-            per_r = lanes.spread(1.0) / r
-            rise = lanes.fma(lanes.spread(table[SLOPE, i]), felt, rise * per_r)
+            per_r = lanes.doubles(1.0) / r
+            rise = lanes.fma(lanes.doubles(table[SLOPE, i]), felt, rise * per_r)
             rise = lanes.fma(lanes.look_up(table, SLOPE * size, j), given, rise)
-            force = product * per_r * per_r - rise * lanes.spread(1 / dr)
+            force = product * per_r * per_r - rise * lanes.doubles(1 / dr)
             push = lanes.where_less(lane, left, force * per_r)
             dx, dy, dz = dx * push, dy * push, dz * push
             fx, fy, fz = fx + dx, fy + dy, fz + dz

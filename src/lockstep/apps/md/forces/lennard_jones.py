@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from lockstep.apps.md.forces import columns, lanes
+from lockstep.apps.md import lanes
+from lockstep.apps.md.forces import columns
 from lockstep.apps.md.kernel import (
     In2,
     In3,
@@ -47,13 +48,13 @@ def _add(out: Reals, index: int, values: float) -> None:
 @Kernel
 def _forces(table: In2, firsts: IndicesIn, chunks: IndicesIn, terms: In3, out: Out2) -> None:
     size, kinds, tally = table.shape[1], len(terms), len(out) == TALLY
-    zero, half, one = lanes.spread(0.0), lanes.spread(0.5), lanes.spread(1.0)
-    repulsion, attraction = lanes.spread(terms[0, 0, 0]), lanes.spread(terms[0, 1, 0])
-    limit = lanes.spread(terms[0, 2, 0])
+    zero, half, one = lanes.doubles(0.0), lanes.doubles(0.5), lanes.doubles(1.0)
+    repulsion, attraction = lanes.doubles(terms[0, 0, 0]), lanes.doubles(terms[0, 1, 0])
+    limit = lanes.doubles(terms[0, 2, 0])
     for i in range(size):
         if firsts[i] == firsts[i + 1]:
             continue
-        x, y, z = lanes.spread(table[0, i]), lanes.spread(table[1, i]), lanes.spread(table[2, i])
+        x, y, z = lanes.doubles(table[0, i]), lanes.doubles(table[1, i]), lanes.doubles(table[2, i])
         fx = fy = fz = energy = virial = pairs = zero
         for chunk in range(unsigned(firsts[i]), unsigned(firsts[i + 1])):
             j = signed(chunks[chunk])
@@ -75,7 +76,7 @@ def _forces(table: In2, firsts: IndicesIn, chunks: IndicesIn, terms: In3, out: O
             _add(out, size + j, dy)
             _add(out, 2 * size + j, dz)
             if tally:
-                share = lanes.fma(attraction, per_r6, work) * lanes.spread(1 / 24)
+                share = lanes.fma(attraction, per_r6, work) * lanes.doubles(1 / 24)
                 near = lanes.where_less(r2, limit, half)
                 energy, virial, pairs = energy + share, virial + work * half, pairs + near
                 _add(out, ENERGY * size + j, share)

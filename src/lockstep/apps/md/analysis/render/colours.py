@@ -78,11 +78,13 @@ class Colouring:
         if self._by == "cluster":
             return paint_clusters(values["cluster"], values["cluster_size"], self._palette)
         source = self._function.declare(values) if self._function else values[self.needs[0]]
+        if self._range:
+            return paint_in_range(
+                source, self._by, values[snapshot.IDS], self._range, self._palette
+            )
         numbers, extremes = numbers_of(source, self._by, values[snapshot.IDS])
-        limits: Any = self._range
-        if limits is None:
-            limits = step.allreduce(widen, extremes)
-            step.publish("colour_range", limits)
+        limits = step.allreduce(widen, extremes)
+        step.publish("colour_range", limits)
         return paint_numbers(numbers, limits, self._palette)
 
 
@@ -141,6 +143,13 @@ def numbers_of(source: Any, by: str, ids: Array) -> tuple[Array, tuple[float, fl
 
 def widen(a: tuple[float, float], b: tuple[float, float]) -> tuple[float, float]:
     return min(a[0], b[0]), max(a[1], b[1])
+
+
+@lockstep.task
+def paint_in_range(
+    source: Any, by: str, ids: Array, limits: tuple[float, float], palette: Array
+) -> Any:
+    return paint_numbers(numbers_of(source, by, ids)[0], limits, palette)
 
 
 @lockstep.task

@@ -49,7 +49,7 @@ class Renderer:
         areas = _screen_areas(self.camera, system, max(self._radii))
         tiles = self._declare_tiles(step, areas[step.partition], halo, colours)
         box = (system.origin, system.lengths) if self._outline else None
-        finished = {}
+        finished = []
         for number, band in enumerate(self.bands):
             [members] = ((areas[:, 0, 1] < band.bottom) & (areas[:, 1, 1] > band.top)).nonzero()
             # Roots differ from band to band, to spread the work.
@@ -59,8 +59,12 @@ class Renderer:
             if step.partition in team:
                 merged = _composite(step, band, team, tiles.get(band, []))
                 if step.partition == team[0]:
-                    finished[band.top] = finish_band(merged, band, self.camera, self.look, box)
-        step.publish("frame", join_bands(step.gather(finished), self.camera))
+                    done = finish_band(merged, band, self.camera, self.look, box)
+                    step.send(("finished", band.top), done, 0)
+            if step.partition == 0:
+                finished.append(step.receive(("finished", band.top), team[0]))
+        if step.partition == 0:
+            step.publish("frame", join_bands(finished, self.camera))
 
     def cut(self, positions: Array, area: Array) -> list[int]:
         """The rows at which to cut a partition's tile into tasks. Dense rows make thin strips."""
@@ -205,7 +209,5 @@ def finish_band(
 
 
 @lockstep.task
-def join_bands(partitions: list[dict[int, png.Compressed]], camera: Camera) -> lockstep.File:
-    bands = sorted(each for bands in partitions for each in bands.items())
-    data = png.assemble([band for _, band in bands], camera.width, camera.height)
-    return lockstep.File(data, ".png")
+def join_bands(bands: list[png.Compressed], camera: Camera) -> lockstep.File:
+    return lockstep.File(png.assemble(bands, camera.width, camera.height), ".png")

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.md.analysis import lanes
+from lockstep.apps.md import lanes
 from lockstep.apps.md.analysis.cells import Cells, counting_sort, sort_into_cells
 from lockstep.apps.md.analysis.kernels import Array, frozen, inner, kernel
 from lockstep.apps.md.analysis.render.camera import Camera
@@ -35,7 +35,7 @@ SQUARE = 32
 _PACKET = 4
 _ACROSS = SQUARE // _PACKET
 _DEPTH_BUCKETS = 1024
-_LANE_PIXELS = np.array(np.divmod(np.arange(lanes.WIDTH), _PACKET)[::-1], F)
+_LANE_PIXELS = np.array(np.divmod(np.arange(lanes.FLOATS), _PACKET)[::-1], F)
 
 
 class Look(NamedTuple):
@@ -101,9 +101,9 @@ def trace(spheres: Array, camera: Camera, look: Look, cuts: list[int]) -> list[A
     order, starts = counting_sort(squares, columns * len(rows))
     members = members[order]
 
-    rays = np.empty((2, _ACROSS**2, look.samples * lanes.WIDTH), F)
+    rays = np.empty((2, _ACROSS**2, look.samples * lanes.FLOATS), F)
     seen = np.empty(np.diff(starts).max(), np.bool_)
-    square = _Square(rays[0], rays[1], np.empty(_ACROSS**2, F), np.empty(lanes.WIDTH, int), seen)
+    square = _Square(rays[0], rays[1], np.empty(_ACROSS**2, F), np.empty(lanes.FLOATS, int), seen)
     lighting = make_lighting(look.occlusion_distance, len(spheres))
     scene = (spheres, boxes, cells, lens, square, lighting)
     room = np.empty((columns * SQUARE**2 * look.samples, 3), np.uint32)
@@ -184,16 +184,16 @@ def _trace_row(
     fragments: Array,
 ) -> np.int64:
     count = np.int64(0)
-    rays = len(lens.offsets) * lanes.WIDTH
+    rays = len(lens.offsets) * lanes.FLOATS
     for column in range((lens.width + SQUARE - 1) // SQUARE):
         first, listed = starts[column], starts[column + 1] - starts[column]
         if listed == 0:
             continue
         for packet in range(_ACROSS**2):
             square.furthest[packet] = np.inf
-            for ray in range(0, rays, lanes.WIDTH):
-                lanes.store(square.depth, packet, ray, lanes.fill(np.inf))
-                lanes.store(square.nearest, packet, ray, lanes.fill(-1))
+            for ray in range(0, rays, lanes.FLOATS):
+                lanes.store_at(square.depth, packet, ray, lanes.floats(np.inf))
+                lanes.store_at(square.nearest, packet, ray, lanes.floats(-1))
         x0, y0 = column * _ACROSS, top // _PACKET
         for lighting_pass in range(2):
             for place in range(listed):
@@ -253,21 +253,21 @@ def _intersect(
     y: int,
 ) -> None:
     sphere = np.int64(members[first + place])
-    xs = lanes.load(lens.lane_pixels, 0, 0) + x * _PACKET
-    ys = lanes.load(lens.lane_pixels, 1, 0) + y * _PACKET
-    furthest = lanes.fill(0)
+    xs = lanes.load_at(lens.lane_pixels, 0, 0) + x * _PACKET
+    ys = lanes.load_at(lens.lane_pixels, 1, 0) + y * _PACKET
+    furthest = lanes.floats(0)
     won = 0
     for sample in range(len(lens.offsets)):
-        ray = sample * lanes.WIDTH
+        ray = sample * lanes.FLOATS
         dx, dy = lens.offsets[sample, 0], lens.offsets[sample, 1]
         _, _, z, inside = _cast(spheres, sphere, lens, xs + dx, ys + dy)
         depth = lanes.if_less(0, inside, z + spheres[sphere, Z], np.nan)
-        before, nearest = lanes.load(square.depth, packet, ray), square.nearest
-        lanes.store(
+        before, nearest = lanes.load_at(square.depth, packet, ray), square.nearest
+        lanes.store_at(
             nearest,
             packet,
             ray,
-            lanes.if_less(depth, before, place, lanes.load(nearest, packet, ray)),
+            lanes.if_less(depth, before, place, lanes.load_at(nearest, packet, ray)),
         )
         ties = lanes.equal_bits(depth, before)
         won |= ties | lanes.less_bits(depth, before)
@@ -280,7 +280,7 @@ def _intersect(
             if spheres[sphere, axis] < spheres[rival, axis]:
                 nearest[packet, at] = place
         depth = lanes.minimum(depth, before)
-        lanes.store(square.depth, packet, ray, depth)
+        lanes.store_at(square.depth, packet, ray, depth)
         furthest = lanes.maximum(furthest, depth)
     if won:
         square.seen[place] = True
@@ -291,8 +291,8 @@ def _intersect(
 def _find_pixels(square: _Square, packet: int, place: int) -> int:
     """Bits for the pixels in which a sphere shows. `masks` gets those bits for each sample."""
     pixels = 0
-    for sample in range(square.nearest.shape[1] // lanes.WIDTH):
-        bits = lanes.equal_bits(lanes.load(square.nearest, packet, sample * lanes.WIDTH), place)
+    for sample in range(square.nearest.shape[1] // lanes.FLOATS):
+        bits = lanes.equal_bits(lanes.load_at(square.nearest, packet, sample * lanes.FLOATS), place)
         square.masks[sample] = bits
         pixels |= bits
     return pixels
@@ -310,10 +310,10 @@ def _light(
     count: int,
 ) -> int:
     lighting, blockers, masks, pixels = light
-    xs = lanes.load(lens.lane_pixels, 0, 0) + x * _PACKET
-    ys = lanes.load(lens.lane_pixels, 1, 0) + y * _PACKET
+    xs = lanes.load_at(lens.lane_pixels, 0, 0) + x * _PACKET
+    ys = lanes.load_at(lens.lane_pixels, 1, 0) + y * _PACKET
     # The mean normal of all samples on the sphere, hidden or not: what hides them may be unknown.
-    nx = ny = nz = lanes.fill(0)
+    nx = ny = nz = lanes.floats(0)
     for sample in range(len(lens.offsets)):
         dx, dy = lens.offsets[sample, 0], lens.offsets[sample, 1]
         a, b, c, inside = _cast(spheres, sphere, lens, xs + dx, ys + dy)

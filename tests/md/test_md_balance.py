@@ -1,0 +1,134 @@
+"""Domains that follow the density: the same physics and the same pieces, with even work."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+import lockstep
+from lockstep.apps.md import balance, domains, simulation
+from tests.md.harness import (
+    INSTANT,
+    brute_force,
+    droplet_in_gas,
+    error,
+    load,
+    potential_file,
+    run,
+    write_data,
+)
+from tests.md_analysis.scenes import system_of
+
+TIMESTEPS = 10
+
+
+@pytest.fixture
+def plans(monkeypatch):
+    """The plans that partition 0 has followed, or `None` for a step in cells."""
+    seen, planned = [], balance.Balancer.planned
+
+    def spy(self, step):
+        plan = planned(self, step)
+        seen.extend([plan] * (step.partition == 0))
+        return plan
+
+    monkeypatch.setattr(balance.Balancer, "planned", spy)
+    return seen
+
+
+def droplet(folder, **shape):
+    name = write_data(folder / "start.data", *droplet_in_gas(**shape), origin=-7.3)
+    return {"input": name, "timesteps_per_step": TIMESTEPS}
+
+
+@pytest.mark.parametrize("grid", [[2, 1, 1], [1, 3, 1], [3, 1, 2], [4, 3, 1], [3, 3, 2]])
+def test_domains_find_every_pair(tmp_path, monkeypatch, plans, grid):
+    monkeypatch.setattr(balance, "_GAIN_MIN", 0.1)
+    [ours] = run(tmp_path, **droplet(tmp_path, centre=(0.25, 0.1, 0.9)), dt=INSTANT, grid=grid)
+    forces, energies, _ = brute_force(*droplet_in_gas(centre=(0.25, 0.1, 0.9)), 2.5)
+    assert all(plans)
+    assert error(ours.velocities / INSTANT / TIMESTEPS, forces) < 1e-11
+    assert error(ours.energies, energies) < 1e-11
+    assert ours.potential_energy == pytest.approx(energies.sum(), rel=1e-11)
+
+
+@pytest.mark.parametrize("kind", ["langevin", "csvr", "eam"])
+def test_the_trajectory_is_that_of_one_partition(tmp_path, monkeypatch, plans, kind):
+    if kind == "eam":
+        keys = droplet(tmp_path, spacing=3.615) | {"eam": potential_file("Cu_u3.eam")}
+        keys |= {"initial_temperature": 3000, "dt": 0.004}
+    else:
+        keys = droplet(tmp_path) | {"thermostat": {"kind": kind, "temperature": 3, "damping": 1}}
+    *_, whole = run(tmp_path, **keys, steps=4, grid=[1, 1, 1])
+    plans.clear()
+    monkeypatch.setattr(simulation, "_SLAB_COST", 2500)
+    *_, divided = run(tmp_path, **keys, steps=4, grid=[3, 2, 2])
+    assert all(plans)
+    assert np.array_equal(whole.images, divided.images)
+    assert error(whole.positions, divided.positions) < 1e-11
+    assert error(whole.velocities, divided.velocities) < 1e-9
+    assert divided.pressure == pytest.approx(whole.pressure, rel=1e-9)
+
+
+def test_a_cloud_that_flies_and_spreads_is_followed_and_stays_in_its_cells(tmp_path, plans):
+    random, lengths = np.random.default_rng(3), np.array([64.0, 48, 4])
+    positions = random.integers(0, 112, (400, 3)) / 8 % lengths  # Some land exactly on faces.
+    positions[:, 0] += np.arange(400) / 2**20  # So that no two ever coincide.
+    velocities = random.integers(-4, 5, (400, 3)) / 8 + [0.25, 0, 0]
+    (tmp_path / "ideal.py").write_text("def pair(r):\n    return 0 * r, 0 * r\n")
+    name = write_data(tmp_path / "gas.data", positions, lengths, velocities=velocities)
+    keys = {"input": name, "force": "ideal.py:pair", "cutoff": 2.5, "grid": [4, 3, 1], "dt": 1.0}
+    keys |= {"steps": 5, "timesteps_per_step": 9}
+    for step in run(tmp_path, **keys):
+        unwrapped = step.positions + step.images * lengths
+        assert np.array_equal(unwrapped, positions + velocities * step.timestep)
+    assert plans[0].domains.bounds(0)[1, 0] < plans[3].domains.bounds(0)[1, 0]
+
+    def analyse(step):
+        low, high = system_of(lengths, keys["grid"]).bounds(step.partition)
+        saved = step.snapshot("positions").value
+        assert ((low <= saved) & (saved < high)).all()
+
+    program = dataclasses.replace(load(tmp_path, **keys), analyse=analyse)
+    assert len(list(lockstep.run_inline(program))) == 5
+
+
+def test_a_piece_without_a_plan_goes_on_in_its_cell(tmp_path, monkeypatch, plans):
+    keys = droplet(tmp_path) | {"initial_temperature": 1, "steps": 4, "grid": [3, 2, 2]}
+    *_, expected = run(tmp_path, **keys)
+    plans.clear()
+    declare = balance.Balancer.declare
+    monkeypatch.setattr(
+        balance.Balancer,
+        "declare",
+        lambda self, step, at: step.number % 2 or declare(self, step, at),
+    )
+    *_, resumed = run(tmp_path, **keys)
+    assert [plan is not None for plan in plans] == [False, True, False, True]
+    assert error(resumed.positions, expected.positions) < 1e-11
+
+
+def test_a_cloud_is_shared_evenly(tmp_path, plans):
+    random = np.random.default_rng(1)
+    sites = np.indices((70, 70, 30)).reshape(3, -1).T + 0.5
+    density = 0.02 + 0.6 * np.exp(-((sites[:, :2] - [20, 45]) ** 2).sum(axis=1) / 200)
+    positions = sites[random.random(len(sites)) < density] * 1.2
+    name = write_data(tmp_path / "cloud.data", positions, [84.0, 84, 36])
+    [step] = run(tmp_path, input=name, timesteps_per_step=8, dt=INSTANT, grid=[4, 4, 1])
+
+    def busiest(division):
+        boxes = map(division.bounds, range(16))
+        counts = [((a <= step.positions) & (step.positions < b)).all(1).sum() for a, b in boxes]
+        assert sum(counts) == step.atoms
+        return max(counts) / np.mean(counts)
+
+    [plan] = plans
+    assert busiest(domains.cells(plan.domains.system)) > 4
+    assert busiest(plan.domains) < 1.4
+    assert plan.costs.max() < 1.15 * plan.costs.mean()
+
+
+def test_a_uniform_liquid_stays_in_its_cells(tmp_path, plans):
+    lattice = {"cells": 12, "density": 0.8442}
+    run(tmp_path, lattice=lattice, initial_temperature=2, steps=3, timesteps_per_step=8)
+    assert plans == [None] * 3
