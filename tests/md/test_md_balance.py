@@ -82,7 +82,7 @@ def test_a_cloud_that_flies_and_spreads_is_followed_and_stays_in_its_cells(tmp_p
     for step in run(tmp_path, **keys):
         unwrapped = step.positions + step.images * lengths
         assert np.array_equal(unwrapped, positions + velocities * step.timestep)
-    assert plans[0].domains.bounds(0)[1, 0] < plans[3].domains.bounds(0)[1, 0]
+    assert plans[0].domains.bounds(6)[1, 0] < plans[3].domains.bounds(6)[1, 0]
 
     def analyse(step):
         low, high = system_of(lengths, keys["grid"]).bounds(step.partition)
