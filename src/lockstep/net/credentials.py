@@ -15,6 +15,7 @@ from typing import Any
 from lockstep.errors import LockstepError
 
 _CERTIFICATE = re.compile(r"-----BEGIN CERTIFICATE-----.+?-----END CERTIFICATE-----", re.DOTALL)
+_NO_ROLE = "the other side's certificate names no role"
 
 
 class Role(StrEnum):
@@ -83,7 +84,13 @@ def identity_of(connection: ssl.SSLObject | ssl.SSLSocket) -> Identity:
     certificate: Any = connection.getpeercert()
     try:
         subject = dict(pair for part in certificate["subject"] for pair in part)
-        role = Role(subject["organizationalUnitName"])
-        return Identity(role, subject["commonName"], certificate["serialNumber"])
-    except (KeyError, TypeError, ValueError):
-        raise WrongPeer("the other side's certificate names no role") from None
+        fields = subject["organizationalUnitName"], subject["commonName"]
+        return identity_from(*fields, certificate["serialNumber"])
+    except (KeyError, TypeError):
+        raise WrongPeer(_NO_ROLE) from None
+
+
+def identity_from(role: str, name: str, serial: str) -> Identity:
+    if role not in tuple(Role) or not name:
+        raise WrongPeer(_NO_ROLE)
+    return Identity(Role(role), name, serial)

@@ -8,6 +8,8 @@ from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Key
 from lockstep.vault.run import Respond
 
+_SLICE_BYTES = 8 << 20  # Each costs a turn at the GIL, and no memory.
+
 
 @dataclass(eq=False, slots=True)
 class Job:
@@ -31,5 +33,5 @@ class Job:
         assert self.blobs is not None
         for blob in self.blobs.values():
             data = arena[blob.offset : blob.offset + blob.nbytes]
-            for start in range(0, len(data), CHUNK_BYTES):
-                yield data[start : start + CHUNK_BYTES]
+            for start in range(0, len(data), _SLICE_BYTES):
+                yield data[start : start + _SLICE_BYTES]

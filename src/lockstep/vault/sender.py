@@ -10,6 +10,7 @@ import time
 from dataclasses import dataclass
 
 from lockstep.errors import LockstepError
+from lockstep.net import streams
 from lockstep.net.credentials import Credential, Role, WrongPeer
 from lockstep.net.frames import Codec, ProtocolError, frame
 from lockstep.net.vault_client import check_welcome
@@ -189,14 +190,14 @@ class Sender:
                 link, _ = self._idle.popitem()
                 self._busy[link] = time.monotonic()
                 return link
-        context = self._outlet.credential.client_context()
-        link = Wire(_connect(self._target), context, _REPLIES, server=False)
+        secure = streams.opener(self._outlet.credential, server=False)
+        link = Wire(_connect(self._target), secure, _REPLIES)
         try:
             with self._lock:
                 if not self._pending:
                     raise ConnectionAbortedError("nothing is left to send")
                 self._busy[link] = time.monotonic()
-            peer = link.shake_hands()
+            peer = link.stream.shake_hands()
             self._serial = peer.serial
             if peer.role is not Role.NODE or peer.serial in self._outlet.revoked:
                 raise WrongPeer("it has no valid credential of a node")

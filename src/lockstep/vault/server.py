@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 
 from lockstep.errors import LockstepError
-from lockstep.net import tls
+from lockstep.net import streams, tls
 from lockstep.net.credentials import Credential, Identity, Role
 from lockstep.net.frames import REQUEST_BYTES_MAX, Codec
 from lockstep.protocol import bulk
@@ -37,7 +37,7 @@ class Server:
         announce: Callable[[list[Copy]], None],
         on_request: Callable[[], None],
     ) -> None:
-        self._context = credential.server_context()
+        self._secure = streams.opener(credential, server=True)
         self._disk = disk
         self._revoked = revoked
         self._announce = announce
@@ -70,7 +70,7 @@ class Server:
 
     def _accept(self) -> None:
         connection, _ = self._listener.accept()
-        wire = Wire(connection, self._context, _FROM_USERS, server=True)
+        wire = Wire(connection, self._secure, _FROM_USERS)
         with self._lock:
             self._strangers[wire] = None
             if len(self._strangers) > _STRANGERS_MAX:
@@ -82,8 +82,8 @@ class Server:
         visit = None
         try:
             tls.tune(wire.socket, _TIMEOUT_S)
-            wire.socket.settimeout(_TIMEOUT_S)
-            visit = Visit(wire, wire.shake_hands(), self._disk, self._announce)
+            wire.stream.set_timeout(_TIMEOUT_S)
+            visit = Visit(wire, wire.stream.shake_hands(), self._disk, self._announce)
             self._admit(visit)
             wire.send(bulk.Welcome(self._disk.node))
             while True:
@@ -110,7 +110,7 @@ class Server:
             self._visits.add(visit)
         if visit.peer.role is Role.NODE:
             visit.wire.codec = _FROM_NODES
-            visit.wire.socket.settimeout(None)
+            visit.wire.stream.set_timeout(None)
 
     def _check(self, peer: Identity) -> None:
         if peer.serial in self._revoked:

@@ -1,0 +1,206 @@
+"""Blocking TLS 1.3 for bulk bytes, which keeps clear of the GIL.
+
+Python's `ssl` takes the GIL back after each 16 KiB record, so threads together move no more than
+one does. OpenSSL's own filters loop over the records of a whole megabyte instead:
+
+    buffer (gathers records) - TLS - buffer (gathers system calls) - socket
+
+See journal/bulk-transfers.md. The other side sees ordinary TLS.
+"""
+
+import ctypes
+import errno
+import functools
+import os
+import socket
+import ssl
+import struct
+from collections.abc import Callable
+from typing import Any, Protocol
+
+from lockstep.errors import LockstepError
+from lockstep.net import libssl
+from lockstep.net.credentials import Credential, Identity, identity_from, identity_of
+from lockstep.net.libssl import lib
+from lockstep.protocol.bulk import Chunk
+
+_BURST_BYTES = 1 << 18
+_CALL_BYTES_MAX = 1 << 30
+_REKEY_BYTES = 64 << 30
+"""AES-GCM is rated for about 360 GiB under one key (RFC 8446, 5.5), and a link lasts for days."""
+
+
+class Stream(Protocol):
+    """For one thread. A link that fails raises `OSError`. The caller closes the socket last."""
+
+    def set_timeout(self, seconds: float | None) -> None: ...
+
+    def shake_hands(self) -> Identity: ...
+
+    def write(self, data: Chunk) -> None: ...
+
+    def flush(self) -> None: ...
+
+    def fill(self, buffer: memoryview) -> None: ...
+
+    def close(self) -> None: ...
+
+
+def opener(credential: Credential, server: bool) -> Callable[[socket.socket], Stream]:
+    if lib is None:
+        context = credential.server_context() if server else credential.client_context()
+        return functools.partial(PortableStream, context, server)
+    return functools.partial(NativeStream, _context(credential), server)
+
+
+class NativeStream:
+    def __init__(self, context: int, server: bool, connection: socket.socket) -> None:
+        connection.setblocking(True)
+        self._socket = connection
+        self._until_rekey = _REKEY_BYTES
+        self._session = ctypes.c_void_p()
+        self._chain = None
+        try:
+            self._push(lib.BIO_new_socket(connection.fileno(), False))
+            self._push(lib.BIO_new(lib.BIO_f_buffer()))
+            lib.BIO_ctrl(self._chain, libssl.BIO_C_SET_BUFF_SIZE, _BURST_BYTES, None)
+            self._push(lib.BIO_new_ssl(context, not server))
+            lib.BIO_ctrl(self._chain, libssl.BIO_C_GET_SSL, 0, ctypes.byref(self._session))
+            self._push(lib.BIO_new(lib.BIO_f_buffer()))
+        except OSError:
+            self.close()
+            raise
+
+    def set_timeout(self, seconds: float | None) -> None:
+        span = struct.pack("ll", *divmod(int((seconds or 0) * 1e6), 1_000_000))
+        for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
+            self._socket.setsockopt(socket.SOL_SOCKET, option, span)
+
+    def shake_hands(self) -> Identity:
+        self._call(lib.BIO_ctrl, libssl.BIO_C_DO_STATE_MACHINE, 0, None)
+        self.flush()
+        certificate = lib.OPENSSL_sk_value(lib.SSL_get0_verified_chain(self._session), 0)
+        if not certificate:
+            raise ConnectionResetError("the other side has no valid certificate")
+        role = _subject(certificate, libssl.NID_ORGANIZATIONAL_UNIT)
+        name = _subject(certificate, libssl.NID_COMMON_NAME)
+        return identity_from(role, name, _serial(certificate))
+
+    def write(self, data: Chunk) -> None:
+        self._until_rekey -= len(data)
+        if self._until_rekey < 0 and self._chain:
+            self._until_rekey = _REKEY_BYTES
+            lib.SSL_key_update(self._session, 0)
+        self._transfer(lib.BIO_write, data)
+
+    def flush(self) -> None:
+        self._call(lib.BIO_ctrl, libssl.BIO_CTRL_FLUSH, 0, None)
+
+    def fill(self, buffer: memoryview) -> None:
+        self._transfer(lib.BIO_read, buffer)
+
+    def close(self) -> None:
+        chain, self._chain = self._chain, None
+        lib.BIO_free_all(chain)
+
+    def _push(self, bio: int | None) -> None:
+        if not bio:
+            raise OSError(errno.ENOMEM, f"OpenSSL could not open a link: {libssl.take_error()}")
+        self._chain = lib.BIO_push(bio, self._chain) if self._chain else bio
+
+    def _transfer(self, function: Any, data: Chunk) -> None:
+        while data:
+            count = self._call(function, _pointer(data), min(len(data), _CALL_BYTES_MAX))
+            data = memoryview(data)[count:]
+
+    def _call(self, function: Any, *arguments: object) -> int:
+        while self._chain:
+            ctypes.set_errno(0)
+            count: int = function(self._chain, *arguments)
+            if count > 0:
+                return count
+            number, reason = ctypes.get_errno(), libssl.take_error()
+            if number == errno.EAGAIN:
+                raise TimeoutError("the other side is silent")
+            if number != errno.EINTR:
+                if number:
+                    raise OSError(number, os.strerror(number))
+                raise ConnectionResetError(reason or "the other side closed the link")
+        raise ConnectionAbortedError("the link is closed")
+
+
+class PortableStream:
+    """Where OpenSSL cannot be called directly. All links together then get about one core."""
+
+    def __init__(self, context: ssl.SSLContext, server: bool, connection: socket.socket) -> None:
+        connection.setblocking(True)
+        self._socket = context.wrap_socket(connection.dup(), server, do_handshake_on_connect=False)
+        self.set_timeout = self._socket.settimeout
+        self.write = self._socket.sendall
+        self.close = self._socket.close
+
+    def shake_hands(self) -> Identity:
+        self._socket.do_handshake()
+        return identity_of(self._socket)
+
+    def flush(self) -> None:
+        pass
+
+    def fill(self, buffer: memoryview) -> None:
+        while buffer:
+            if not (count := self._socket.recv_into(buffer)):
+                raise ConnectionResetError("the other side closed the link")
+            buffer = buffer[count:]
+
+
+def _pointer(data: Chunk) -> object:
+    if isinstance(data, bytes) or memoryview(data).readonly:
+        return bytes(data)
+    return ctypes.byref(ctypes.c_char.from_buffer(data))
+
+
+@functools.cache
+def _context(credential: Credential) -> int:
+    """The same demands as in `Credential`: TLS 1.3, and a certificate from one of the roots."""
+    context: int = lib.SSL_CTX_new(lib.TLS_method())
+    path, roots = os.fsencode(credential.path), credential.roots()
+    if not (
+        context
+        and lib.SSL_CTX_ctrl(
+            context, libssl.SSL_CTRL_SET_MIN_PROTO_VERSION, ssl.TLSVersion.TLSv1_3, None
+        )
+        and lib.SSL_CTX_use_certificate_chain_file(context, path)
+        and lib.SSL_CTX_use_PrivateKey_file(context, path, libssl.SSL_FILETYPE_PEM)
+        and roots
+        and all(_trust(context, root.encode()) for root in roots)
+    ):
+        libssl.take_error()
+        raise LockstepError(f"{credential.path} is not a Lockstep credential")
+    demand = libssl.SSL_VERIFY_PEER | libssl.SSL_VERIFY_FAIL_IF_NO_PEER_CERT
+    lib.SSL_CTX_set_verify(context, demand, None)
+    lib.SSL_CTX_set_num_tickets(context, 0)
+    lib.SSL_CTX_set_quiet_shutdown(context, True)  # Closing must never wait for the other side.
+    return context
+
+
+def _trust(context: int, pem: bytes) -> bool:
+    source = lib.BIO_new_mem_buf(pem, len(pem))
+    root = lib.PEM_read_bio_X509(source, None, None, None)
+    trusted = root and lib.X509_STORE_add_cert(lib.SSL_CTX_get_cert_store(context), root)
+    lib.X509_free(root)
+    lib.BIO_free_all(source)
+    return bool(trusted)
+
+
+def _subject(certificate: int, field: int) -> str:
+    text = ctypes.create_string_buffer(1024)
+    lib.X509_NAME_get_text_by_NID(lib.X509_get_subject_name(certificate), field, text, len(text))
+    return text.value.decode(errors="replace")
+
+
+def _serial(certificate: int) -> str:
+    number = lib.ASN1_INTEGER_to_BN(lib.X509_get0_serialNumber(certificate), None)
+    digits = ctypes.create_string_buffer((lib.BN_num_bits(number) + 7) // 8)
+    lib.BN_bn2bin(number, digits)
+    lib.BN_free(number)
+    return digits.raw.hex().upper()
