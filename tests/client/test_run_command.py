@@ -85,6 +85,17 @@ def test_the_same_command_resumes_after_any_stop_and_with_more_steps(cli, run_fi
     assert "sound: 95 steps" in cli("verify", out)
 
 
+def test_an_emptied_folder_takes_its_data_along_but_a_copy_does_not(cli, run_file, tmp_path):
+    out, copy, disks = tmp_path / "out", tmp_path / "copy", tmp_path / "disks"
+    cli("run", run_file(2), *SMALL, "--out", out, "--data", disks)
+    [data] = disks.iterdir()
+    subprocess.run(["cp", "-a", out, copy], check=True)
+    for emptied, left in ((copy, [data]), (out, [])):
+        subprocess.run("rm -r *", shell=True, cwd=emptied, check=True)
+        cli("run", run_file(2), *SMALL, "--out", emptied)
+        assert list(disks.iterdir()) == left
+
+
 def test_a_corrected_program_goes_on_from_where_it_failed(cli, tmp_path):
     path, out = tmp_path / "counter.py", tmp_path / "out"
     path.write_text(COUNTER.format(expression="total + 0 // (step - 5)"))
