@@ -1,5 +1,6 @@
 import itertools
 import json
+import time
 from contextlib import contextmanager
 
 import click
@@ -18,6 +19,12 @@ TALKER = lockstep.Program(
     partitions=1,
     steps=2,
 )
+
+
+@lockstep.task
+def nap():
+    time.sleep(0.5)
+    return b""
 
 
 @contextmanager
@@ -82,6 +89,21 @@ def test_a_reader_outlives_a_frozen_leader_and_a_frozen_store(run_file, tmp_path
             for process in frozen:
                 process.resume()
     assert seen == list(lockstep.run_inline(path))
+
+
+def test_a_checkpoint_of_a_cancelled_run_waits_until_the_disks_are_searched(tmp_path):
+    slow = lockstep.Program(
+        simulate=lambda step: step.save("x", nap()),
+        analyse=lambda step: None,
+        partitions=2,
+        steps=1000,
+    )
+    with running(tmp_path, 2):
+        run = lockstep.connect().submit(slow)
+        next(iter(run))
+        assert not run.cancel().record.settled
+        path, record = run.checkpoint(tmp_path / "saved"), run.status().record
+    assert record.settled and path.name == f"step-{record.reach:06d}"
 
 
 def test_a_checkpoint_goes_on_elsewhere_in_one_unbroken_trajectory(cli, run_file, tmp_path):

@@ -86,7 +86,7 @@ def _try(scenario):
         return "failed"
     shutil.rmtree(folder)
     took = f"{time.monotonic() - began:.0f} s, {record.totals.recoveries} recoveries"
-    print(f"passed {scenario} ({took})", record.error, flush=True)
+    print(f"passed {scenario} ({took})", flush=True)
     return "passed"
 
 

@@ -1,18 +1,13 @@
 """Faults that overlap, at a chosen moment of a chosen load."""
 
 import contextlib
-import re
 import time
 from dataclasses import dataclass
 
-import lockstep
-from lockstep.protocol.record import Kind
 from tests.faults import loads
 from tests.faults.catalogue import FAULTS, MOMENTS
 from tests.faults.lab import Lab, Shape
 from tests.faults.trial import Trial
-from tests.promises import checkers
-from tests.promises import history as h
 
 LASTS_S = 5.0
 """Longer than every timeout that finds a fault."""
@@ -62,35 +57,10 @@ def play(scenario, folder):
             for name in (trial.sacrifice, *lab.members):
                 lab.back_up(name)
         trial.advance()
-        try:
-            with contextlib.ExitStack() as trial.until_the_end:
-                _inflict(scenario, trial)
-            trial.settle()
-        except AssertionError:
-            if not _lost_its_only_copy(trial):
-                raise
-            return trial.record
+        with contextlib.ExitStack() as trial.until_the_end:
+            _inflict(scenario, trial)
+        trial.settle()
         return trial.finish()
-
-
-def _lost_its_only_copy(trial):
-    """A recovery adopts a step that has one copy of a piece. That disk may be the one to go.
-
-    The run may then stop, but only if the piece was never seen on any other disk.
-    """
-    named = re.match(r"every copy of partition (\d+) of step (\d+)'s snapshot", trial.record.error)
-    if named is None:
-        return False
-    key = trial.record.key(Kind.PIECE, int(named[2]), int(named[1]))
-    history = trial.history[:]
-    holders = {
-        each.node
-        for each in h.of(history, h.Stored)
-        if (each.step, each.partition, each.generation) == (key.step, key.partition, key.generation)
-    }
-    ruined = {each.node for each in h.of(history, h.Destroyed)}
-    sound = not checkers.violations(history) and not lockstep.verify(trial.out).problems
-    return sound and len(ruined) == 1 and holders == ruined
 
 
 def _inflict(scenario, trial):

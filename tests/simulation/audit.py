@@ -93,7 +93,7 @@ class Audit:
             world.log("{}: {} in generation {}, saved {}, published {}".format(run, *state))
         if (
             old is None
-            or record.mark[:2] != old.mark[:2]
+            or record.published != old.published
             or record.phase.stopped != old.phase.stopped
         ):
             self.changed_at[run] = world.clock.now
@@ -102,13 +102,13 @@ class Audit:
             world.note(Frontier, run, self.published[run])
             self.published[run] = record.published
             self.published_at[run].append(world.clock.now)
-        if old is not None and (old.phase, old.revision) == (Phase.RUNNING, record.revision - 1):
+        if old is not None and old.revision == record.revision - 1:
             self._check_step(old, record)
 
     def _check_step(self, old, record):
         """Nothing is committed before it is on two machines."""
         partitions, keys = range(record.spec.partitions), []
-        if record.saved > old.saved:
+        if record.saved > old.saved and not record.degraded:
             keys += [record.key(Kind.PIECE, record.saved, each) for each in partitions]
         if record.published > old.published and not old.degraded:
             keys += [record.key(Kind.CARRY, record.published, each) for each in partitions]

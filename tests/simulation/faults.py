@@ -420,29 +420,27 @@ def stop_ledger(world, lasts_s):
     world.ledger.outages -= 1
 
 
-def _rewind_ledger(world, lasts_s, keys, taken_at):
-    """A backup of a history that has since been abandoned is no old state, and is not used."""
-    ledger = world.ledger
-    ledger.outages += 1
+def _rewind_ledger(world, lasts_s, keys):
+    world.ledger.outages += 1
     yield lasts_s
-    if not any(to < taken_at < at for at, to in ledger.rewinds):
-        world.log("  the ledger is replaced")
-        world.audit.forget()
-        ledger.keys = keys
-        ledger.rewinds.append((world.clock.now, taken_at))
-    ledger.outages -= 1
+    world.log("  the ledger is replaced")
+    world.audit.forget()
+    world.ledger.keys = keys
+    world.ledger.outages -= 1
 
 
 @fault
 def lose_ledger(world, lasts_s):
-    yield from _rewind_ledger(world, lasts_s, {}, -1.0)
+    yield from _rewind_ledger(world, lasts_s, {})
 
 
 @fault
-def restore_ledger(world, lasts_s):
-    backup, taken_at = dict(world.ledger.keys), world.clock.now
-    yield world.random.uniform(0.1, 6)
-    yield from _rewind_ledger(world, lasts_s, backup, taken_at)
+def restore_ledger(world, lasts_s, backup=None):
+    """The ledger may have been lost since the backup, which is then of an abandoned history."""
+    if backup is None:
+        backup = dict(world.ledger.keys)
+        yield world.random.uniform(0.1, 6)
+    yield from _rewind_ledger(world, lasts_s, backup)
 
 
 # People.

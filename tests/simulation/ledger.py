@@ -12,7 +12,6 @@ class Ledger(Process):
         self.keys = {}
         self.doubt = 0.0  # The share of calls that time out.
         self.outages = 0
-        self.rewinds = []  # When it was put back, and to when.
         self._network = network
         self._on_write = on_write
 

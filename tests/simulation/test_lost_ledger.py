@@ -1,5 +1,7 @@
 """Without the ledger, a node's record is only a lower bound on where its run has got to."""
 
+import pytest
+
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.simulation import faults
@@ -56,6 +58,23 @@ def test_a_deleted_run_stays_deleted_when_a_node_that_missed_it_joins_first():
         host.start()
     story.wait(20)
     assert all(host.disk.records[RUN].phase is Phase.DELETED for host in story.hosts)
+
+
+@pytest.mark.parametrize("steps_later", [0, 1, 10])
+def test_a_backup_from_before_an_earlier_loss_gives_way_to_the_nodes(steps_later):
+    """The backup has a commit that no node heard of, and the nodes have since redone that step."""
+    story = Story(steps=40).reach(3)
+    story.run_until(lambda: story.record.published > 3, every_s=0.00001)
+    story.begin(faults.kill_controllers, 1)
+    backup, unheard = dict(story.ledger.keys), story.record.published
+    story.begin(faults.lose_ledger, 0.5)
+    story.wait(0.9)
+    assert all(host.disk.records[RUN].published < unheard for host in story.hosts)
+    story.recover()
+    story.wait(0.1)
+    story.run_until(lambda: story.record.published >= unheard - 1 + steps_later)
+    story.begin(faults.restore_ledger, 0, backup)
+    story.finish()
 
 
 def test_revocations_come_back_from_the_nodes():

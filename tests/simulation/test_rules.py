@@ -237,8 +237,10 @@ def test_rule_14_a_step_on_two_machines_is_saved_though_the_ledger_never_heard()
     assert unheard > story.record.saved
     story.begin(faults.destroy_machine, 0, story.hosts[1])
     story.recover()
-    assert story.record.saved == unheard
+    adopted = story.record.live[-1]
+    assert adopted.step == unheard
     story.finish()
+    assert story.readers[RUN][0].lines[unheard].snapshot == adopted.digest.hex()
 
 
 def test_rule_14_a_step_that_provably_had_one_copy_is_not_adopted():

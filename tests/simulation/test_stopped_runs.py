@@ -1,13 +1,22 @@
 """A stopped run keeps two copies of all that it needs, as its nodes go one after the other."""
 
+from functools import partial
+
 import pytest
 
+from lockstep.controller.core import edits
 from lockstep.protocol import client
+from lockstep.protocol.control import Disk
+from lockstep.protocol.vault import DiskChanged
 from tests.promises.checkers import saved_snapshots
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
 
 STOPS = pytest.mark.parametrize("stop", [faults.pause_run, faults.cancel_run])
+
+
+def last_saved(story):
+    return max(each.step for each in saved_snapshots(story.history))
 
 
 def stopped(stop):
@@ -52,9 +61,32 @@ def test_nothing_is_copied_while_its_holders_are_well():
     assert story.record == record
 
 
+@pytest.mark.parametrize("others_lost", [False, True])
+def test_a_cancel_finds_the_steps_that_were_saved_in_that_instant(others_lost):
+    story = Story(nodes=2, costs_s=(0.4, 0.1)).reach(3)
+    story.run_until(lambda: last_saved(story) > story.record.saved, every_s=0.0001)
+    story.owners[RUN].alive = False
+    story.leader.core.leader.docket.runs[RUN].edit(partial(edits.steer, client.Cancel(RUN)))
+    story.run_until(lambda: story.record.phase.stopped, every_s=0.0001)
+    assert story.record.saved < last_saved(story)
+    if others_lost:
+        story.hosts[1].stop()
+    story.wait(20)
+    assert story.record.live[-1].step == last_saved(story) and story.record.settled
+
+
+def test_a_node_that_has_copies_but_no_record_is_sent_it():
+    story = stopped(faults.pause_run)
+    stranger = story.add_node("machine-9", 2)
+    story.wait(2)
+    assert RUN not in stranger.disk.records
+    stranger.agent.on_vault(DiskChanged(Disk(1 << 50, unrecorded=(RUN, "unknown"))))
+    story.wait(2)
+    assert stranger.disk.records == {RUN: story.record}
+
+
 def test_a_pause_leaves_no_saved_step_unpublished():
     story = stopped(faults.pause_run)
     story.begin(faults.kill_node, 1, story.holders()[0])  # So that its disks are searched.
     story.wait(20)
-    last_saved = max(each.step for each in saved_snapshots(story.history))
-    assert story.record.published == story.record.saved == last_saved
+    assert story.record.published == story.record.saved == last_saved(story)

@@ -1,5 +1,6 @@
 """A running cluster and its runs, from Python. The command line is a thin layer over this."""
 
+import math
 import os
 import tempfile
 import time
@@ -26,6 +27,8 @@ from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
 
 Place = str | os.PathLike[str]
+
+_SETTLE_S = 30.0  # Longer than the leader waits for a holder that it can do without.
 
 
 def connect(path: Place | None = None) -> "Cluster":
@@ -190,12 +193,12 @@ class Run:
         results = Path(path) / "results" if out is None else Path(out)
         with suppress(InUse):
             self.fetch(results)  # Refuses a wrong folder while the run still runs.
-        record = self.pause().record
-        while record.saved > record.published and record.phase is not Phase.FAILED:
+        record = self._halt()
+        while record.reach > record.published and record.phase is not Phase.FAILED:
             self.resume()  # A saved step is never simulated again, so it is published first.
             self._until(lambda record: record.phase is Phase.RUNNING or record.phase.stopped)
-            record = self.pause().record
-        if record.saved > record.published:
+            record = self._halt()
+        if record.reach > record.published:
             raise LockstepError(f"run {self.id} has failed: mend and resume it first")
         if record.published < 0:
             raise LockstepError(f"run {self.id} is stopped, but has saved no step to go on from")
@@ -224,6 +227,17 @@ class Run:
         if packed:
             stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
         return self._leader.ask(ask.Resume(self.id, spec))
+
+    def _halt(self) -> RunRecord:
+        """Pauses. A run that had been cut short may have saved steps that only its disks know."""
+        status, hindered_at = self.pause(), math.inf
+        while not (record := status.record).settled and record.reach == record.published >= 0:
+            hindered_at = min(hindered_at, time.monotonic()) if status.unsettled else math.inf
+            if time.monotonic() - hindered_at > _SETTLE_S:
+                raise LockstepError(f"no checkpoint was written: {status.unsettled}")
+            time.sleep(TICK_S)
+            status = self.pause()
+        return record
 
     def _until(self, reached: Callable[[RunRecord], bool]) -> RunStatus:
         while not reached((status := self.status()).record):

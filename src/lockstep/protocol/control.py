@@ -117,6 +117,7 @@ class Progress(Message, frozen=True):
     stored: list[Work]
     analysed: list[Work]
     receipts: list[Receipt]
+    unrecorded_s: float = 0.0  # For a new leader: the node's work since it last got a record.
 
 
 class Inventory(Message, frozen=True):
@@ -126,7 +127,6 @@ class Inventory(Message, frozen=True):
     generation: int
     copies: list[Copy]  # Pieces and carried state, each read back and checked.
     damaged: bool  # It has found a bad copy, so the lack of a copy proves nothing.
-    since: int  # This very process has seen all that the node did from this generation on.
 
 
 class Fatal(Message, frozen=True):
@@ -144,14 +144,16 @@ class Broken(Message, frozen=True):
     run: str
     generation: int
     peer: str = ""
+    cause: str = ""  # Set if neither is to blame: what happened to the node.
 
 
 class Duplicated(Message, frozen=True):
-    """Answers `Duplicate`."""
+    """Answers `Duplicate`. In a running run, a holder sends it as its restored pieces arrive."""
 
     run: str
     generation: int
     complete: bool
+    through: int = -1  # The holder has all its pieces up to this step.
 
 
 class Reached(Message, frozen=True):

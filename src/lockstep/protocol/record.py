@@ -120,6 +120,10 @@ class Layout(Struct, frozen=True, dict=True):
         return dict(zip(self.nodes, self.partners, strict=True))
 
     @functools.cached_property
+    def all_holders(self) -> frozenset[str]:
+        return frozenset(name for name in (*self.nodes, *self.partners) if name)
+
+    @functools.cached_property
     def partitions_of(self) -> dict[str, list[int]]:
         lists: list[list[int]] = [[] for _ in self.nodes]
         for partition, index in enumerate(self._owners):
@@ -141,7 +145,7 @@ class Restore(Struct, frozen=True):
     step: int
     nodes: tuple[str, ...]
     sources: bytes  # For each partition, an index into `nodes`.
-    silent: tuple[str, ...] = ()  # Holders that were not heard, and may have copies too.
+    silent: tuple[str, ...] = ()  # The other holders, heard or not: they may have copies too.
 
     def source(self, partition: int) -> str:
         return self.nodes[unpack_indices(self.sources)[partition]]
@@ -172,8 +176,8 @@ class Plan(Struct, frozen=True, dict=True):
     @functools.cached_property
     def holders(self) -> frozenset[str]:
         """The nodes that the run cannot lose without a recovery."""
-        partners = (name for layout in self.layouts for name in layout.partners if name)
-        return self.owners.union(partners, *(restore.nodes for restore in self.restores))
+        sources = (restore.nodes for restore in self.restores)
+        return self.owners.union(*(layout.all_holders for layout in self.layouts), *sources)
 
     def layout(self, step: int) -> Layout:
         for layout in reversed(self.layouts):
@@ -211,9 +215,10 @@ class Totals(Struct, frozen=True):
 
 class Mark(NamedTuple):
     deleted: bool
-    published: int
+    published: int  # This and `saved` count as at least the record's `supersedes`.
     saved: int
     attempt: int
+    progress: int  # Within that attempt.
     generation: int
     revision: int
 
@@ -233,7 +238,12 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     published: int = -1
     released: int = -1  # Snapshots up to this step may be deleted.
     stop_after: int | None = None  # A pause takes effect when this step is published.
-    live: tuple[SavedStep, ...] = ()  # The last saved step, and those that are not published.
+    # The last saved step and those that are not published. After them come the adopted steps:
+    # a recovery found one copy of them, and they count as saved once they have two.
+    live: tuple[SavedStep, ...] = ()
+    saving: bool = True  # New steps may get second copies. Not before the old ones have theirs.
+    supersedes: int = -1  # No earlier attempt got beyond this step, whatever a ledger forgot.
+    restarts: dict[str, int] = {}  # By node: its process saw no generation before this one.
     chain: bytes = b""  # The hash of the last published result.
     eras: tuple[tuple[int, int], ...] = ()  # From which step on each generation published.
     first_result: int = 0  # Above 0 for a run that came from a checkpoint.
@@ -241,14 +251,20 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     keepers: tuple[str, ...] = ()  # The nodes that keep every result, and the program.
     archives: tuple[str, ...] = ()  # Every node that ever did.
     totals: Totals = Totals()
+    open_core_s: float = 0.0  # Work of this generation that a recovery would throw away.
     plan: Plan = Plan()
 
     @property
     def mark(self) -> Mark:
         """Orders records, also across the loss of a ledger: by what must never be taken back."""
-        deleted = self.phase is Phase.DELETED
         return Mark(
-            deleted, self.published, self.saved, self.attempt, self.generation, self.revision
+            self.phase is Phase.DELETED,
+            max(self.published, self.supersedes),
+            max(self.saved, self.supersedes),
+            self.attempt,
+            self.published + self.saved + self.saving,
+            self.generation,
+            self.revision,
         )
 
     @property
@@ -261,6 +277,12 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         return self.live[-1].step if self.live else self.saved
 
     @property
+    def settled(self) -> bool:
+        """For a stopped run: whether no step beyond `reach` can be on two machines."""
+        drained = self.published >= self.last_step and not self.error
+        return drained or not (self.attempt and self.saving)
+
+    @property
     def degraded(self) -> bool:
         """Only one machine is left, so nothing new can be saved."""
         return bool(self.plan.layouts) and "" in self.plan.layouts[-1].partners
@@ -270,7 +292,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
 
     def may_copy(self, step: int) -> bool:
         """Whether a piece may go to a second machine, which is what saves its step."""
-        return step <= self.published + LAG_STEPS_MAX
+        return self.saving and step <= self.published + LAG_STEPS_MAX
 
     def era(self, step: int) -> int | None:
         """The generation whose result and carried state count for a published step."""

@@ -15,7 +15,7 @@ _RECENT_STEPS = 4
 
 
 class Accounts:
-    def __init__(self, totals: Totals, unix_offset_s: float) -> None:
+    def __init__(self, totals: Totals, unix_offset_s: float, open_core_s: float = 0.0) -> None:
         self.history: deque[StepStats] = deque(maxlen=_HISTORY_STEPS)
         self.meters: dict[str, Meter] = {}  # The latest from each node, of this generation.
         self.busy: dict[str, float] = {}  # Cores that the run recently kept busy, by node.
@@ -24,7 +24,7 @@ class Accounts:
         self._sums: Counter[str] = Counter()
         self._unix_offset_s = unix_offset_s
         self._metered_at: dict[str, float] = {}
-        self._unaccepted_s = 0.0
+        self.open_core_s = open_core_s  # Done in this generation, and not yet accepted.
         self._simulation_s: dict[int, float] = {}
         self._inherited = True  # The generation began under another leader, who counted it.
 
@@ -57,9 +57,14 @@ class Accounts:
     def new_generation(self) -> None:
         if self.admitted:
             self.add("recoveries", 1)
-            self.add("repeated_core_s", max(0.0, self._unaccepted_s))
+            self.add("repeated_core_s", max(0.0, self.open_core_s))
         self.meters.clear()
-        self._unaccepted_s, self._inherited = 0.0, False
+        self.open_core_s, self._inherited = 0.0, False
+
+    def caught_up(self, node: str, unrecorded_s: float) -> None:
+        """Takes what a node did between the last leader's last commit and its first meter here."""
+        if self._inherited and node not in self.meters:
+            self.open_core_s += unrecorded_s
 
     def metered(self, node: str, meter: Meter, owners: int, now: float) -> None:
         last, self.meters[node] = self.meters.get(node), meter
@@ -68,7 +73,7 @@ class Accounts:
         old = last.counters if last else new if self._inherited else Counters()
         if new.busy_s < old.busy_s:  # The node has restarted.
             old = Counters()
-        self._unaccepted_s += new.busy_s - old.busy_s
+        self.open_core_s += new.busy_s - old.busy_s
         self.add("repeated_core_s", new.repeated_core_s - old.repeated_core_s)
         self.add("paused_s", (new.paused_s - old.paused_s) / max(1, owners))
         self.add("tasks_shipped", max(0, new.tasks_shipped - old.tasks_shipped))
@@ -105,7 +110,7 @@ class Accounts:
 
     def _accept(self, works: Sequence[Work]) -> float:
         cost_s = sum(sum(work.costs_s) for work in works)
-        self._unaccepted_s -= cost_s
+        self.open_core_s -= cost_s
         self.add("useful_core_s", sum(work.useful_core_s for work in works))
         return cost_s
 

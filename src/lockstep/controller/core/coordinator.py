@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from msgspec import structs
 
-from lockstep.controller.core import edits, keeping, queueing
+from lockstep.controller.core import edits, keeping, queueing, recovery
 from lockstep.controller.core.accounts import Accounts
 from lockstep.controller.core.audience import Audience
 from lockstep.controller.core.effects import Note
@@ -22,7 +22,7 @@ from lockstep.controller.core.mending import Mender
 from lockstep.controller.core.planner import Planner
 from lockstep.controller.core.roster import Roster, machines
 from lockstep.controller.core.stalls import StallWatch
-from lockstep.controller.core.steps import Mismatch, Steps
+from lockstep.controller.core.steps import Mismatch, Steps, with_saved
 from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Mark, Phase, RunRecord
@@ -57,7 +57,7 @@ class Coordinator:
         self.crew: Sequence[str] = record.plan.crew  # What the queue wants it to be.
         self.rationed = ""  # Why the queue gives it less than it could use.
         self.waiting = ""  # Why a recovery cannot end yet.
-        self.accounts = Accounts(record.totals, office.unix_offset_s)
+        self.accounts = Accounts(record.totals, office.unix_offset_s, record.open_core_s)
         self.audience = Audience(roster, office.term.epoch)
         self.planner = Planner(roster, record.spec.partitions)
         self.on_commit: Callable[[RunRecord, float], None] = lambda old, now: None
@@ -71,6 +71,11 @@ class Coordinator:
         self._generation = self._new_generation(now)
         if record.phase.active:
             self._generation.inherited = record.mark
+
+    @property
+    def unsettled(self) -> str:
+        """What keeps the leader from learning how far a stopped run got."""
+        return self._mender.waiting if self._mender and not self.record.settled else ""
 
     def edit(
         self, edit: Edit, done: Callable[[str, float], None] = lambda refusal, now: None
@@ -94,6 +99,11 @@ class Coordinator:
         else:
             audience.welcome(node, record)
 
+    def remind(self, node: str) -> None:
+        """A node has copies of the run but never got its record, so it can delete none."""
+        if self.exists:
+            self.audience.welcome(node, self.record)
+
     def on_node(
         self, node: str, message: Progress | Inventory | Fatal | Broken | Duplicated, now: float
     ) -> None:
@@ -105,10 +115,15 @@ class Coordinator:
                 self._generation.inquiry.add(node, message)
             case Duplicated() if self._mender is not None:
                 self._mender.on_duplicated(node, message)
+            case Duplicated() if record.phase is Phase.RUNNING:
+                self._generation.steps.add_rebuilt(record, node, message)
             case Progress() if record.phase.active:
+                self.accounts.caught_up(node, message.unrecorded_s)
                 self._generation.steps.add(record, node, message, now)
             case Fatal() if record.phase.active:
                 self.edit(functools.partial(edits.fail, message))
+            case Broken() if record.phase.active and message.cause:
+                self._generation.trouble = self._generation.trouble or f"{node} {message.cause}"
             case Broken() if record.phase.active:
                 self._on_broken(node, message.peer, now)
 
@@ -146,11 +161,13 @@ class Coordinator:
             revision=max(theirs.revision, ours.revision) + _GENERATIONS_PER_EPOCH,
             generation=max(theirs.generation, ours.generation),
         )
-        self.accounts = Accounts(record.totals, self._office.unix_offset_s)
+        self.accounts = Accounts(record.totals, self._office.unix_offset_s, record.open_core_s)
         self._mender = None
         plan = structs.replace(record.plan, serial=record.revision + 1)
         record = structs.replace(record, plan=plan)
-        return self._recovering(record) if record.phase.active else record
+        if record.phase.active:
+            return recovery.with_restarts(theirs, self._recovering(record))
+        return record
 
     def _new_generation(self, now: float) -> _Generation:
         # The epoch leaps when a node knows of a term that the ledger does not.
@@ -247,13 +264,12 @@ class Coordinator:
         if found.lost:
             error = describe(record, found.lost)
             record = edits.fail(Fatal(record.id, record.generation, found.lost.step, error), record)
-        saved = found.live[-1].step if found.live else record.saved
+        record = found.applied(self.planner.afresh(record, crew, found.restores))
         if record.stop_after is not None and not record.error:  # A pause publishes all it saved.
-            record = structs.replace(record, stop_after=max(record.stop_after, saved))
-        record = self.planner.afresh(record, crew, found.restores)
-        return structs.replace(
-            record, phase=Phase.RUNNING, attempt=record.generation, saved=saved, live=found.live
-        )
+            record = structs.replace(record, stop_after=max(record.stop_after, record.reach))
+        if record.degraded:  # Adopted steps may be saved, and the other holder may never return.
+            record = with_saved(record, record.reach)
+        return structs.replace(record, phase=Phase.RUNNING, saving=not record.live)
 
     def _unready(self, crew: Sequence[str]) -> str:
         if not crew:
@@ -294,7 +310,7 @@ class Coordinator:
         return ""
 
     def _advance(self, record: RunRecord, now: float) -> RunRecord:
-        before = record
+        before, record = record, self._generation.steps.confirm(record)
         if saved := self._generation.steps.save_next(record):
             record, works = saved
             self.accounts.saved(record.saved, works)
@@ -342,7 +358,12 @@ class Coordinator:
         self, record: RunRecord, now: float, done: Callable[[float], None] = lambda now: None
     ) -> None:
         totals = self.accounts.totals(now) if self.record.phase.active else record.totals
-        record = structs.replace(record, revision=record.revision + 1, totals=totals)
+        record = structs.replace(
+            recovery.with_restarts(self.record, record),
+            revision=record.revision + 1,
+            totals=totals,
+            open_core_s=self.accounts.open_core_s,
+        )
 
         def landed(now: float) -> None:
             old, self.record = self.record, record

@@ -71,7 +71,8 @@ class Desk:
             reason = f"there is no run {request.run!r}: `lockstep list` shows their ids"
             self._reply(link, NotNow(reason) if unsure else Refused(reason))
         elif isinstance(request, client.Inspect):
-            self._reply(link, structs.replace(self._status(run, now), record=run.record))
+            status = self._status(run, now)
+            self._reply(link, structs.replace(status, record=run.record, unsettled=run.unsettled))
         elif isinstance(request, client.Watch):
             self._watchers[link] = watcher = _Watcher(run)
             self._update(link, watcher, self._status(run, now))

@@ -94,8 +94,8 @@ def _resume(record: RunRecord, spec: RunSpec) -> RunRecord | str:
             return f"the run cannot go on with another {name}: it was {was}, and is now {now}"
     if record.phase.active or record.phase is Phase.QUEUED:
         return record if spec == old else f"run {record.id} is {record.phase}: stop it first"
-    if spec.steps <= record.saved:
-        return f"the run has saved {record.saved + 1} steps, and cannot be cut to {spec.steps}"
+    if spec.steps <= record.reach:
+        return f"the run has saved {record.reach + 1} steps, and cannot be cut to {spec.steps}"
     done = record.published == spec.steps - 1
     phase = Phase.FINISHED if done else Phase.QUEUED
     return structs.replace(record, spec=spec, phase=phase, error="", stop_after=None)

@@ -1,5 +1,6 @@
 """One recovery's wait for the nodes' inventories: whom it waits for, for how long, and why."""
 
+import dataclasses
 from collections.abc import Iterable, Mapping
 
 from lockstep.controller.core import recovery
@@ -47,13 +48,16 @@ class Inquiry:
         unknown = roster.warming_up(now) and not record.plan.member.keys() <= roster.nodes.keys()
         if unknown or (expected and patient):
             return ""
-        if self._rebuilt and (silent := self._may_know_better(record, heard)):
+        silent = self._may_know_better(record, heard)
+        if self._rebuilt and silent:
             return (
                 f"the ledger was lost, and {few(silent)} may know a later state of the run: "
                 "start them, or `lockstep drain` those that are gone for good"
             )
         if self._searched is None or self._roster_changes != roster.changes:
-            self._searched, self._roster_changes = recovery.search(record, heard), roster.changes
+            members = {name: roster.up[name].member for name in heard}
+            self._searched = recovery.search(record, heard, members)
+            self._roster_changes = roster.changes
         if isinstance(self._searched, recovery.Missing):
             self.hopeless = not self._searched.silent and not expected
             return describe(record, self._searched)
@@ -63,7 +67,7 @@ class Inquiry:
             self._doubted_at = self._doubted_at or now
             if now < self._doubted_at + SECOND_OPINION_S:
                 return describe(record, doubt)
-        return self._searched
+        return dataclasses.replace(self._searched, latest=not silent)
 
     def _may_know_better(self, record: RunRecord, heard: Mapping[str, Inventory]) -> list[str]:
         """Any later recovery fenced a holder of every piece. So one whole pair rules it out."""

@@ -103,6 +103,8 @@ class Leader:
         self, node: NodeState, report: control.Report, may_grant: bool, now: float
     ) -> None:
         name = node.member.name
+        for run in filter(None, map(self.docket.runs.get, report.disk.unrecorded)):
+            run.remind(name)
         meters = {meter.run: meter for meter in report.meters if meter.run in self.docket.open}
         for run_id, meter in meters.items():
             self.docket.open[run_id].on_meter(name, meter, now)

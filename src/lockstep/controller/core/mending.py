@@ -1,18 +1,18 @@
 """Keeps a stopped run's snapshots and carried state on two machines, so that it can resume.
 
 It is a recovery that runs nothing: raise the generation, take inventories, commit the new
-holders, have the missing copies made, and only then forget the old holders.
+holders, have the missing copies made, and only then forget the old holders. It also finds
+the steps that reached two machines just as the run was cancelled or failed.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable
 
-from msgspec import structs
-
-from lockstep.controller.core.inquiry import Inquiry
+from lockstep.controller.core.inquiry import Inquiry, describe
 from lockstep.controller.core.keeping import GRACE_S
 from lockstep.controller.core.planner import Planner
 from lockstep.controller.core.roster import Roster, machines
+from lockstep.controller.core.steps import with_saved
 from lockstep.protocol.control import Duplicate, Duplicated
 from lockstep.protocol.record import Key, RunRecord
 
@@ -21,6 +21,7 @@ class Mender:
     """For one spell in which a run is stopped."""
 
     def __init__(self, roster: Roster, planner: Planner, epoch: int, record: RunRecord) -> None:
+        self.waiting = ""  # Why the search cannot end, if it waits for more than answers.
         self._roster = roster
         self._planner = planner
         self._epoch = epoch
@@ -41,7 +42,7 @@ class Mender:
         if any(name not in roster.up and roster.absent_s(name, now) < GRACE_S for name in doubtful):
             return False
         needed = doubtful or record.plan.restores or record.degraded
-        return bool(needed) and machines(stores.values()) > 1
+        return not record.settled or (bool(needed) and machines(stores.values()) > 1)
 
     def begin(self, record: RunRecord, now: float) -> RunRecord:
         self._round, self._copying = (record.generation, self._roster.changes), None
@@ -56,17 +57,21 @@ class Mender:
             return record
         if record.attempt != record.generation:
             found = inquiry.conclude(record, asked, now)
-            if isinstance(found, str) or found.lost or machines(self._roster.stores().values()) < 2:
+            if isinstance(found, str):
+                self.waiting = found
                 return record
-            record = self._planner.rehouse(record, found.restores)
-            saved = found.live[-1].step
-            return structs.replace(record, attempt=record.generation, saved=saved, live=found.live)
+            self.waiting = describe(record, found.lost) if found.lost else ""
+            if found.lost or (record.settled and machines(self._roster.stores().values()) < 2):
+                return record
+            return found.applied(self._planner.rehouse(record, found.restores))
+        if record.degraded:  # So the old holders are not forgotten.
+            return record
         if self._copying is None:
             self._copying = self._order_copies(record, inquiry)
         if self._copying:
             return record
         self._round, self._trusted = None, set(record.plan.members)
-        return self._planner.amend(record, restores=())
+        return self._planner.amend(with_saved(record, record.reach), restores=())
 
     def interrupt(self) -> None:
         if self._round is not None:

@@ -1,12 +1,15 @@
 """Decides from the nodes' inventories where a run goes on: one path for every kind of loss."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import takewhile
+
+from msgspec import structs
 
 from lockstep.protocol.control import Inventory
 from lockstep.protocol.graph import add_digests
-from lockstep.protocol.record import Key, Kind, Restore, RunRecord, SavedStep, pack_indices
+from lockstep.protocol.record import Key, Kind, Member, Restore, RunRecord, SavedStep, pack_indices
 
 
 @dataclass(frozen=True)
@@ -22,26 +25,59 @@ class Missing:
 
 @dataclass(frozen=True)
 class Found:
-    """Every saved step, with those that the ledger never heard of, and where its copies are."""
+    """Every step that is or may be saved, and where its copies are."""
 
+    saved: int  # The last that certainly is. Later ones are adopted, and wait for second copies.
     live: tuple[SavedStep, ...]
     restores: tuple[Restore, ...]
     doubt: Missing | None  # The step after them is unsaved only if no disk was rolled back.
     lost: Missing | None  # The run must end before this step, so later ones are not restored.
+    latest: bool = False  # No attempt can have come after the one that the record names.
+
+    def applied(self, record: RunRecord) -> RunRecord:
+        """The record of a new attempt, which has yet to make its second copies."""
+        record = structs.replace(
+            record, attempt=record.generation, saved=self.saved, live=self.live, saving=False
+        )
+        reach = record.reach if self.latest else -1
+        return structs.replace(record, supersedes=max(record.supersedes, reach))
 
 
-def search(record: RunRecord, inventories: Mapping[str, Inventory]) -> Found | Missing:
-    return _Search(record, inventories).run()
+def search(
+    record: RunRecord, inventories: Mapping[str, Inventory], members: Mapping[str, Member]
+) -> Found | Missing:
+    """`members` are the processes that sent the inventories."""
+    return _Search(record, inventories, members).run()
+
+
+def with_restarts(old: RunRecord, new: RunRecord) -> RunRecord:
+    """Notes which processes a new plan has replaced, for as long as that can matter."""
+    if new.plan is old.plan and not new.restarts:
+        return new
+    first = new.generation + (not new.phase.active)
+    named = old.plan.member
+    restarts = new.restarts | {
+        each.name: first for each in new.plan.members if named.get(each.name, each) != each
+    }
+    oldest = new.live[-1].generation if new.reach > new.saved else new.attempt
+    return structs.replace(new, restarts={n: at for n, at in restarts.items() if at > oldest})
 
 
 class _Search:
-    def __init__(self, record: RunRecord, inventories: Mapping[str, Inventory]) -> None:
+    def __init__(
+        self, record: RunRecord, inventories: Mapping[str, Inventory], members: Mapping[str, Member]
+    ) -> None:
         self._record = record
         self._inventories = inventories
+        self._members = {**record.plan.member, **members}
+        # Until its steps are past, all who had copies at the last recovery may still have them.
+        self._former = sorted({n for r in record.plan.restores for n in (*r.nodes, *r.silent)})
+        self._former_silent = [name for name in self._former if name not in inventories]
         self._partitions = range(record.spec.partitions)
         self._holding: defaultdict[Key, list[str]] = defaultdict(list)
         self._digests: dict[Key, bytes] = {}
         self._whole: dict[str, bool] = {}
+        self._suspected: dict[int, tuple[str, ...]] = {}
         for node, inventory in sorted(inventories.items()):
             for copy in inventory.copies:
                 self._holding[copy.key].append(node)
@@ -49,9 +85,9 @@ class _Search:
 
     def run(self) -> Found | Missing:
         record = self._record
-        adopted, unsure = self._adopt()
-        live = [*record.live, *adopted]
-        live = [each for each in live if each.step > record.published or each is live[-1]]
+        adopted, saved, unsure = self._adopt()
+        live = [each for each in record.live if each.step <= record.saved] + adopted
+        live = [each for each in live if each.step > record.published or each.step == saved]
         needed = self._needed(live)
         gaps = [gap for keys in needed for gap in self._gaps(keys)]
         lost = min((gap for gap in gaps if not gap.silent), key=self._cost, default=None)
@@ -60,36 +96,54 @@ class _Search:
                 return lost
             needed = [keys for keys in needed if keys[0].step < lost.step]
             gaps, unsure = [gap for gap in gaps if gap.step < lost.step], []
-        doubt = next((gap for gap in unsure if any(map(self._seems_whole, gap.holders))), None)
-        if gaps or (unsure and doubt is None):
-            return (gaps or unsure)[0]
-        return Found(tuple(live), tuple(map(self._restore, needed)), doubt, lost)
+        doubts = self._gaps([key for key in unsure if self._was_single(key, self._seems_whole)])
+        if gaps or (unsure and not doubts):
+            return (gaps or self._gaps(unsure))[0]
+        restores = tuple(map(self._restore, needed))
+        return Found(saved, tuple(live), restores, doubts[0] if doubts else None, lost)
 
     def _cost(self, gap: Missing) -> tuple[int, Kind]:
         """The first result that a gap prevents. A snapshot is named before carried state."""
         return max(gap.step, self._record.published + 1), gap.kind
 
-    def _adopt(self) -> tuple[list[SavedStep], list[Missing]]:
-        """The steps that the ledger never heard of, and what leaves open whether one more is."""
-        record, adopted = self._record, list[SavedStep]()
-        step = record.saved + 1
-        simulated = record.attempt and not record.degraded
-        while simulated and record.may_copy(step) and step < record.spec.steps:
-            keys = self._keys(Kind.PIECE, step, record.attempt)
-            if gaps := self._gaps(keys):
-                return adopted, [] if any(map(self._was_never_saved, gaps)) else gaps
-            if any(map(self._was_never_copied, keys)):
-                break  # Adopting it would stake the run on one copy, for nothing.
-            digest = add_digests(*(self._digests[key] for key in keys))
-            adopted.append(SavedStep(step, record.attempt, digest))
-            step += 1
-        return adopted, []
+    def _adopt(self) -> tuple[list[SavedStep], int, list[Key]]:
+        """Looks beyond the last step that the ledger calls saved.
 
-    def _needed(self, live: Iterable[SavedStep]) -> list[list[Key]]:
+        Returns the steps that may be saved, the last that is, and the missing pieces that leave
+        open whether one more may be.
+        """
+        adopted, saved = list[SavedStep](), self._record.saved
+        for step, generation in self._candidates():
+            keys = self._keys(Kind.PIECE, step, generation)
+            if any(self._was_single(key) for key in keys):
+                break
+            if missing := [key for key in keys if key not in self._holding]:
+                return adopted, saved, missing if all(map(self._silent, missing)) else []
+            digest = add_digests(*(self._digests[key] for key in keys))
+            adopted.append(SavedStep(step, generation, digest))
+            if all(self._machines(self._holding[key]) > 1 for key in keys):
+                saved = step
+        return adopted, saved, []
+
+    def _candidates(self) -> Iterator[tuple[int, int]]:
+        record = self._record
+        yield from (
+            (each.step, each.generation) for each in record.live if each.step > record.saved
+        )
+        if record.attempt and not record.degraded:
+            steps = range(record.reach + 1, record.spec.steps)
+            yield from ((step, record.attempt) for step in takewhile(record.may_copy, steps))
+
+    def _needed(self, live: list[SavedStep]) -> list[list[Key]]:
         record, needed = self._record, []
         if (generation := record.era(record.published)) is not None:
             needed.append(self._keys(Kind.CARRY, record.published, generation))
-        return needed + [self._keys(Kind.PIECE, each.step, each.generation) for each in live]
+        pieces = [self._keys(Kind.PIECE, each.step, each.generation) for each in live]
+        if len(live) > 1 and live[0].step == record.published:
+            # It is only there to fall back on, so it goes last, and the run can do without it.
+            fallback = pieces.pop(0)
+            pieces += [] if self._gaps(fallback) else [fallback]
+        return needed + pieces
 
     def _keys(self, kind: Kind, step: int, generation: int) -> list[Key]:
         return [Key(self._record.id, step, kind, each, generation) for each in self._partitions]
@@ -100,11 +154,19 @@ class _Search:
             return self._record.keepers  # A checkpoint was uploaded to them.
         names = plan.layout(key.step).holders(key.partition)
         if restore := plan.restore(key.kind, key.step):
-            names += [restore.source(key.partition), *restore.silent]
+            names.append(restore.source(key.partition))
         return tuple(dict.fromkeys(names))
 
     def _silent(self, key: Key) -> tuple[str, ...]:
-        return tuple(name for name in self._holders(key) if name not in self._inventories)
+        silent = tuple(name for name in self._holders(key) if name not in self._inventories)
+        former = self._former_silent if self._is_restored(key) else ()
+        return tuple(dict.fromkeys((*silent, *former)))
+
+    def _is_restored(self, key: Key) -> bool:
+        return key.generation != self._record.attempt
+
+    def _machines(self, names: Iterable[str]) -> int:
+        return len({self._members[n].machine if n in self._members else n for n in names})
 
     def _gaps(self, keys: list[Key]) -> list[Missing]:
         return [
@@ -113,19 +175,33 @@ class _Search:
             if key not in self._holding
         ]
 
-    def _was_never_saved(self, gap: Missing) -> bool:
-        """A fenced holder that lacks the piece will never have it. Silence proves nothing."""
-        return not gap.silent or any(self._is_witness(name) for name in gap.holders)
+    def _was_single(self, key: Key, believed: Callable[[str], bool] = lambda name: False) -> bool:
+        """Whether a piece was never on two machines. Only a fenced witness proves a lack."""
+        holding = self._holding.get(key, ())
+        if self._machines(holding) > 1:
+            return False
+        names = self._holders(key)
+        if self._is_restored(key):
+            names += self._suspects(key.generation)
+        lacking = (name for name in names if name not in holding)
+        unsure = (n for n in lacking if not (self._is_witness(n, key.generation) or believed(n)))
+        return self._machines((*holding, *unsure)) < 2
 
-    def _was_never_copied(self, key: Key) -> bool:
-        holding = self._holding[key]
-        lacking = (name for name in self._holders(key) if name not in holding)
-        return len(holding) < 2 and any(map(self._is_witness, lacking))
+    def _suspects(self, generation: int) -> tuple[str, ...]:
+        if generation not in self._suspected:
+            names = (name for name in self._former if not self._is_witness(name, generation))
+            self._suspected[generation] = tuple(names)
+        return self._suspected[generation]
 
-    def _is_witness(self, name: str) -> bool:
+    def _is_witness(self, name: str, generation: int) -> bool:
         """Whether a node certainly has all that it confirmed: it has not restarted since."""
-        inventory = self._inventories.get(name)
-        return bool(inventory and not inventory.damaged and inventory.since <= self._record.attempt)
+        record, inventory = self._record, self._inventories.get(name)
+        return (
+            inventory is not None
+            and not inventory.damaged
+            and self._members[name] == record.plan.member.get(name)
+            and record.restarts.get(name, 0) <= generation
+        )
 
     def _seems_whole(self, name: str) -> bool:
         """Nothing tells a restart from a disk that was put back to a moment of the same step."""
@@ -139,6 +215,8 @@ class _Search:
     def _has_last_saved(self, name: str) -> bool:
         record = self._record
         layout = record.plan.layout(record.saved)
+        if record.saved >= 0 and name in self._former and name not in layout.all_holders:
+            return any(copy.key.step == record.saved for copy in self._inventories[name].copies)
         return record.saved < 0 or all(
             name in self._holding.get(record.key(Kind.PIECE, record.saved, partition), ())
             for owner, partitions in layout.partitions_of.items()
@@ -151,5 +229,8 @@ class _Search:
         # Alternating between a piece's holders spreads the reading.
         sources = [self._holding[key][key.partition % len(self._holding[key])] for key in keys]
         indices = pack_indices(nodes.setdefault(source, len(nodes)) for source in sources)
-        silent = sorted({name for key in keys for name in self._silent(key)})
-        return Restore(keys[0].kind, keys[0].step, tuple(nodes), indices, tuple(silent))
+        others = {n for key in keys for n in self._holders(key) if n not in self._inventories}
+        others.update(*(self._holding[key] for key in keys))
+        others.update(self._former_silent if self._is_restored(keys[0]) else ())
+        silent = tuple(sorted(others - nodes.keys()))
+        return Restore(keys[0].kind, keys[0].step, tuple(nodes), indices, silent)

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from msgspec import structs
 
-from lockstep.protocol.control import Progress, Work
+from lockstep.protocol.control import Duplicated, Progress, Work
 from lockstep.protocol.graph import Side, add_digests
 from lockstep.protocol.record import RunRecord, SavedStep
 from lockstep.protocol.result import Receipt
@@ -14,11 +14,18 @@ class Mismatch(Exception):
     """A result does not follow from the saved snapshot and the result before it."""
 
 
+def with_saved(record: RunRecord, saved: int) -> RunRecord:
+    """Lets go of the snapshot that was only there to fall back on."""
+    live = tuple(each for each in record.live if each.step >= min(record.published + 1, saved))
+    return structs.replace(record, saved=saved, live=live)
+
+
 class Steps:
     def __init__(self) -> None:
         self.works: defaultdict[tuple[Side, int], dict[str, Work]] = defaultdict(dict)
         self.computed_at: dict[int, float] = {}
         self._receipts: dict[int, Receipt] = {}
+        self._rebuilt: defaultdict[int, set[str]] = defaultdict(set)  # Who has its restored pieces.
 
     def add(self, record: RunRecord, node: str, progress: Progress, now: float) -> None:
         for work in progress.stored:
@@ -33,6 +40,17 @@ class Steps:
             if receipt.step > record.published:
                 self._receipts[receipt.step] = receipt
 
+    def add_rebuilt(self, record: RunRecord, node: str, message: Duplicated) -> None:
+        for step in range(record.saved, message.through + 1):
+            self._rebuilt[step].add(node)
+
+    def confirm(self, record: RunRecord) -> RunRecord:
+        """Saves each adopted step that has its second copies. After the last, new steps may."""
+        while not record.saving and self._is_rebuilt(record, min(record.saved + 1, record.reach)):
+            saved = min(record.saved + 1, record.reach)
+            record = with_saved(structs.replace(record, saving=saved == record.reach), saved)
+        return record
+
     def save_next(self, record: RunRecord) -> tuple[RunRecord, list[Work]] | None:
         step = record.saved + 1
         if step > record.last_step:
@@ -41,8 +59,7 @@ class Steps:
             return None
         works = list(self.works.pop((Side.SIMULATION, step)).values())
         saved = SavedStep(step, record.generation, add_digests(*(work.digest for work in works)))
-        live = (*(each for each in record.live if each.step > record.published), saved)
-        return structs.replace(record, saved=step, live=live), works
+        return with_saved(structs.replace(record, live=(*record.live, saved)), step), works
 
     def publish_next(self, record: RunRecord) -> tuple[RunRecord, list[Work]] | None:
         step = record.published + 1
@@ -74,6 +91,10 @@ class Steps:
         self.works.pop((Side.ANALYSIS, record.published), None)
         self._receipts.pop(record.published, None)
         self.computed_at.pop(record.published, None)
+
+    def _is_rebuilt(self, record: RunRecord, step: int) -> bool:
+        holders, rebuilt = record.plan.layout(step).all_holders, self._rebuilt[step]
+        return len(rebuilt) >= len(holders) and rebuilt >= holders
 
     def _complete(self, record: RunRecord, side: Side, step: int) -> bool:
         works = self.works.get((side, step))

@@ -1,6 +1,6 @@
 """Gets what a node makes onto two machines, and gets what it needs from the nodes that hold it."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -42,11 +42,12 @@ class Copies:
         self._safe: set[Key] = set()
         self._awaited: set[Key] = set()
         self._wanted: defaultdict[Key, list[str]] = defaultdict(list)
+        self._turns: dict[tuple[str, int], deque[Key]] = {}  # By target and partition.
 
     @property
     def busy(self) -> bool:
         """The vault is at work, or a copy that exists elsewhere is on its way here."""
-        exists = {Kind.PIECE: self.record.saved, Kind.CARRY: self.record.published}
+        exists = {Kind.PIECE: self.record.reach, Kind.CARRY: self.record.published}
         return self.requests > 0 or any(key.step <= exists[key.kind] for key in self._awaited)
 
     def store(self, key: Key, blobs: Blobs) -> None:
@@ -87,6 +88,12 @@ class Copies:
         if isinstance(request, Load):
             if isinstance(reply, Read):
                 self._loaded(request.copy.key, reply.blobs, now)
+        elif isinstance(request, Send) and request.blobs is None:
+            turns = self._turns.get((request.target.name, request.key.partition))
+            if turns and turns[0] == request.key:
+                turns.popleft()
+                if turns:
+                    self._send(turns[0], request.target.name, None)
         elif request.blobs is not None:
             key, saving = request.key, self._saving[request.key]
             saving.waiting.remove(self._here if isinstance(request, Write) else request.target.name)
@@ -102,7 +109,7 @@ class Copies:
     def update(self, record: RunRecord) -> None:
         self.record = record
         self._safe = {key for key in self._safe if key.step >= record.published}
-        self._awaited = {key for key in self._awaited if key.step >= record.published}
+        self._awaited = {key for key in self._awaited if not record.is_obsolete(key)}
         for key in [key for key in self._wanted if key.step < record.published]:
             del self._wanted[key]
         for key, saving in sorted(self._saving.items(), key=lambda entry: entry[0]):
@@ -121,9 +128,17 @@ class Copies:
             self._send(key, node, blobs)
 
     def _serve(self, key: Key) -> None:
+        record = self.record
         for node in self._wanted.pop(key, ()):
-            if node in self.record.plan.member:
-                self._send(key, node, None)
+            if node not in record.plan.member:
+                continue
+            if key.kind is Kind.PIECE and record.saved < key.step <= record.reach:
+                # This copy saves an adopted step, so it keeps to step order as well.
+                turns = self._turns.setdefault((node, key.partition), deque())
+                turns.append(key)
+                if len(turns) > 1:
+                    continue
+            self._send(key, node, None)
 
     def _send(self, key: Key, node: str, blobs: Blobs | None) -> None:
         self._ask(Send(key, self.record.generation, self.record.plan.member[node], blobs))

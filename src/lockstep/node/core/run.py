@@ -3,10 +3,13 @@
 from collections.abc import Callable
 from typing import Literal
 
+from msgspec import structs
+
 from lockstep.node.core.attempt import Attempt
 from lockstep.node.core.effects import AskVault, Effect, StartProgram, StopProgram
 from lockstep.node.core.lane import GuestTask, Item, OwnTask, Unfolding
 from lockstep.node.core.logs import RunLogs
+from lockstep.node.core.rebuilding import Duplication, Rebuild
 from lockstep.protocol import vault
 from lockstep.protocol.control import Broken, Duplicate, Duplicated, Fatal, FromNode, Inventory
 from lockstep.protocol.graph import START, Side
@@ -15,6 +18,9 @@ from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
 
 TRIES_MAX = 4
 """How many workers a task, or the loading of a program, may kill."""
+
+_News = Inventory | Fatal | Broken | Duplicated
+"""What is repeated to a new leader."""
 
 
 class Run:
@@ -38,12 +44,13 @@ class Run:
         self._ordered = False  # A record from the disk counts only once a leader confirms it.
         self._bundle = b""
         self._load_crashes = 0
-        self._since = 0
-        self._duplicating = 0
+        self._recorded_s = 0.0  # `busy_s` when the last record came.
+        self._rebuild: Rebuild | None = None
+        self._duplication: Duplication | None = None
         self._surveyed = False
         self._held: dict[Key, Copy] = {}
         self._early: list[tuple[str, PeerMessage]] = []
-        self._news: list[Inventory | Fatal | Broken] = []  # To repeat to a new leader.
+        self._news: list[_News] = []
 
     @property
     def active(self) -> bool:
@@ -55,10 +62,11 @@ class Run:
         self._ordered = True
         self._out.append(AskVault(vault.KeepRecord(record)))
         if fresh or not record.phase.active:
-            self.attempt, self._surveyed, self._news = None, False, []
+            self.attempt, self._rebuild, self._surveyed, self._news = None, None, False, []
             self.busy_s = self.paused_s = 0.0
+        self._recorded_s = self.busy_s
         if fresh:
-            self._duplicating = 0
+            self._duplication = None
         if fresh and (record.phase.active or self._is_asked()):
             self._out.append(AskVault(vault.Survey(record.id, record.generation)))
         if record.published != old.published or not record.phase.active:
@@ -71,7 +79,10 @@ class Run:
         for message in self._news:
             self._tell_leader(message)
         if self.attempt:
-            self._tell_leader(self.attempt.progress(now))
+            progress = self.attempt.progress(now)
+            self._tell_leader(
+                structs.replace(progress, unrecorded_s=self.busy_s - self._recorded_s)
+            )
 
     def on_peer(self, node: str, message: PeerMessage, speed: float, now: float) -> None:
         attempt, generation = self.attempt, self.record.generation
@@ -85,10 +96,7 @@ class Run:
     def duplicate(self, order: Duplicate) -> None:
         record = self.record
         if order.generation == record.generation and record.phase.stopped:
-            self._duplicating += len(order.copies)
-            for key, target in order.copies:
-                send = vault.Send(key, record.generation, record.plan.member[target], None)
-                self._out.append(AskVault(send))
+            self._duplication = Duplication(record, order, self._out)
 
     def on_link_broken(self, peer: Member, now: float) -> None:
         if self.attempt:
@@ -101,6 +109,7 @@ class Run:
             self._held[copy.key] = copy
             if self.attempt:
                 self.attempt.copies.arrived(copy)
+                self._report_rebuilt()
 
     def on_surveyed(self, generation: int, reply: vault.Reply, speed: float, now: float) -> None:
         if generation != self.record.generation or not isinstance(reply, vault.Surveyed):
@@ -108,10 +117,7 @@ class Run:
         self._held = {copy.key: copy for copy in reply.copies}
         self._surveyed = True
         if self._is_asked():
-            self._since = self._since or generation
-            self._announce(
-                Inventory(self.record.id, generation, reply.copies, reply.damaged, self._since)
-            )
+            self._announce(Inventory(self.record.id, generation, reply.copies, reply.damaged))
         self._proceed(speed, now)
 
     def on_copied(
@@ -120,11 +126,9 @@ class Run:
         generation = (request.key if isinstance(request, vault.Write) else request).generation
         if generation != self.record.generation:
             return
-        if self._duplicating:
-            failed = isinstance(reply, vault.Failed)
-            self._duplicating = 0 if failed else self._duplicating - 1
-            if not self._duplicating:
-                self._tell_leader(Duplicated(self.record.id, generation, not failed))
+        if self._duplication and (outcome := self._duplication.answered(reply)):
+            self._duplication = None
+            self._tell_leader(outcome)
         if not self.attempt:
             return
         key = request.copy.key if isinstance(request, vault.Load) else request.key
@@ -201,10 +205,14 @@ class Run:
         if all(step < each.step for each in self._news if isinstance(each, Fatal)):
             self._announce(Fatal(self.record.id, self.record.generation, step, error))
 
-    def _announce(self, message: Inventory | Fatal | Broken) -> None:
+    def _announce(self, message: _News) -> None:
         if message not in self._news:
             self._news.append(message)
             self._tell_leader(message)
+
+    def _report_rebuilt(self) -> None:
+        if self._rebuild and (news := self._rebuild.news(self.record, self._held)):
+            self._announce(news)
 
     def _is_asked(self) -> bool:
         """Whether the leader waits for inventories: in a recovery, or to mend a stopped run."""
@@ -230,11 +238,14 @@ class Run:
         elif self.attempt:
             self.attempt.update(record)
         elif record.phase is Phase.RUNNING and self._surveyed:
+            start = structs.replace(record, saved=record.reach)  # Adopted steps are not redone.
             self.attempt = Attempt(
-                self._me.name, self._cores, record, self._held, self._out, self.logs.part_done
+                self._me.name, self._cores, start, self._held, self._out, self.logs.part_done
             )
+            self.attempt.update(record)
             self.logs.generation = record.generation
-            self._since = self._since or record.generation
+            self._rebuild = None if record.saving else Rebuild(self._me.name, record)
+        self._report_rebuilt()
         early, self._early = self._early, []
         for node, message in early:
             self.on_peer(node, message, speed, now)

@@ -1,0 +1,70 @@
+"""A node's part in giving restored snapshots their second copies again."""
+
+from collections import defaultdict
+from collections.abc import Container
+
+from lockstep.node.core.effects import AskVault, Effect
+from lockstep.protocol.control import Duplicate, Duplicated
+from lockstep.protocol.record import Key, Kind, RunRecord
+from lockstep.protocol.vault import Failed, Reply, Send
+
+
+class Rebuild:
+    """In a running run, each holder fetches its own copies, and says how far it has got."""
+
+    def __init__(self, here: str, record: RunRecord) -> None:
+        layout = record.plan.layouts[0]
+        partitions = [
+            partition
+            for owner, partner in layout.partner_of.items()
+            if here in (owner, partner)
+            for partition in layout.partitions_of[owner]
+        ]
+        oldest = min(record.published + 1, record.reach)
+        self._lacking = {
+            each.step: [record.key(Kind.PIECE, each.step, partition) for partition in partitions]
+            for each in record.plan.restores
+            if partitions and each.kind is Kind.PIECE and each.step >= oldest
+        }
+
+    def news(self, record: RunRecord, held: Container[Key]) -> Duplicated | None:
+        through = None
+        for step, keys in sorted(self._lacking.items()):
+            while keys and (keys[-1] in held or record.is_obsolete(keys[-1])):
+                keys.pop()
+            if keys:
+                break
+            del self._lacking[step]
+            through = step
+        if through is None:
+            return None
+        return Duplicated(record.id, record.generation, not self._lacking, through)
+
+
+class Duplication:
+    """For a stopped run, the leader says what to send. It goes in step order, like all copies."""
+
+    def __init__(self, record: RunRecord, order: Duplicate, out: list[Effect]) -> None:
+        self._order = order
+        self._out = out
+        self._steps: defaultdict[int, list[Send]] = defaultdict(list)
+        for key, target in order.copies:
+            send = Send(key, record.generation, record.plan.member[target], None)
+            self._steps[max(key.step, record.saved)].append(send)
+        self._under_way = 0
+        self._send_next()
+
+    def answered(self, reply: Reply) -> Duplicated | None:
+        """Returns the answer to the order, once there is one."""
+        self._under_way -= 1
+        failed = isinstance(reply, Failed)
+        if failed or not (self._under_way or self._steps):
+            return Duplicated(self._order.run, self._order.generation, not failed)
+        if not self._under_way:
+            self._send_next()
+        return None
+
+    def _send_next(self) -> None:
+        sends = self._steps.pop(min(self._steps))
+        self._under_way = len(sends)
+        self._out += map(AskVault, sends)

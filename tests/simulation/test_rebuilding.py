@@ -1,0 +1,101 @@
+"""A second fault strikes before the copies that the first one cost have been made again."""
+
+import pytest
+
+from lockstep.protocol import client
+from lockstep.protocol.record import Kind, Phase
+from lockstep.vault.rules import Urgency
+from tests.simulation import faults
+from tests.simulation.stories import RUN, Story
+
+
+def steps_on(host):
+    return {key.step for key in host.disk.files if key.kind is Kind.PIECE}
+
+
+def adopting_an_unsaved_step():
+    """Every piece of the next step has a copy, but one pair has them only on its first disk."""
+    story = Story(costs_s=(0.4, 0.1)).reach(3)
+    first, second = story.holders()
+    second.drive.room = Urgency.ESSENTIAL
+    story.wait(2)
+    unsaved = story.record.saved + 1
+    assert unsaved in steps_on(first) - steps_on(second)
+    story.begin(faults.lose_power, 25, second)
+    second.drive.room = Urgency.LATER
+    story.run_until(lambda: story.record.phase is Phase.RECOVERING, every_s=0.001)
+    story.run_until(lambda: story.record.phase is Phase.RUNNING, every_s=0.0001)
+    assert story.record.live[-1].step == unsaved
+    return story, first
+
+
+@pytest.mark.parametrize("loss", [faults.empty_disk, faults.destroy_machine])
+def test_the_only_copy_of_an_adopted_step_is_lost_and_the_run_falls_back(loss):
+    story, first = adopting_an_unsaved_step()
+    story.begin(loss, 1, first)
+    story.wait(15)
+    assert story.reason.startswith("waiting for")
+    story.finish()
+
+
+def test_an_adopted_step_is_not_published_before_it_has_two_copies():
+    story, first = adopting_an_unsaved_step()
+    adopted = story.record.live[-1]
+    heir = story.host(story.record.plan.layouts[0].partner_of[first.name])
+    heir.drive.room = Urgency.ESSENTIAL
+    story.wait(10)
+    assert story.record.saved == story.record.published == adopted.step - 1
+    assert adopted.step - 1 in steps_on(first)
+    heir.drive.room = Urgency.LATER
+    story.finish()
+    assert story.readers[RUN][0].lines[adopted.step].snapshot == adopted.digest.hex()
+
+
+def test_a_former_holder_that_falls_silent_is_not_taken_for_lost():
+    """A drain gives its pieces to others, and their one source dies before they have them."""
+    story = Story(nodes=6, partitions=1).reach(3)
+    source, former = sorted(story.holders(), key=lambda host: host.name)
+    for host in (source, former):
+        story.spawn(story.request(client.Drain(host.name)))
+    story.run_until(lambda: len(story.leader.core.leader.roster.draining) == 2)
+    for host in story.hosts:
+        host.drive.room = Urgency.ESSENTIAL
+    story.begin(faults.kill_node, 0, source)
+    story.recover()
+    assert former.name not in story.record.plan.holders and steps_on(former)
+    story.begin(faults.lose_power, 20, former)
+    story.begin(faults.empty_disk, 0, source)
+    story.wait(15)
+    assert story.reason.startswith(f"waiting for {former.name}"), story.reason
+    for host in story.hosts:
+        host.drive.room = Urgency.LATER
+    story.finish()
+
+
+def test_a_new_partner_that_missed_the_whole_attempt_is_still_a_witness():
+    story = Story(nodes=2, costs_s=(0.4, 0.1)).reach(3)
+    first, second = story.hosts
+    spare = story.add_node("machine-2", 0)
+    story.wait(1)
+    story.begin(faults.cut_from_all, 12, second, "both")
+    story.run_until(lambda: story.record.phase is Phase.RECOVERING, every_s=0.001)
+    story.begin(faults.cut_from_all, 8, spare, "both")
+    story.run_until(lambda: story.record.phase is Phase.RUNNING, every_s=0.001)
+    assert story.holders() == [first, spare]
+    story.begin(faults.destroy_machine, 0, first)
+    story.finish()
+
+
+def test_work_that_is_lost_together_with_the_leader_counts_as_repeated():
+    def repeated_s(*together):
+        story = Story(costs_s=(8, 0.1), tasks=40, steps=5).reach(1)
+        story.wait(4)
+        for fault in together:
+            story.begin(fault, 5)
+        story.begin(faults.lose_power, 100, story.hosts[3])
+        story.reach(2)
+        return story.record.totals.repeated_core_s
+
+    alone_s = repeated_s()
+    assert alone_s > 16
+    assert 0.75 * alone_s < repeated_s(faults.kill_leader) < 1.25 * alone_s
