@@ -112,3 +112,13 @@ def test_a_resume_drops_old_bundles_but_not_one_that_a_later_record_may_name(lab
         os.utime(path, (time.time() - 3600,) * 2)
     node.keep(generation=2, nodes=[node], bundle=digests[0])
     until(lambda: set(folder.iterdir()) == set(zips))
+
+
+def test_copies_without_a_record_are_kept_and_reported_until_one_comes(lab):
+    node = lab.node()
+    node.write(key(0), a=b"early")
+    until(lambda: node.disk.unrecorded == (RUN,))
+    assert node.restart().opened.disk.unrecorded == (RUN,) and node.segments()
+    node.keep(phase=Phase.DELETED)
+    until(lambda: not node.disk.unrecorded)
+    assert not (node.folder / "runs" / RUN).exists()

@@ -191,3 +191,26 @@ def test_copies_wait_for_the_rest_of_their_step_but_not_for_ever(lab):
     here.keep(generation=2, attempt=1, plan=plan)
     assert held.result(PATIENCE_S).cause is v.Cause.FENCED
     assert len(here.survey(2)[0]) == 3
+
+
+def test_large_copies_get_files_of_their_own_which_are_reused(lab):
+    here, there = lab.node(), lab.node()
+    sizes = [33 << 20, 40 << 20, 100, 20 << 20]
+    pieces = [here.blobs(a=noise(1 << 20, n) * (n >> 20) + noise(n % (1 << 20))) for n in sizes]
+    for step in range(3):
+        for index, blobs in enumerate(pieces[:: (-1) ** step]):
+            here.do(v.Send(key(step, index), 1, there.member, blobs))
+        copies = {copy_of(key(step, i), b) for i, b in enumerate(pieces[:: (-1) ** step])}
+        there.keep(step - 1)
+        assert there.restart().survey() == (copies, False)
+        assert sum(path.stat().st_size for path in there.segments()) < 2.1 * sum(sizes)
+    assert len(there.segments()) == 6
+
+
+def test_a_small_copy_that_replaces_a_large_one_still_counts_after_a_restart(lab):
+    node = lab.node()
+    node.keep()
+    other = node.write(key(0, 1), a=b"opens a shared file")
+    node.write(key(0), a=bytes(33 << 20))
+    small = node.write(key(0), a=b"small")
+    assert node.restart().survey() == ({other, small}, False)

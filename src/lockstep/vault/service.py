@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec import structs
 
+from lockstep import linux
 from lockstep.net.credentials import Credential
 from lockstep.net.frames import Channel, Codec
 from lockstep.net.tls import Address
@@ -144,6 +145,7 @@ class Service:
     def _load(self, run: Run, copy: Copy, offset: int) -> dict[str, Blob]:
         with run.stores[copy.key.kind].read(copy.key) as (manifest, chunks):
             if manifest.copy == copy:
+                linux.prefault(self._arena, offset, copy.nbytes)
                 blobs = _place(manifest, offset)
                 sinks = (self._arena[b.offset : b.offset + b.nbytes] for b in blobs.values())
                 sink = self._arena[:0]
@@ -185,6 +187,7 @@ class Service:
             round(space.writing.read(), 2),
             round(self._outlet.sending.read(), 2),
             {run.id: run.archive.complete for run in self._disk.runs() if run.is_keeper},
+            tuple(run.id for run in self._disk.runs() if run.latest is None),
         )
 
     def _stir(self) -> None:
