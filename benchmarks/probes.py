@@ -74,21 +74,35 @@ def _role(process: psutil.Process) -> str:
     return next((role for role in _NODE_ROLES if role in command), "other")
 
 
-def disk_bytes_per_s(folder: Path, writers: int) -> float:
-    """How fast several writers together can write and fsync."""
-    chunk, chunks = os.urandom(1 << 24), 32
+def vault_core_s(pid: int) -> dict[int, float]:
+    """What each vault under a process has used so far."""
+    used = {}
+    for process in psutil.Process(pid).children(recursive=True):
+        with contextlib.suppress(psutil.Error):
+            if _role(process) == "lockstep.vault":
+                used[process.pid] = sum(process.cpu_times()[:2])
+    return used
 
-    def write(_: int) -> None:
-        with tempfile.TemporaryFile(dir=folder) as file:
-            for _ in range(chunks):
-                file.write(chunk)
-            file.flush()
-            os.fsync(file.fileno())
 
-    began = time.monotonic()
-    with ThreadPoolExecutor(writers) as pool:
-        list(pool.map(write, range(writers)))
-    return writers * chunks * len(chunk) / (time.monotonic() - began)
+def disk_bytes_per_s(folder: Path, writers: int, nbytes: int = 4 << 30) -> float:
+    """The best of three rounds in which each writer overwrites a file and fsyncs it."""
+    block = os.urandom(1 << 23)
+    offsets = range(0, nbytes // writers, len(block))
+
+    def write(fd: int) -> None:
+        for offset in offsets:
+            os.pwrite(fd, block, offset)
+            os.posix_fadvise(fd, offset, len(block), os.POSIX_FADV_DONTNEED)
+        os.fdatasync(fd)
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(writers) as pool:
+        files = [stack.enter_context(tempfile.TemporaryFile(dir=folder)) for _ in range(writers)]
+        times = []
+        for _ in range(3):
+            began = time.monotonic()
+            list(pool.map(write, (file.fileno() for file in files)))
+            times.append(time.monotonic() - began)
+    return writers * len(offsets) * len(block) / min(times)
 
 
 def folder_bytes(folder: Path) -> int:

@@ -86,7 +86,8 @@ def _measure(case: Case, contender: str, options: Options, folder: Path) -> Figu
         launched_at = time.time()
         process = subprocess.Popen(command, stdout=log, stderr=log, stdin=subprocess.DEVNULL)
         stack.callback(_stop, process)
-        footprints = _watch(case, process, out, strangers, began + options.timeout_s)
+        vaults: dict[int, float] = {}
+        footprints = _watch(case, process, out, strangers, vaults, began + options.timeout_s)
         elapsed_s, busy_core_s = time.monotonic() - began, probes.busy_core_s(cpus) - busy_core_s
         if process.returncode != 0:
             log.seek(0)
@@ -107,6 +108,7 @@ def _measure(case: Case, contender: str, options: Options, folder: Path) -> Figu
         "ready_s": figures.get("admitted_at", launched_at) - launched_at,
         "start_stop_s": elapsed_s - wall_s,
         "overhead_core_s_per_gb": (busy_core_s - case.nominal_core_s) / case.snapshot_bytes * 1e9,
+        "saving_core_s_per_gb": sum(vaults.values()) / case.snapshot_bytes * 1e9,
     }
     if strangers:
         figures["slow_fraction"] = strangers.fraction
@@ -116,6 +118,7 @@ def _measure(case: Case, contender: str, options: Options, folder: Path) -> Figu
         figures |= late.rates_since(early, workload.nodes)
     if "disk_share" in workload.extras:
         limit = probes.disk_bytes_per_s(folder, workload.nodes)
+        figures["disk_gb_per_s"] = limit / 1e9
         figures["disk_share"] = 2 * case.snapshot_bytes / wall_s / limit
     return figures
 
@@ -150,17 +153,27 @@ def _command(case: Case, contender: str, options: Options, out: Path) -> list[st
 
 
 def _watch(
-    case: Case, process: subprocess.Popen, out: Path, strangers: Strangers | None, deadline: float
+    case: Case,
+    process: subprocess.Popen,
+    out: Path,
+    strangers: Strangers | None,
+    vaults: dict[int, float],
+    deadline: float,
 ) -> list[probes.Footprint]:
-    """Follows the published steps until the run ends. Returns an early and a late footprint."""
+    """Follows the published steps until the run ends. Returns an early and a late footprint.
+
+    `vaults` gets their core-seconds as of the last result that found them alive.
+    """
     wanted = {"memory_mb", "node_mb"} & {*case.workload.extras}
     marks = [min(1000, case.steps // 2), case.steps - max(case.steps // 50, 1)] if wanted else []
     footprints, published, offset = [], 0, 0
     while process.poll() is None and time.monotonic() < deadline:
         with contextlib.suppress(FileNotFoundError), (out / "results.jsonl").open("rb") as file:
             file.seek(offset)
-            published += file.read().count(b"\n")
+            published += (news := file.read().count(b"\n"))
             offset = file.tell()
+            if news and "saving_core_s_per_gb" in case.workload.extras:
+                vaults.update(probes.vault_core_s(process.pid))
         if strangers and (slow := case.workload.slowdown):
             strangers.set_active(slow.first_step <= published < slow.last_step)
         if marks and published >= marks[0]:

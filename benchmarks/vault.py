@@ -5,12 +5,12 @@ import os
 import tempfile
 import time
 from collections import deque
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
 import xxhash
 
+from benchmarks.probes import disk_bytes_per_s
 from lockstep.protocol import vault as v
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Kind, Layout, Plan, pack_indices
@@ -58,24 +58,6 @@ def finish(futures):
     assert all(future.result(600) == v.Done() for future in futures)
 
 
-def disk_limit(folder, nbytes):
-    """Bytes a second that two threads get by overwriting and fsyncing files."""
-    block = os.urandom(1 << 23)
-
-    def write(index):
-        fd = os.open(folder / f"limit-{index}", os.O_WRONLY | os.O_CREAT)
-        for offset in range(0, nbytes // 2, len(block)):
-            os.pwrite(fd, block, offset)
-            os.posix_fadvise(fd, offset, len(block), os.POSIX_FADV_DONTNEED)
-        os.fdatasync(fd)
-        os.close(fd)
-
-    began = time.monotonic()
-    with ThreadPoolExecutor(2) as pool:
-        list(pool.map(write, range(2)))
-    return nbytes / (time.monotonic() - began)
-
-
 def bulk(lab, options):
     nodes = lab.node(), lab.node()
     size = int(options.gb * GB) // options.pieces
@@ -84,10 +66,10 @@ def bulk(lab, options):
     ]
     total = size * options.pieces * options.senders
     written = total if options.local else 2 * total
+    limit = disk_bytes_per_s(lab.folder, 2, written)
     for step in range(options.steps or 7):
         for node in nodes:
             node.keep(step - 2 if step > 1 else -1)
-        limit = disk_limit(lab.folder, written)
         began, used = time.monotonic(), cpu_s(nodes)
         finish(save(nodes, step, Kind.PIECE, pieces, send=not options.local))
         wall_s, core_s = time.monotonic() - began, cpu_s(nodes) - used

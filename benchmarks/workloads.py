@@ -159,12 +159,19 @@ def many_nodes(size: Size, side: int, load: str) -> Workload:
     )
 
 
-def snapshots(size: Size, nodes: int, cores: int, nbytes: float, disk: bool = False) -> Workload:
+def snapshots(size: Size, nodes: int, cores: int, nbytes: float) -> Workload:
     table = _table(size, [], [], task_s=0.05) | {"steps": 4 if size.quick else 12}
     table["piece"]["bytes"] = int(nbytes / table["partitions"])
-    extras = ("overhead_core_s_per_gb", "disk_share") if disk else ("overhead_core_s_per_gb",)
-    goal = None if disk else 0.88
-    return Workload(table, goal, nodes, cores, step_s=3.0, in_memory=not disk, extras=extras)
+    extras = ("saving_core_s_per_gb", "overhead_core_s_per_gb")
+    return Workload(table, 0.88, nodes, cores, step_s=3.0, in_memory=True, extras=extras)
+
+
+def disk_bound(size: Size) -> Workload:
+    """Steps so short that they ask the disk for 15 GB/s."""
+    workload = snapshots(size, 4, 6, 1.5e9)
+    workload.table["steps"] = size.steps
+    extras = (*workload.extras, "disk_share", "disk_gb_per_s")
+    return replace(workload, goal=None, step_s=0.2, in_memory=False, extras=extras)
 
 
 def one_block(size: Size) -> Workload:
@@ -217,7 +224,7 @@ WORKLOADS: dict[str, Callable[[Size], Workload]] = {
     },
     "snapshot-cluster": _with(snapshots, nodes=4, cores=6, nbytes=1.5e9),
     "snapshot-node": _with(snapshots, nodes=2, cores=16, nbytes=3e9),
-    "snapshot-disk": _with(snapshots, nodes=4, cores=6, nbytes=1.5e9, disk=True),
+    "snapshot-disk": disk_bound,
     "snapshot-block": one_block,
     **{
         f"small-{'grid' if grid else 'ring'}-{ms}ms-{nodes}x{cores}": _with(
