@@ -107,9 +107,11 @@ class Visit:
             if not offer.eager:
                 self.wire.send(bulk.Wanted(wanted))
             self._streaming = (run, offer.generation) if any(wanted) else None
-            for index, manifest in enumerate(offer.manifests):
-                if offer.eager or wanted[index]:
-                    intake.fill(index, self.wire.chunks(manifest.nbytes))
+            sizes = {i: m.nbytes for i, m in enumerate(offer.manifests) if offer.eager or wanted[i]}
+            more = sum(sizes.values())
+            for index, nbytes in sizes.items():
+                more -= nbytes
+                intake.fill(index, self.wire.chunks(nbytes, more))
             self._streaming = None
             intake.commit(announce)
         self.wire.send(bulk.Verdicts(intake.verdicts, intake.writing_s))

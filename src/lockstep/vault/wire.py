@@ -29,6 +29,7 @@ class Wire(Generic[T]):
         self.codec = codec
         self.stream = secure(connection)
         self._plain = memoryview(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
+        self._unread = self._plain[:0]
         self._unsent = bytearray()
         self._closing = threading.Lock()  # A closed descriptor's number may be another's by now.
 
@@ -50,10 +51,13 @@ class Wire(Generic[T]):
     def receive(self) -> T:
         return self.codec.decode(self._read(self.codec.length(self._read(HEADER.size))))
 
-    def chunks(self, nbytes: int) -> Iterator[Chunk]:
-        """Each is valid until the next one is taken."""
+    def chunks(self, nbytes: int, more: int = 0) -> Iterator[Chunk]:
+        """Each is valid until the next one is taken. `more` bytes are sure to follow at once."""
         while nbytes:
-            self.stream.fill(chunk := self._plain[:nbytes])
+            if not self._unread:
+                self._unread = self._plain[: nbytes + more]
+                self.stream.fill(self._unread)
+            chunk, self._unread = self._unread[:nbytes], self._unread[nbytes:]
             nbytes -= len(chunk)
             yield chunk
 
