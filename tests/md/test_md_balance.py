@@ -72,7 +72,8 @@ def test_the_trajectory_is_that_of_one_partition(tmp_path, monkeypatch, plans, k
 
 def test_a_cloud_that_flies_and_spreads_is_followed_and_stays_in_its_cells(tmp_path, plans):
     random, lengths = np.random.default_rng(3), np.array([64.0, 48, 4])
-    positions = random.integers(0, 112, (400, 3)) / 8 % lengths  # Some land exactly on faces.
+    positions = random.integers(0, 112, (400, 3)) / 8 + [16, 16, 0]  # Some land exactly on faces.
+    positions %= lengths
     positions[:, 0] += np.arange(400) / 2**20  # So that no two ever coincide.
     velocities = random.integers(-4, 5, (400, 3)) / 8 + [0.25, 0, 0]
     (tmp_path / "ideal.py").write_text("def pair(r):\n    return 0 * r, 0 * r\n")
@@ -82,7 +83,7 @@ def test_a_cloud_that_flies_and_spreads_is_followed_and_stays_in_its_cells(tmp_p
     for step in run(tmp_path, **keys):
         unwrapped = step.positions + step.images * lengths
         assert np.array_equal(unwrapped, positions + velocities * step.timestep)
-    assert plans[0].domains.bounds(6)[1, 0] < plans[3].domains.bounds(6)[1, 0]
+    assert plans[0].domains.bounds(6)[1, 0] < plans[2].domains.bounds(6)[1, 0]
 
     def analyse(step):
         low, high = system_of(lengths, keys["grid"]).bounds(step.partition)
