@@ -194,16 +194,15 @@ def resumptions(history):
         worked[event.node, event.run, event.side].append(event.at)
     interruptions = of(history, Disturbed, Cut, Ended)
     for healed in of(history, Healed):
-        for run, side in itertools.product(healed.runs, (0, 1)):
-            done_at = next(
-                (at for at in worked[healed.node, run, side] if at > healed.at), math.inf
-            )
+        groups = [healed.runs] if healed.shared else [[run] for run in healed.runs]
+        for runs, side in itertools.product(groups, (0, 1)):
+            times = (at for run in runs for at in worked[healed.node, run, side])
+            done_at = min((at for at in times if at > healed.at), default=math.inf)
             until = min(done_at, healed.at + RESUME_S)
-            if not any(
-                healed.at <= each.at < until and getattr(each, "run", run) == run
-                for each in interruptions
-            ):
-                yield healed, run, side, done_at - healed.at
+            met = [each for each in interruptions if healed.at <= each.at < until]
+            ended = {each.run for each in met if isinstance(each, Ended)}
+            if all(isinstance(each, Ended) for each in met) and not ended.issuperset(runs):
+                yield healed, " or ".join(runs), side, done_at - healed.at
 
 
 PROMISES = {

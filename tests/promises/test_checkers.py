@@ -19,6 +19,7 @@ def ended(*lines):
 
 
 HEALED = [h.Cut(1, "n0"), h.Healed(5, "n0", ["r"]), h.Worked(6, "n0", "r", 0)]
+SHARED = [h.Cut(1, "n0"), h.Healed(5, "n0", ["r", "q"], True), h.Worked(6, "n0", "r", 0)]
 
 GOOD = {
     "a whole run": [*saved(1, 0), h.Seen(2, "ann", "r", line(0)), ended(line(0))],
@@ -26,6 +27,7 @@ GOOD = {
     "both copies destroyed": [*saved(1, 0), h.Destroyed(2, "n0"), h.Destroyed(2, "n1"), ended()],
     "a lag of three": [*saved(1, 2), h.Frontier(2, "r", -1)],
     "resumed in time": [*HEALED, h.Worked(34, "n0", "r", 1)],
+    "it works for another run": [*SHARED, h.Worked(7, "n0", "q", 1), ended()],
     "another fault came between": [*HEALED, h.Disturbed(20)],
 }
 
@@ -44,6 +46,7 @@ BAD = {
     "a stale grant": ("P4", [h.Elected(1, 2), h.Granted(2, "n0", 32, 32, 1)]),
     "a grant while cut off": ("P5", [h.Cut(1, "n0"), h.Granted(2, "n0", 32, 32)]),
     "resumed late": ("P5", [*HEALED, h.Worked(36, "n0", "r", 1)]),
+    "one of two runs ended": ("P5", [*SHARED, ended()]),
 }
 
 

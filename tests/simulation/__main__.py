@@ -11,7 +11,7 @@ from collections import Counter
 from lockstep.protocol.record import Phase
 from tests.promises import history
 from tests.simulation.faults import FAULTS
-from tests.simulation.scenario import play
+from tests.simulation.scenario import heal, play
 
 
 def _seeds(text):
@@ -20,7 +20,7 @@ def _seeds(text):
 
 
 def _outcome(options, seed):
-    world, problems = play(seed, options.nodes, options.faults)
+    world, problems = options.play(seed, options.nodes, options.faults)
     records = world.audit.records.values()
     counts = Counter(
         {
@@ -42,11 +42,19 @@ def main():
     parser.add_argument("--seeds", type=_seeds, required=True, help="A:B, or one to tell its story")
     parser.add_argument("--nodes", type=int, help="instead of 2 to 8")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, metavar="NAME", help="only these")
+    parser.add_argument(
+        "--healing",
+        dest="play",
+        action="store_const",
+        const=heal,
+        default=play,
+        help="judge P5 in runs that never end",
+    )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--history", help="with one seed: the file to save its history in")
     options = parser.parse_args()
     if len(options.seeds) == 1:
-        world, problems = play(options.seeds[0], options.nodes, options.faults)
+        world, problems = options.play(options.seeds[0], options.nodes, options.faults)
         if options.history:
             history.save(world.history, options.history)
         print("\n".join([*world.story, *(problems or ["All promises held."])]))

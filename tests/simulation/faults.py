@@ -26,11 +26,23 @@ def fault(script):
         yield from script(world, lasts_s, *victims)
         world.faults -= 1
         world.log(f"END of {script.__name__}")
-        if world.faults or world.gone:
-            world.note(Disturbed)
+        if not world.faults and not world.may_wait_for_the_dead:
+            _expect_work(world)
 
     FAULTS[script.__name__] = recorded
     return recorded
+
+
+def _expect_work(world):
+    """All faults are over, so every node that has not worked since its cut has 30 s to."""
+    running = [each.id for each in world.audit.records.values() if not each.phase.stopped]
+    gone = [machine for machine, _ in world.gone]
+    for host, runs in world.stranded.items():
+        if len({side for _, side in host.reported}) == 2:
+            runs.clear()
+        if host.machine not in gone and runs.intersection(running):
+            world.network.kernel.after(1e-6, host.reported.clear)  # Only later work counts.
+            world.note(Healed, host.name, running, True)
 
 
 def _host(world, host=None):
@@ -285,22 +297,13 @@ def _cut_off(world, lasts_s, host, others, direction):
     hosts = _hosts_on(world, [host.machine])
     for each in hosts:
         world.note(Cut, each.name)
-    plans = [each.plan for each in world.audit.records.values()]
-    owners = {name for plan in plans if plan.layouts for name in plan.layouts[0].nodes}
-    if not any(program.wide for program in world.programs.values()):  # Wide tasks never travel.
-        owners.update(name for plan in plans for name in plan.crew)
+    records = [each for each in world.audit.records.values() if each.phase.active]
+    served = {each: [r.id for r in records if each.name in r.plan.crew] for each in hosts}
     yield from _cut(world, lasts_s, _pairs(world, [host.machine], others, direction))
-    records = [each for each in world.audit.records.values() if not each.phase.stopped]
-    # With several runs, or spare nodes, the queue may rightly leave the node out of this run.
-    alone = len(world.programs) == 1 and world.faults == 1
-    runs = [
-        each.id
-        for each in records
-        if alone and each.phase.active and each.spec.partitions >= len(world.hosts)
-    ]
     for each in hosts:
+        world.note(Healed, each.name, [])
         each.reported.clear()
-        world.note(Healed, each.name, runs if each.name in owners else [])
+        world.stranded[each] = {*world.stranded.get(each, ()), *served[each]}
 
 
 @fault

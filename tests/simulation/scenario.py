@@ -5,7 +5,8 @@ import traceback
 
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Phase
-from tests.promises.history import Disturbed
+from tests.promises.checkers import RESUME_S, p5_cut_off
+from tests.promises.history import Ended
 from tests.simulation.faults import FAULTS
 from tests.simulation.program import Program
 from tests.simulation.verdict import judge
@@ -14,6 +15,7 @@ from tests.simulation.world import World
 _POLICIES = ["auto"] * 6 + ["static:1", "turns", "lend", "grants"]
 _LASTS_S = [0.05, 0.3, 1, 1, 2, 3, 3, 5, 5, 8, 15]
 _LONG_S = 130
+_CUTS = ["cut_from_controllers", "cut_from_all"]
 _THEMES = [  # Faults that are dangerous together, and would seldom meet by chance.
     "empty_disk old_disk corrupt_copies destroy_machine lose_power kill_node cut_from_all "
     "kill_controllers slow_disk fill_disk cancel_run",
@@ -32,7 +34,32 @@ def play(seed, nodes=None, faults=None):
         return world, [traceback.format_exc(limit=-4)]
 
 
-def build(seed, nodes, faults):
+def heal(seed, nodes=None, faults=None):
+    """For P5, which short runs outlive: up to four runs that never end, and cuts among faults."""
+    world = _cluster(seed, nodes)
+    random = world.random
+    runs = random.randint(1, 4)
+    for index in range(runs):
+        # Sized for its share of the cluster: no analysis can end before a step has.
+        program = _program(world, 10_000, random.choice([0.5, 1]) / runs)
+        world.submit(f"run-{index}", program, random.choice(_POLICIES))
+    try:
+        world.clock.run_for(random.uniform(5, 25))
+        for _ in range(random.randint(1, 3)):
+            for name in (random.choice(_CUTS), random.choice(faults or list(FAULTS))):
+                world.spawn(FAULTS[name](world, random.choice(_LASTS_S[2:])))
+                world.clock.run_for(6 * random.random() ** 2)
+        world.run_until(lambda: not world.faults, every_s=0.25)
+        world.clock.run_for(RESUME_S + 1)
+        for run, record in world.audit.records.items():
+            if record.phase is Phase.FAILED:  # `play` judges whether it may.
+                world.history.append(Ended(world.audit.changed_at[run], run, [], False))
+        return world, [f"P5: {text}" for text in p5_cut_off(world.history)]
+    except Exception:
+        return world, [traceback.format_exc(limit=-4)]
+
+
+def _cluster(seed, nodes):
     world = World(seed, cores=[])
     random = world.random
     count = nodes or random.choice([2, 3, 3, 4, 4, 5, 6, 8])
@@ -41,12 +68,18 @@ def build(seed, nodes, faults):
     for index in range(count):
         cores = random.choice([1, 2, 2, 3, 4, 0 if index > 1 else 2])
         world.add_node(f"machine-{index // sharing}", cores).load_s = load_s
+    return world
+
+
+def build(seed, nodes, faults):
+    world = _cluster(seed, nodes)
+    random = world.random
     step_s = random.choice([0.3, 0.5, 0.5, 1, 4])
     steps = 6 if nodes else random.randint(6, 12) if step_s > 1 else random.randint(10, 22)
     world.submit("run-0", _program(world, steps, step_s), random.choice(_POLICIES))
     if random.random() < 0.25:
         world.spawn(_second_run(world, step_s), random.uniform(0, 5))
-    world.faults += 1  # Until the last one has begun.
+    world.brewing = True
     world.spawn(_mischief(world, steps, faults))
     return world
 
@@ -81,7 +114,6 @@ def _cost_s(simulation_s, analysis_s, spot, partitions, side, step, partition):
 
 def _second_run(world, step_s):
     flaw = world.random.choice(["", "", "crashes", "raises", "stalls"])
-    world.note(Disturbed)
     world.submit("run-1", _program(world, 6, step_s / 2, flaw=flaw), world.random.choice(_POLICIES))
     yield 0
 
@@ -104,7 +136,7 @@ def _mischief(world, steps, faults):
                     lambda: any(r.phase is Phase.RECOVERING for r in records.values()), 6
                 )
             yield 4 * random.random() ** 4
-    world.faults -= 1
+    world.brewing = False
 
 
 def _wait(condition, limit_s):

@@ -1,7 +1,9 @@
 """Without the ledger, a node's record is only a lower bound on where its run has got to."""
 
 import pytest
+from msgspec import msgpack, structs
 
+from lockstep.controller.core.coordinator import RUNS_PREFIX
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.simulation import faults
@@ -74,6 +76,21 @@ def test_a_backup_from_before_an_earlier_loss_gives_way_to_the_nodes(steps_later
     story.wait(0.1)
     story.run_until(lambda: story.record.published >= unheard - 1 + steps_later)
     story.begin(faults.restore_ledger, 0, backup)
+    story.finish()
+
+
+def test_an_emptied_disk_is_no_witness_although_an_old_ledger_shows_it_an_old_generation():
+    story = Story(costs_s=(0.4, 0.1)).reach(3)
+    story.begin(faults.kill_node, 0, story.hosts[3])
+    story.run_until(lambda: story.record.phase is Phase.RECOVERING, every_s=0.0001)
+    cancelled = structs.replace(story.record, phase=Phase.CANCELLED)
+    backup = story.ledger.keys | {RUNS_PREFIX + RUN: msgpack.encode(cancelled)}
+    story.reach(6).begin(faults.kill_controllers, 3)
+    story.wait(2)
+    story.begin(faults.empty_disk, 0, story.hosts[0])
+    story.begin(faults.restore_ledger, 0, backup)
+    for host in story.hosts[1:]:
+        story.begin(faults.cut_from_controllers, 4.5, host, "both")
     story.finish()
 
 

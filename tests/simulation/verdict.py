@@ -16,14 +16,14 @@ _FLAWS = {"crashes": "segmentation fault", "raises": "the flaw", "stalls": "wait
 
 def judge(world):
     """Runs the cluster to its end. Returns everything that is wrong."""
-    world.run_until(lambda: not world.faults, limit_s=1000, every_s=0.25)
+    world.run_until(lambda: not (world.faults or world.brewing), limit_s=1000, every_s=0.25)
     calm_at, problems = world.clock.now, []
     while waiting := {run: why for run in world.programs if (why := _awaited(world, run))}:
         still_s = world.clock.now - max(calm_at, *world.audit.changed_at.values(), 0)
         if still_s > STANDSTILL_S:
             problems += [f"liveness: {run} {why}" for run, why in waiting.items()]
             break
-        if still_s > _OPERATOR_S and world.gone and _may_wait_for_the_dead(world):
+        if still_s > _OPERATOR_S and world.may_wait_for_the_dead:
             faults.replace_destroyed_machines(world)
         world.clock.run_for(0.25)
     for run in world.programs:
@@ -33,11 +33,6 @@ def judge(world):
     ):
         problems.append(f"{world.faults_begun} faults led to {world.audit.recoveries} recoveries")
     return violations(world.history) + problems
-
-
-def _may_wait_for_the_dead(world):
-    """After a single loss, the run must go on without the machine."""
-    return world.destructions + world.audit.forgetful > 1
 
 
 def _results(world, run):

@@ -29,6 +29,8 @@ class World:
         self.scrambling = 0  # While above 0, grants are delayed, repeated and reordered.
         self.faults_begun = 0
         self.faults = 0  # In effect now.
+        self.brewing = False  # More are to come.
+        self.stranded = {}  # By host that was cut off: the runs that it worked for until then.
         self.gone = []  # Machines that were destroyed for good.
         self.destructions = 0
         names = [f"control-{index}" for index in range(controllers)]
@@ -48,6 +50,11 @@ class World:
         """The controller that believes it holds the highest epoch, if any."""
         leading = [c for c in self.controllers.values() if c.alive and c.core.election.term]
         return max(leading, key=lambda each: each.core.election.term.epoch, default=None)
+
+    @property
+    def may_wait_for_the_dead(self):
+        """After a single loss, the run must go on without the machine."""
+        return bool(self.gone) and self.destructions + self.audit.forgetful > 1
 
     @property
     def machines(self):

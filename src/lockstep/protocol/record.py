@@ -159,6 +159,7 @@ class Plan(Struct, frozen=True, dict=True):
     crew: tuple[str, ...] = ()  # The nodes whose cores work for the run.
     layouts: tuple[Layout, ...] = ()  # Oldest first.
     restores: tuple[Restore, ...] = ()
+    away: tuple[str, ...] = ()  # Faults took them from the crew, and their seats are kept.
 
     @functools.cached_property
     def member(self) -> dict[str, Member]:

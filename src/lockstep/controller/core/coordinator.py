@@ -230,14 +230,19 @@ class Coordinator:
     def _recovering(self, record: RunRecord) -> RunRecord:
         self._mender = None
         record = structs.replace(self._next_generation(record), phase=Phase.RECOVERING)
-        return self.planner.amend(record, crew=self._crew_up())
+        return self.planner.amend(record, **self._crew_changes(record))
 
     def _crew_up(self) -> tuple[str, ...]:
         return tuple(name for name in self.crew if name in self._roster.up)
 
     def _follow_roster(self, record: RunRecord) -> RunRecord:
-        crew = self._crew_up()
-        return self.planner.amend(record, **({} if crew == record.plan.crew else {"crew": crew}))
+        same = self._crew_up() == record.plan.crew
+        return self.planner.amend(record, **({} if same else self._crew_changes(record)))
+
+    def _crew_changes(self, record: RunRecord) -> dict[str, tuple[str, ...]]:
+        plan, crew = record.plan, self._crew_up()
+        lost = (name for name in plan.crew if name not in self._roster.up)
+        return {"crew": crew, "away": tuple(sorted({*plan.away, *lost}.difference(crew)))}
 
     def _recover(self, record: RunRecord, now: float) -> RunRecord:
         roster, crew = self._roster, self._crew_up()

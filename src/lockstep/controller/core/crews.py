@@ -1,7 +1,7 @@
 """Seats runs on nodes: where they already are, alone if there is room, and else evenly."""
 
 import heapq
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from lockstep.controller.core.roster import NodeState
@@ -15,6 +15,7 @@ class Party:
     claim: float  # Cores on each of them.
     memory_bytes: float  # On each of them.
     crew: Sequence[str]  # Its nodes so far.
+    kept: Set[str] = frozenset()  # Those of them that it must not leave.
 
 
 def seat(parties: Mapping[str, Party], nodes: Mapping[str, NodeState]) -> dict[str, list[str]]:
@@ -35,7 +36,8 @@ class _Seating:
             for name in party.crew:
                 self._enter(run, name)
         for run, party in parties.items():
-            for name in heapq.nlargest(len(crews[run]) - party.size, crews[run], self._rank):
+            surplus = len(crews[run]) - party.size
+            for name in heapq.nlargest(surplus, crews[run] - party.kept, self._rank):
                 self._leave(run, name)
         for run in sorted(parties, key=lambda each: -parties[each].claim):
             for name in self._best(run, parties[run].size - len(crews[run])):
@@ -48,9 +50,10 @@ class _Seating:
     def _relieve(self, source: str) -> None:
         """A move starts the program on another node, so only a plain gain is worth it."""
         tenants = [run for run in self._tenants[source] if self._parties[run].claim]
-        if len(tenants) < 2:
+        movable = [run for run in tenants if source not in self._parties[run].kept]
+        if len(tenants) < 2 or not movable:
             return
-        run = min(tenants, key=lambda each: self._parties[each].claim)
+        run = min(movable, key=lambda each: self._parties[each].claim)
         for target in self._best(run, 1):
             added = self._parties[run].claim / self._nodes[target].cores
             pressure = self._pressure(source)

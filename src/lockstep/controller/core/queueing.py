@@ -27,6 +27,9 @@ _READY_WEIGHT = 0.5
 _OVERBOOKING = 1.5
 _GROW_ABOVE, _SHRINK_BELOW = 0.25, 0.1  # Of a node.
 
+_HEALED_S = 30.0
+"""For so long after a node heals, it keeps its seats and its runs give up no other node."""
+
 
 def refusal(record: RunRecord, nodes: Sequence[NodeState]) -> str:
     """Why a run can never fit on these nodes, if so."""
@@ -61,7 +64,7 @@ class Queue:
         self.rationed: dict[str, str] = {}  # Why a run waits, or has less than it could use.
         self._appetites: dict[str, Appetite] = {}
         self._claims: dict[str, float] = {}  # Cores on each node of its crew.
-        self._least: dict[str, int] = {}  # Nodes for a run that has lost some, if they are idle.
+        self._healed: dict[str, dict[str, float]] = {}  # By run and node: its seat's deadline.
 
     def divide(self, cores: int, runs: Sequence[str], turn: int) -> list[int]:
         """A node's cores, among the runs that work on it."""
@@ -84,24 +87,41 @@ class Queue:
             if share < wants[run] and len(fair) > 1:
                 self.rationed[run] = f"held to its fair share of {max(share, 1):.0f} cores"
         held = {each.record.id: [n for n in each.crew if n in nodes] for each in entrants}
-        self._note_losses(entrants, held)
+        self._welcome_back(entrants, held, nodes, now)
         sizes = {r.id: _size(r, fair[r.id], len(held[r.id]), room) for r in admitted}
+        for record in (each for each in admitted if self._healed[each.id]):
+            crew = len(held[record.id])
+            sizes[record.id] = max(sizes[record.id], min(crew, record.spec.nodes_max or crew))
         self._spend_idle_nodes(admitted, sizes, room)
         claims = {run: fair[run] / size for run, size in sizes.items()}
         self._claims = {run: claim or self._claims.get(run, 1.0) for run, claim in claims.items()}
         parties = {
-            r.id: crews.Party(sizes[r.id], claims[r.id], _memory(r) / sizes[r.id], held[r.id])
+            r.id: crews.Party(
+                sizes[r.id],
+                claims[r.id],
+                _memory(r) / sizes[r.id],
+                held[r.id],
+                self._healed[r.id].keys(),
+            )
             for r in admitted
         }
         return crews.seat(parties, nodes)
 
-    def _note_losses(self, entrants: Sequence[Entrant], held: Mapping[str, list[str]]) -> None:
-        """A node that heals must get work again, even if a spare has taken its place."""
-        self._least = {run: self._least.get(run, 0) for run in held}
-        for each in entrants:
-            run = each.record.id
-            if lost := len(each.crew) - len(held[run]):
-                self._least[run] = max(self._least[run], len(each.crew) + lost)
+    def _welcome_back(
+        self,
+        entrants: Sequence[Entrant],
+        held: Mapping[str, list[str]],
+        nodes: Mapping[str, NodeState],
+        now: float,
+    ) -> None:
+        """A node that heals works for its runs again, even if a spare has taken its place."""
+        before, self._healed = self._healed, {}
+        for record in (each.record for each in entrants):
+            seats = before.get(record.id, {}) | dict.fromkeys(record.plan.away, now + _HEALED_S)
+            back = [name for name, until in seats.items() if name in nodes and now < until]
+            back = back[: record.spec.nodes_max or None]
+            self._healed[record.id] = {name: seats[name] for name in back}
+            held[record.id].extend(sorted(set(back).difference(held[record.id])))
 
     def _measure(self, entrant: Entrant, room: "_Room", now: float) -> Appetite:
         record, accounts = entrant.record, entrant.accounts
@@ -159,8 +179,7 @@ class Queue:
         limits: defaultdict[str, dict[str, int]] = defaultdict(dict)
         for record in admitted:
             reach = math.ceil(self._appetites[record.id].reach / room.node_cores)
-            least = max(record.spec.nodes_min, self._least[record.id])
-            limit = min(max(reach, least), room.ceiling(record))
+            limit = min(max(reach, record.spec.nodes_min), room.ceiling(record))
             limits[record.user][record.id] = limit
         users = sorted((sum(sizes[run] for run in runs), user) for user, runs in limits.items())
         idle = room.nodes - sum(sizes.values())

@@ -1,0 +1,28 @@
+"""P5 with spare nodes, several runs and several faults."""
+
+import pytest
+
+from tests.promises.checkers import RESUME_S, resumptions
+from tests.simulation import faults
+from tests.simulation.scenario import heal
+from tests.simulation.stories import Story
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_a_healed_node_works_again(seed):
+    assert heal(seed)[1] == []
+
+
+@pytest.mark.parametrize("failover", [False, True])
+def test_a_spare_does_not_keep_the_seat_of_a_healed_node(failover):
+    story = Story(nodes=2, policy="auto", steps=1000).reach(2)
+    spare = story.add_node("machine-2", 2)
+    story.begin(faults.cut_from_all, 15, story.hosts[1], "both")
+    story.run_until(lambda: spare.name in story.record.plan.owners)
+    if failover:
+        story.begin(faults.kill_leader, 1)
+    story.wait(15 + RESUME_S)
+    waits_s = [waited_s for *_, waited_s in resumptions(story.history)]
+    assert len(waits_s) == 2 and max(waits_s) < 5
+    story.wait(RESUME_S)
+    assert len(story.record.plan.crew) == 2
