@@ -6,8 +6,9 @@ venv=$1
 requirements=$2
 
 stamp="$venv/.installed-$(basename "$requirements" .txt)"
-wanted=$( (pwd && cat pyproject.toml "$requirements") | sha256sum)
-if [ -x "$venv/bin/lockstep" ] && [ "$(cat "$stamp" 2>/dev/null)" = "$wanted" ]; then
+board=src/lockstep/board
+wanted=$( (pwd && cat pyproject.toml "$requirements" $board/*.pyx $board/*.pxi $board/*.h) | sha256sum)
+if [ -x "$venv/bin/lockstep" ] && ls $board/native.*.so >/dev/null 2>&1 && [ "$(cat "$stamp" 2>/dev/null)" = "$wanted" ]; then
     exit 0
 fi
 
@@ -26,6 +27,7 @@ fi
 echo "Installing $requirements into $venv"
 pip="$venv/bin/python -m pip --disable-pip-version-check install --quiet --no-deps"
 $pip --no-compile --require-hashes --requirement "$requirements"
+rm -f $board/native.c
 $pip --editable .
 # One process for each core, where pip would compile on one. Some packages ship broken examples.
 "$venv/bin/python" -m compileall -qq -j 0 "$venv/lib" src >/dev/null 2>&1 || true

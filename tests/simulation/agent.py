@@ -4,7 +4,8 @@ import functools
 
 from lockstep.net.dial import SILENCE_S
 from lockstep.node.core import effects
-from lockstep.node.core.node import TICK_S, Hardware, Node
+from lockstep.node.core.hardware import Hardware
+from lockstep.node.core.node import TICK_S, Node
 from lockstep.protocol import control
 from lockstep.protocol.peer import Parcel
 from lockstep.protocol.record import Member

@@ -95,7 +95,7 @@ def _changed(target, name, value):
 
 def _busy_workers(world):
     pools = [(h.agent, pool) for h in world.hosts if h.agent for pool in h.agent.pools.values()]
-    return [(a, pool, w) for a, pool in pools for w in pool.workers.values() if w.queue]
+    return [(a, pool, w) for a, pool in pools for w in pool.workers.values() if w.effect]
 
 
 @fault

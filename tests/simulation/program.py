@@ -1,14 +1,16 @@
 """A small coupled program on a ring: halos, carried state, and a reduction to one result.
 
-A block's value is a Python object in its blob's `offset`, and a task's call is a tuple. The cores
+A block's value is pickled in its blob's `form`, as is a task's `Code` in its call. The cores
 look at neither. Every value is a hash of its inputs, so a stale or mixed block changes the output.
 """
 
+import pickle
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from lockstep.protocol.graph import (
+    FORM_NONE,
     START,
     Blob,
     Export,
@@ -31,6 +33,18 @@ class Code(NamedTuple):
     cost_s: float
     constant: object = None
     flaw: str = ""
+
+
+def _task(name, code, *args, **options):
+    return Task(name, pickle.dumps(code), *args, **options)
+
+
+def code_of(call):
+    return pickle.loads(call.call)
+
+
+def value_of(blob):
+    return 0 if blob.form == FORM_NONE else pickle.loads(blob.form)
 
 
 class Sums(NamedTuple):
@@ -57,13 +71,13 @@ class Program:
         if request.side is Side.ANALYSIS:
             return self._analyse(request.step, request.partition, request.piece)
         if request.step == START:
-            task = Task("start", Code(_mix, 0.001, request.partition), [], 0, 1, 0)
+            task = _task("start", Code(_mix, 0.001, request.partition), [], 0, 1, 0)
             return Graph(1, [task], kept={"state": 0})
         return self._simulate(request.step, request.partition)
 
     def call(self, call, random):
         """The outputs of a task, and its receipt if it packed a result."""
-        code, inputs = call.call, [blob.offset for blob in call.inputs]
+        code, inputs = code_of(call), [*map(value_of, call.inputs)]
         if code.function is _mix and not self.deterministic:
             inputs.append(random.getrandbits(60))
         values = code.function(code.constant, inputs)
@@ -89,14 +103,14 @@ class Program:
 
     def _blob(self, value, hashed):
         if not hashed:
-            return Blob(b"b", -1, value, 100)
-        return Blob(b"b", -1, value, self.piece_bytes // 2, repr(value).encode())
+            return Blob(pickle.dumps(value), -1, 0, 100)
+        return Blob(pickle.dumps(value), -1, 0, self.piece_bytes // 2, repr(value).encode())
 
     def _chunk_tasks(self, side, step, partition, inputs, slot):
         cost_s = self.cost_s(side, step, partition) / self.tasks
         flaw = self.flaw * ((side, step, partition) == (Side.SIMULATION, self.flawed_step, 0))
         return [
-            Task("chunk", Code(_mix, cost_s, index, flaw), inputs, slot + index, 1, 1)
+            _task("chunk", Code(_mix, cost_s, index, flaw), inputs, slot + index, 1, 1)
             for index in range(self.tasks)
         ]
 
@@ -107,7 +121,7 @@ class Program:
         tasks = self._chunk_tasks(Side.SIMULATION, step, partition, [0, *halos], first)
         chunks = [task.output for task in tasks]
         merge = Code(_merge, 0.001)
-        tasks.append(Task("merge", merge, [0, *chunks], 1, 2, 1, hashed=[0, 1], wide=self.wide))
+        tasks.append(_task("merge", merge, [0, *chunks], 1, 2, 1, hashed=[0, 1], wide=self.wide))
         silent = self.flaw == "stalls" and (step, partition) == (self.flawed_step, 0)
         return Graph(
             first + self.tasks,
@@ -126,10 +140,10 @@ class Program:
         first = imported + len(children)
         tasks = self._chunk_tasks(Side.ANALYSIS, step, partition, [state], first)
         inputs = [carried, *(task.output for task in tasks)]
-        tasks.append(Task("tally", Code(_tally, 0.001), inputs, carry, 1, 1, hashed=[0]))
+        tasks.append(_task("tally", Code(_tally, 0.001), inputs, carry, 1, 1, hashed=[0]))
         code = Code(_reduce, 0.0005, digest_of(step, partition, piece))
         inputs = [state, parent, carry, carried, *range(imported, first)]
-        tasks.append(Task("reduce", code, inputs, sums, 1, 2, urgent=True))
+        tasks.append(_task("reduce", code, inputs, sums, 1, 2, urgent=True))
         graph = Graph(
             first + self.tasks,
             tasks,
@@ -144,7 +158,7 @@ class Program:
         else:
             code = Code(_pack, 0.001, step)
             tasks.append(
-                Task("pack", code, [sums, receipt], result, 2, 3, hashed=[0, 1], builtin=True)
+                _task("pack", code, [sums, receipt], result, 2, 3, hashed=[0, 1], builtin=True)
             )
             graph.carried["receipt"], graph.kept["receipt"] = receipt, result + 1
             graph.result = result

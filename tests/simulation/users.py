@@ -8,6 +8,7 @@ from lockstep.protocol.record import Phase
 from tests.promises.history import Seen
 from tests.simulation.clock import Process
 from tests.simulation.controller import PORT
+from tests.simulation.program import value_of
 
 _PATIENCE_S = 1.5
 
@@ -97,6 +98,6 @@ class Reader(Client):
             vaults = self._vaults(self._stores.values())
             vault = random.choice(vaults) if vaults else None
             while vault and (file := vault.result(run, len(self.lines))):
-                self.lines.append(file.blobs["result"].offset)
+                self.lines.append(value_of(file.blobs["result"]))
                 self._world.note(Seen, self.user.name, run, self.lines[-1])
             yield random.uniform(0.05, 0.6)

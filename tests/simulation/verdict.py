@@ -7,6 +7,7 @@ from lockstep.vault import rules
 from tests.promises.checkers import violations
 from tests.promises.history import Ended
 from tests.simulation import faults
+from tests.simulation.program import value_of
 
 STANDSTILL_S = 90.0
 _OPERATOR_S = 20.0
@@ -68,7 +69,7 @@ def _close(world, run):
         return
     keys = _results(world, run)
     found = {key: file for host in world.hosts for key, file in host.disk.results.items()}
-    lines = [found[key].blobs["result"].offset for key in keys if key in found]
+    lines = [value_of(found[key].blobs["result"]) for key in keys if key in found]
     if len(keys) <= record.published:  # Readers may have had what is now destroyed.
         lines += max((each.lines for each in world.readers[run]), key=len)[len(lines) :]
     expected = program.expected() if program.deterministic else None

@@ -1,15 +1,17 @@
-"""One run's simulated processes on a node. It mirrors `lockstep.node.pool`."""
+"""One run's simulated processes on a node. It mirrors `lockstep.node.pool` and the worker."""
 
-from collections import deque
-
-from lockstep.protocol.work import Called, Raised, Unfold, Unfolded, Usage
+from lockstep.board import Seat
+from lockstep.protocol.work import Called, Raised, Serve, Served, Unfold, Unfolded, Usage
+from tests.simulation.program import code_of
 
 _UNFOLD_S = 0.0005
+_LINGER_S = 0.0005
 
 
 class Worker:
     def __init__(self):
-        self.queue = deque()  # Of `Execute`. The first is running.
+        self.effect = None  # The `Execute` that it is busy with.
+        self.seat = None
         self.stalled_until = 0.0
 
 
@@ -25,9 +27,14 @@ class Pool:
 
     def execute(self, effect):
         worker = self.workers.setdefault((effect.side, effect.rows[0]), Worker())
-        worker.queue.append(effect)
-        if len(worker.queue) == 1:
-            self._begin(worker)
+        assert worker.effect is None
+        worker.effect = effect
+        worker.seat = Seat(effect.message.seat) if isinstance(effect.message, Serve) else None
+        self._agent.host.occupy(len(effect.rows))
+        if worker.seat:
+            self._go_on(worker, effect)
+        else:
+            self._begin(worker, effect, effect.message)
 
     def stop(self):
         self._stopped = True
@@ -40,13 +47,9 @@ class Pool:
             self._bury_all()
 
     def kill(self, worker, blame="was killed"):
-        agent = self._agent
-        if worker.queue:
-            agent.host.occupy(-len(worker.queue[0].rows))
-            agent.host.interrupted += 1
-        queue, worker.queue = worker.queue, deque()
-        for effect in queue:
-            agent.node.on_crashed(effect.rows[0], blame, agent.now)
+        if worker.effect:
+            self._agent.host.interrupted += 1
+            self._agent.node.on_crashed(self._release(worker), blame, self._agent.now)
 
     def _on_loaded(self):
         if not self._stopped:
@@ -58,37 +61,53 @@ class Pool:
             self.kill(worker, None)
         self._agent.wake()
 
-    def _begin(self, worker):
-        effect, host = worker.queue[0], self._agent.host
-        host.occupy(len(effect.rows))
-        cost_s = _UNFOLD_S if isinstance(effect.message, Unfold) else effect.message.call.cost_s
+    def _begin(self, worker, effect, message):
+        cost_s = _UNFOLD_S if isinstance(message, Unfold) else code_of(message).cost_s
         cost_s *= self._random.uniform(0.9, 1.1)
-        usage = Usage(cost_s / host.speed, cost_s, cost_s)
-        self._agent.after(usage.wall_s, self._end, worker, effect, usage)
+        usage = Usage(cost_s / self._agent.host.speed, cost_s, cost_s)
+        self._agent.after(usage.wall_s, self._end, worker, effect, message, usage)
 
-    def _end(self, worker, effect, usage):
-        agent, message = self._agent, effect.message
-        if not worker.queue or worker.queue[0] is not effect:
+    def _end(self, worker, effect, message, usage):
+        agent = self._agent
+        if worker.effect is not effect:
             return
         if worker.stalled_until > agent.clock.now:
-            agent.after(
-                worker.stalled_until - agent.clock.now + 0.001, self._end, worker, effect, usage
-            )
-            return
-        if isinstance(message, Unfold):
-            reply = Unfolded(self._program.unfold(message))
-        elif message.call.flaw == "crashes":
+            wait_s = worker.stalled_until - agent.clock.now + 0.001
+            agent.after(wait_s, self._end, worker, effect, message, usage)
+        elif isinstance(message, Unfold):
+            self._reply(worker, Unfolded(self._program.unfold(message)))
+        elif (flaw := code_of(message).flaw) == "crashes":
             self.kill(worker, "died of a segmentation fault")
             agent.wake()
-            return
-        elif message.call.flaw == "raises":
-            reply = Raised("ValueError: the flaw")
+        elif flaw == "raises":
+            self._reply(worker, Raised("ValueError: the flaw"))
         else:
             outputs, receipt = self._program.call(message, self._random)
-            reply = Called(outputs, usage, receipt)
             agent.host.worked(self._run, effect.side)
-        agent.host.occupy(-len(worker.queue.popleft().rows))
-        if worker.queue:
-            self._begin(worker)
-        agent.node.on_finished(effect.rows[0], reply, agent.now)
-        agent.wake()
+            if worker.seat is None:
+                self._reply(worker, Called(outputs, usage, receipt))
+                return
+            if worker.seat.finish(outputs, usage):
+                agent.wake()
+            agent.after(_LINGER_S * worker.seat.idle, self._go_on, worker, effect)
+
+    def _go_on(self, worker, effect):
+        if worker.effect is not effect:
+            return
+        if (call := worker.seat.next(wait=False)) is None:
+            self._agent.after(0, self._served, worker, effect)
+        else:
+            self._begin(worker, effect, call)
+
+    def _served(self, worker, effect):
+        if worker.effect is effect:
+            self._reply(worker, Served([]))
+
+    def _reply(self, worker, reply):
+        self._agent.node.on_finished(self._release(worker), reply, self._agent.now)
+        self._agent.wake()
+
+    def _release(self, worker):
+        rows, worker.effect = worker.effect.rows, None
+        self._agent.host.occupy(-len(rows))
+        return rows[0]

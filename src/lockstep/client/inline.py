@@ -7,13 +7,14 @@ from typing import Any
 
 import threadpoolctl
 
+from lockstep.board import Board, Job
 from lockstep.client.folder import Provenance, values_of
 from lockstep.client.output import Output
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model import context, loading
 from lockstep.model.program import Program
 from lockstep.node.arena import Arena, Extent
-from lockstep.node.core.flow import Flow, Job
+from lockstep.node.core.flow import Flow, Part
 from lockstep.protocol.graph import START, Blob, Side
 from lockstep.protocol.result import Result, hash_of, pack, unpack
 from lockstep.worker import execute
@@ -66,6 +67,7 @@ class _Runner(context.Context):
     def __init__(self, program: Program, arena: Arena) -> None:
         self._program = program
         self._arena = arena
+        self._board = Board()
         self._heap = Heap(arena.memory, self._allocate)
         self._extents: dict[int, Extent] = {}
         self._result: Blob | None = None
@@ -86,19 +88,28 @@ class _Runner(context.Context):
             yield unpack(self._heap.read(self._result))
 
     def _step(self, side: Side, step: int, pieces: Pieces, carries: Pieces) -> Pieces:
-        flow = Flow(side, step, "", len(pieces), lambda partition: "")
+        flow = Flow(self._board, side, step, "", len(pieces), lambda partition: "")
         for partition, piece in sorted(pieces.items()):
             graph = execute.unfold_piece(self._heap, self._program, side, step, partition, piece)
-            flow.add(partition, graph, piece)
+            flow.post(Part(flow, partition, graph), piece)
         for partition, blobs in carries.items():
-            flow.carry(partition, blobs)
-        while flow.ready:
-            job = flow.ready.pop()
-            flow.finish(job, self._run(job))
+            flow.parts[partition].carry(blobs)
+        ready: list[Job] = []
+        kept: Pieces = {}
+        while True:
+            jobs, _, ended = self._board.collect() or ([], [], [])
+            ready += jobs
+            for part in ended:
+                kept[part.partition], result = part.close()
+                self._result = result or self._result
+            if not ready:
+                break
+            job = ready.pop()
+            job.finish(self._run(job))
         if flow.parts:
             raise ProgramError("the program cannot go on:\n" + "\n".join(flow.waits()))
-        self._result = next(part for part in flow.done if part.partition == 0).result()
-        return {part.partition: part.kept() for part in flow.done}
+        flow.mailbox.close()
+        return kept
 
     def _run(self, job: Job) -> list[Blob]:
         task, flow = job.task, job.part.flow

@@ -10,6 +10,7 @@ import secrets
 import time
 
 from lockstep import __version__, linux, service
+from lockstep.board import Space
 from lockstep.errors import LockstepError
 from lockstep.net import dial
 from lockstep.net.credentials import Credential, Role
@@ -17,11 +18,12 @@ from lockstep.net.frames import Codec
 from lockstep.net.link import Link
 from lockstep.net.tls import format_address
 from lockstep.node import cpus
-from lockstep.node.arena import Arena
+from lockstep.node.arena import Arena, sparse_memory
 from lockstep.node.children import Watchdog
 from lockstep.node.config import NodeConfig
 from lockstep.node.core import effects
-from lockstep.node.core.node import TICK_S, Hardware, Node
+from lockstep.node.core.hardware import Hardware
+from lockstep.node.core.node import TICK_S, Node
 from lockstep.node.peers import Peers
 from lockstep.node.pool import Host, Pool
 from lockstep.node.vault_link import VaultLink
@@ -65,6 +67,7 @@ class Agent:
         self._wake = service.waker(self._settle)
         self._tasks = asyncio.TaskGroup()
         self._arena = Arena()
+        self._boards = Space(sparse_memory("lockstep-boards", Space.BYTES))
         self._vault = VaultLink(config, self._arena, self._wake)
         self._peers = Peers(self._credential, self._arena, self._tasks, self._wake)
         self._controllers: dict[str, Link[control.ToNode]] = {}
@@ -83,7 +86,7 @@ class Agent:
             gc.set_threshold(100_000)  # The task path makes no cycles, and many short-lived lists.
             for host, port in config.controllers:
                 tasks.create_task(self._stay_connected(host, port))
-            tasks.create_task(self._watch_children())
+            tasks.create_task(self._keep_house())
             while True:
                 await asyncio.sleep(TICK_S)
                 self._node.on_tick(time.monotonic())
@@ -95,8 +98,8 @@ class Agent:
             config.name, config.machine, secrets.randbits(48), config.host, port, opened.port
         )
         offset_s = time.time() - time.monotonic()
-        hardware = Hardware(self._rows, self._memory_bytes, __version__, config.virtual, offset_s)
-        return Node(me, hardware, opened)
+        parts = (self._rows, self._memory_bytes, __version__, config.virtual, offset_s)
+        return Node(me, Hardware(*parts, self._boards), opened)
 
     def _settle(self) -> None:
         for effect in self._node.settle(time.monotonic()):
@@ -129,7 +132,7 @@ class Agent:
                     self._loop.call_later(1, self._return_memory)
 
     def _start_program(self, start: effects.StartProgram) -> None:
-        parts = (self._config, self._node, self._arena, self._rows, self._core_locks)
+        parts = (self._config, self._node, self._arena, self._boards, self._rows, self._core_locks)
         host = Host(*parts, self._memory_bytes, self._tasks, self._wake)
         try:
             self._pools[start.run] = Pool(host, start)
@@ -167,11 +170,12 @@ class Agent:
         self._node.on_control(controller, message, time.monotonic())
         self._wake()
 
-    async def _watch_children(self) -> None:
+    async def _keep_house(self) -> None:
         watchdog = Watchdog()
         while True:
             await asyncio.sleep(1)
             now = time.monotonic()
             pids = [pid for pool in self._pools.values() for pid in pool.watched(now)]
             watchdog.check([self._vault.process.pid, *pids], now)
+            self._peers.close_idle(now)
             self._node.memory_bytes = self._arena.used().total()

@@ -9,6 +9,13 @@ from lockstep.protocol.arena import ARENA_BYTES, aligned
 from lockstep.protocol.graph import Hold
 
 
+def sparse_memory(name: str, nbytes: int) -> int:
+    """A descriptor of memory to share. It has no path, so no exit can leave it behind."""
+    fd = os.memfd_create(name)
+    os.ftruncate(fd, nbytes)
+    return fd
+
+
 class Extent(Hold, dict=True):
     """A run of the arena. It is free again when the last blob in it is gone."""
 
@@ -26,14 +33,10 @@ class Extent(Hold, dict=True):
 
 
 class Arena:
-    """Takes the lowest gap that fits, so pages are reused: 30 times faster than fresh ones.
-
-    A memfd has no name, so no exit can leave it behind.
-    """
+    """Takes the lowest gap that fits, so pages are reused: 30 times faster than fresh ones."""
 
     def __init__(self) -> None:
-        self.fd = os.memfd_create("lockstep-arena")
-        os.ftruncate(self.fd, ARENA_BYTES)
+        self.fd = sparse_memory("lockstep-arena", ARENA_BYTES)
         self._map = mmap.mmap(self.fd, ARENA_BYTES)
         self.memory = memoryview(self._map)
         self.dropped: list[tuple[int, int, str]] = []

@@ -19,6 +19,7 @@ from lockstep.protocol.record import Member
 
 _CODEC: Codec[Parcel] = Codec(Parcel)
 _PROBE_S = 1.0
+_IDLE_S = 30.0
 
 
 class Peers:
@@ -32,6 +33,7 @@ class Peers:
         self._tasks = tasks
         self._wake = wake
         self._links: dict[Member, Link[Parcel]] = {}
+        self._used_at: dict[Member, float] = {}
         self._outbox: defaultdict[Member, list[PeerMessage]] = defaultdict(list)
 
     async def listen(self, bind: str, port: int) -> asyncio.Server:
@@ -49,8 +51,16 @@ class Peers:
                 for message in messages
                 for blob in message.blobs
             ]
+            self._used_at[peer] = time.monotonic()
             link = self._links.get(peer) or self._open(peer)
             link.send(Parcel(peer.incarnation, messages), payload)
+
+    def close_idle(self, now: float) -> None:
+        """Neighbours change as partitions move. No step needs these, so the node is not told."""
+        for peer, link in list(self._links.items()):
+            if now - self._used_at[peer] > _IDLE_S and not self.node.relies_on(peer):
+                link.on_close = functools.partial(self._forget, peer)
+                link.close()
 
     def hang_up(self, peer: Member) -> None:
         if link := self._links.get(peer):
@@ -70,8 +80,12 @@ class Peers:
         )
         return link
 
-    def _on_closed(self, peer: Member) -> None:
+    def _forget(self, peer: Member) -> None:
         del self._links[peer]
+        del self._used_at[peer]
+
+    def _on_closed(self, peer: Member) -> None:
+        self._forget(peer)
         self.node.on_link_broken(peer, time.monotonic())
         self._wake()
 

@@ -11,12 +11,14 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from lockstep.board import Space
 from lockstep.net.frames import Codec, frame
 from lockstep.net.link import Link
 from lockstep.node import children
 from lockstep.node.arena import Arena, Extent
 from lockstep.node.config import NodeConfig
 from lockstep.node.core.effects import Execute, StartProgram
+from lockstep.node.core.lane import Shift
 from lockstep.node.core.node import Node
 from lockstep.protocol import work
 from lockstep.protocol.graph import Side
@@ -47,6 +49,7 @@ class Host:
     config: NodeConfig
     node: Node
     arena: Arena
+    boards: Space
     cpus: tuple[int, ...]
     core_locks: list[int]
     memory_bytes: int
@@ -83,8 +86,8 @@ class Pool:
         with Path(start.files.output_log).open("ab") as log:
             self._server, connection = children.spawn(
                 "lockstep.worker",
-                [host.arena.fd, start.files.folder, mode],
-                [host.arena.fd, *host.core_locks],
+                [host.arena.fd, host.boards.fd, host.boards.address, start.files.folder, mode],
+                [host.arena.fd, host.boards.fd, *host.core_locks],
                 cwd=start.files.folder,
                 env=os.environ | _ENVIRONMENT,
                 stdout=log,
@@ -102,6 +105,10 @@ class Pool:
         else:
             worker = self._worker(effect.side, row)
         worker.rows.append(row)
+        if isinstance(effect.message, work.Serve):
+            worker.extents = []
+            if worker.slab:
+                self._lend(worker, worker.slab)
         self._outbox[worker].append(effect.message)
 
     def flush(self) -> None:
@@ -197,8 +204,11 @@ class Pool:
         if isinstance(message, work.Allocate):
             worker.link.send(self._allocate(worker, message))
             return
+        if isinstance(message, work.Nudge):
+            self._host.wake()
+            return
         if isinstance(message, work.Marked):
-            self._host.node.on_marked(worker.rows[0], message.fraction, time.monotonic())
+            self._host.node.on_marked(worker.rows[0], message)
             return
         row, owed_s = worker.rows.popleft(), 0.0
         if isinstance(message, work.Called):
@@ -216,7 +226,7 @@ class Pool:
         else:
             self._finish(row, message)
 
-    def _finish(self, row: int, reply: work.Called | work.Unfolded | work.Raised) -> None:
+    def _finish(self, row: int, reply: work.Reply) -> None:
         self._host.node.on_finished(row, reply, time.monotonic())
         self._host.wake()
 
@@ -232,7 +242,16 @@ class Pool:
                 f"which has {limit / 1e9:.2f} GB for the blocks of all its runs",
             )
         extent = arena.allocate(request.nbytes, self._run)
-        worker.extents.append(extent)
         if request.slab:
             worker.slab = extent
+        self._lend(worker, extent)
         return work.Allocated(extent.offset)
+
+    def _lend(self, worker: _Worker, extent: Extent) -> None:
+        """Keeps an extent while the running task may write to it. On a shift, the board does."""
+        item = self._host.node.table.rows[worker.rows[0]].item if worker.rows else None
+        if isinstance(item, Shift):
+            span = (extent.offset, extent.nbytes)
+            item.lane.board.lend(worker.rows[0], extent, *span, extent is worker.slab)
+        else:
+            worker.extents.append(extent)

@@ -36,16 +36,6 @@ class Blob(Struct, array_like=True, gc=False, omit_defaults=True):
     digest: bytes = b""  # xxh3-128 of the bytes, for blocks that go to disk.
     hold: Hold | None = None  # The shell sets it, so the memory lives as long as the blob does.
 
-    def part(self, index: int, count: int) -> "Blob":
-        """One of `count` nearly equal runs of rows, in the same memory."""
-        if self.rows < 0:
-            return Blob(FORM_NOT_AN_ARRAY, -1, 0, 0)
-        first, last = self.rows * index // count, self.rows * (index + 1) // count
-        row_bytes = self.nbytes // (self.rows or 1)
-        rows = last - first
-        offset = self.offset + first * row_bytes
-        return Blob(self.form, rows, offset, rows * row_bytes, b"", self.hold)
-
 
 FORM_NONE = b"n"
 FORM_BYTES = b"b"

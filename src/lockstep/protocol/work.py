@@ -25,12 +25,20 @@ class Unfold(Message):
     piece: dict[str, Blob]
 
 
+class Serve(Message):
+    """Has the worker take short tasks from a board, until the board sends it away."""
+
+    seat: int
+    traced: bool
+
+
 class Allocated(Message):
     offset: int
     refusal: str = ""
 
 
-ToWorker = Call | Unfold | Allocated
+Work = Call | Unfold | Serve
+ToWorker = Work | Allocated
 
 
 class Usage(Struct, array_like=True, gc=False):
@@ -50,6 +58,18 @@ class Unfolded(Message):
     graph: Graph
 
 
+class Span(Struct, array_like=True, gc=False):
+    step: int
+    partition: int
+    name: str
+    ended_at: float
+    wall_s: float
+
+
+class Served(Message):
+    spans: list[Span]  # Only in a traced run.
+
+
 class Raised(Message):
     error: str  # With the user's own traceback.
 
@@ -63,9 +83,16 @@ class Allocate(Message):
 
 class Marked(Message):
     fraction: float
+    wall_s: float  # Core-seconds since the task's start or its last mark.
+    at: tuple[int, int] | None  # The step and partition of a task from a board.
 
 
-FromWorker = Called | Unfolded | Raised | Allocate | Marked
+class Nudge(Message):
+    """Something on the board is for the agent."""
+
+
+Reply = Called | Unfolded | Served | Raised
+FromWorker = Reply | Allocate | Marked | Nudge
 
 
 class Fork(Message):

@@ -1,5 +1,5 @@
-"""A worker's line to its agent. Waking the agent costs more than a short task's bookkeeping,
-so replies to a queue of short tasks go back together."""
+"""A worker's line to its agent. Where one worker serves many virtual cores, requests queue up
+here, and their replies go back together."""
 
 import socket
 import time
@@ -18,12 +18,12 @@ class Line:
         self._link = link
         self._codec: Codec[work.ToWorker] = Codec(work.ToWorker)
         self._inbox = bytearray()
-        self._requests: deque[work.Call | work.Unfold] = deque()
+        self._requests: deque[work.Work] = deque()
         self._allocated: work.Allocated | None = None
         self._held: list[bytes] = []
         self._held_at = 0.0
 
-    def next_request(self) -> work.Call | work.Unfold:
+    def next_request(self) -> work.Work:
         while not self._requests:
             self._read()
         return self._requests.popleft()

@@ -12,6 +12,7 @@ from typing import Any
 
 from numpy.typing import DTypeLike, NDArray
 
+from lockstep.board import Seat
 from lockstep.model import context, tracebacks
 from lockstep.model.program import Program
 from lockstep.protocol import work
@@ -39,7 +40,8 @@ class Worker(context.Context):
         self._heap = Heap(memory, self._slabs.allocate)
         self._cpu = cpu
         self._timers = timers
-        self._slept_s = 0.0
+        self._slept_s = self._marked_at = 0.0
+        self._seat: Seat | None = None
         self._turn = threading.Lock()  # A task's own threads share the line to the agent.
 
     def run(self) -> None:
@@ -50,7 +52,7 @@ class Worker(context.Context):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         while True:
             request = self._agent.next_request()
-            reply: work.FromWorker
+            reply: work.Reply
             try:
                 reply = self._handle(request)
             except BaseException as error:  # sys.exit() in a task is its failure, too.
@@ -70,24 +72,44 @@ class Worker(context.Context):
     def progress(self, fraction: float) -> None:
         if not self._timers:
             with self._turn:
-                self._agent.tell(work.Marked(float(fraction)))
+                since, self._marked_at = self._marked_at, time.monotonic()
+                at = self._seat.where()[:2] if self._seat else None
+                wall_s = (self._marked_at - since) * self.cores
+                self._agent.tell(work.Marked(float(fraction), wall_s, at))
 
-    def _handle(self, request: work.ToWorker) -> work.FromWorker:
+    def _handle(self, request: work.Work) -> work.Reply:
+        self._seat = None
+        if isinstance(request, work.Serve):
+            return self._serve(request)
         if isinstance(request, work.Unfold):
             where = (request.side, request.step, request.partition)
             return work.Unfolded(
                 execute.unfold_piece(self._heap, self._program, *where, request.piece)
             )
-        assert isinstance(request, work.Call)
         if request.cpus is None:
             return self._call(request)
         with self._widened(request.cpus):
             return self._call(request)
 
+    def _serve(self, request: work.Serve) -> work.Served:
+        seat = self._seat = Seat(request.seat)
+        spans = []
+        while (call := seat.next()) is not None:
+            called = self._call(call)
+            self._heap.end_task()
+            if request.traced:
+                spans.append(work.Span(*seat.where(), time.monotonic(), called.usage.wall_s))
+            if seat.finish(called.outputs, called.usage):
+                self._agent.tell(work.Nudge())
+            if order := self._slabs.order_next():
+                self._agent.tell(order)
+        return work.Served(spans)
+
     def _call(self, request: work.Call) -> work.Called:
         self._slept_s, round_trips = 0.0, self._agent.round_trips
         waits = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
-        began, cpu_began = time.perf_counter(), time.process_time()
+        began = self._marked_at = time.monotonic()
+        cpu_began = time.process_time()
         function = execute.prepare(self._heap, request.call, request.inputs, request.turn)
         cpu_entered = time.process_time()
         values = function()
@@ -95,7 +117,7 @@ class Worker(context.Context):
         outputs = execute.store(self._heap, values, request.hashed)
         cost_s = time.process_time() - cpu_began + self._slept_s
         owed_s = self._slept_s * self._timers
-        wall_s = cost_s if self._timers else (time.perf_counter() - began) * self.cores
+        wall_s = cost_s if self._timers else (time.monotonic() - began) * self.cores
         waits = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - waits
         if waits > self._agent.round_trips - round_trips and not self._slept_s:
             cost_s = wall_s  # It waited for something of its own, so the core is not to blame.

@@ -2,7 +2,7 @@
 
 In reading order:
 
-    The whole                  node, effects, follower, run
+    The whole                  node, hardware, effects, follower, run
     A step, from task to disk  attempt, pipeline, flow, copies, retries
     Who gets a core            lane, table, precedence
     Tasks on other nodes       shipping, homecoming

@@ -8,9 +8,11 @@ A recovery throws the whole attempt away, so nothing here has to undo anything.
 import itertools
 from collections.abc import Callable
 
+from lockstep.board import Board
 from lockstep.node.core.copies import Blobs, Copies
 from lockstep.node.core.effects import Effect, ToPeer
-from lockstep.node.core.flow import Part
+from lockstep.node.core.flow import Part, Route
+from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.homecoming import Homecoming
 from lockstep.node.core.lane import GuestTask, Item, Lane, OwnTask, Unfolding
 from lockstep.node.core.pipeline import Pipeline, Stage
@@ -20,33 +22,40 @@ from lockstep.protocol.control import Progress
 from lockstep.protocol.graph import START, Blob, Side, digest_of
 from lockstep.protocol.record import Copy, Key, Kind, Member, RunRecord
 from lockstep.protocol.result import Receipt
-from lockstep.protocol.work import Called, Unfolded, Usage
+from lockstep.protocol.work import Called, Unfolded
 
 _KIND_OF = {Side.SIMULATION: Kind.PIECE, Side.ANALYSIS: Kind.CARRY}
 _STORY_LINES = 3
+_PARCEL_S = 0.001
+"""For how long busy workers let blocks for other nodes gather."""
 
 
 class Attempt:
     def __init__(
         self,
         here: str,
-        cores: int,
+        hardware: Hardware,
         record: RunRecord,
         held: dict[Key, Copy],
         out: list[Effect],
         part_done: Callable[[Stage, int], None],
     ) -> None:
         self.record = record
-        self.lanes = [Lane(record.id, side, record.spec.policy.lends) for side in Side]
+        cores = len(hardware.cpus)
+        self.board = Board(cores, hardware.boards, _PARCEL_S)
+        self.lanes = [Lane(record, side, self.board) for side in Side]
+        # Timers hold the rows of sleeping tasks on virtual cores, and only the agent has those.
+        shifts = self.board.reachable and not (hardware.virtual and record.spec.sleeping)
         first = START if record.saved < 0 else record.saved + 1
-        self.simulation = Pipeline(here, self.lanes[Side.SIMULATION], first)
-        self.analysis = Pipeline(here, self.lanes[Side.ANALYSIS], record.published + 1)
+        self.simulation = Pipeline(here, self.lanes[Side.SIMULATION], first, shifts)
+        self.analysis = Pipeline(here, self.lanes[Side.ANALYSIS], record.published + 1, shifts)
         self.pipelines = (self.simulation, self.analysis)
         self.copies = Copies(here, record, held, out, self._stored, self._loaded)
         self.shipping = Shipping(here, cores, record, self.lanes, self._send)
         self.homecoming = Homecoming(here, self.lanes, self.shipping, self._send)
         self.has_news = False  # The leader should get `progress`.
-        self.relied_on: set[Member] = set()  # Peers that were sent what cannot be sent again.
+        # Peers that were sent what cannot be sent again, and the last step that needs it.
+        self.relied_on: dict[Member, int] = {}
         self.repeated_s = 0.0
         self._here = here
         self._out = out
@@ -90,9 +99,7 @@ class Attempt:
             case peer.Blocks():
                 if stage := self.pipelines[message.side].stages.get(message.step):
                     stage.in_flight -= len(message.blobs)
-                    for address, blob in zip(message.addresses, message.blobs, strict=True):
-                        stage.flow.deliver(address, blob)
-                    self._drain(stage, now)
+                    stage.flow.mailbox.deliver(message.addresses, message.blobs)
             case peer.Want():
                 self.copies.want(node, message.key)
             case peer.Offer():
@@ -106,11 +113,11 @@ class Attempt:
                 self.shipping.on_shipment(node, message)
             case peer.Returned(usage=usage):
                 if (item := self.shipping.on_returned(message)) and usage:
-                    self._finish(item, message.blobs, usage, now)
+                    self.pipelines[item.lane.side].finish(item, message.blobs, usage)
                 elif usage:
                     self.repeated_s += usage.useful_s
 
-    def on_done(self, item: Item, reply: Called | Unfolded, now: float) -> None:
+    def on_done(self, item: Item, reply: Called | Unfolded) -> None:
         if isinstance(reply, Unfolded):
             assert isinstance(item, Unfolding)
             pipeline = self.pipelines[item.lane.side]
@@ -118,20 +125,35 @@ class Attempt:
             pipeline.add(stage, item.partition, reply.graph, item.piece)
             at = (item.step, item.partition)
             if pipeline is self.analysis and at in self._carries:
-                stage.flow.carry(item.partition, self._carries.pop(at))
-            self._drain(stage, now)
+                stage.flow.parts[item.partition].carry(self._carries.pop(at))
         elif isinstance(item, OwnTask):
             if reply.receipt is not None:
                 self._receipts[item.step] = reply.receipt
-            self._finish(item, reply.outputs, reply.usage, now)
+            self.pipelines[item.lane.side].finish(item, reply.outputs, reply.usage)
         else:
             assert isinstance(item, GuestTask)
             self.shipping.give_back(item, reply.outputs, reply.usage)
 
+    def collect(self, now: float) -> None:
+        """Acts on what has happened on the board, whether through the agent or a worker."""
+        while news := self.board.collect():
+            ready, leaving, ended = news
+            for job in ready:
+                lane = self.lanes[job.part.flow.side]
+                lane.push(OwnTask(lane, job))
+            for route, address, blob in leaving:
+                self._post(route, address, blob)
+            for part in ended:
+                self._computed(part, now)
+        for lane in self.lanes:
+            lane.short.look()
+        if self.homecoming.volunteers:
+            self.homecoming.serve(now)
+
     def flush(self) -> None:
         """Sends what has gathered, as one message for each peer and step."""
         for (node, _, _), blocks in self._blocks.items():
-            self._send_reliably(node, blocks)
+            self._send_reliably(node, blocks, blocks.step)
         self._blocks.clear()
 
     def progress(self, now: float) -> Progress:
@@ -139,6 +161,9 @@ class Attempt:
         stored, analysed = (pipeline.done_work(now) for pipeline in self.pipelines)
         receipts = [self._receipts[step] for step in sorted(self._results)]
         return Progress(self.record.id, self.record.generation, stored, analysed, receipts)
+
+    def relies_on(self, member: Member) -> bool:
+        return self.relied_on.get(member, -1) > self.record.published
 
     def held_back(self) -> bool:
         """Whether the simulation has finished all that the lag limit allows."""
@@ -150,7 +175,7 @@ class Attempt:
 
     def stuck(self, lanes: list[Lane]) -> str | None:
         """When nothing here is queued, away or with the vault: what waits for what."""
-        if self.copies.busy or self.shipping.away or any(each.heap for each in lanes if each.open):
+        if self.copies.busy or self.shipping.away or any(one.waiting for one in lanes if one.open):
             return None
         ordered = sorted(self.stages(), key=lambda stage: (stage.flow.step, stage.flow.side))
         waits = (line for stage in ordered for line in stage.flow.waits())
@@ -199,42 +224,33 @@ class Attempt:
             lane = self.analysis.lane
             lane.push(Unfolding(lane, step, partition, piece))
 
-    def _carry(self, step: int, partition: int, blobs: Blobs, now: float) -> None:
+    def _carry(self, step: int, partition: int, blobs: Blobs) -> None:
         stage = self.analysis.stages.get(step)
         if stage is not None and partition in stage.flow.parts:
-            stage.flow.carry(partition, blobs)
-            self._drain(stage, now)
+            stage.flow.parts[partition].carry(blobs)
         else:
             self._carries[step, partition] = blobs
 
     def _owns(self, step: int, partition: int) -> bool:
         return self.record.plan.layout(step).owner(partition) == self._here
 
-    def _finish(self, item: OwnTask, outputs: list[Blob], usage: Usage, now: float) -> None:
-        self._drain(self.pipelines[item.lane.side].finish(item, outputs, usage), now)
-
-    def _drain(self, stage: Stage, now: float) -> None:
-        flow = stage.flow
-        if flow.ready:
-            self.pipelines[flow.side].queue_ready(flow)
-            if self.homecoming.volunteers:
-                self.homecoming.serve(now)
-        for node, address, blob in flow.outgoing:
-            batch = self._blocks.get((node, flow.side, flow.step))
+    def _post(self, route: Route, address: int, blob: Blob) -> None:
+        side, step, nodes = route
+        for node in nodes:
+            batch = self._blocks.get((node, side, step))
             if batch is None:
-                batch = peer.Blocks(
-                    self.record.id, self.record.generation, [], flow.side, flow.step, []
-                )
-                self._blocks[node, flow.side, flow.step] = batch
+                batch = peer.Blocks(self.record.id, self.record.generation, [], side, step, [])
+                self._blocks[node, side, step] = batch
             batch.addresses.append(address)
             batch.blobs.append(blob)
-        stage.in_flight += len(flow.outgoing)
-        flow.outgoing.clear()
-        while flow.done:
-            self._computed(stage, flow.done.pop(0), now)
+        self.pipelines[side].stages[step].in_flight += len(nodes)
 
-    def _computed(self, stage: Stage, part: Part, now: float) -> None:
-        step, partition, blobs = stage.flow.step, part.partition, part.kept()
+    def _computed(self, part: Part, now: float) -> None:
+        step, partition, pipeline = part.flow.step, part.partition, self.pipelines[part.flow.side]
+        pipeline.harvest(part)
+        if (made := part.close()) is None:
+            return
+        (blobs, result), stage = made, pipeline.stages[step]
         tally = stage.tallies[partition]
         tally.done, tally.nbytes = True, sum(blob.nbytes for blob in blobs.values())
         stage.computing -= 1
@@ -247,9 +263,9 @@ class Attempt:
             self._analyse(step, partition, blobs)
             self._start(step + 1, partition, blobs)
         else:
-            if (result := part.result()) is not None:
+            if result is not None:
                 self.copies.store(self.record.key(Kind.RESULT, step, 0), {"result": result})
-            self._carry(step + 1, partition, blobs, now)
+            self._carry(step + 1, partition, blobs)
 
     def _stored(self, key: Key) -> None:
         if key.kind is Kind.RESULT:
@@ -263,7 +279,7 @@ class Attempt:
 
     def _loaded(self, key: Key, blobs: Blobs, now: float) -> None:
         if key.kind is Kind.CARRY:
-            self._carry(key.step + 1, key.partition, blobs, now)
+            self._carry(key.step + 1, key.partition, blobs)
             return
         if key.step < self._first_step:
             self._analyse(key.step, key.partition, blobs)
@@ -271,10 +287,11 @@ class Attempt:
             self._start(key.step + 1, key.partition, blobs)
 
     def _want(self, node: str, key: Key) -> None:
-        self._send_reliably(node, peer.Want(key.run, self.record.generation, [], key))
+        self._send_reliably(node, peer.Want(key.run, self.record.generation, [], key), key.step + 1)
 
-    def _send_reliably(self, node: str, message: peer.PeerMessage) -> None:
-        self.relied_on.add(self.record.plan.member[node])
+    def _send_reliably(self, node: str, message: peer.PeerMessage, step: int) -> None:
+        member = self.record.plan.member[node]
+        self.relied_on[member] = max(step, 0, self.relied_on.get(member, 0))
         self._send(node, message)
 
     def _send(self, node: str, message: peer.PeerMessage) -> None:

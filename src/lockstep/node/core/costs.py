@@ -1,11 +1,17 @@
 """Measures what one program's tasks and steps cost, while the steps are still running."""
 
-from collections import Counter
+import math
+from collections.abc import Mapping
 
 from lockstep.protocol.graph import Graph
 from lockstep.protocol.work import Usage
 
 UNKNOWN_TASK_S = 0.02
+SHIP_FIXED_S = 0.0004
+SHIP_BYTE_S = 2.5e-9
+"""Core-seconds for a byte, over both ends of an encrypted link."""
+
+SHIPPABLE_FROM_S = 0.002
 _SMOOTHING = 0.3
 _NAMES_MAX = 4096
 _TRUSTED_FRACTION = 0.1
@@ -22,6 +28,18 @@ class Predictor:
     def cost_s(self, name: str, partition: int) -> float:
         return self._by_partition.get((name, partition)) or self._by_name.get(name, UNKNOWN_TASK_S)
 
+    def shippable_bytes(self, name: str, cost_s: float) -> int:
+        """Up to how many bytes of inputs, shipping a task costs less than running it."""
+        if cost_s < SHIPPABLE_FROM_S:
+            return -1
+        return int((cost_s - SHIP_FIXED_S) / SHIP_BYTE_S) - self.output_bytes.get(name, 0)
+
+    def ship_s(self, name: str, cost_s: float, input_bytes: int) -> float:
+        """What shipping a task would cost, or infinity where that is more than running it."""
+        if input_bytes > self.shippable_bytes(name, cost_s):
+            return math.inf
+        return SHIP_FIXED_S + (input_bytes + self.output_bytes.get(name, 0)) * SHIP_BYTE_S
+
     def learn(self, name: str, partition: int, cost_s: float, output_bytes: int) -> None:
         if len(self._by_partition) > _NAMES_MAX:  # Names that hold a step number never repeat.
             for table in (self._by_partition, self._by_name, self.output_bytes):
@@ -36,9 +54,8 @@ class Predictor:
 class Tally:
     """How far one partition is through one step, and what that has cost."""
 
-    def __init__(self, graph: Graph, partition: int, predictor: Predictor) -> None:
-        counts = Counter(task.name for task in graph.tasks)
-        costs = {name: predictor.cost_s(name, partition) for name in counts}
+    def __init__(self, graph: Graph, counts: Mapping[str, int], costs: Mapping[str, float]) -> None:
+        """`counts` and predicted `costs` are by task name."""
         self.predicted_s = sum(costs[name] * count for name, count in counts.items())
         self._weights = {name: cost / (self.predicted_s or 1) for name, cost in costs.items()}
         self.tasks = len(graph.tasks)
@@ -51,10 +68,10 @@ class Tally:
         self._marked = 0.0
         self._marked_s = 0.0
 
-    def add(self, name: str, usage: Usage, useful: bool) -> None:
-        self._finished += self._weights[name]
-        self.cost_s += usage.cost_s
-        self.useful_s += usage.useful_s * useful
+    def add(self, name: str, count: int, cost_s: float, useful_s: float) -> None:
+        self._finished += self._weights[name] * count
+        self.cost_s += cost_s
+        self.useful_s += useful_s
 
     def mark(self, fraction: float, cost_s: float) -> None:
         """The program's own word that `fraction` of the step took `cost_s`."""

@@ -7,7 +7,7 @@ from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Member, RunSpec
 from lockstep.protocol.vault import Request, Unpacked
-from lockstep.protocol.work import Call, Unfold
+from lockstep.protocol.work import Work
 
 
 @dataclass(slots=True)
@@ -55,12 +55,12 @@ class StopProgram:
 
 @dataclass(slots=True)
 class Execute:
-    """Gives a task to the program's worker on `rows[0]`, behind any that it already has."""
+    """Gives a task to the program's worker on `rows[0]`."""
 
     rows: tuple[int, ...]
     run: str
     side: Side
-    message: Call | Unfold
+    message: Work
 
 
 Effect = (

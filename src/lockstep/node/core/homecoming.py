@@ -67,10 +67,11 @@ class Homecoming:
         """Call it when tasks have become ready, before any core has its pick."""
         for side, nodes in list(self.volunteers.items()):
             lane = self._lanes[side]
-            while nodes and lane.heap and isinstance(item := lane.head(), OwnTask):
+            while nodes and isinstance(item := lane.claim_head(), OwnTask):
                 if item.wide or item.job.task.builtin:
                     break
                 lane.pop()
                 self._shipping.ship(nodes.pop(0), [item], 1.0, 0.0, now)
+            lane.supervised = bool(nodes)
             if not nodes:
                 del self.volunteers[side]

@@ -5,16 +5,19 @@ import itertools
 import math
 from collections.abc import Mapping
 
-from lockstep.node.core.flow import Job
+from lockstep.board import Board, Job, Queue
+from lockstep.node.core.costs import SHIPPABLE_FROM_S, Predictor
+from lockstep.node.core.flow import Part
 from lockstep.protocol.graph import Blob, Side
 from lockstep.protocol.peer import Shipped
-from lockstep.protocol.work import Call, Unfold
+from lockstep.protocol.record import RunRecord
+from lockstep.protocol.work import Call, Serve, Unfold, Work
 
 Tenant = tuple[str, Side]
 """One program of one run."""
 
-Priority = tuple[int, ...]
-"""Oldest step first; then unfoldings, what a neighbour awaits, early rounds, hot partitions."""
+Priority = tuple[int, int]
+"""Oldest step first, and then by `flow.order_of`."""
 
 _UNFOLD_S = 0.0005
 
@@ -34,12 +37,7 @@ class Item:
         self.wide = False
         self.crashes = 0
 
-    @property
-    def alone(self) -> bool:
-        """It shares no worker's queue: after a crash, that shows which task is to blame."""
-        return self.wide or self.crashes > 0
-
-    def message(self) -> Call | Unfold:
+    def message(self) -> Work:
         raise NotImplementedError
 
 
@@ -47,7 +45,7 @@ class Unfolding(Item):
     __slots__ = ("partition", "piece")
 
     def __init__(self, lane: "Lane", step: int, partition: int, piece: Mapping[str, Blob]) -> None:
-        super().__init__(lane, "unfold", _UNFOLD_S, (step, 0, partition))
+        super().__init__(lane, "unfold", _UNFOLD_S, (step, partition))
         self.partition = partition
         self.piece = dict(piece)
 
@@ -56,22 +54,17 @@ class Unfolding(Item):
 
 
 class OwnTask(Item):
-    __slots__ = ("job",)
+    __slots__ = ("job", "part")
 
-    def __init__(self, lane: "Lane", job: Job, predicted_s: float) -> None:
-        task, part = job.task, job.part
-        urgency = 1 if task.urgent or task.builtin else 2
-        priority = (
-            part.flow.step,
-            urgency,
-            task.rank,
-            -part.weight,
-            not part.border,
-            part.partition,
-        )
-        super().__init__(lane, task.name, predicted_s, priority)
+    def __init__(self, lane: "Lane", job: Job) -> None:
+        task = job.task
         self.job = job
+        self.part: Part = job.part
+        predicted_s = lane.predictor.cost_s(task.name, self.part.partition)
+        super().__init__(lane, task.name, predicted_s, (self.part.flow.step, job.order))
         self.wide = task.wide
+        if predicted_s >= SHIPPABLE_FROM_S and not (task.wide or task.builtin):
+            self.ship_s = lane.predictor.ship_s(task.name, predicted_s, job.input_bytes)
 
     def message(self) -> Call:
         task = self.job.task
@@ -95,17 +88,50 @@ class GuestTask(Item):
         return self.call
 
 
+class Shift(Item):
+    """A row's worker takes short tasks from the board by itself, for as long as it may."""
+
+    __slots__ = ("seat",)
+
+    def __init__(self, lane: "Lane") -> None:
+        super().__init__(lane, "short tasks", lane.short.predicted_s, lane.short.priority)
+        self.seat = 0
+
+    def message(self) -> Serve:
+        return Serve(self.seat, self.lane.traced)
+
+    def end(self, row: int) -> OwnTask | None:
+        """The task that the worker left unfinished."""
+        job = self.lane.board.unseat(row)
+        return None if job is None else OwnTask(self.lane, job)
+
+
 class Lane:
-    def __init__(self, run: str, side: Side, borrows: bool) -> None:
+    """Short tasks wait on the board, in `short`. Everything else waits in `heap`."""
+
+    def __init__(self, record: RunRecord, side: Side, board: Board) -> None:
         self.side = side
-        self.tenant: Tenant = (run, side)
-        self.borrows = borrows  # Its tasks may use cores that it does not own.
+        self.tenant: Tenant = (record.id, side)
+        self.borrows = record.spec.policy.lends  # Its tasks may use cores that it does not own.
+        self.traced = record.spec.trace
         self.open = True  # Its tasks may start.
+        self.supervised = False  # The agent must see each ready task before a worker does.
         self.loan = 0  # Cores that it has from the run's other program for now, or gives to it.
+        self.predictor = Predictor()
+        self.board = board
+        self.short = Queue(board, side)
         self.heap: list[tuple[Priority, int, Item]] = []
-        self.ready_s = 0.0
+        self.ready_s = 0.0  # This and the next are of `heap`.
         self.shippable = 0
         self._order = itertools.count()
+
+    @property
+    def waiting(self) -> int:
+        return len(self.heap) + self.short.count
+
+    @property
+    def all_shippable(self) -> int:
+        return self.shippable + self.short.shippable
 
     def push(self, item: Item) -> None:
         heapq.heappush(self.heap, (item.priority, next(self._order), item))
@@ -113,11 +139,37 @@ class Lane:
         self.shippable += item.ship_s < math.inf
 
     def head(self) -> Item:
-        return self.heap[0][2]
+        """What a free row would get. Something must be waiting."""
+        return Shift(self) if self._short_first() else self.heap[0][2]
+
+    def start(self, row: int) -> Item:
+        if not self._short_first():
+            return self.pop()
+        shift = Shift(self)
+        shift.seat = self.short.seat(row)
+        return shift
 
     def pop(self, urgent: bool = True) -> Item:
-        """The most urgent item, or else one of the least urgent."""
+        """The most urgent item of `heap`, or else one of the least urgent."""
         item = (heapq.heappop(self.heap) if urgent else self.heap.pop())[2]
         self.ready_s = self.ready_s - item.predicted_s if self.heap else 0.0
         self.shippable -= item.ship_s < math.inf
         return item
+
+    def recall(self, count: int, urgent: bool) -> None:
+        """Moves short tasks from the board to `heap`, if some are worth shipping."""
+        self.short.look()
+        while count and self.short.shippable and (job := self.short.take(urgent)):
+            self.push(OwnTask(self, job))
+            count -= 1
+
+    def claim_head(self) -> Item | None:
+        """The most urgent item, which is then in `heap`, where no worker can take it."""
+        self.short.look()
+        if self._short_first() and (job := self.short.take(True)):
+            self.push(OwnTask(self, job))
+        return self.heap[0][2] if self.heap else None
+
+    def _short_first(self) -> bool:
+        short = self.short
+        return short.count > 0 and (not self.heap or short.priority < self.heap[0][0])

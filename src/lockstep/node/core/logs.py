@@ -5,9 +5,10 @@ from collections import defaultdict
 import msgspec
 
 from lockstep.node.core.effects import AskVault, Effect
-from lockstep.node.core.lane import GuestTask, Item, OwnTask
+from lockstep.node.core.lane import GuestTask, Item, OwnTask, Shift
 from lockstep.node.core.pipeline import Stage
 from lockstep.protocol.vault import Append
+from lockstep.protocol.work import Called, Reply, Served, Span
 
 _encoder = msgspec.json.Encoder()
 
@@ -34,11 +35,20 @@ class RunLogs:
             }
         )
 
-    def task_done(self, item: Item, row: int, ended_unix_s: float, wall_s: float) -> None:
-        partition = item.job.part.partition if isinstance(item, OwnTask) else -1
-        name = f"{item.name} (for {item.owner})" if isinstance(item, GuestTask) else item.name
-        times = [round(ended_unix_s - wall_s, 6), round(wall_s, 6)]
-        self._lines["trace"].append([name, item.lane.side, item.step, partition, row, *times])
+    def row_done(
+        self, item: Item, row: int, reply: Reply, now: float, held_s: float, unix_offset_s: float
+    ) -> None:
+        if isinstance(item, Shift):
+            spans = reply.spans if isinstance(reply, Served) else []
+        else:
+            partition = item.part.partition if isinstance(item, OwnTask) else -1
+            name = f"{item.name} (for {item.owner})" if isinstance(item, GuestTask) else item.name
+            wall_s = reply.usage.wall_s if isinstance(reply, Called) and not item.wide else held_s
+            spans = [Span(item.step, partition, name, now, wall_s)]
+        for span in spans:
+            times = [round(span.ended_at + unix_offset_s - span.wall_s, 6), round(span.wall_s, 6)]
+            where = [item.lane.side, span.step, span.partition, row]
+            self._lines["trace"].append([span.name, *where, *times])
 
     def flush(self) -> None:
         for log, lines in self._lines.items():

@@ -1,14 +1,14 @@
 """A whole node, without I/O. The shell calls an `on_` method for each event, then `settle`."""
 
 from collections import defaultdict
-from dataclasses import dataclass
 
 from msgspec import structs
 
 from lockstep.node.core.costs import Speedometer
 from lockstep.node.core.effects import AskVault, Effect, Execute, HangUp, ProbePeer, ToController
 from lockstep.node.core.follower import Follower
-from lockstep.node.core.lane import Lane, OwnTask
+from lockstep.node.core.hardware import Hardware
+from lockstep.node.core.lane import Lane, OwnTask, Shift
 from lockstep.node.core.precedence import arrange
 from lockstep.node.core.retries import Retries
 from lockstep.node.core.run import Run
@@ -18,24 +18,15 @@ from lockstep.protocol.control import REPORT_EVERY_S, Counters, Gauge, Meter
 from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Member, Phase, RunRecord
-from lockstep.protocol.work import Call, Called, Raised, Unfolded
+from lockstep.protocol.work import Call, Called, Marked, Raised, Reply, Served
 
 TICK_S = 0.1
-
-
-@dataclass(frozen=True)
-class Hardware:
-    cpus: tuple[int, ...]  # One for each row of the core table.
-    memory_bytes: int
-    version: str
-    virtual: bool = False
-    unix_offset_s: float = 0.0  # Turns the node's clock into Unix time, for traces.
 
 
 class Node:
     def __init__(self, me: Member, hardware: Hardware, opened: vault.Opened) -> None:
         self.me = me
-        self.table = CoreTable(len(hardware.cpus), queue_ahead=not hardware.virtual)
+        self.table = CoreTable(len(hardware.cpus))
         self.follower = Follower(opened.term, len(hardware.cpus), me.incarnation)
         self.runs: dict[str, Run] = {}
         self.memory_bytes = 0  # In blocks. The shell keeps it current.
@@ -47,7 +38,6 @@ class Node:
         self._speedometer = Speedometer()
         self._retries = Retries()
         self._unclaimed: defaultdict[str, list[tuple[str, PeerMessage]]] = defaultdict(list)
-        self._marked_at: dict[int, float] = {}
         self._report_at = 0.0
         self._ticked_at: float | None = None
         for record in opened.records:
@@ -55,6 +45,8 @@ class Node:
 
     def settle(self, now: float) -> list[Effect]:
         """Gives out free cores, and returns everything that the shell should now do."""
+        for run in self._live:
+            run.collect(now)
         lanes = self._open_lanes()
         for run in self._live:
             if run.attempt:
@@ -71,6 +63,7 @@ class Node:
                     attempt.shipping.settle(len(self.table.free), self._speedometer.speed, now)
                 if attempt.has_news:
                     self._tell_leader(attempt.progress(now))
+        self.table.steer(lanes)
         if now >= self._report_at and self.follower.leader is not None:
             self._report(now)
         effects = self._out[:]
@@ -113,6 +106,10 @@ class Node:
         for run in self._live:
             run.on_link_broken(peer, now)
 
+    def relies_on(self, peer: Member) -> bool:
+        """Whether a step that is not yet published needs something that was sent to a peer."""
+        return any(run.attempt.relies_on(peer) for run in self._live if run.attempt)
+
     def on_peer_reached(self, peer: Member) -> None:
         self._tell_leader(control.Reached(peer.name))
 
@@ -147,38 +144,40 @@ class Node:
     def on_program_died(self, run: str, cause: str) -> None:
         self.runs[run].on_program_died(cause)
 
-    def on_finished(self, row: int, reply: Called | Unfolded | Raised, now: float) -> None:
+    def on_finished(self, row: int, reply: Reply, now: float) -> None:
         item, held_s = self.table.release(row, now)
         run = self.runs[item.lane.tenant[0]]
         run.busy_s += held_s
         if isinstance(reply, Called):
             self._speedometer.add(reply.usage)
-        if run.record.spec.trace:
-            wall_s = reply.usage.wall_s if isinstance(reply, Called) and not item.wide else held_s
-            run.logs.task_done(item, row, now + self._hardware.unix_offset_s, wall_s)
-        if run.attempt is None or not run.is_current(item):
+        if item.lane.traced:
+            run.logs.row_done(item, row, reply, now, held_s, self._hardware.unix_offset_s)
+        ended = item.end(row) if isinstance(item, Shift) else item
+        if ended is None or run.attempt is None or not run.is_current(ended):
             return
         if isinstance(reply, Raised):
-            run.on_raised(item, reply.error)
+            run.on_raised(ended, reply.error)
         else:
-            run.attempt.on_done(item, reply, now)
+            assert not isinstance(reply, Served)
+            run.attempt.on_done(ended, reply)
 
     def on_crashed(self, row: int, cause: str | None, now: float) -> None:
-        """A row's first task ended with its worker. `cause` is None if it is not to blame."""
+        """A row's worker has ended. `cause` is None if its task is not to blame."""
         item, _ = self.table.release(row, now)
         run = self.runs[item.lane.tenant[0]]
-        if run.is_current(item):
-            run.on_crashed(item, cause)
+        ended = item.end(row) if isinstance(item, Shift) else item
+        if ended is not None and run.is_current(ended):
+            run.on_crashed(ended, cause)
 
-    def on_marked(self, index: int, fraction: float, now: float) -> None:
-        row = self.table.rows[index]
-        item, since = row.items[0], max(row.started_at, self._marked_at.get(index, 0.0))
-        self._marked_at[index] = now
+    def on_marked(self, index: int, mark: Marked) -> None:
+        item = self.table.rows[index].item
+        assert item is not None
         run = self.runs[item.lane.tenant[0]]
-        if run.attempt and run.is_current(item) and isinstance(item, OwnTask):
-            stage = run.attempt.pipelines[item.lane.side].stages[item.step]
-            cost_s = (now - since) * len(row.rows) * self._speedometer.speed
-            stage.tallies[item.job.part.partition].mark(fraction, cost_s)
+        at = (item.step, item.part.partition) if isinstance(item, OwnTask) else mark.at
+        if at and run.attempt and run.is_current(item):
+            stage = run.attempt.pipelines[item.lane.side].stages.get(at[0])
+            if stage is not None:
+                stage.tallies[at[1]].mark(mark.fraction, mark.wall_s * self._speedometer.speed)
 
     def _on_leading(self, controller: str, message: control.Leading, now: float) -> None:
         if self.follower.outranks(message.term):
@@ -237,7 +236,7 @@ class Node:
             self._out += [HangUp(member) for member in old.plan.members if member not in named]
 
     def _add_run(self, record: RunRecord) -> Run:
-        run = Run(self.me, len(self.table.rows), record, self._out, self._tell_leader)
+        run = Run(self.me, self._hardware, record, self._out, self._tell_leader)
         self.runs[record.id] = run
         return run
 
@@ -255,6 +254,10 @@ class Node:
 
     def _report(self, now: float) -> None:
         self._report_at = now + REPORT_EVERY_S
+        for run in self._live:
+            for pipeline in run.attempt.pipelines if run.attempt else ():
+                for usage in pipeline.unreported():
+                    self._speedometer.add(usage)
         self._speedometer.update()
         meters = [self._meter(run) for run in self._live]
         nonce, refused = self.follower.ask(now), self.follower.grants_refused

@@ -1,16 +1,17 @@
 """One program's open steps on one node: their graphs, their ready tasks and their costs."""
 
 import math
-from collections.abc import Sequence
 
-from lockstep.node.core.costs import Predictor, Tally
-from lockstep.node.core.flow import Flow
+from lockstep.node.core.costs import Tally
+from lockstep.node.core.flow import Flow, Part
 from lockstep.node.core.lane import Lane, OwnTask
-from lockstep.node.core.shipping import SHIPPABLE_FROM_S, ship_cost_s
 from lockstep.protocol.control import Gauge, Work
 from lockstep.protocol.graph import Blob, Graph, add_digests
 from lockstep.protocol.record import Layout
 from lockstep.protocol.work import Usage
+
+SHORT_S = 0.01
+"""Workers take tasks below this by themselves. Longer ones repay a choice by the agent."""
 
 
 class Stage:
@@ -40,17 +41,21 @@ class Stage:
 
 
 class Pipeline:
-    def __init__(self, here: str, lane: Lane, first_step: int) -> None:
+    def __init__(self, here: str, lane: Lane, first_step: int, shifts: bool) -> None:
+        """Without `shifts`, no task counts as short."""
         self.lane = lane
         self.stages: dict[int, Stage] = {}  # In step order.
         self.next_step = first_step  # The first that is not open yet.
         self._here = here
-        self._predictor = Predictor()
+        self._shifts = shifts
+        self._predictor = lane.predictor
+        self._unreported: list[Usage] = []
         self._last_cost_s: dict[int, float] = {}
 
     def open(self, layout: Layout) -> Stage:
         step, partitions = self.next_step, layout.partitions_of.get(self._here, [])
-        flow = Flow(self.lane.side, step, self._here, len(partitions), layout.owner)
+        lane = self.lane
+        flow = Flow(lane.board, lane.side, step, self._here, len(partitions), layout.owner)
         self.stages[step] = stage = Stage(flow, partitions)
         self.next_step += 1
         return stage
@@ -59,32 +64,50 @@ class Pipeline:
         self.next_step = max(self.next_step, step + 1)
         for each in [each for each in self.stages if each <= step]:
             stage = self.stages.pop(each)
+            stage.flow.mailbox.close()
             self._last_cost_s = {p: tally.cost_s for p, tally in stage.tallies.items()}
 
     def add(self, stage: Stage, partition: int, graph: Graph, piece: dict[str, Blob]) -> None:
-        stage.tallies[partition] = Tally(graph, partition, self._predictor)
-        stage.flow.add(partition, graph, piece)
+        part = Part(stage.flow, partition, graph)
+        costs = {name: self._predict(part, name) for name in part.counts}
+        stage.tallies[partition] = Tally(graph, part.counts, costs)
+        stage.flow.post(part, piece)
 
-    def finish(self, item: OwnTask, outputs: Sequence[Blob], usage: Usage) -> Stage:
-        job, stage = item.job, self.stages[item.step]
-        partition = job.part.partition
+    def finish(self, item: OwnTask, outputs: list[Blob], usage: Usage) -> None:
+        useful_s = 0.0 if item.job.task.builtin else usage.useful_s
         nbytes = sum([blob.nbytes for blob in outputs])
-        self._predictor.learn(item.name, partition, usage.cost_s, nbytes)
-        stage.tallies[partition].add(item.name, usage, not job.task.builtin)
-        stage.flow.finish(job, outputs)
-        return stage
+        self._learn(item.part, item.name, 1, nbytes, usage.cost_s, useful_s)
+        item.job.finish(outputs)
 
-    def queue_ready(self, flow: Flow) -> None:
-        lane, predictor = self.lane, self._predictor
-        for job in flow.ready:
-            task = job.task
-            item = OwnTask(lane, job, predictor.cost_s(task.name, job.part.partition))
-            if item.predicted_s >= SHIPPABLE_FROM_S and not (task.wide or task.builtin):
-                nbytes = sum([blob.nbytes for blob in job.blobs()])
-                nbytes += predictor.output_bytes.get(task.name, 0)
-                item.ship_s = ship_cost_s(item.predicted_s, nbytes)
-            lane.push(item)
-        flow.ready.clear()
+    def harvest(self, part: Part) -> None:
+        """Counts the tasks that workers have run by themselves."""
+        for name, count, nbytes, times in part.posting.harvest():
+            usage = Usage(*times)
+            self._unreported.append(usage)
+            self._learn(part, name, count, nbytes, usage.cost_s, usage.useful_s)
+
+    def unreported(self) -> list[Usage]:
+        """Harvests all, and gives what has been harvested since the last call."""
+        for stage in self.stages.values() if self._shifts else ():
+            for part in stage.flow.parts.values():
+                self.harvest(part)
+        found, self._unreported = self._unreported, []
+        return found
+
+    def _learn(
+        self, part: Part, name: str, count: int, nbytes: int, cost_s: float, useful_s: float
+    ) -> None:
+        self._predictor.learn(name, part.partition, cost_s / count, nbytes)
+        self.stages[part.flow.step].tallies[part.partition].add(name, count, cost_s, useful_s)
+        if self._shifts:
+            self._predict(part, name)
+
+    def _predict(self, part: Part, name: str) -> float:
+        cost_s = self._predictor.cost_s(name, part.partition)
+        if self._shifts:
+            nbytes = self._predictor.shippable_bytes(name, cost_s)
+            part.posting.predict(name, cost_s, cost_s < SHORT_S, nbytes)
+        return cost_s
 
     def computed_through(self) -> int:
         """The last step up to which this node has nothing left to compute."""
@@ -109,4 +132,4 @@ class Pipeline:
                 position += done / len(stage.partitions)
         cost_s = sum(costs.get(partition, 0.0) for partition in partitions) / speed
         measured = bool(self._predictor.output_bytes)  # Before that, the cost is a guess.
-        return Gauge(cost_s * measured, position, len(self.lane.heap), running)
+        return Gauge(cost_s * measured, position, self.lane.waiting, running)

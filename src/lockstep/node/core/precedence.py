@@ -31,4 +31,4 @@ def arrange(
 
 
 def _has_guest(lane: Lane) -> bool:
-    return bool(lane.heap) and isinstance(lane.head(), GuestTask)
+    return bool(lane.heap) and isinstance(lane.heap[0][2], GuestTask)

@@ -7,6 +7,7 @@ from msgspec import structs
 
 from lockstep.node.core.attempt import Attempt
 from lockstep.node.core.effects import AskVault, Effect, StartProgram, StopProgram
+from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.lane import GuestTask, Item, OwnTask, Unfolding
 from lockstep.node.core.logs import RunLogs
 from lockstep.node.core.rebuilding import Duplication, Rebuild
@@ -27,7 +28,7 @@ class Run:
     def __init__(
         self,
         me: Member,
-        cores: int,
+        hardware: Hardware,
         record: RunRecord,
         out: list[Effect],
         tell_leader: Callable[[FromNode], None],
@@ -38,7 +39,7 @@ class Run:
         self.program: Literal["absent", "unpacking", "loading", "loaded"] = "absent"
         self.busy_s = self.paused_s = 0.0
         self._me = me
-        self._cores = cores
+        self._hardware = hardware
         self._out = out
         self._tell_leader = tell_leader
         self._ordered = False  # A record from the disk counts only once a leader confirms it.
@@ -74,6 +75,13 @@ class Run:
                 del self._held[key]
         self._manage_program()
         self._proceed(speed, now)
+
+    def collect(self, now: float) -> None:
+        if self.attempt:
+            self.attempt.collect(now)
+            if self.attempt.board.broken:
+                cause = "lost a worker in the middle of its bookkeeping"
+                self._announce(Broken(self.record.id, self.record.generation, cause=cause))
 
     def repeat_news(self, now: float) -> None:
         for message in self._news:
@@ -196,7 +204,7 @@ class Run:
             what, partition = f"{'start' if item.step == START else verb}()", item.partition
         else:
             assert isinstance(item, OwnTask)
-            what, partition = f"{item.lane.side} task {item.name}", item.job.part.partition
+            what, partition = f"{item.lane.side} task {item.name}", item.part.partition
         when = "at the start" if item.step == START else f"in step {item.step}"
         where = f"{when}, partition {partition}, on {self._me.name}"
         self.fail(item.step, f"{what} failed {where}:\n{error}")
@@ -240,7 +248,7 @@ class Run:
         elif record.phase is Phase.RUNNING and self._surveyed:
             start = structs.replace(record, saved=record.reach)  # Adopted steps are not redone.
             self.attempt = Attempt(
-                self._me.name, self._cores, start, self._held, self._out, self.logs.part_done
+                self._me.name, self._hardware, start, self._held, self._out, self.logs.part_done
             )
             self.attempt.update(record)
             self.logs.generation = record.generation

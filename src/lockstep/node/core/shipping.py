@@ -17,23 +17,13 @@ from lockstep.protocol.record import RunRecord
 from lockstep.protocol.work import Call, Usage
 
 PEERS_MAX = 16
-SHIP_FIXED_S = 0.0004
-SHIP_BYTE_S = 2.5e-9
-"""Core-seconds for a byte, over both ends of an encrypted link."""
-
-SHIPPABLE_FROM_S = 0.002
 _CHEAP = 0.15
 _FAR_FASTER = 2.5
 _BYTES_AVERSION = 4  # Bytes also hold up the two agents, and with them every halo behind.
 _ASK_TIMEOUT_S = 0.3
 _REST_S = 0.02
+_ROUND_TRIP_S = 0.02  # With the wake-ups of two busy agents.
 _OVERDUE_FACTOR, _OVERDUE_SLACK_S = 5, 1.0
-
-
-def ship_cost_s(predicted_s: float, nbytes: int) -> float:
-    """What shipping a task would cost, or infinity where that is more than running it."""
-    cost_s = SHIP_FIXED_S + nbytes * SHIP_BYTE_S
-    return cost_s if cost_s < predicted_s else math.inf
 
 
 def peers_of(node: str, nodes: Sequence[str]) -> list[str]:
@@ -82,6 +72,7 @@ class Shipping:
         self._speeds: dict[str, float] = {}  # Of the peers that have asked for tasks.
         self._asked: dict[str, tuple[int, float]] = {}
         self._serial = -1
+        self._ahead = 1.0  # Falls towards 0 as tasks get longer than a round trip.
         self.update(record)
 
     def update(self, record: RunRecord) -> None:
@@ -102,12 +93,13 @@ class Shipping:
 
     def shed(self, speed: float, now: float) -> None:
         """Pushes a slow node's tasks to fast peers, before its own cores hold everyone up."""
-        if speed * _FAR_FASTER > 1 or not any(lane.shippable for lane in self._lanes):
+        if speed * _FAR_FASTER > 1 or not any(lane.all_shippable for lane in self._lanes):
             return
         fast = [n for n in sorted(self._peers) if self._speeds.get(n, 0) >= speed * _FAR_FASTER]
         room = 2 * self._cores * len(fast) - len(self.away)
         shed: list[OwnTask] = []
         for lane in self._lanes if room > 0 and self._ships else ():
+            lane.recall(room, urgent=True)
             for item in [lane.pop() for _ in range(len(lane.heap))]:
                 sooner = item.predicted_s + _BYTES_AVERSION * item.ship_s < item.predicted_s / speed
                 if isinstance(item, OwnTask) and sooner and len(shed) < room:
@@ -120,15 +112,18 @@ class Shipping:
 
     def settle(self, free: int, speed: float, now: float) -> None:
         """Offers or asks, as the queues stand now that every free core has had its pick."""
+        if shippable := sum(lane.shippable for lane in self._lanes):
+            task_s = sum(lane.ready_s for lane in self._lanes) / shippable
+            self._ahead = _ROUND_TRIP_S / max(task_s, _ROUND_TRIP_S)
         if self._untold and not free and (backlog_s := self._backlog_s(speed)):
             for node in [node for node, after in self._untold.items() if after <= now]:
                 del self._untold[node]
                 self._send(node, Offer(*self._head, [], backlog_s))
         if self._offers and self._steals:
-            # Asking a little early hides the round trip.
-            ready = sum(len(lane.heap) for lane in self._lanes)
+            # Asking a little early hides the round trip, but a long task would only wait here.
+            ready = sum(lane.waiting for lane in self._lanes)
             asked = sum(cores for cores, _ in self._asked.values())
-            wanted = free + (self._cores + 2) // 3 - ready - asked
+            wanted = free + round((self._cores + 2) // 3 * self._ahead) - ready - asked
             if wanted > 0:
                 node = max(self._offers, key=self._offers.__getitem__)
                 del self._offers[node]
@@ -166,13 +161,13 @@ class Shipping:
     def ship(
         self, node: str, items: list[OwnTask], its_speed: float, backlog_s: float, now: float
     ) -> None:
-        blobs: dict[int, tuple[int, Blob]] = {}  # Each travels once, however many tasks read it.
+        blobs: dict[object, tuple[int, Blob]] = {}  # Each travels once, whoever reads it.
         tasks = []
         for item in items:
             number, task = next(self._ids), item.job.task
             due = now + _OVERDUE_FACTOR * item.predicted_s / its_speed + _OVERDUE_SLACK_S
             self.away[number] = _Away(item, node, due)
-            inputs = [blobs.setdefault(id(b), (len(blobs), b))[0] for b in item.job.blobs()]
+            inputs = [blobs.setdefault(_identity(b), (len(blobs), b))[0] for b in item.job.blobs()]
             call = Call(task.call, [], task.turn, task.hashed)
             tasks.append(
                 Shipped(
@@ -211,10 +206,10 @@ class Shipping:
 
     def _wait_s(self, speed: float) -> float:
         """How long the last ready task would wait here."""
-        return sum(lane.ready_s for lane in self._lanes) / self._cores / speed
+        return sum(lane.ready_s + lane.short.ready_s for lane in self._lanes) / self._cores / speed
 
     def _backlog_s(self, speed: float) -> float:
-        shippable = sum(lane.shippable for lane in self._lanes)
+        shippable = sum(lane.all_shippable for lane in self._lanes)
         return self._wait_s(speed) if shippable > self._cores * speed / 2 else 0.0
 
     def _pick(self, steal: Steal, speed: float) -> list[OwnTask]:
@@ -222,13 +217,18 @@ class Shipping:
         urgent = steal.speed > speed / 2  # A slow thief must stay off the critical path.
         picked: list[OwnTask] = []
         passed: list[Item] = []
+        for lane in self._lanes:
+            lane.recall(steal.cores, urgent)
         wait_s = self._wait_s(speed)
         while len(picked) < steal.cores and len(passed) < 4 * self._cores:
             lanes = [lane for lane in self._lanes if lane.shippable and lane.open]
             if not lanes:
                 break
-            item = min(lanes, key=_shipping_order).pop(urgent)
-            there_s = (1.5 * item.predicted_s + _BYTES_AVERSION * item.ship_s) / steal.speed
+            # Long tasks make few waves in a round, so each one that the simulation waits counts.
+            hurry = urgent and self._ahead < 0.25 and lanes[0].loan >= 0
+            item = (lanes[0] if hurry else min(lanes, key=_shipping_order)).pop(urgent)
+            queued_s = min(item.predicted_s, _ROUND_TRIP_S) / 2
+            there_s = (queued_s + item.predicted_s + _BYTES_AVERSION * item.ship_s) / steal.speed
             if isinstance(item, OwnTask) and there_s < wait_s + item.predicted_s / speed:
                 picked.append(item)
                 wait_s -= item.predicted_s / self._cores / speed
@@ -239,7 +239,11 @@ class Shipping:
         return picked
 
 
+def _identity(blob: Blob) -> object:
+    return blob.offset, blob.nbytes, blob.rows, blob.form, blob.digest
+
+
 def _shipping_order(lane: Lane) -> tuple[bool, int]:
     """Tasks that are cheap to ship first, and among those the oldest step."""
-    head = lane.head()
+    head = lane.heap[0][2]
     return math.inf > head.ship_s > _CHEAP * head.predicted_s, head.step

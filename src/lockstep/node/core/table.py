@@ -1,22 +1,19 @@
 """The core table: a row for each core, and who runs on it.
 
 A task runs only while it holds a row, so the cap holds whatever any controller says. A grant
-only changes who gets the next free row, so no move ever interrupts a task.
+only changes who gets the next free row, so no move ever interrupts a task. A worker on a shift
+keeps its row from one short task to the next, until `steer` says that another program is owed it.
 """
 
-import math
-import operator
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 
-from lockstep.node.core.lane import Item, Lane, Tenant
+from lockstep.node.core.lane import Item, Lane, Shift, Tenant
 from lockstep.protocol.control import Share
 from lockstep.protocol.graph import Side
 
-AHEAD_S = 0.012
-"""Short tasks queue in their worker, up to this much, so that several share one wake-up."""
-
-_TASK_OVERHEAD_S = 0.0001
+LINGER_S = 0.001
+"""A worker on a shift waits this long for a task, unless another program wants its row."""
 
 BRIEF_SHARE = 0.02
 """A task this much shorter than most, such as a join, goes first whoever owns the core."""
@@ -26,29 +23,23 @@ LONG_GUEST_S = 0.25
 
 
 class Row:
-    __slots__ = ("index", "items", "lane", "queued_s", "rows", "started_at")
+    __slots__ = ("index", "item", "rows", "started_at")
 
     def __init__(self, index: int) -> None:
         self.index = index
-        self.items: list[Item] = []  # The running task, and those behind it.
+        self.item: Item | None = None
         self.rows: tuple[int, ...] = (index,)  # With those that a wide task holds besides.
-        self.lane: Lane | None = None
-        self.queued_s = 0.0
         self.started_at = 0.0
-
-    def add(self, item: Item) -> None:
-        self.items.append(item)
-        self.queued_s += math.inf if item.alone else item.predicted_s + _TASK_OVERHEAD_S
 
 
 class CoreTable:
-    def __init__(self, cores: int, queue_ahead: bool) -> None:
+    def __init__(self, cores: int) -> None:
         self.rows = [Row(index) for index in range(cores)]
         self.free = self.rows[::-1]
         self.owned: Counter[Tenant] = Counter()
         self.running: Counter[Tenant] = Counter()
         self.expecting: set[str] = set()  # Runs whose simulation will want its cores back soon.
-        self._queue_ahead = queue_ahead
+        self._shifts: Counter[Lane] = Counter()
         self._typical_s = 0.0  # The mean of recent tasks.
 
     def grant(self, shares: Iterable[Share]) -> None:
@@ -57,37 +48,52 @@ class CoreTable:
     def assign(self, lanes: Sequence[Lane], now: float) -> Iterator[tuple[Row, Item]]:
         """Gives out free rows: to owners first, then on loan."""
         while self.free and (lane := self._next_lane(lanes)) is not None:
-            item = lane.pop()
             row = self.free.pop()
+            item = lane.start(row.index)
             if item.wide:
-                unwanted = lane.borrows and not any(each.heap for each in lanes)
+                unwanted = lane.borrows and not any(each.waiting for each in lanes)
                 count = len(self.free) if unwanted else self._width(lane) - 1
                 extra = [self.free.pop().index for _ in range(count)]
                 row.rows = (row.index, *extra)
-            row.add(item)
-            row.lane, row.started_at = lane, now
+            elif type(item) is Shift:
+                self._shifts[lane] += 1
+            row.item, row.started_at = item, now
             self._typical_s += (item.predicted_s - self._typical_s) / 64
             self.running[lane.tenant] += len(row.rows)
             yield row, item
-        if self._queue_ahead and not self.free:
-            yield from self._assign_ahead(lanes)
+
+    def steer(self, lanes: Sequence[Lane]) -> None:
+        """After `assign`: sets the terms on which workers go on without the agent."""
+        for lane, shifts in self._shifts.items():
+            if lane not in lanes or not lane.open or lane.supervised:
+                lane.short.steer(0, 0, 0, (0, 0), 0.0)
+                continue
+            others = [each for each in lanes if each is not lane and each.waiting and each.open]
+            # If it waits already, the rows that it is owed are on their way.
+            more = 0 if lane.waiting else max(self._claim(lane), len(self.free) * lane.borrows)
+            lane.short.steer(
+                shifts - self._owed(lane, others),
+                shifts + more if more > 0 else 0,
+                len(lane.heap),
+                lane.heap[0][0] if lane.heap else (0, 0),
+                0.0 if others else LINGER_S,
+            )
 
     def release(self, index: int, now: float) -> tuple[Item, float]:
-        """Ends a row's running task. Returns it, with the core-seconds that it held."""
+        """Frees a row. Returns what ran on it, with the core-seconds that it held."""
         row = self.rows[index]
-        item = row.items.pop(0)
+        item, row.item = row.item, None
+        assert item is not None
+        if type(item) is Shift:
+            self._shifts -= Counter([item.lane])
         held_s = (now - row.started_at) * len(row.rows)
-        row.started_at = now
-        row.queued_s -= item.predicted_s + _TASK_OVERHEAD_S
-        if not row.items:
-            row.lane, row.queued_s = None, 0.0
-            self.running[item.lane.tenant] -= len(row.rows)
-            self.free += [self.rows[each] for each in reversed(row.rows)]
-            row.rows = (index,)
+        self.running[item.lane.tenant] -= len(row.rows)
+        self.free += [self.rows[each] for each in reversed(row.rows)]
+        row.rows = (index,)
         return item, held_s
 
     def validate(self) -> None:
-        held = [each for row in self.rows if row.items for each in row.rows]
+        held = [each for row in self.rows if row.item for each in row.rows]
         assert sorted(held + [row.index for row in self.free]) == list(range(len(self.rows)))
         assert sum(self.running.values()) == len(held)
         assert sum(self.owned.values()) <= len(self.rows)
@@ -102,10 +108,10 @@ class CoreTable:
     def _next_lane(self, lanes: Sequence[Lane]) -> Lane | None:
         best, best_claim, gathering = None, 0, False
         for lane in lanes:
-            if not lane.heap or not lane.open:
+            if not lane.waiting or not lane.open:
                 continue
-            claim = self._claim(lane)
-            if lane.head().wide:
+            claim, head = self._claim(lane), lane.head()
+            if head.wide:
                 if self.running[lane.tenant]:
                     continue
                 if self.owned[lane.tenant]:
@@ -113,11 +119,14 @@ class CoreTable:
                         return lane
                     gathering = True  # Its own cores must come back before it starts.
                     continue
-            elif lane.borrows and lane.head().predicted_s < BRIEF_SHARE * self._typical_s:
+            elif self._is_brief(head):
                 return lane
             if (claim > 0 or self._may_borrow(lane)) and (best is None or claim > best_claim):
                 best, best_claim = lane, claim
         return None if gathering and best_claim <= 0 else best
+
+    def _is_brief(self, item: Item) -> bool:
+        return item.lane.borrows and item.predicted_s < BRIEF_SHARE * self._typical_s
 
     def _may_borrow(self, lane: Lane) -> bool:
         if not self.owned[lane.tenant]:
@@ -131,23 +140,17 @@ class CoreTable:
             return own or run not in self.expecting or len(self.free) > 1
         return True
 
-    def _assign_ahead(self, lanes: Sequence[Lane]) -> Iterator[tuple[Row, Item]]:
-        waiting = [lane for lane in lanes if lane.heap and lane.open]
-        for lane in waiting:
-            rows = [row for row in self.rows if row.lane is lane and row.queued_s < AHEAD_S]
-            if rows and (spare := -self._claim(lane)) > 0:
-                # Rows that another program is owed must come free, so nothing queues on them.
-                claims = map(self._claim, waiting)
-                owed = sum(claim for claim in claims if claim > 0) if lane.borrows else spare
-                leaving = [row for row in self.rows if row.lane is lane][: min(owed, spare)]
-                rows = [row for row in rows if row not in leaving]
-            while rows and lane.heap and not lane.head().alone:
-                row = min(rows, key=_queued_s)
-                item = lane.pop()
-                row.add(item)
-                if row.queued_s >= AHEAD_S:
-                    rows.remove(row)
-                yield row, item
-
-
-_queued_s = operator.attrgetter("queued_s")
+    def _owed(self, lane: Lane, others: Sequence[Lane]) -> int:
+        """How many of a program's rows `assign` would give to others, if they came free."""
+        spare = -self._claim(lane)
+        if not lane.borrows and self.owned[lane.tenant]:
+            return max(0, spare)
+        owed = brief = 0
+        for other in others:
+            claim, head = self._claim(other), other.head()
+            if claim > 0:
+                owed += claim if head.wide else min(claim, other.waiting)
+            elif claim > 1 - spare and self._may_borrow(other):
+                owed += 1
+            brief = brief or self._is_brief(head)
+        return max(brief, min(owed, spare))

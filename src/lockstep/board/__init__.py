@@ -1,0 +1,13 @@
+"""The board: one run's task graphs on one node, in memory that its agent and workers share.
+
+A worker that ends a short task fills its outputs and takes its next task here, without waking
+the agent. The board decides nothing. The agent says which tasks are short, in what order they
+run, and how many cores may run them.
+
+In reading order: `layout.pxi`, `memory.pxi`, `queue.pxi`, `cells.pxi`, then what Python sees,
+`agent.pxi` and `worker.pxi`. `native.pyi` is the summary.
+"""
+
+from lockstep.board.native import Board, Job, Mailbox, Posting, Queue, Seat, Space
+
+__all__ = ["Board", "Job", "Mailbox", "Posting", "Queue", "Seat", "Space"]

@@ -1,0 +1,50 @@
+/* A lock and a bell that work between processes, any of which may die at any moment. */
+
+#include <errno.h>
+#include <linux/futex.h>
+#include <pthread.h>
+#include <stdint.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+#define SECOND_NS 1000000000L
+#define SPINS 200 /* The lock is held for microseconds, and sleeping on it costs tens. */
+
+static void lock_init(pthread_mutex_t *lock) {
+    pthread_mutexattr_t kind;
+    pthread_mutexattr_init(&kind);
+    pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
+    pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
+    pthread_mutex_init(lock, &kind);
+    pthread_mutexattr_destroy(&kind);
+}
+
+/* False if a holder died, or held on for too long. Tenths of a second are counted and not timed,
+   so that a pause of the whole machine costs only one. */
+static int lock_take(pthread_mutex_t *lock, int tenths_max) {
+    int outcome = EBUSY;
+    for (int spin = 0; spin < SPINS && outcome == EBUSY; spin++)
+        outcome = pthread_mutex_trylock(lock);
+    for (int tenth = 0; tenth < tenths_max && (outcome == EBUSY || outcome == ETIMEDOUT); tenth++) {
+        struct timespec until;
+        clock_gettime(CLOCK_REALTIME, &until);
+        until.tv_nsec += SECOND_NS / 10;
+        until.tv_sec += until.tv_nsec / SECOND_NS;
+        until.tv_nsec %= SECOND_NS;
+        outcome = pthread_mutex_timedlock(lock, &until);
+    }
+    if (outcome == EOWNERDEAD)
+        pthread_mutex_unlock(lock); /* Unrepaired, so that it fails for everyone from now on. */
+    return outcome == 0;
+}
+
+/* Returns at once if the bell has changed since it was `seen`. `seconds` is below 1. */
+static void bell_wait(uint32_t *bell, uint32_t seen, double seconds) {
+    struct timespec timeout = {0, (long)(seconds * SECOND_NS)};
+    syscall(SYS_futex, bell, FUTEX_WAIT, seen, &timeout, NULL, 0);
+}
+
+static void bell_ring(uint32_t *bell) {
+    syscall(SYS_futex, bell, FUTEX_WAKE, 1, NULL, NULL, 0);
+}
