@@ -13,6 +13,7 @@ import xxhash
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import DTypeLike, NDArray
 
+from lockstep import linux
 from lockstep.errors import ProgramError
 from lockstep.protocol.arena import aligned
 from lockstep.protocol.graph import FORM_BYTES, FORM_NONE, FORM_NOT_AN_ARRAY, Blob
@@ -34,7 +35,7 @@ class Heap:
         sizes = [int(size) for size in np.atleast_1d(shape)]
         if kind.hasobject or min(sizes, default=0) < 0:
             raise ProgramError(f"shared memory cannot hold an array of {kind} with shape {shape}")
-        offset = self._allocate(math.prod(sizes) * kind.itemsize)
+        offset = self._room(math.prod(sizes) * kind.itemsize)
         array: NDArray[Any] = np.ndarray(sizes, kind, self._memory, offset)
         if array.nbytes:  # One without bytes has the address of some other block.
             self._made[array.ctypes.data] = (array, offset)
@@ -81,18 +82,23 @@ class Heap:
             blob.digest = xxhash.xxh3_128_digest(data)
         return blob
 
+    def _room(self, nbytes: int) -> int:
+        offset = self._allocate(nbytes)
+        linux.prefault(self._memory, offset, nbytes)
+        return offset
+
     def _write_array(self, array: NDArray[Any]) -> Blob:
         made = self._made.get(array.ctypes.data) if self._made else None
         if made is not None and array.flags.c_contiguous:
             offset = made[1]  # From `empty`, or its leading rows: already in place.
         else:
-            offset = self._allocate(array.nbytes)
+            offset = self._room(array.nbytes)
             np.ndarray(array.shape, array.dtype, self._memory, offset)[...] = array
         return Blob(_array_form(array.dtype, array.shape[1:]), len(array), offset, array.nbytes)
 
     def _write_parts(self, parts: list[memoryview]) -> tuple[int, int]:
         nbytes = sum(aligned(part.nbytes) for part in parts[:-1]) + parts[-1].nbytes
-        at = offset = self._allocate(nbytes)
+        at = offset = self._room(nbytes)
         for part in parts:
             self._memory[at : at + part.nbytes] = part
             end = min(at + aligned(part.nbytes), offset + nbytes)

@@ -69,7 +69,7 @@ class Shipping:
         self._peers: set[str] = set()
         self._untold: dict[str, float] = {}  # Peers to make an offer to, and from when on.
         self._offers: dict[str, float] = {}
-        self._speeds: dict[str, float] = {}  # Of the peers that have asked for tasks.
+        self._speeds: dict[str, float] = {}  # Of peers. One that has not said is taken as fast.
         self._asked: dict[str, tuple[int, float]] = {}
         self._serial = -1
         self._ahead = 1.0  # Falls towards 0 as tasks get longer than a round trip.
@@ -95,7 +95,7 @@ class Shipping:
         """Pushes a slow node's tasks to fast peers, before its own cores hold everyone up."""
         if speed * _FAR_FASTER > 1 or not any(lane.all_shippable for lane in self._lanes):
             return
-        fast = [n for n in sorted(self._peers) if self._speeds.get(n, 0) >= speed * _FAR_FASTER]
+        fast = [n for n in sorted(self._peers) if self._speeds.get(n, 1) >= speed * _FAR_FASTER]
         room = 2 * self._cores * len(fast) - len(self.away)
         shed: list[OwnTask] = []
         for lane in self._lanes if room > 0 and self._ships else ():
@@ -108,7 +108,7 @@ class Shipping:
                     lane.push(item)
         busy = Counter(away.thief for away in self.away.values())
         for index, node in enumerate(sorted(fast, key=busy.__getitem__)[: len(shed)]):
-            self.ship(node, shed[index :: len(fast)], self._speeds[node], 0.0, now)
+            self.ship(node, shed[index :: len(fast)], self._speeds.get(node, 1), 0.0, now)
 
     def settle(self, free: int, speed: float, now: float) -> None:
         """Offers or asks, as the queues stand now that every free core has had its pick."""
@@ -133,13 +133,13 @@ class Shipping:
     def tick(self, now: float) -> None:
         self._asked = {node: ask for node, ask in self._asked.items() if ask[1] > now}
         for number in [number for number, away in self.away.items() if away.due < now]:
-            self._speeds.pop(self.away[number].thief, None)
+            self._speeds[self.away[number].thief] = 0.0
             self._take_back(number)
 
     def lost(self, node: str, now: float) -> None:
         """The link to a node broke, or it has left the run."""
         self._offers.pop(node, None)
-        self._speeds.pop(node, None)
+        self._speeds[node] = 0.0
         self._asked.pop(node, None)
         if node in self._peers:
             self._untold[node] = now + _OVERDUE_SLACK_S
@@ -197,7 +197,9 @@ class Shipping:
         if returned.usage is None:
             self._take_back(returned.id)
             return None
-        return self.away.pop(returned.id).item
+        away, usage = self.away.pop(returned.id), returned.usage
+        self._speeds.setdefault(away.thief, min(1.0, usage.cost_s / (usage.wall_s or 1)))
+        return away.item
 
     def _take_back(self, number: int) -> None:
         item = self.away.pop(number).item

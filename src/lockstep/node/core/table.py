@@ -106,7 +106,7 @@ class CoreTable:
         return max(1, self.owned[lane.tenant])
 
     def _next_lane(self, lanes: Sequence[Lane]) -> Lane | None:
-        best, best_claim, gathering = None, 0, False
+        best, best_standing, gathering = None, (False, False, 0), False
         for lane in lanes:
             if not lane.waiting or not lane.open:
                 continue
@@ -121,9 +121,16 @@ class CoreTable:
                     continue
             elif self._is_brief(head):
                 return lane
-            if (claim > 0 or self._may_borrow(lane)) and (best is None or claim > best_claim):
-                best, best_claim = lane, claim
-        return None if gathering and best_claim <= 0 else best
+            if claim > 0 or self._may_borrow(lane):
+                standing = self._standing(lane, claim)
+                if best is None or standing > best_standing:
+                    best, best_standing = lane, standing
+        return None if gathering and not best_standing[0] else best
+
+    def _standing(self, lane: Lane, claim: int) -> tuple[bool, bool, int]:
+        """A run's idle row goes to its other program before any other run, lest that starve."""
+        tenants = [(lane.tenant[0], side) for side in Side]
+        return claim > 0, sum(self.owned[t] - self.running[t] for t in tenants) > 0, claim
 
     def _is_brief(self, item: Item) -> bool:
         return item.lane.borrows and item.predicted_s < BRIEF_SHARE * self._typical_s
@@ -145,12 +152,18 @@ class CoreTable:
         spare = -self._claim(lane)
         if not lane.borrows and self.owned[lane.tenant]:
             return max(0, spare)
-        owed = brief = 0
+        owed, outranked = 0, False
         for other in others:
             claim, head = self._claim(other), other.head()
             if claim > 0:
                 owed += claim if head.wide else min(claim, other.waiting)
-            elif claim > 1 - spare and self._may_borrow(other):
-                owed += 1
-            brief = brief or self._is_brief(head)
-        return max(brief, min(owed, spare))
+            outranked = outranked or self._is_brief(head) or self._outranks(other, lane)
+        return max(outranked, min(owed, spare))
+
+    def _outranks(self, other: Lane, lane: Lane) -> bool:
+        """Whether `other` would win a row that `lane` has just given back."""
+        self.running[lane.tenant] -= 1
+        claim, theirs = self._claim(other), self._standing(other, self._claim(other))
+        wins = theirs > self._standing(lane, self._claim(lane))
+        self.running[lane.tenant] += 1
+        return wins and (claim > 0 or self._may_borrow(other))
