@@ -3,7 +3,7 @@
 import heapq
 import itertools
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
 from lockstep.protocol.control import Work
@@ -15,7 +15,14 @@ OVERLOAD = 1.12
 DRAIN_BELOW = 0.5
 """A node this much slower than the median would hold up every halo round, so it owns nothing."""
 
-_MOVE_BYTE_S = 4e-9
+MESH_NODES = 17
+"""Up to so many nodes are all linked for shipping anyway, so a partition may go to any of them."""
+
+MOVE_BYTE_S = 4e-9
+CHEAP = 0.01
+"""Traffic that takes less than this share of the work is not worth avoiding."""
+
+_POOL_LEEWAY = 1.08
 _HORIZON_STEPS = 3
 _RESPLIT_SHARE = 0.3
 
@@ -40,6 +47,9 @@ class Costs:
 
     def last(self) -> list[float]:
         return [a + b for a, b in zip(*self._last, strict=True)]
+
+    def ship_cheaply(self) -> bool:
+        return MOVE_BYTE_S * sum(self.nbytes) <= CHEAP * sum(self.last())
 
     def before(self) -> list[float]:
         return [a + b for a, b in zip(*self._before, strict=True)]
@@ -71,11 +81,29 @@ def split(costs: Sequence[float], capacity: Mapping[str, float]) -> list[str]:
 
 def fit(owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]) -> list[str]:
     """Adapts a placement to another set of nodes."""
-    shares = sum(capacity[name] for name in set(owners) & capacity.keys()) / sum(capacity.values())
-    orphans = sum(owner not in capacity for owner in owners)
-    if shares < 1 - _RESPLIT_SHARE or orphans > _RESPLIT_SHARE * len(owners):
+    if len(capacity) > MESH_NODES and not _is_outgrown(owners, capacity):
+        return _recut(owners, costs, capacity)
+    return repair(owners, costs, capacity)
+
+
+def repair(
+    owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
+) -> list[str]:
+    """Like `fit`, but moves as few partitions as it can, wherever they fall."""
+    if _is_outgrown(owners, capacity):
         return split(costs, capacity)
     return _Levelling(owners, costs, capacity).run([True] * len(owners))
+
+
+def bequeath(
+    owners: Sequence[str], partner_of: Mapping[str, str], capacity: Mapping[str, float]
+) -> list[str] | None:
+    """Gives all that a lost node owned to its partner, if each has one left to take it.
+
+    That moves no piece and opens few links, and leaves the balance to shipping.
+    """
+    heirs = [owner if owner in capacity else partner_of[owner] for owner in owners]
+    return None if _is_outgrown(owners, capacity) or set(heirs) - capacity.keys() else heirs
 
 
 def rebalance(owners: Sequence[str], costs: Costs, capacity: Mapping[str, float]) -> list[str]:
@@ -85,18 +113,98 @@ def rebalance(owners: Sequence[str], costs: Costs, capacity: Mapping[str, float]
         _overloaded(owners, last, capacity) & _overloaded(owners, costs.before(), capacity)
     ):
         return list(owners)
-    repays = [
-        n * _MOVE_BYTE_S < c * _HORIZON_STEPS for n, c in zip(costs.nbytes, last, strict=True)
+    repays = [n * MOVE_BYTE_S < c * _HORIZON_STEPS for n, c in zip(costs.nbytes, last, strict=True)]
+    if len(capacity) <= MESH_NODES:
+        return _Levelling(owners, last, capacity).run(repays)
+    return _recut(owners, last, capacity)
+
+
+def _is_outgrown(owners: Sequence[str], capacity: Mapping[str, float]) -> bool:
+    """Whether so many nodes have come or gone that a placement is not worth keeping."""
+    shares = sum(capacity[name] for name in set(owners) & capacity.keys()) / sum(capacity.values())
+    orphans = sum(owner not in capacity for owner in owners)
+    return shares < 1 - _RESPLIT_SHARE or orphans > _RESPLIT_SHARE * len(owners)
+
+
+def _recut(
+    owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
+) -> list[str]:
+    """Pools the nodes that are out of balance, and cuts their partitions into new runs.
+
+    A run has a bounded number of neighbours, so links do not grow with the cluster.
+    """
+    costs = _with_overheads(costs)
+    pool = _pool(owners, costs, capacity)
+    loose = [p for p, owner in enumerate(owners) if owner in pool or owner not in capacity]
+    if not loose:
+        return list(owners)
+    cut = split([costs[each] for each in loose], pool)
+    # Nodes of one size can trade runs, so each takes the one of which it has most already.
+    heirs: dict[str, str] = {}
+    idle = dict(pool)
+    overlaps = Counter(zip(cut, (owners[each] for each in loose), strict=True))
+    for (run, owner), _ in overlaps.most_common():
+        if run not in heirs and idle.get(owner) == pool[run]:
+            heirs[run] = owner
+            del idle[owner]
+    rest = sorted((run for run in pool if run not in heirs), key=pool.__getitem__)
+    heirs.update(zip(rest, sorted(idle, key=pool.__getitem__), strict=True))
+    placed = list(owners)
+    for partition, run in zip(loose, cut, strict=True):
+        placed[partition] = heirs[run]
+    return placed
+
+
+def _pool(
+    owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
+) -> dict[str, float]:
+    """The scattered, the overloaded and the idle, and as many more as they need to even out."""
+    load, mean = _loads(owners, costs), sum(costs) / sum(capacity.values())
+    runs = [
+        (owner, sum(cost for _, cost in run))
+        for owner, run in itertools.groupby(zip(owners, costs, strict=True), lambda pair: pair[0])
     ]
-    return _Levelling(owners, last, capacity).run(repays)
+    counts = Counter(owner for owner, _ in runs)
+    # A splinter can vanish only into the run beside it.
+    beside = {
+        before
+        for (before, _), (owner, cost) in itertools.pairwise(runs)
+        if counts[owner] > 1 and cost < load[owner] / 3
+    }
+    grain = _loads(owners, [cost * cost for cost in costs])  # Over a load: its typical partition.
+    pool, settled = set(), []
+    for name, cores in capacity.items():
+        leeway = max((OVERLOAD - 1) * mean * cores, 0.6 * grain[name] / (load[name] or 1))
+        if counts[name] == 1 and name not in beside and abs(load[name] - mean * cores) <= leeway:
+            settled.append(name)
+        else:
+            pool.add(name)
+    cores = sum(capacity[name] for name in capacity if name in pool)
+    work = sum(costs) - sum(load[name] for name in settled)
+    settled.sort(key=lambda name: load[name] / capacity[name])
+    while settled and not mean * cores / _POOL_LEEWAY <= work <= mean * cores * _POOL_LEEWAY:
+        name = settled.pop(0 if work > mean * cores else -1)
+        pool.add(name)
+        cores, work = cores + capacity[name], work + load[name]
+    return {name: size for name, size in capacity.items() if name in pool}
+
+
+def _with_overheads(costs: Sequence[float]) -> list[float]:
+    floor = 0.01 * statistics.fmean(costs) or 1.0  # Even a free partition has some.
+    return [max(cost, floor) for cost in costs]
+
+
+def _loads(owners: Sequence[str], costs: Sequence[float]) -> defaultdict[str, float]:
+    load: defaultdict[str, float] = defaultdict(float)
+    for owner, cost in zip(owners, costs, strict=True):
+        load[owner] += cost
+    return load
 
 
 def _overloaded(
     owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
 ) -> set[str]:
-    load: defaultdict[str, float] = defaultdict(float)
-    for owner, cost in zip(owners, costs, strict=True):
-        load[owner] += cost
+    load = _loads(owners, costs)
     limit = OVERLOAD * sum(costs) / sum(capacity.values())
     return {name for name in load if load[name] > limit * capacity[name]}
 
@@ -107,8 +215,7 @@ class _Levelling:
     def __init__(
         self, owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
     ) -> None:
-        floor = 0.01 * statistics.fmean(costs) or 1.0  # Even a free partition has overheads.
-        self._costs = [max(cost, floor) for cost in costs]
+        self._costs = _with_overheads(costs)
         self._owners = list(owners)
         self._capacity = capacity
         self._homes = split([1.0] * len(owners), capacity)

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from lockstep.controller.core import placement
 from lockstep.controller.core.holders import choose_keepers, choose_partners
+from lockstep.controller.core.relief import Relief
 from lockstep.controller.core.roster import Roster
 from lockstep.protocol.graph import START
 from lockstep.protocol.record import (
@@ -27,6 +28,7 @@ class Planner:
     def __init__(self, roster: Roster, partitions: int) -> None:
         self.costs = placement.Costs(partitions)
         self._roster = roster
+        self._relief = Relief()
         self._fitted: frozenset[str] | None = None  # The nodes that the last layout was made for.
         self._changes_seen = -1
 
@@ -61,14 +63,18 @@ class Planner:
     ) -> RunRecord:
         """One layout for all of a new generation. Survivors keep their partitions."""
         capacity = self._capacity(record, crew)
+        self._fitted = frozenset(crew)
         if record.plan.layouts:
             old = record.plan.layout(record.saved)
-            owners = placement.fit(_owners(old, record), self._weights(record), capacity)
-            partners = old.partner_of
+            owners, partners = _owners(old, record), old.partner_of
+            ships = _may_ship_instead(record, capacity) and self.costs.ship_cheaply()
+            if ships and (heirs := placement.bequeath(owners, partners, capacity)):
+                owners, self._fitted = heirs, frozenset(heirs)
+            else:
+                owners = placement.repair(owners, self._weights(record), capacity)
         else:
             owners, partners = placement.split([1.0] * record.spec.partitions, capacity), {}
         layout = self._layout(START, owners, partners)
-        self._fitted = frozenset(crew)
         record = self.with_keepers(record, layout.holders(0))
         return self.amend(record, crew=tuple(crew), layouts=(layout,), restores=restores)
 
@@ -110,9 +116,10 @@ class Planner:
         last = record.plan.layouts[-1]
         before = owners = _owners(last, record)
         capacity = self._capacity(record, ready)
+        relieved = self._is_relieved(record, last, capacity)
         if frozenset(ready) != (self._fitted or frozenset(last.nodes)):
             owners = placement.fit(before, self._weights(record), capacity)
-        elif self._steers(record):
+        elif self._steers(record) and not relieved:
             owners = placement.rebalance(before, self.costs, capacity)
         self._fitted = frozenset(ready)
         if owners == before and self._changes_seen == self._roster.changes:
@@ -121,6 +128,12 @@ class Planner:
         layout = self._layout(step, owners, last.partner_of)
         same = owners == before and layout.partner_of == last.partner_of
         return () if same or "" in layout.partners else (layout,)
+
+    def _is_relieved(self, record: RunRecord, last: Layout, capacity: dict[str, float]) -> bool:
+        if not _may_ship_instead(record, capacity):
+            return False
+        self._relief.observe(record, {name: self._roster.up[name] for name in capacity})
+        return self._relief.suffices(capacity, not capacity.keys() >= set(last.nodes))
 
     def _steers(self, record: RunRecord) -> bool:
         return record.spec.policy.moves and self.costs.steps_seen >= _STEPS_BEFORE_MOVES
@@ -139,6 +152,11 @@ class Planner:
         members = [self._roster.up[name].member for name in index]
         chosen = choose_partners(members, self._roster.stores(), partners)
         return Layout(step, tuple(index), pack_indices(index[name] for name in owners), chosen)
+
+
+def _may_ship_instead(record: RunRecord, capacity: dict[str, float]) -> bool:
+    """On a few nodes a move opens no link, and is always worth the traffic that it saves."""
+    return len(capacity) > placement.MESH_NODES and record.spec.policy.ships
 
 
 def _owners(layout: Layout, record: RunRecord) -> list[str]:

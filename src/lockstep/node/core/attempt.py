@@ -16,7 +16,7 @@ from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.homecoming import Homecoming
 from lockstep.node.core.lane import GuestTask, Item, Lane, OwnTask, Unfolding
 from lockstep.node.core.pipeline import Pipeline, Stage
-from lockstep.node.core.shipping import Shipping
+from lockstep.node.core.shipping import Ring, Shipping
 from lockstep.protocol import peer
 from lockstep.protocol.control import Progress
 from lockstep.protocol.graph import START, Blob, Side, digest_of
@@ -36,6 +36,7 @@ class Attempt:
         here: str,
         hardware: Hardware,
         record: RunRecord,
+        ring: Ring,
         held: dict[Key, Copy],
         out: list[Effect],
         part_done: Callable[[Stage, int], None],
@@ -51,7 +52,7 @@ class Attempt:
         self.analysis = Pipeline(here, self.lanes[Side.ANALYSIS], record.published + 1, shifts)
         self.pipelines = (self.simulation, self.analysis)
         self.copies = Copies(here, record, held, out, self._stored, self._loaded)
-        self.shipping = Shipping(here, cores, record, self.lanes, self._send)
+        self.shipping = Shipping(here, cores, record, ring, self.lanes, self._send)
         self.homecoming = Homecoming(here, self.lanes, self.shipping, self._send)
         self.has_news = False  # The leader should get `progress`.
         # Peers that were sent what cannot be sent again, and the last step that needs it.

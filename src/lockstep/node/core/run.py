@@ -11,6 +11,7 @@ from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.lane import GuestTask, Item, OwnTask, Unfolding
 from lockstep.node.core.logs import RunLogs
 from lockstep.node.core.rebuilding import Duplication, Rebuild
+from lockstep.node.core.shipping import Ring
 from lockstep.protocol import vault
 from lockstep.protocol.control import Broken, Duplicate, Duplicated, Fatal, FromNode, Inventory
 from lockstep.protocol.graph import START, Side
@@ -43,6 +44,7 @@ class Run:
         self._out = out
         self._tell_leader = tell_leader
         self._ordered = False  # A record from the disk counts only once a leader confirms it.
+        self._ring = Ring()
         self._bundle = b""
         self._load_crashes = 0
         self._recorded_s = 0.0  # `busy_s` when the last record came.
@@ -248,7 +250,13 @@ class Run:
         elif record.phase is Phase.RUNNING and self._surveyed:
             start = structs.replace(record, saved=record.reach)  # Adopted steps are not redone.
             self.attempt = Attempt(
-                self._me.name, self._hardware, start, self._held, self._out, self.logs.part_done
+                self._me.name,
+                self._hardware,
+                start,
+                self._ring,
+                self._held,
+                self._out,
+                self.logs.part_done,
             )
             self.attempt.update(record)
             self.logs.generation = record.generation

@@ -18,6 +18,7 @@ from lockstep.protocol.work import Call, Usage
 
 PEERS_MAX = 16
 _CHEAP = 0.15
+_RING_FILLED = 0.7
 _FAR_FASTER = 2.5
 _BYTES_AVERSION = 4  # Bytes also hold up the two agents, and with them every halo behind.
 _ASK_TIMEOUT_S = 0.3
@@ -37,6 +38,19 @@ def peers_of(node: str, nodes: Sequence[str]) -> list[str]:
     return sorted({nodes[(index + by * sign) % count] for by in steps for sign in (1, -1)} - {node})
 
 
+class Ring:
+    """A run's nodes, with the places of those that left: a loss must not renew everyone's links."""
+
+    def __init__(self) -> None:
+        self._nodes: frozenset[str] = frozenset()
+
+    def peers_of(self, node: str, workers: frozenset[str]) -> list[str]:
+        self._nodes |= workers
+        if len(workers) <= max(PEERS_MAX + 1, _RING_FILLED * len(self._nodes)):
+            self._nodes = workers
+        return peers_of(node, sorted(self._nodes)) if node in workers else []
+
+
 @dataclass(slots=True)
 class _Away:
     item: OwnTask
@@ -52,6 +66,7 @@ class Shipping:
         here: str,
         cores: int,
         record: RunRecord,
+        ring: Ring,
         lanes: Sequence[Lane],
         send: Callable[[str, PeerMessage], None],
     ) -> None:
@@ -60,6 +75,7 @@ class Shipping:
         self.bytes_moved = 0
         self._here = here
         self._cores = cores
+        self._ring = ring
         self._lanes = lanes
         self._send = send
         self._head = (record.id, record.generation)
@@ -80,7 +96,7 @@ class Shipping:
         if plan.serial == self._serial:
             return
         self._serial = plan.serial
-        peers = set(peers_of(self._here, sorted(plan.workers))).intersection(plan.crew)
+        peers = set(self._ring.peers_of(self._here, plan.workers)).intersection(plan.crew)
         if not record.spec.policy.ships:
             # Under every policy, a node that has come back works before it has partitions again.
             peers -= set(plan.layouts[0].nodes)
