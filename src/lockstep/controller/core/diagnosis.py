@@ -45,7 +45,7 @@ def reason(run: Coordinator, roster: Roster, now: float) -> str:
         case Phase.RUNNING:
             names = sorted(record.plan.holders.union(record.keepers, record.plan.crew))
             nodes = {name: roster.up[name] for name in names if name in roster.up}
-            return _halted(run, roster, nodes, now) or _bottleneck(run, nodes)
+            return _halted(run, roster, nodes, now) or _bottleneck(run, roster, nodes)
     return record.error.partition("\n")[0].rstrip(":")
 
 
@@ -70,7 +70,7 @@ def _is_overdue(run: Coordinator, now: float) -> bool:
     return accounts.totals(now).wall_s - last_s > _QUIET_S + (accounts.step_s() or 0.0)
 
 
-def _bottleneck(run: Coordinator, nodes: dict[str, NodeState]) -> str:
+def _bottleneck(run: Coordinator, roster: Roster, nodes: dict[str, NodeState]) -> str:
     record = run.record
     workers = {name: node for name, node in nodes.items() if name in run.accounts.splits}
     if record.saved >= record.last_step:
@@ -86,6 +86,8 @@ def _bottleneck(run: Coordinator, nodes: dict[str, NodeState]) -> str:
     # Work counts only once it is published, so `used` alone dips while a backlog builds up.
     if recent.used >= (_HELD_USEFULLY if held >= _WELL_USED else _WELL_USED):
         cause = _full_speed(recent)
+    elif roster.starved:
+        cause = f"overloaded: the nodes wait for a CPU, and report {roster.late_s:.1f} s late"
     elif held >= _WELL_USED:
         cause = "overhead-bound: tasks are too short, or the machines are overloaded"
     else:

@@ -6,6 +6,7 @@ So no grant can land once a successor may exist.
 """
 
 import functools
+from collections import deque
 from collections.abc import Callable
 
 import msgspec
@@ -25,6 +26,8 @@ EPOCH_LEAP = 1000
 TERM_KEY, _LEASE_KEY, _REACH_PREFIX = "lead/term", "lead/lease", "lead/reach/"
 _REACH_NOISE = 32  # One node in so many may just be late, and is not worth a failover.
 _OUTREACHED_FOR_S = 1.5
+_OUSTED_MEMORY_S = 60.0
+_PATIENCE_MAX = 4
 _GAP_S = MARGIN_S + 0.05  # Between two ticks.
 
 
@@ -54,6 +57,8 @@ class Election:
         self._reading = self._swapping = False
         self._seen: dict[str, tuple[bytes | None, float]] = {}  # With when each last changed.
         self._outreached_at: float | None = None
+        self._reach_before = 0
+        self._ousted_at: deque[float] = deque(maxlen=_PATIENCE_MAX)
 
     def may_grant(self, now: float) -> bool:
         return self.term is not None and self._grants_from <= now < self._grants_until
@@ -83,10 +88,12 @@ class Election:
         if term == self.term:
             self._out.append(Note(f"{self._name} no longer leads epoch {term.epoch}"))
             self.term = None
+            self._ousted_at.append(self._awake_at)
 
     def resign(self, now: float) -> None:
         if (term := self.term) is not None:
             self.deposed(term)
+            self._ousted_at.pop()
             self._abstain_until = now + LEASE_S
             put: dict[str, bytes | None] = {_LEASE_KEY: self._beat(released=True)}
             self._out.append(Swap({TERM_KEY: _encode(term)}, put, _ignore))
@@ -127,7 +134,9 @@ class Election:
             return
         term = msgspec.msgpack.decode(keys[TERM_KEY], type=Term)
         lease = msgspec.msgpack.decode(keys[_LEASE_KEY], type=_Beat)
-        wait_s = GRANT_VALID_S if lease.released else LEASE_S + MARGIN_S
+        # One that was ousted alive, again and again, knows that a late leader need not be dead.
+        patience = max(1, sum(now - at < _OUSTED_MEMORY_S for at in self._ousted_at))
+        wait_s = GRANT_VALID_S if lease.released else patience * (LEASE_S + MARGIN_S)
         if now - self._seen[_LEASE_KEY][1] >= wait_s and now >= self._abstain_until:
             self._campaign(expect, Term(term.ledger, term.epoch + 1, self._token()), now)
         elif self.reach > lease.reach:
@@ -139,7 +148,9 @@ class Election:
             for key, value in keys.items()
             if key.startswith(_REACH_PREFIX) and now - self._seen[key][1] < 3 * POLL_EVERY_S
         ]
-        if max(claims, default=0) <= self.reach + self.reach // _REACH_NOISE:
+        # While nodes join, the leader has more to do for each, and so trails an idle standby.
+        gaining, self._reach_before = self.reach > self._reach_before, self.reach
+        if gaining or max(claims, default=0) <= self.reach + self.reach // _REACH_NOISE:
             self._outreached_at = None
         elif self._outreached_at is None:
             self._outreached_at = now

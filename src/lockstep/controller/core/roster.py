@@ -1,15 +1,18 @@
 """Which nodes the leader can count on, and why not the others."""
 
+import statistics
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from lockstep.controller.core.effects import LinkId, Note, Tell
 from lockstep.controller.core.entry import Office
-from lockstep.protocol.control import Disk, Hello, Probe, Report, ToNode
+from lockstep.protocol.control import REPORT_EVERY_S, Disk, Hello, Probe, Report, ToNode
 from lockstep.protocol.record import Member
 
 SILENCE_S = 2.5
-_SILENCE_PER_NODE_S = 0.004  # A large cluster has more chances to raise a false alarm.
+_SILENCE_PER_NODE_S = 0.002  # A large cluster has more chances to raise a false alarm.
+_STARVED_FROM_S = 0.15  # A well node's report waits for one tick at most.
+_STARVED_PATIENCE = 3
 _STRIKE_MEMORY_S = 30.0
 _DISK_STRIKES, _DISK_REST_S = 3, 30.0
 _PROBE_EVERY_S = 0.5
@@ -21,6 +24,8 @@ class NodeState:
     link: LinkId | None
     heard_at: float
     report: Report
+    reported_at: float | None = None
+    late_s: float = 0.0  # The recent mean, beyond the time between two reports.
     silent: bool = False
     cut_from: str | None = None  # It is set aside until it reaches this peer.
     resting_until: float = 0.0  # It is set aside because its disk keeps failing.
@@ -44,6 +49,7 @@ class Roster:
         self.draining: frozenset[str] = frozenset()
         self.changes = 0  # Counts changes of `up` and `draining`.
         self.expected = 0  # The most nodes that any record names.
+        self.late_s = 0.0  # Of the median node.
         self.present_at: Mapping[str, float] = {}  # Also from before this controller led.
         self._office = office
         self._version = version
@@ -53,6 +59,11 @@ class Roster:
     @property
     def silence_s(self) -> float:
         return SILENCE_S + _SILENCE_PER_NODE_S * max(len(self.nodes), self.expected)
+
+    @property
+    def starved(self) -> bool:
+        """Most nodes wait for a CPU, so a silent one is more likely late than dead."""
+        return self.late_s > _STARVED_FROM_S
 
     def warming_up(self, now: float) -> bool:
         """So soon after an election, a node that has not said hello may be perfectly well."""
@@ -102,6 +113,11 @@ class Roster:
 
     def reported(self, node: NodeState, report: Report, now: float) -> None:
         old, node.report = node.report, report
+        if node.reported_at is not None:
+            # Reports that were held up on their way come in a burst, and even out again.
+            late_s = min(now - node.reported_at - REPORT_EVERY_S, 2 * REPORT_EVERY_S)
+            node.late_s += (late_s - node.late_s) / 8
+        node.reported_at = now
         self.heard(node, now)
         if report.disk_failing != old.disk_failing:
             state = "fails" if report.disk_failing else "works again"
@@ -141,6 +157,7 @@ class Roster:
         probing = now >= self._probe_at
         if probing:
             self._probe_at = now + _PROBE_EVERY_S
+            self.late_s = statistics.median_low([n.late_s for n in self.up.values()] or [0.0])
         if stalled_s > _PROBE_EVERY_S:  # This process was held up: the silence is its own.
             self._began_at += stalled_s * self.warming_up(now - stalled_s)
             for node in self.nodes.values():
@@ -150,9 +167,11 @@ class Roster:
             self._began_at -= self.silence_s
         # When a whole machine dies, one recovery must do for all its nodes.
         ailing = {n.member.machine for n in self.nodes.values() if n.silent or n.cut_from}
+        linked_deadline = now - self.silence_s * (_STARVED_PATIENCE if self.starved else 1)
         for name, node in self.nodes.items():
+            overdue = node.heard_at < (deadline if node.link is None else linked_deadline)
             gone = node.link is None and node.member.machine in ailing
-            if (gone or node.heard_at < deadline) and not node.silent:
+            if (gone or overdue) and not node.silent:
                 self._evict(node)
             if node.resting_until and now > node.resting_until:
                 node.resting_until = 0.0
