@@ -47,6 +47,8 @@ class Homecoming:
         """Asks one owner after another. The program must be loaded."""
         if self._homeless and now >= self._renew_at and speed >= _FIT_SPEED:
             self._lacking, self._renew_at = list(Side), now + _RENEW_EVERY_S
+        # Each owner gives its most urgent task, and would wait for all that is queued here.
+        self._lacking = [side for side in self._lacking if not self._lanes[side].heap]
         if self._lacking and now >= self._ask_at:
             owners = record.plan.layouts[0].nodes
             owner = owners[(record.plan.crew.index(self._here) + self._asks) % len(owners)]
