@@ -19,7 +19,8 @@ from benchmarks.scale.witness import Witness, await_nodes
 from benchmarks.workloads import WORKLOADS, Size, Workload
 from tests.faults import sandbox
 
-_NODES = click.option("--nodes", type=click.Choice(["8", "27", "64", "512", "1000"]), default="512")
+_SIZES = [str(side**3) for side in range(2, 11)]
+_NODES = click.option("--nodes", type=click.Choice(_SIZES), default="512")
 _CLUSTER = click.option("--cluster", "access", type=Path, help="A running cluster's access file.")
 _SHAPE = click.option("--shape", type=(int, int), help="Other nodes and cores a node.")
 _SUMMARY = ("wall_s", "recoveries", "partitions_moved", "tasks_shipped")

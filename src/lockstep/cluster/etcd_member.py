@@ -189,7 +189,10 @@ class EtcdMember:
             "election-timeout": 500,
             "pre-vote": "true",  # A member that was cut off does not unseat the leader.
             "strict-reconfig-check": "false",  # `_served_token` checks, without its 5 s wait.
-            "snapshot-count": 2000,  # Entries stay in memory until then, and records are large.
+            "snapshot-count": 500,  # Entries stay in memory until then, and records are large.
+            "max-wals": 1,  # Beyond those that a restart needs, which are never deleted.
+            "auto-compaction-mode": "periodic",
+            "auto-compaction-retention": "2s",  # Lockstep reads no history.
             "max-request-bytes": 8 << 20,
             "logger": "zap",
             "log-outputs": "stderr",
@@ -230,6 +233,7 @@ def _environment() -> dict[str, str]:
     return {
         **{name: value for name, value in os.environ.items() if not name.startswith("ETCD_")},
         "NO_PROXY": "*",
+        "GOGC": "25",  # By default, Go lets the heap grow to twice what is in use.
         # A host with two networks calls from an address that its certificate does not name.
         # These are variables because the flag has two names, and an unknown flag is fatal.
         "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
