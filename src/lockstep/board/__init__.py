@@ -4,8 +4,11 @@ A worker that ends a short task fills its outputs and takes its next task here, 
 the agent. The board decides nothing. The agent says which tasks are short, in what order they
 run, and how many cores may run them.
 
-In reading order: `layout.pxi`, `memory.pxi`, `queue.pxi`, `cells.pxi`, then what Python sees,
-`agent.pxi` and `worker.pxi`. `native.pyi` is the summary.
+It is Cython. `native.pyi` says what each call does, and `native.pyx` joins these files:
+
+    In shared memory  layout, memory, ready, cells
+    For the agent     board, mailbox, posting, queue
+    For a worker      seat
 """
 
 from lockstep.board.native import Board, Job, Mailbox, Posting, Queue, Seat, Space

@@ -13,6 +13,7 @@ cdef void *map_memory(size_t address, size_t nbytes, int flags, int fd) except N
     return memory
 
 
+@cython.no_gc  # It must be whole when the collector frees a board.
 cdef class Space:
     cdef readonly int fd
     cdef readonly size_t address

@@ -38,7 +38,10 @@ cdef extern from "sync.h" nogil:
 
 include "layout.pxi"
 include "memory.pxi"
-include "queue.pxi"
+include "ready.pxi"
 include "cells.pxi"
-include "agent.pxi"
-include "worker.pxi"
+include "board.pxi"
+include "mailbox.pxi"
+include "posting.pxi"
+include "queue.pxi"
+include "seat.pxi"

@@ -6,6 +6,7 @@ from lockstep.worker.line import Line
 
 SLAB_BYTES_MIN = 1 << 20
 SLAB_BYTES_MAX = 8 << 20
+_TASKS_A_SLAB = 6  # Each order wakes the agent.
 
 
 class Slabs:
@@ -42,7 +43,7 @@ class Slabs:
         if self._ordered or used <= self._end - self._at or wanted > SLAB_BYTES_MAX:
             return None
         self._at = self._end = 0
-        self._ordered = max(wanted, SLAB_BYTES_MIN)
+        self._ordered = max(wanted * min(_TASKS_A_SLAB, SLAB_BYTES_MAX // wanted), SLAB_BYTES_MIN)
         return Allocate(self._ordered, slab=True)
 
     def _collect(self) -> None:

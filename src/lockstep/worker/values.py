@@ -32,13 +32,12 @@ class Heap:
 
     def empty(self, shape: int | Sequence[int], dtype: DTypeLike) -> NDArray[Any]:
         kind = np.dtype(dtype)
-        sizes = [int(size) for size in np.atleast_1d(shape)]
+        sizes = [*map(int, shape if isinstance(shape, tuple) else np.atleast_1d(shape))]
         if kind.hasobject or min(sizes, default=0) < 0:
             raise ProgramError(f"shared memory cannot hold an array of {kind} with shape {shape}")
         offset = self._room(math.prod(sizes) * kind.itemsize)
         array: NDArray[Any] = np.ndarray(sizes, kind, self._memory, offset)
-        if array.nbytes:  # One without bytes has the address of some other block.
-            self._made[array.ctypes.data] = (array, offset)
+        self._made[id(array)] = (array, offset)
         return array
 
     def end_task(self) -> None:
@@ -88,8 +87,8 @@ class Heap:
         return offset
 
     def _write_array(self, array: NDArray[Any]) -> Blob:
-        made = self._made.get(array.ctypes.data) if self._made else None
-        if made is not None and array.flags.c_contiguous:
+        made = self._made.get(id(array)) or self._made.get(id(array.base))
+        if made is not None and array.flags.c_contiguous and _begin_alike(array, made[0]):
             offset = made[1]  # From `empty`, or its leading rows: already in place.
         else:
             offset = self._room(array.nbytes)
@@ -106,6 +105,10 @@ class Heap:
             self._memory[at + part.nbytes : end] = bytes(end - at - part.nbytes)
             at = end
         return offset, nbytes
+
+
+def _begin_alike(one: NDArray[Any], other: NDArray[Any]) -> bool:
+    return one is other or one.ctypes.data == other.ctypes.data
 
 
 @functools.lru_cache(maxsize=4096)

@@ -1,4 +1,4 @@
-# A worker's side.
+# A worker's handle: it ends one task and takes the next under one lock.
 
 cdef class Seat:
     cdef Place *place
