@@ -81,8 +81,8 @@ class Analysis:
         if labelled:
             arrays = clusters.declare_clusters(step, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))
-        if settings.msd or "displacement" in self._needs:
-            values["displacement"] = declare_displacement(step, system.lengths)
+        if (moved := "displacement" in self._needs) or settings.msd:
+            values["displacement"] = declare_displacement(step, system.lengths, moved)
 
         for function in self._measures:
             function.declare_measure(step, values)

@@ -19,19 +19,19 @@ ORIGINS = "msd origins"
 _ORIGIN = np.dtype([("id", np.int64), ("position", np.float64, 3)])
 
 
-def declare_displacement(step: lockstep.AnalysisStep, lengths: Vector) -> Any:
-    """Publishes `msd`, and returns a block of how far each atom has moved."""
-    ids = step.snapshot(snapshot.IDS)
-    origins, unknown, leavers = match_origins(step.carried(ORIGINS), ids)
-    arrivals, claimed = claim_origins(swap(step, leavers), ids, unknown)
+def declare_displacement(step: lockstep.AnalysisStep, lengths: Vector, per_atom: bool) -> Any:
+    """Publishes `msd`. With `per_atom`, returns a block of how far each atom has moved."""
+    ids, carried = step.snapshot(snapshot.IDS), step.carried(ORIGINS)
+    rows, newcomers, leavers = match_origins(carried, ids)
+    arrivals, claimed = claim_origins(swap(step, leavers), newcomers)
     strays = step.allreduce(join_records, find_strays(leavers, swap(step, claimed)))
     origins, distances, sums = measure_displacement(
-        origins,
-        unknown,
+        carried,
+        rows,
         [arrivals, strays],
-        step.snapshot(snapshot.POSITIONS),
-        step.snapshot(snapshot.IMAGES),
+        *map(step.snapshot, (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES)),
         lengths,
+        per_atom,
     )
     step.carry(ORIGINS, origins)
     step.publish("msd", mean_of(step.reduce(np.add, sums)))
@@ -40,20 +40,18 @@ def declare_displacement(step: lockstep.AnalysisStep, lengths: Vector) -> Any:
 
 @lockstep.task(outputs=3)
 def match_origins(carried: Array | None, ids: Array) -> tuple[Array, Array, Array]:
-    """Origins in the order of `ids`, the rows that lack one, and the origins of atoms that left."""
+    """Each atom's row in `carried` or -1, the ids that have none, and the origins that left."""
     carried = np.empty(0, _ORIGIN) if carried is None else carried
     here, there = _common(ids, carried["id"])
-    origins = np.zeros(len(ids), _ORIGIN)
-    origins["id"] = ids
-    origins.put(here, carried.take(there))
-    left = np.delete(np.arange(len(carried)), there)
-    return origins, np.delete(np.arange(len(ids)), here), carried.take(left)
+    rows = np.full(len(ids), -1, np.int32)
+    rows[here] = there
+    return rows, ids[rows < 0], carried.take(np.delete(np.arange(len(carried)), there))
 
 
 @lockstep.task(outputs=2)
-def claim_origins(offers: list[Array], ids: Array, unknown: Array) -> tuple[Array, Array]:
+def claim_origins(offers: list[Array], newcomers: Array) -> tuple[Array, Array]:
     offered = join_records(*offers)
-    arrivals = offered.take(_common(ids[unknown], offered["id"])[1])
+    arrivals = offered.take(_common(newcomers, offered["id"])[1])
     return arrivals, arrivals["id"].copy()
 
 
@@ -64,22 +62,27 @@ def find_strays(leavers: Array, claimed: list[Array]) -> Array:
 
 @lockstep.task(outputs=3)
 def measure_displacement(
-    origins: Array,
-    unknown: Array,
+    carried: Array | None,
+    rows: Array,
     found: list[Array],
+    ids: Array,
     positions: Array,
     images: Array,
     lengths: Vector,
-) -> tuple[Array, Array, Array]:
-    unwrapped = positions + images * lengths
-    origins = origins.copy()
+    per_atom: bool,
+) -> tuple[Array, Array | None, Array]:
+    unwrapped, unknown = positions + images * lengths, np.flatnonzero(rows < 0)
+    origins = lockstep.empty(len(ids), _ORIGIN)
+    if carried is not None and len(carried):
+        carried.take(rows, out=origins, mode="clip")
+    origins["id"] = ids
     origins["position"][unknown] = unwrapped[unknown]  # An atom seen for the first time.
     offered = join_records(*found)
-    here, there = _common(origins["id"][unknown], offered["id"])
+    here, there = _common(ids[unknown], offered["id"])
     origins.put(unknown[here], offered.take(there))
     x, y, z = np.square(unwrapped - origins["position"]).T
     squared = x + y + z
-    return origins, np.sqrt(squared), np.array([squared.sum(), len(squared)])
+    return origins, np.sqrt(squared) if per_atom else None, np.array([squared.sum(), len(squared)])
 
 
 @lockstep.task
