@@ -27,6 +27,7 @@ class Footprint:
 
     at: float
     held: dict[str, float]
+    by_nodes: dict[str, float]  # The same without the controllers, the ledger and the client.
     cpu_s: Counter[str]  # For each controller, and summed over the nodes for the other roles.
     packets: int  # TCP packets with data, of the whole machine.
 
@@ -35,8 +36,8 @@ class Footprint:
         cores = {role: (s - early.cpu_s[role]) / span_s for role, s in self.cpu_s.items()}
         leading = [share for role, share in cores.items() if role.startswith("controller")]
         return {
-            "node_mb": self.held["memory_mb"] / nodes,
-            "node_descriptors": self.held["descriptors"] / nodes,
+            "node_mb": self.by_nodes["memory_mb"] / nodes,
+            "node_descriptors": self.by_nodes["descriptors"] / nodes,
             "leader_cores": max(leading, default=0.0),
             "node_millicores": [1000 * cores.get(role, 0) / nodes for role in _NODE_ROLES],
             "node_packets_per_s": (self.packets - early.packets) / span_s / nodes,
@@ -45,16 +46,17 @@ class Footprint:
 
 def footprint(processes: Sequence[psutil.Process], out: Path) -> Footprint:
     """Memory is proportional: a shared page counts once in all."""
-    held, cpu_s = Counter[str](), Counter[str]()
+    held, by_nodes, cpu_s = Counter[str](), Counter[str](), Counter[str]()
     at, packets = time.monotonic(), network_count("TCPOrigDataSent")
     for process in processes:
         with contextlib.suppress(psutil.Error):
             cpu_s[_role(process)] += sum(process.cpu_times()[:2])
     for process in processes:
         with contextlib.suppress(psutil.Error):
-            held["memory_mb"] += process.memory_full_info().pss / 1e6
-            held["descriptors"] += process.num_fds()
-    return Footprint(at, {**held, "disk_mb": folder_bytes(out) / 1e6}, cpu_s, packets)
+            memory_mb = process.memory_full_info().pss / 1e6
+            for sums in (held, by_nodes) if _role(process) in _NODE_ROLES else (held,):
+                sums.update({"memory_mb": memory_mb, "descriptors": process.num_fds()})
+    return Footprint(at, {**held, "disk_mb": folder_bytes(out) / 1e6}, by_nodes, cpu_s, packets)
 
 
 def network_count(name: str, pid: int | str = "self") -> int:
