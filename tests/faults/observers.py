@@ -156,7 +156,9 @@ class LedgerWatch:
             return None
         self.record = record = msgspec.msgpack.decode(value, type=RunRecord)
         kept = [disks.published(disk, self._run) for disk in self.witnesses]
-        assert kept or record.published >= self.published, "the ledger took a result back"
+        # A result that was lost with a lone machine stays pledged, by its hash, until it is back.
+        promised = max([record.published, *record.pledged])
+        assert kept or promised >= self.published, "the ledger took a result back"
         self.published = max(self.published, record.published, *kept)
         self._note(h.Frontier(asked_at, self._run, self.published))
         return record

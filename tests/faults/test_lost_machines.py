@@ -31,6 +31,7 @@ def wipe(trial, *nodes):
     for node in nodes:
         with trial.ruining(node):
             trial.lab.replace_disk(node, old=False)
+            trial.watches[node].forget()
 
 
 def test_without_faults_the_load_is_as_hard_as_the_other_tests_assume(tmp_path):
@@ -104,6 +105,17 @@ def test_the_last_machine_publishes_what_is_saved_and_waits_for_a_second(tmp_pat
             await_reason(trial, "only h1 is up")
             trial.until("the saved steps", lambda: trial.readers[0].next_step > saved)
             wipe(trial, "n0")
+        trial.settle()
+        trial.finish()
+
+
+def test_what_the_last_machine_published_is_computed_again_when_its_disk_is_lost(tmp_path):
+    with trial_on(tmp_path, nodes=2, cores=4) as trial:
+        with catalogue.MOMENTS["full_lag"](trial), trial.lab.down("n0"):
+            saved = trial.record.saved
+            trial.until("the saved steps", lambda: trial.readers[0].next_step > saved)
+            with trial.lab.down("n1"):
+                wipe(trial, "n1")
         trial.settle()
         trial.finish()
 

@@ -191,12 +191,12 @@ def resumptions(history):
     """
     worked = defaultdict(list)
     for event in of(history, Worked):
-        worked[event.node, event.run, event.side].append(event.at)
+        worked[event.node, event.side].append(event)
     interruptions = of(history, Disturbed, Cut, Ended)
     for healed in of(history, Healed):
         groups = [healed.runs] if healed.shared else [[run] for run in healed.runs]
         for runs, side in itertools.product(groups, (0, 1)):
-            times = (at for run in runs for at in worked[healed.node, run, side])
+            times = (w.at for w in worked[healed.node, side] if healed.shared or w.run in runs)
             done_at = min((at for at in times if at > healed.at), default=math.inf)
             until = min(done_at, healed.at + RESUME_S)
             met = [each for each in interruptions if healed.at <= each.at < until]

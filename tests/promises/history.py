@@ -112,7 +112,7 @@ class Healed(Event, frozen=True):
 
     node: str
     runs: list[str]
-    shared: bool = False  # They share the cluster, so work for any one of them will do.
+    shared: bool = False  # Runs share the cluster, so work for any run will do.
 
 
 class Disturbed(Event, frozen=True):

@@ -35,7 +35,7 @@ def fault(script):
 
 def _expect_work(world):
     """All faults are over, so every node that has not worked since its cut has 30 s to."""
-    running = [each.id for each in world.audit.records.values() if not each.phase.stopped]
+    running = [run for run in world.audit.records if _has_work(world, run)]
     gone = [machine for machine, _ in world.gone]
     for host, runs in world.stranded.items():
         if len({side for _, side in host.reported}) == 2:
@@ -43,6 +43,13 @@ def _expect_work(world):
         if host.machine not in gone and runs.intersection(running):
             world.network.kernel.after(1e-6, host.reported.clear)  # Only later work counts.
             world.note(Healed, host.name, running, True)
+
+
+def _has_work(world, run):
+    """Not if it has been told to stop, or is bound to fail."""
+    record = world.audit.records[run]
+    doomed = world.programs[run].flaw or world.lost_its_program(run)
+    return not (record.phase.stopped or doomed) and record.stop_after is None
 
 
 def _host(world, host=None):

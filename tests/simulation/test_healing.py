@@ -4,6 +4,7 @@ import pytest
 
 from tests.promises.checkers import RESUME_S, resumptions
 from tests.simulation import faults
+from tests.simulation.program import Program
 from tests.simulation.scenario import heal
 from tests.simulation.stories import Story
 
@@ -26,3 +27,13 @@ def test_a_spare_does_not_keep_the_seat_of_a_healed_node(failover):
     assert len(waits_s) == 2 and max(waits_s) < 5
     story.wait(RESUME_S)
     assert len(story.record.plan.crew) == 2
+
+
+@pytest.mark.parametrize("policy", ["lend", "turns"])
+def test_a_run_with_one_core_on_a_node_is_not_starved_by_another_run(policy):
+    """Its analysis owns no core, so it must get the simulation's before the other run does."""
+    story = Story(nodes=0, policy="auto", partitions=6, costs_s=(0.2, 0.2), steps=10_000)
+    story.add_node("machine-0", 2)
+    story.add_node("machine-1", 0)
+    story.reach(1).submit("late", Program(4, 10, lambda *_: 0.1), policy)
+    story.run_until(lambda: story.audit.published["late"] == 9, limit_s=30)

@@ -8,6 +8,7 @@ from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
+from tests.simulation.vault import Vault
 
 
 def test_nodes_with_stale_records_do_not_fork_the_run():
@@ -91,6 +92,20 @@ def test_an_emptied_disk_is_no_witness_although_an_old_ledger_shows_it_an_old_ge
     story.begin(faults.restore_ledger, 0, backup)
     for host in story.hosts[1:]:
         story.begin(faults.cut_from_controllers, 4.5, host, "both")
+    story.finish()
+
+
+@pytest.mark.parametrize("unkept", [1, 3])
+def test_a_step_is_saved_although_no_disk_has_the_record_that_allowed_it(unkept, monkeypatch):
+    story = Story().reach(3)
+    story.wait(0.1)
+    with monkeypatch.context() as patch:
+        patch.setattr(Vault, "_keep_latest", lambda *_: iter(()))
+        story.reach(3 + unkept)
+        story.run_until(lambda: story.record.saved == 6 + unkept)
+        story.begin(faults.lose_ledger, 0.5)
+        story.begin(faults.lose_all_power, 1)
+        story.wait(0.1)
     story.finish()
 
 

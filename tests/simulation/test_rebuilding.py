@@ -3,10 +3,12 @@
 import pytest
 
 from lockstep.protocol import client
+from lockstep.protocol.control import Broken
 from lockstep.protocol.record import Kind, Phase
 from lockstep.vault.rules import Urgency
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
+from tests.simulation.verdict import judge
 
 
 def steps_on(host):
@@ -83,6 +85,56 @@ def test_a_new_partner_that_missed_the_whole_attempt_is_still_a_witness():
     story.run_until(lambda: story.record.phase is Phase.RUNNING, every_s=0.001)
     assert story.holders() == [first, spare]
     story.begin(faults.destroy_machine, 0, first)
+    story.finish()
+
+
+def published_alone(**options):
+    """One of two machines is off, and the other has published steps whose snapshots both have."""
+    story = Story(nodes=2, **options).reach(3)
+    story.run_until(lambda: story.record.saved == story.record.published + 3)
+    last, other = story.hosts
+    story.begin(faults.lose_power, 20, other)
+    story.run_until(lambda: len(story.readers[RUN][0].lines) > story.record.saved)
+    story.wait(2)
+    return story, last
+
+
+@pytest.mark.parametrize("steps", [30, 7])
+def test_what_a_lone_machine_published_is_computed_again_when_its_disk_is_lost(steps):
+    story, last = published_alone(deterministic=True, steps=steps)
+    assert (story.record.phase is Phase.FINISHED) == (steps == 7)
+    story.begin(faults.empty_disk, 1, last)
+    story.wait(40)
+    story.finish()
+    assert all(len(host.disk.results) == steps for host in story.hosts)
+
+
+def test_an_operator_can_give_up_on_a_lone_machine():
+    story, last = published_alone(deterministic=True)
+    story.begin(faults.lose_power, 200, last)
+    story.add_node("machine-2", 2)
+    story.wait(40)
+    assert story.reason.startswith(f"waiting for {last.name}")
+    story.spawn(story.request(client.Drain(last.name)))
+    story.run_until(lambda: story.record.phase is Phase.FINISHED)
+    story.finish()
+
+
+def test_a_result_that_comes_out_differently_is_not_published_in_place_of_the_first():
+    story, last = published_alone(deterministic=False)
+    story.begin(faults.empty_disk, 1, last)
+    assert judge(story) == []
+    assert "comes out differently" in story.record.error
+
+
+def test_an_attempt_that_breaks_by_itself_is_redone_and_no_node_is_set_aside():
+    story = Story().reach(2)
+    host = story.hosts[1]
+    for _ in range(4):
+        host.agent.node._tell_leader(Broken(RUN, story.record.generation, cause="lost a worker"))
+        host.agent.wake()
+        story.recover()
+        assert host.name in story.record.plan.owners
     story.finish()
 
 

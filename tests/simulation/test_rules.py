@@ -225,6 +225,22 @@ def test_rule_12_a_machine_that_was_alone_saved_nothing_and_is_not_waited_for():
     story.finish()
 
 
+def test_rule_12_an_adopted_step_that_a_lone_machine_has_not_published_is_not_waited_for():
+    story = Story(nodes=3, partitions=2, costs_s=(0.4, 0.1)).reach(3)
+    alone, partner = story.holders()
+    partner.drive.room = Urgency.ESSENTIAL
+    story.wait(2)
+    saved = story.record.saved
+    for host in story.hosts:
+        if host is not alone:
+            story.begin(faults.lose_power, 4, host)
+    partner.drive.room = Urgency.LATER
+    story.run_until(lambda: story.record.degraded)
+    assert story.record.live[-1].step == saved + 1
+    story.begin(faults.destroy_machine, 0, alone)
+    story.finish()
+
+
 def test_rule_13_a_client_makes_the_files_durable_before_their_line(tmp_path, monkeypatch):
     output_folder.test_files_and_seals_are_durable_before_their_line(tmp_path, monkeypatch)
 

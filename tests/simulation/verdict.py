@@ -5,13 +5,14 @@ import re
 from lockstep.protocol.record import Kind, Phase
 from lockstep.vault import rules
 from tests.promises.checkers import violations
-from tests.promises.history import Ended
+from tests.promises.history import Ended, Stored
 from tests.simulation import faults
 from tests.simulation.program import value_of
 
 STANDSTILL_S = 90.0
 _OPERATOR_S = 20.0
 _RECOVERIES_PER_FAULT = 5
+_DIFFERS = re.compile(r"result (\d+) was lost with the only machine")
 _FLAWS = {"crashes": "segmentation fault", "raises": "the flaw", "stalls": "waits for the halo"}
 
 
@@ -49,8 +50,8 @@ def _results(world, run):
 
 def _awaited(world, run):
     record, status = world.audit.records.get(run), world.owners[run].status
-    if record and world.destructions > 1 and not any(run in h.disk.bundles for h in world.hosts):
-        return ""  # Faults destroyed every copy of the program.
+    if record and world.lost_its_program(run):
+        return ""
     if record is None or status is None:
         return "was never submitted"
     if {record.phase, status.record.phase} - {Phase.FINISHED, Phase.FAILED}:
@@ -70,7 +71,9 @@ def _close(world, run):
     keys = _results(world, run)
     found = {key: file for host in world.hosts for key, file in host.disk.results.items()}
     lines = [value_of(found[key].blobs["result"]) for key in keys if key in found]
-    if len(keys) <= record.published:  # Readers may have had what is now destroyed.
+    if (
+        len(keys) <= record.published or record.pledged
+    ):  # Readers may have had what is now destroyed.
         lines += max((each.lines for each in world.readers[run]), key=len)[len(lines) :]
     expected = program.expected() if program.deterministic else None
     complete = record.phase is Phase.FINISHED and len(keys) > record.published
@@ -78,15 +81,33 @@ def _close(world, run):
         complete = len(keys) > record.published and int(lost[1]) > record.published
         expected = expected and expected[: len(lines)]
     world.history.append(Ended(world.audit.changed_at[run], run, lines, complete, expected))
+    if _DIFFERS.match(record.error):
+        _drop_second_tries(world, record)
     if record.phase is Phase.FAILED and not _is_excused(world, record, program):
         yield f"{run} failed: {record.error}"
     if record.phase is Phase.FINISHED and program.flaw:
         yield f"{run} finished, although its program {program.flaw}"
 
 
+def _drop_second_tries(world, record):
+    """A step was published, and then lost with its only disk. No other version of it can count."""
+    lost = [key for key in world.audit.lost if (key.run, key.kind) == (record.id, Kind.PIECE)]
+    for key in (key for key in lost if key.step in record.pledged):
+        world.history[:] = [
+            each
+            for each in world.history
+            if not isinstance(each, Stored)
+            or not (each.run == key.run and each.step >= key.step)
+            or each.generation <= key.generation
+        ]
+
+
 def _is_excused(world, record, program):
     if program.flaw and _FLAWS[program.flaw] in record.error:
         return record.published == program.flawed_step - 1
+    if redone := _DIFFERS.match(record.error):
+        published_alone = (key for key in world.audit.lost if key.run == record.id)
+        return not program.deterministic and any(k.step >= int(redone[1]) for k in published_alone)
     lost = re.match(r"every copy of partition (\d+) of step (\d+)'s (\w+).* is lost", record.error)
     if lost is None:
         return False

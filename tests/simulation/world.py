@@ -61,6 +61,9 @@ class World:
         """Those with nodes."""
         return list(dict.fromkeys(host.machine for host in self.hosts))
 
+    def lost_its_program(self, run):
+        return self.destructions > 1 and not any(run in host.disk.bundles for host in self.hosts)
+
     def host(self, name):
         return next(host for host in self.hosts if host.name == name)
 

@@ -196,6 +196,15 @@ class SavedStep(Struct, frozen=True, array_like=True):
     digest: bytes  # The sum of its pieces' digests.
 
 
+class Fallback(Struct, frozen=True):
+    """Where a run stood when it was left with one machine: all of this may be on two."""
+
+    published: int
+    saved: int
+    live: tuple[SavedStep, ...]
+    chain: bytes
+
+
 class Totals(Struct, frozen=True):
     """Figures since the run last started or resumed."""
 
@@ -249,6 +258,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     eras: tuple[tuple[int, int], ...] = ()  # From which step on each generation published.
     first_result: int = 0  # Above 0 for a run that came from a checkpoint.
     thin: int = -1  # The last step whose result had one copy, until it has two.
+    fallback: Fallback | None = None  # Kept until a second machine has what came after it.
+    pledged: dict[int, bytes] = {}  # By step: the hashes of the results that came after it.
     keepers: tuple[str, ...] = ()  # The nodes that keep every result, and the program.
     archives: tuple[str, ...] = ()  # Every node that ever did.
     totals: Totals = Totals()
@@ -315,7 +326,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         if key.kind is Kind.PIECE and key.step <= self.released:
             return True
         if key.kind is Kind.CARRY and key.step < self.published:
-            return True
+            return not (self.fallback and key.step == self.fallback.published)
         if key.kind is Kind.PIECE and key.step < min(self.saved, self.published + 1):
             return False  # Kept while its result has only one copy.
         counts = self.key(key.kind, key.step, key.partition)

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from msgspec import structs
 
-from lockstep.controller.core import edits, keeping, queueing, recovery
+from lockstep.controller.core import alone, edits, keeping, queueing, recovery
 from lockstep.controller.core.accounts import Accounts
 from lockstep.controller.core.audience import Audience
 from lockstep.controller.core.effects import Note
@@ -22,7 +22,7 @@ from lockstep.controller.core.mending import Mender
 from lockstep.controller.core.planner import Planner
 from lockstep.controller.core.roster import Roster, machines
 from lockstep.controller.core.stalls import StallWatch
-from lockstep.controller.core.steps import Mismatch, Steps, with_saved
+from lockstep.controller.core.steps import Mismatch, Steps
 from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Mark, Phase, RunRecord
@@ -272,8 +272,8 @@ class Coordinator:
         record = found.applied(self.planner.afresh(record, crew, found.restores))
         if record.stop_after is not None and not record.error:  # A pause publishes all it saved.
             record = structs.replace(record, stop_after=max(record.stop_after, record.reach))
-        if record.degraded:  # Adopted steps may be saved, and the other holder may never return.
-            record = with_saved(record, record.reach)
+        if record.degraded and record.live:
+            record = alone.begin(record)
         return structs.replace(record, phase=Phase.RUNNING, saving=not record.live)
 
     def _unready(self, crew: Sequence[str]) -> str:
@@ -355,7 +355,7 @@ class Coordinator:
     def _suspect(self, error: str) -> None:
         """A recovery mends what the system got wrong. If that fails, the program is wrong."""
         if self._stalls.is_repeat(self.record):
-            self.edit(lambda r: structs.replace(r, phase=Phase.FAILED, error=r.error or error))
+            self.edit(functools.partial(edits.give_up, error))
         else:
             self._generation.trouble = error
 

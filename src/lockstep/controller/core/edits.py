@@ -83,6 +83,12 @@ def fail(fatal: Fatal, record: RunRecord) -> RunRecord:
     return structs.replace(record, error=fatal.error, stop_after=stop_after)
 
 
+def give_up(error: str, record: RunRecord) -> RunRecord:
+    """An earlier error is the likelier cause, unless results that it let through are lost."""
+    first = record.error if record.published + 1 not in record.pledged else ""
+    return structs.replace(record, phase=Phase.FAILED, error=first or error)
+
+
 def _resume(record: RunRecord, spec: RunSpec) -> RunRecord | str:
     old = record.spec
     if problem := check(spec):

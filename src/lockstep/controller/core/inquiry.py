@@ -3,7 +3,7 @@
 import dataclasses
 from collections.abc import Iterable, Mapping
 
-from lockstep.controller.core import recovery
+from lockstep.controller.core import alone, recovery
 from lockstep.controller.core.roster import Roster
 from lockstep.protocol.control import Inventory
 from lockstep.protocol.record import Key, Kind, RunRecord
@@ -55,19 +55,31 @@ class Inquiry:
                 "start them, or `lockstep drain` those that are gone for good"
             )
         if self._searched is None or self._roster_changes != roster.changes:
-            members = {name: roster.up[name].member for name in heard}
-            self._searched = recovery.search(record, heard, members)
-            self._roster_changes = roster.changes
+            self._searched, self._roster_changes = self._search(record, heard), roster.changes
         if isinstance(self._searched, recovery.Missing):
             self.hopeless = not self._searched.silent and not expected
             return describe(record, self._searched)
-        if self._searched.lost is not None and expected:
+        if (self._searched.lost or self._searched.falls_back) and expected:
             return ""
         if (doubt := self._searched.doubt) is not None:
             self._doubted_at = self._doubted_at or now
             if now < self._doubted_at + SECOND_OPINION_S:
                 return describe(record, doubt)
         return dataclasses.replace(self._searched, latest=not silent)
+
+    def _search(
+        self, record: RunRecord, heard: Mapping[str, Inventory]
+    ) -> recovery.Found | recovery.Missing:
+        members = {name: self._roster.up[name].member for name in heard}
+        outcome = recovery.search(record, heard, members)
+        gap = outcome.lost if isinstance(outcome, recovery.Found) else outcome
+        if gap and alone.may_undo(record, set(gap.silent) - self._roster.draining):
+            earlier = recovery.search(alone.undo(record), heard, members)
+            if isinstance(earlier, recovery.Found) and not earlier.lost:
+                return dataclasses.replace(earlier, falls_back=True)
+            if isinstance(earlier, recovery.Missing) and earlier.silent:
+                return earlier
+        return outcome
 
     def _may_know_better(self, record: RunRecord, heard: Mapping[str, Inventory]) -> list[str]:
         """Any later recovery fenced a holder of every piece. So one whole pair rules it out."""

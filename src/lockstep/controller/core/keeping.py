@@ -14,7 +14,7 @@ def release(record: RunRecord, roster: Roster) -> RunRecord:
     """Lets nodes delete the snapshots whose results have two copies, all but the last saved."""
     if record.thin >= 0 and not record.degraded and _archived(record, roster) >= record.thin:
         record = structs.replace(record, thin=-1)
-    if record.thin >= 0:
+    if record.thin >= 0 or record.fallback:
         return record
     return structs.replace(record, released=min(record.published, record.saved - 1))
 

@@ -8,13 +8,15 @@ the steps that reached two machines just as the run was cancelled or failed.
 from collections import defaultdict
 from collections.abc import Iterable
 
+from msgspec import structs
+
 from lockstep.controller.core.inquiry import Inquiry, describe
 from lockstep.controller.core.keeping import GRACE_S
 from lockstep.controller.core.planner import Planner
 from lockstep.controller.core.roster import Roster, machines
 from lockstep.controller.core.steps import with_saved
 from lockstep.protocol.control import Duplicate, Duplicated
-from lockstep.protocol.record import Key, RunRecord
+from lockstep.protocol.record import Key, Phase, RunRecord
 
 
 class Mender:
@@ -63,7 +65,11 @@ class Mender:
             self.waiting = describe(record, found.lost) if found.lost else ""
             if found.lost or (record.settled and machines(self._roster.stores().values()) < 2):
                 return record
-            return found.applied(self._planner.rehouse(record, found.restores))
+            ended = record.published >= record.last_step
+            record = found.applied(self._planner.rehouse(record, found.restores))
+            # It computes the lost results again, and then ends as it did before.
+            undone = ended and record.published < record.last_step
+            return structs.replace(record, phase=Phase.QUEUED) if undone else record
         if record.degraded:  # So the old holders are not forgotten.
             return record
         if self._copying is None:
@@ -71,7 +77,8 @@ class Mender:
         if self._copying:
             return record
         self._round, self._trusted = None, set(record.plan.members)
-        return self._planner.amend(with_saved(record, record.reach), restores=())
+        record = structs.replace(with_saved(record, record.reach), fallback=None)
+        return self._planner.amend(record, restores=())
 
     def interrupt(self) -> None:
         if self._round is not None:

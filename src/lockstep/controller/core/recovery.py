@@ -3,13 +3,22 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from itertools import takewhile
 
 from msgspec import structs
 
+from lockstep.controller.core import alone
 from lockstep.protocol.control import Inventory
 from lockstep.protocol.graph import add_digests
-from lockstep.protocol.record import Key, Kind, Member, Restore, RunRecord, SavedStep, pack_indices
+from lockstep.protocol.record import (
+    LAG_STEPS_MAX,
+    Key,
+    Kind,
+    Member,
+    Restore,
+    RunRecord,
+    SavedStep,
+    pack_indices,
+)
 
 
 @dataclass(frozen=True)
@@ -33,11 +42,16 @@ class Found:
     doubt: Missing | None  # The step after them is unsaved only if no disk was rolled back.
     lost: Missing | None  # The run must end before this step, so later ones are not restored.
     latest: bool = False  # No attempt can have come after the one that the record names.
+    falls_back: bool = False  # What a lone machine published is lost, and is computed again.
 
     def applied(self, record: RunRecord) -> RunRecord:
         """The record of a new attempt, which has yet to make its second copies."""
         record = structs.replace(
-            record, attempt=record.generation, saved=self.saved, live=self.live, saving=False
+            alone.undo(record) if self.falls_back else record,
+            attempt=record.generation,
+            saved=self.saved,
+            live=self.live,
+            saving=False,
         )
         reach = record.reach if self.latest else -1
         return structs.replace(record, supersedes=max(record.supersedes, reach))
@@ -131,8 +145,20 @@ class _Search:
             (each.step, each.generation) for each in record.live if each.step > record.saved
         )
         if record.attempt and not record.degraded:
-            steps = range(record.reach + 1, record.spec.steps)
-            yield from ((step, record.attempt) for step in takewhile(record.may_copy, steps))
+            credit = record.published + LAG_STEPS_MAX if record.saving else -1
+            last = min(max(credit, self._last_copied()), record.spec.steps - 1)
+            yield from ((step, record.attempt) for step in range(record.reach + 1, last + 1))
+
+    def _last_copied(self) -> int:
+        """A rebuilt record can lack the last credits. A second copy shows that they were given."""
+        record, last = self._record, -1
+        for key, holding in self._holding.items():
+            if key.kind is Kind.PIECE and key.generation == record.attempt and key.step > last:
+                placed = key.step <= record.published + LAG_STEPS_MAX + 1
+                owner = record.plan.layout(key.step).owner(key.partition)
+                if len(holding) > 1 or (placed and holding != [owner]):
+                    last = key.step
+        return last
 
     def _needed(self, live: list[SavedStep]) -> list[list[Key]]:
         record, needed = self._record, []

@@ -49,6 +49,8 @@ class Steps:
         while not record.saving and self._is_rebuilt(record, min(record.saved + 1, record.reach)):
             saved = min(record.saved + 1, record.reach)
             record = with_saved(structs.replace(record, saving=saved == record.reach), saved)
+            if record.saving and not record.degraded:
+                record = structs.replace(record, fallback=None)
         return record
 
     def save_next(self, record: RunRecord) -> tuple[RunRecord, list[Work]] | None:
@@ -71,7 +73,15 @@ class Steps:
         [saved] = [each for each in record.live if each.step == step]
         if (receipt.snapshot, receipt.previous) != (saved.digest, record.chain):
             raise Mismatch(f"result {step} does not match its snapshot and the result before")
+        if record.pledged.get(step, receipt.hash) != receipt.hash:
+            raise Mismatch(
+                f"result {step} was lost with the only machine that had it, and comes out "
+                "differently when it is computed again"
+            )
         del self._receipts[step]
+        pledged = record.pledged | {step: receipt.hash}
+        if record.fallback is None:
+            pledged = {later: each for later, each in pledged.items() if later > step}
         eras = record.eras
         if record.era(step) != record.generation:
             eras += ((step, record.generation),)
@@ -80,6 +90,7 @@ class Steps:
             published=step,
             chain=receipt.hash,
             eras=eras,
+            pledged=pledged,
             live=tuple(each for each in record.live if each.step >= min(step + 1, record.saved)),
             thin=step if record.degraded else record.thin,
         )

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from lockstep.node.core.effects import AskVault, Effect
 from lockstep.protocol.graph import Blob
-from lockstep.protocol.record import Copy, Key, Kind, RunRecord
+from lockstep.protocol.record import LAG_STEPS_MAX, Copy, Key, Kind, RunRecord
 from lockstep.protocol.vault import Load, Read, Reply, Send, Write
 
 Blobs = dict[str, Blob]
@@ -41,6 +41,7 @@ class Copies:
         self._saving: dict[Key, _Saving] = {}
         self._safe: set[Key] = set()
         self._awaited: set[Key] = set()
+        self._early: list[Key] = []
         self._wanted: defaultdict[Key, list[str]] = defaultdict(list)
         self._turns: dict[tuple[str, int], deque[Key]] = {}  # By target and partition.
 
@@ -63,7 +64,9 @@ class Copies:
 
     def load(self, key: Key) -> None:
         """Reads a copy into memory, now or when it arrives."""
-        if key in self._held:
+        if key.step > self.record.published + LAG_STEPS_MAX + 1:
+            self._early.append(key)  # A lost ledger had given the credit for its step.
+        elif key in self._held:
             self._ask(Load(self._held[key], generation=self.record.generation))
         else:
             self._awaited.add(key)
@@ -112,6 +115,9 @@ class Copies:
         self._awaited = {key for key in self._awaited if not record.is_obsolete(key)}
         for key in [key for key in self._wanted if key.step < record.published]:
             del self._wanted[key]
+        early, self._early = self._early, []
+        for key in early:
+            self.load(key)
         for key, saving in sorted(self._saving.items(), key=lambda entry: entry[0]):
             self._send_if_allowed(key, saving)
 

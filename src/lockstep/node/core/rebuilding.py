@@ -21,11 +21,11 @@ class Rebuild:
             for partition in layout.partitions_of[owner]
         ]
         oldest = min(record.published + 1, record.reach)
-        self._lacking = {
-            each.step: [record.key(Kind.PIECE, each.step, partition) for partition in partitions]
-            for each in record.plan.restores
-            if partitions and each.kind is Kind.PIECE and each.step >= oldest
-        }
+        self._lacking: defaultdict[int, list[Key]] = defaultdict(list)
+        for each in record.plan.restores if partitions else ():
+            if each.kind is Kind.CARRY or each.step >= oldest:
+                keys = (record.key(each.kind, each.step, partition) for partition in partitions)
+                self._lacking[max(each.step, oldest)] += keys
 
     def news(self, record: RunRecord, held: Container[Key]) -> Duplicated | None:
         through = None

@@ -1,0 +1,39 @@
+"""A run with one machine left still publishes, and each such result has only one copy.
+
+If that disk is lost too, the silent machine still has the snapshots. The run then goes back to
+where it stood, and must compute the very same results again.
+"""
+
+from collections.abc import Set
+
+from msgspec import structs
+
+from lockstep.controller.core.steps import with_saved
+from lockstep.protocol.record import Fallback, RunRecord
+
+
+def begin(record: RunRecord) -> RunRecord:
+    """Adopted steps are published too: they may be saved, and their other holder gone for good."""
+    fallback = record.fallback or Fallback(
+        record.published, record.saved, record.live, record.chain
+    )
+    return with_saved(structs.replace(record, fallback=fallback), record.reach)
+
+
+def may_undo(record: RunRecord, awaited: Set[str]) -> bool:
+    """A result may come out differently, so a silent machine that has one is waited for."""
+    fallback = record.fallback
+    return fallback is not None and (fallback.published == record.published or not awaited)
+
+
+def undo(record: RunRecord) -> RunRecord:
+    fallback = record.fallback
+    assert fallback is not None
+    return structs.replace(
+        record,
+        **structs.asdict(fallback),
+        eras=tuple(era for era in record.eras if era[0] <= fallback.published),
+        thin=min(record.thin, fallback.published),
+        supersedes=max(record.supersedes, record.saved),
+        fallback=None,
+    )
