@@ -27,14 +27,15 @@ _PIECE = (*STATE, snapshot.ENERGIES, snapshot.SUMS)
 _SENT = 1 + halo.FACES  # The blocks from `halo.send`.
 _SLAB_COST = 1_000_000  # In the units of `ATOM_COST`.
 _SLABS_MAX = 64
+_PLAIN_BYTES_MAX = 4096  # Every task of the step holds its own copy of a plain argument.
 
 
 class Simulation:
     def __init__(self, system: System, potential: Potential, integrator: Integrator) -> None:
         self._system, self._potential, self._integrator = system, potential, integrator
         self.balancer = Balancer(system, potential.pair_cost)
-        self._unpack = lockstep.task(outputs=1 + _SENT)(self.unpack)
-        self._take_up = lockstep.task(outputs=1 + _SENT)(self.take_up)
+        self._unpack = lockstep.task(outputs=_SENT)(self.unpack)
+        self._take_up = lockstep.task(outputs=_SENT)(self.take_up)
         self._embed = None
         if isinstance(potential, EmbeddedAtom):
             self._embed = Stage("embed", system.cutoff, potential.embed, self.embed)
@@ -52,14 +53,16 @@ class Simulation:
         cells, plan = domains.cells(self._system), self.balancer.planned(step)
         self.balancer.declare(step, step.previous(snapshot.POSITIONS))
         around = halo.surroundings(plan.domains if plan else cells, step.partition)
+        # A small block that lasts the whole step would keep the memory around it from reuse.
+        chart = around.chart if around.chart.nbytes <= _PLAIN_BYTES_MAX else share(around.chart)
         if plan is None:
             sums = step.previous(snapshot.SUMS).value
             cost = sums[Sum.ATOMS] * ATOM_COST + sums[Sum.PAIRS] * self._potential.pair_cost
-            chart, *state = self._unpack(around.chart, *previous)
+            state = self._unpack(chart, *previous)
         else:
             cost, out = plan.costs[step.partition], Deal(step, "out", cells, plan.domains)
             hands = deal_out.options(outputs=len(out.boxes))(out.boxes, *previous)
-            chart, *state = self._take_up(around.chart, out.exchange(hands))
+            state = self._take_up(chart, out.exchange(hands))
         place = Place(around, chart, int(min(max(cost / _SLAB_COST, 1), _SLABS_MAX)))
 
         def with_forces(last: Stage, state: list[Any], *more: Any, outputs: int) -> list[Any]:
@@ -92,7 +95,7 @@ class Simulation:
         slots = columns.sort(atoms, np.empty((0, 3)), self._system.cutoff).slots
         order = np.argsort(slots, kind="stable")
         atoms = atoms.take(order, axis=0, out=lockstep.empty(atoms.shape), mode="clip")
-        return chart, *halo.send(chart, atoms, layout.POINT)
+        return halo.send(chart, atoms, layout.POINT)
 
     def embed(self, chart: Reals, atoms: Reals, values: Reals) -> tuple[Reals, ...]:
         atoms[:, layout.POINT : layout.EMBEDDED_POINT] = values
@@ -128,6 +131,11 @@ class Simulation:
         atoms[:, layout.SAVED_ENERGY] = forces[:, layout.ENERGY]
         blocks = pack([atoms]) if cells is None else dealing.deal(atoms, cells)
         return *blocks, np.array([len(atoms), potential, kinetic, virial, pairs])
+
+
+@lockstep.task
+def share(chart: Reals) -> Reals:
+    return chart
 
 
 @lockstep.task

@@ -26,7 +26,7 @@ class Place(NamedTuple):
     """A partition's domain during one step."""
 
     around: halo.Surroundings
-    chart: lockstep.Block
+    chart: Reals | lockstep.Block
     slabs: int
 
 
