@@ -3,8 +3,11 @@
 import contextlib
 import itertools
 import random
+import signal
 import socket
 import ssl
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -86,6 +89,38 @@ def test_bytes_arrive_in_order_across_new_keys(issue, ends, secure, monkeypatch,
     ends[1].shutdown(socket.SHUT_RDWR)
     with pytest.raises(OSError):
         read(client, 1)
+
+
+def test_signals_interrupt_neither_a_write_nor_a_read(issue, ends, secure):
+    """A process that is stopped and continued meets the same."""
+    ours = secure("native", issue("n0"), ends[0], False)
+    theirs = secure("native", issue("n1"), ends[1], True)
+    together(ours.shake_hands, theirs.shake_hands)
+    data, main = random.Random(0).randbytes(20_000_000), threading.get_ident()
+
+    def interrupt():
+        for _ in range(20):
+            time.sleep(0.005)
+            signal.pthread_kill(main, signal.SIGUSR1)
+
+    def echo():
+        interrupt()
+        heard = read(theirs, len(data))
+        for part in (heard[:100_001], heard[100_001:]):
+            interrupt()
+            theirs.write(part)
+        theirs.flush()
+
+    usual = signal.signal(signal.SIGUSR1, lambda *_: None)
+    try:
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(echo)
+            ours.write(data[:100])
+            ours.write(data[100:])
+            ours.flush()
+            assert read(ours, len(data)) == data
+    finally:
+        signal.signal(signal.SIGUSR1, usual)
 
 
 @pytest.mark.parametrize("kind", KINDS)

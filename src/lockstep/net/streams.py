@@ -59,7 +59,7 @@ class NativeStream:
         self._socket = connection
         self._until_rekey = _REKEY_BYTES
         self._session = ctypes.c_void_p()
-        self._chain = None
+        self._chain: int | None = None
         try:
             self._push(lib.BIO_new_socket(connection.fileno(), False))
             self._push(lib.BIO_new(lib.BIO_f_buffer()))
@@ -123,7 +123,7 @@ class NativeStream:
             if number == errno.EAGAIN:
                 raise TimeoutError("the other side is silent")
             if number != errno.EINTR:
-                if number:
+                if number and not reason:
                     raise OSError(number, os.strerror(number))
                 raise ConnectionResetError(reason or "the other side closed the link")
         raise ConnectionAbortedError("the link is closed")
@@ -178,6 +178,10 @@ def _context(credential: Credential) -> int:
         raise LockstepError(f"{credential.path} is not a Lockstep credential")
     demand = libssl.SSL_VERIFY_PEER | libssl.SSL_VERIFY_FAIL_IF_NO_PEER_CERT
     lib.SSL_CTX_set_verify(context, demand, None)
+    # After a signal, the rest of a write may come from a copy of its bytes.
+    lib.SSL_CTX_ctrl(
+        context, libssl.SSL_CTRL_MODE, libssl.SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER, None
+    )
     lib.SSL_CTX_set_num_tickets(context, 0)
     lib.SSL_CTX_set_quiet_shutdown(context, True)  # Closing must never wait for the other side.
     return context

@@ -94,17 +94,17 @@ class Bundles:
         with self.read(digest) as (_, chunks):
             yield from map(len, chunks)
 
-    def drop_others(self, digest: bytes, age_s: float) -> None:
+    def drop_others(self, needed: Callable[[], set[bytes]], age_s: float) -> None:
         """Removes the other bundles, except for zip files that came in the last `age_s`."""
         with self._unpacking, self._arriving:
-            self._unpacked &= {digest}
+            self._unpacked &= (digests := needed())  # Asked now, as a new one may just have come.
             for path in self._folder.glob("[0-9a-f]" * 32 + "*"):
-                if path.stem == digest.hex():
+                if (digest := bytes.fromhex(path.name[:32])) in digests:
                     continue
                 if path.is_dir():
                     shutil.rmtree(path, ignore_errors=True)
                 elif time.time() - path.stat().st_mtime > age_s:
-                    self._checked.discard(bytes.fromhex(path.name[:32]))
+                    self._checked.discard(digest)
                     path.unlink()
 
     def unpack(self, digest: bytes) -> Path:

@@ -111,8 +111,11 @@ class Run:
                 self.tidy()
 
     def drop_old_bundles(self) -> None:
-        if (kept := self.kept) and kept.spec.bundle == (self.latest or kept).spec.bundle:
-            self.bundles.drop_others(kept.spec.bundle, rules.bundle_grace_s(kept))
+        def needed() -> set[bytes]:
+            return {record.spec.bundle for record in (self.kept, self.latest) if record}
+
+        if self.kept is not None:
+            self.bundles.drop_others(needed, rules.bundle_grace_s(self.kept))
 
     def survey(self, generation: int, respond: Respond) -> None:
         """Replies under the lock under which intakes announce copies, so none is overlooked."""
