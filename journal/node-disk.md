@@ -34,6 +34,25 @@ and demands every acknowledged copy with no report of damage.
 
 Results go to SQLite instead, since they live for ever and are looked up by step.
 
+## Several files a step
+
+The kernel lets one thread at a time write to a file, and one that is preempted holds up the rest. On tmpfs,
+four threads wrote 6.5 GB/s into one reused file at 0.55 core-s/GB, and 20.6 GB/s into four at 0.18. So copies share a
+file only up to 32 MiB, and a larger one takes the spare that fits it best. The format already allowed several
+segments a step, since a restart never appends to an old one.
+
+## Rot at rest
+
+Copies were checked only when read, so one could rot unnoticed until its twin was lost too. A daily pass now reads
+them back, past the page cache. Two ways to mend a stopped run's piece were open: tell the leader, which raises the
+generation and has every node read all its copies, or fetch it from the other holder that the record names. The second
+needs no new message and no leader, and is how results were mended already. The pass keeps no cursor on disk: it starts
+at a random run and step, so frequent restarts starve nothing.
+
+A record does not say whether a bundle that it does not name is past or still to come, because a client uploads
+first. So an old bundle also needs an age before it goes. Copies without a record are never judged by the node:
+it asks the leader for the record.
+
 ## What was wrong at first
 
 - **Headroom in free bytes was not enough.** A later step could take the only spare file, which
