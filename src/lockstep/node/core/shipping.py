@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from lockstep.node.core.lane import GuestTask, Item, Lane, OwnTask
-from lockstep.protocol.graph import Blob
+from lockstep.protocol.graph import Blob, Side
 from lockstep.protocol.peer import Offer, PeerMessage, Returned, Shipment, Shipped, Steal
 from lockstep.protocol.record import RunRecord
 from lockstep.protocol.work import Call, Usage
@@ -138,6 +138,8 @@ class Shipping:
         if self._offers and self._steals:
             # Asking a little early hides the round trip, but a long task would only wait here.
             ready = sum(lane.waiting for lane in self._lanes)
+            if self._in_waves and max(self._offers.values()) > self._wait_s(speed):
+                ready = self._lanes[Side.SIMULATION].waiting  # Its own analysis can wait.
             asked = sum(cores for cores, _ in self._asked.values())
             wanted = free + round((self._cores + 2) // 3 * self._ahead) - ready - asked
             if wanted > 0:
@@ -217,6 +219,14 @@ class Shipping:
         self._speeds.setdefault(away.thief, min(1.0, usage.cost_s / (usage.wall_s or 1)))
         return away.item
 
+    @property
+    def _in_waves(self) -> bool:
+        """Long tasks make few waves in a round, so the simulation must not miss one.
+
+        That holds until the analysis is due.
+        """
+        return self._ahead < 0.25 and self._lanes[Side.SIMULATION].loan >= 0
+
     def _take_back(self, number: int) -> None:
         item = self.away.pop(number).item
         item.ship_s = math.inf
@@ -242,8 +252,7 @@ class Shipping:
             lanes = [lane for lane in self._lanes if lane.shippable and lane.open]
             if not lanes:
                 break
-            # Long tasks make few waves in a round, so each one that the simulation waits counts.
-            hurry = urgent and self._ahead < 0.25 and lanes[0].loan >= 0
+            hurry = urgent and self._in_waves
             item = (lanes[0] if hurry else min(lanes, key=_shipping_order)).pop(urgent)
             queued_s = min(item.predicted_s, _ROUND_TRIP_S) / 2
             there_s = (queued_s + item.predicted_s + _BYTES_AVERSION * item.ship_s) / steal.speed
