@@ -44,6 +44,7 @@ class Audit:
     def _elected(self, epoch):
         if self._ordered_from == math.inf and epoch > self._highest_epoch:
             self._ordered_from = self._world.clock.now + LEASE_S
+            self._world.network.kernel.after(LEASE_S + 1e-6, self._elected, epoch)
         self._highest_epoch = max(self._highest_epoch, epoch)
         if self.epochs_are_ordered:
             self._world.note(Elected, epoch)

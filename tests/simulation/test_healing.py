@@ -29,6 +29,19 @@ def test_a_spare_does_not_keep_the_seat_of_a_healed_node(failover):
     assert len(story.record.plan.crew) == 2
 
 
+def test_a_node_that_is_evicted_and_back_while_the_ledger_is_down_keeps_its_seat():
+    story = Story(nodes=2, policy="auto", steps=1000).reach(2)
+    story.add_node("machine-2", 2)
+    for standby in story.controllers.values():
+        if standby is not story.leader:
+            standby.pause()  # A new leader would not know of the eviction at all.
+    story.begin(faults.stop_ledger, 7)
+    story.wait(1)  # So a commit is under way, and the eviction waits behind it.
+    story.begin(faults.cut_from_controllers, 4, story.hosts[1], "both")
+    story.wait(20)
+    assert story.hosts[1].name in story.record.plan.crew
+
+
 @pytest.mark.parametrize("policy", ["lend", "turns"])
 def test_a_run_with_one_core_on_a_node_is_not_starved_by_another_run(policy):
     """Its analysis owns no core, so it must get the simulation's before the other run does."""

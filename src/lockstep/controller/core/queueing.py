@@ -64,7 +64,7 @@ class Queue:
         self.rationed: dict[str, str] = {}  # Why a run waits, or has less than it could use.
         self._appetites: dict[str, Appetite] = {}
         self._claims: dict[str, float] = {}  # Cores on each node of its crew.
-        self._healed: dict[str, dict[str, float]] = {}  # By run and node: its seat's deadline.
+        self._seats: dict[str, dict[str, float]] = {}  # By run and node: until when it is kept.
 
     def divide(self, cores: int, runs: Sequence[str], turn: int) -> list[int]:
         """A node's cores, among the runs that work on it."""
@@ -87,9 +87,9 @@ class Queue:
             if share < wants[run] and len(fair) > 1:
                 self.rationed[run] = f"held to its fair share of {max(share, 1):.0f} cores"
         held = {each.record.id: [n for n in each.crew if n in nodes] for each in entrants}
-        self._welcome_back(entrants, held, nodes, now)
+        healed = self._welcome_back(entrants, held, nodes, now)
         sizes = {r.id: _size(r, fair[r.id], len(held[r.id]), room) for r in admitted}
-        for record in (each for each in admitted if self._healed[each.id]):
+        for record in (each for each in admitted if healed[each.id]):
             crew = len(held[record.id])
             sizes[record.id] = max(sizes[record.id], min(crew, record.spec.nodes_max or crew))
         self._spend_idle_nodes(admitted, sizes, room)
@@ -101,7 +101,7 @@ class Queue:
                 claims[r.id],
                 _memory(r) / sizes[r.id],
                 held[r.id],
-                self._healed[r.id].keys(),
+                healed[r.id],
             )
             for r in admitted
         }
@@ -113,15 +113,19 @@ class Queue:
         held: Mapping[str, list[str]],
         nodes: Mapping[str, NodeState],
         now: float,
-    ) -> None:
+    ) -> dict[str, set[str]]:
         """A node that heals works for its runs again, even if a spare has taken its place."""
-        before, self._healed = self._healed, {}
-        for record in (each.record for each in entrants):
-            seats = before.get(record.id, {}) | dict.fromkeys(record.plan.away, now + _HEALED_S)
-            back = [name for name, until in seats.items() if name in nodes and now < until]
-            back = back[: record.spec.nodes_max or None]
-            self._healed[record.id] = {name: seats[name] for name in back}
-            held[record.id].extend(sorted(set(back).difference(held[record.id])))
+        before, self._seats, healed = self._seats, {}, {}
+        for each in entrants:
+            run, seats = each.record.id, before.get(each.record.id, {})
+            # The plan remembers for the next leader, but can miss a loss while the ledger is down.
+            absent = (name for name in (*seats, *each.crew) if name not in nodes)
+            seats = seats | dict.fromkeys((*absent, *each.record.plan.away), now + _HEALED_S)
+            self._seats[run] = {name: until for name, until in seats.items() if now < until}
+            back = [name for name in self._seats[run] if name in nodes]
+            healed[run] = set(back[: each.record.spec.nodes_max or None])
+            held[run].extend(sorted(healed[run].difference(held[run])))
+        return healed
 
     def _measure(self, entrant: Entrant, room: "_Room", now: float) -> Appetite:
         record, accounts = entrant.record, entrant.accounts

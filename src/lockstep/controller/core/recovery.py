@@ -73,7 +73,7 @@ def with_restarts(old: RunRecord, new: RunRecord) -> RunRecord:
     restarts = new.restarts | {
         each.name: first for each in new.plan.members if named.get(each.name, each) != each
     }
-    oldest = new.live[-1].generation if new.reach > new.saved else new.attempt
+    oldest = new.live[-1].generation if new.reach > new.saved or new.fallback else new.attempt
     return structs.replace(new, restarts={n: at for n, at in restarts.items() if at > oldest})
 
 
