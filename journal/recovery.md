@@ -89,6 +89,66 @@ That change broke P1 within 1,500 seeds. A disk error had cost step 4 its second
 both machines, so step 5 was saved and its predecessor was not. A piece now goes to its partner only once the
 piece before it is on both. Writes to the node's own disk do not wait.
 
+That still left 1 of 280 random fault pairs. With one holder silent nobody can say whether a step was saved, so it
+must be adopted, and the ledger then called it saved. Its predecessor was deleted, and the one disk was lost.
+
+| Option | Why not |
+|---|---|
+| Make the second copies before the recovery ends | The ledger must first know where they go, or a later recovery misses a step that they saved. So it needs the same state, and adds the copying to every outage. |
+| Lower `saved` again when the copy is lost | Records are ordered by it, and the step may have been published by then. |
+| **Keep adopted steps in the record beyond `saved`** | Chosen. Publishing and deleting already stop at `saved`. |
+
+The simulation starts from an adopted step at once, and the analysis works on it. Each holder reports when it has its
+restored copies, and `saved` follows. Until all have, no new step gets a second copy: it could otherwise be saved while
+the one before it is lost. So an attempt that dies while it rebuilds has provably saved nothing. Each recovery costs one
+more commit, which does not show: in the simulation (6 nodes, 20 seeds, one loses power) the median gap in results is
+3.5 s before and after, and with slow disks 5.6 s (worst 6.2 s before, 6.5 s after). An adopted step that is then lost is dropped by the rule that judges any other: witnesses must rule out
+all machines but one.
+
+A holder that answered one recovery, and was neither a source nor a holder afterwards, was also forgotten. If it was
+silent in the next, its copy was declared lost. A record now names every node that had copies until their steps are past.
+
+## Who is a witness
+
+Each node used to say from which generation on its process had seen the run. That was wrong both ways. A new partner that
+was frozen for a whole attempt had seen nothing of it, so it could not testify that it had received nothing, and the run
+waited for a destroyed machine for ever (seed 400470 at 0fa6586). And a wiped node that a restored ledger showed an old
+generation claimed to have been there since, so a saved step was simulated again. Setting that number earlier could not
+help, because the node never heard of the attempt. The record already names each process by its incarnation, so it now notes
+when one is replaced, and nodes claim nothing.
+
+## A lone machine
+
+Its results have one copy, and so has the carried state after them. When that disk was lost, the run failed, although the
+returning machine had every snapshot. Not publishing would close the gap, but hides saved steps for as long as a machine is
+down. Now the record keeps where the run stood, and the hash of each result since. The run goes back there and must
+reproduce the hashes. It does so by itself only if the disk is proven empty or nothing was published, since an impure analysis
+would turn a wait into a failure.
+
+## Backups of an abandoned history
+
+A backup can hold a commit that no node heard of. If the ledger is then lost, the nodes redo that step and delete the first
+version. The restored backup outranked them by its `published`, and the run failed for lack of its carried state. Ordering by
+attempt first would let one stale node win again. But a recovery that hears a whole pair has found every saved step, so no
+earlier attempt can have published more. Its record counts as having reached that step.
+
+The reverse also happens: nodes act on a credit before it is on their disks. After a power cut and a lost ledger, the record
+forbade a step that was on two machines. A second copy now counts as proof of its credit.
+
+## P5 beyond one run and one fault
+
+Seeded runs mostly end within 30 s of a cut, which excuses them, so widening the judge alone failed 4 of 4,000 seeds. With runs
+that never end, 20 of 600 failed.
+
+| Cause | Now |
+|---|---|
+| A spare kept the seat when a run had a node for each partition, or when the leader changed | The plan names the nodes that faults took, and they are seated again |
+| A run with one core on a shared node published nothing at all: its analysis owned no core, and lost every tie to the other run | A run's idle core goes to its own other program first |
+
+Swapping the healed node for the spare failed when the spare had been cut off too, so for 30 s the run keeps both. Asking that
+*each* run works on the node again failed 131 of 1,500 seeds, mostly where the queue had rightly moved that run, so
+any run counts. Programs are sized for their share of the cluster: four steps of 10 s on one core outlast any deadline.
+
 ## When both copies are gone
 
 The run publishes every saved step before the lost one, and then fails with the step and the machines.
@@ -99,3 +159,6 @@ A pause first stopped at the last saved step. Later steps that were under way co
 checkpoint left them out and the next run simulated them again. Our first fix moved the stop when a recovery adopted
 such a step. That missed the cause: 5 of 6 tries still failed, since mending a paused run adopts them too. A pause now
 publishes every step that has a credit, and 6 of 6 tries passed. It costs up to four steps of waiting.
+
+A cancel or a failure cannot wait, so the run is searched like one whose holder has restarted. Resuming and pausing it would
+have needed no new state, but hangs on the very program that was cancelled for hanging.

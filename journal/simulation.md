@@ -55,9 +55,8 @@ stall, so did a copy on a slow link, and the loss of step n + 1 also failed the 
 
 ## What a seed does not try
 
-- Epochs are not compared across the loss of a ledger: for one lease, the old ledger's leader and the
-  new one's may both grant. Each node obeys one of them, and the core cap is still checked.
-- A backup is not restored over a ledger that was itself rewound past it. One seed did so, brought back
-  a commit that no node had ever heard of, and the run failed for lack of its carried state.
+- After the loss of a ledger, epochs are compared again only once one tops all others and a lease has
+  passed. Until then the old ledger's leader and the new one's may both grant. Each node obeys one of them,
+  and the core cap is still checked.
 - No task takes over 30 s, since P5 ends only when a task does.
 - Clocks jump forwards, by 1 s or more. A monotonic clock that stands still is outside what leases assume.
