@@ -34,7 +34,7 @@ No promise broke. Six things did.
 | A task's subprocess outlived `kill -9` | A parent-death signal reaches only children | The agent holds a pipe whose closing has the kernel kill the group. A signal handler would not run in a stopped process. |
 | The leader's machine dies: 5.0 to 6.2 s (4 trials) | The election, and only then 2.5 s for its node | Silence counts from before the election: median 3.0 s, worst 3.6 s (20 trials). |
 | On ten machines, 4 of 16 cuts paused readers for 7 to 8 s, and the ledger for under 4.4 s | A store that had once been silent kept the long timeout | Worst 3.9 s in 8 cuts. The first guess was etcd; the second reader, which reconnects often, showed otherwise. |
-| 1 of 280 pairs ended its run | A recovery adopted a step with one copy, and that disk was then ruined | Narrowed: see [recovery](recovery.md). It remains possible when the other holder is silent. |
+| 1 of 280 pairs ended its run | A recovery adopted a step with one copy, and that disk was then ruined | The run falls back on the step before: see [recovery](recovery.md). The test excuses nothing. |
 
 The 7 s pause needs two faults in a row, so the benchmark's one fault for each cluster never showed it.
 
