@@ -11,7 +11,6 @@ BALANCERS = {
     "lammps": "",
     "lammps-shift": "fix balance all balance 100 1.05 shift xyz 10 1.02 weight neigh 0.8\n",
     "lammps-rcb": "comm_style tiled\nfix balance all balance 100 1.05 rcb weight neigh 0.8\n",
-    "lammps-rcb-time": "comm_style tiled\nfix balance all balance 100 1.05 rcb weight time 1.0\n",
 }
 
 

@@ -38,7 +38,8 @@ def _command(contender: str, folder: Path, setup: str, nodes: int, cores: int) -
         return ["taskset", "-c", cpus, _BIN / "lockstep", "run", run_file, *cluster]
     (folder / "setup.lmp").write_text(setup + BALANCERS[contender])
     ranks = [_BIN / "mpiexec", "-n", nodes * cores, "-bind-to", f"user:{cpus}"]
-    script = ["-m", "benchmarks.md.on_lammps", run_file, folder / "setup.lmp", out]
+    # Under this launcher, an error on one rank ends the others too.
+    script = ["-m", "mpi4py", "-m", "benchmarks.md.on_lammps", run_file, folder / "setup.lmp", out]
     return ["env", "OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", *ranks, sys.executable, *script]
 
 
