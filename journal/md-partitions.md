@@ -47,6 +47,7 @@ wrong at first (0271ea0):
 - Only the joining task counted as one that neighbours wait for, so the busiest partition's slabs ran
   last. Urgency now spreads to the tasks that feed it within a round.
 
+Most uneven systems are now evened out by [domains](md-following-density.md) before slabs are needed.
 A third of a dense Lennard-Jones timestep is still serial, which caps the gain at 2.7 times. Slabs
 that keep their atoms for a whole step would lift that cap, but each would need all the borders and
 could not be shipped cheaply. That design was not built.
