@@ -77,7 +77,7 @@ def post(board, graphs, pieces=None, short=True, step=0, owner=lambda partition:
 
 def open_queue(board, keep=99, linger_s=0.0):
     queue = Queue(board, Side.SIMULATION)
-    queue.steer(keep, 0, 0, NOBODY, linger_s)
+    queue.steer(keep, 0, 0, 0, NOBODY, linger_s)
     return queue
 
 
@@ -187,10 +187,10 @@ def test_blocks_for_and_from_another_node_pass_through_the_agent():
 @pytest.mark.parametrize(
     ("terms", "tasks"),
     [
-        ((1, 0, 0, NOBODY, 0.0), 12),
-        ((0, 0, 0, NOBODY, 0.0), 1),  # The row is owed to another program.
-        ((1, 0, 1, (-1, 0), 0.0), 1),  # The agent has a task of an older step.
-        ((1, 0, 1, (1, 0), 0.0), 12),
+        ((1, 0, 0, 0, NOBODY, 0.0), 12),
+        ((0, 0, 0, 0, NOBODY, 0.0), 1),  # The row is owed to another program.
+        ((1, 0, 0, 1, (-1, 0), 0.0), 1),  # The agent has a task of an older step.
+        ((1, 0, 0, 1, (1, 0), 0.0), 12),
     ],
 )
 def test_a_worker_leaves_between_tasks_when_the_agent_says_so(terms, tasks):

@@ -89,7 +89,7 @@ cdef struct Ready:  # One program's short ready tasks, and the terms on which wo
     int64_t count, room, serial, shippable
     double ready_s
     int seated, idle
-    int keep, want, rivals
+    int keep, want, low, rivals
     Entry rival
     double linger_s
 

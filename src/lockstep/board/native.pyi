@@ -105,11 +105,12 @@ class Queue:
         """Puts the first task on a row, and gives the address of that row's `Seat`."""
 
     def steer(
-        self, keep: int, want: int, rivals: int, rival: tuple[int, int], linger_s: float
+        self, keep: int, want: int, low: int, rivals: int, rival: tuple[int, int], linger_s: float
     ) -> None:
         """Between tasks, workers leave until `keep` are left. Below `want`, they tell the agent
-        of spare tasks. Up to `rivals` leave when the agent's own first task, with the priority
-        `rival`, goes before theirs. One that finds no task waits `linger_s` for one."""
+        of spare tasks, and they tell it when fewer than `low` tasks are left. Up to `rivals` leave
+        when the agent's own first task, with the priority `rival`, goes before theirs. One that
+        finds no task waits `linger_s` for one."""
 
 class Seat:
     """A worker's place at a queue."""

@@ -34,7 +34,7 @@ cdef class Queue:
             self.unlock()
         return <size_t>place
 
-    def steer(self, int keep, int want, int rivals, tuple rival, double linger_s):
+    def steer(self, int keep, int want, int low, int rivals, tuple rival, double linger_s):
         cdef State *state = self.board.state
         cdef Ready *ready = self.ready
         cdef Entry entry = Entry(rival[0], rival[1], 0, 0.0, False, NULL)
@@ -42,7 +42,7 @@ cdef class Queue:
         if not self.board.lock():
             return
         cdef bint stricter = linger_s < ready.linger_s
-        ready.keep, ready.want, ready.linger_s = keep, want, linger_s
+        ready.keep, ready.want, ready.low, ready.linger_s = keep, want, low, linger_s
         ready.rivals, ready.rival = rivals, entry
         for row in range(state.rows):
             if not ready.idle or not (stricter or ready.rivals or ready.seated > keep):

@@ -84,7 +84,7 @@ cdef class Seat:
 
 
 cdef bint needs_agent(State *state, Ready *ready) noexcept:
-    if state.handed.first or state.done.first:
+    if state.handed.first or state.done.first or ready.count < ready.low:
         return True
     if ready.count > ready.idle and ready.seated < ready.want:
         return True

@@ -116,6 +116,7 @@ class Lane:
         self.traced = record.spec.trace
         self.open = True  # Its tasks may start.
         self.supervised = False  # The agent must see each ready task before a worker does.
+        self.low = 0  # The agent must hear when fewer short tasks than this are waiting.
         self.loan = 0  # Cores that it has from the run's other program for now, or gives to it.
         self.predictor = Predictor()
         self.board = board

@@ -128,13 +128,14 @@ class Shipping:
 
     def settle(self, free: int, speed: float, now: float) -> None:
         """Offers or asks, as the queues stand now that every free core has had its pick."""
-        if shippable := sum(lane.shippable for lane in self._lanes):
-            task_s = sum(lane.ready_s for lane in self._lanes) / shippable
+        if shippable := sum(lane.all_shippable for lane in self._lanes):
+            task_s = self._ready_s() / shippable
             self._ahead = _ROUND_TRIP_S / max(task_s, _ROUND_TRIP_S)
         if self._untold and not free and (backlog_s := self._backlog_s(speed)):
             for node in [node for node, after in self._untold.items() if after <= now]:
                 del self._untold[node]
                 self._send(node, Offer(*self._head, [], backlog_s))
+        wanted = 1
         if self._offers and self._steals:
             # Asking a little early hides the round trip, but a long task would only wait here.
             ready = sum(lane.waiting for lane in self._lanes)
@@ -147,6 +148,8 @@ class Shipping:
                 del self._offers[node]
                 self._asked[node] = (wanted, now + _ASK_TIMEOUT_S)
                 self._send(node, Steal(*self._head, [], wanted, speed))
+        for lane in self._lanes:  # Or workers would run dry before the agent looks again.
+            lane.low = lane.short.count + wanted if wanted <= 0 else 0
 
     def tick(self, now: float) -> None:
         self._asked = {node: ask for node, ask in self._asked.items() if ask[1] > now}
@@ -232,9 +235,12 @@ class Shipping:
         item.ship_s = math.inf
         item.lane.push(item)
 
+    def _ready_s(self) -> float:
+        return sum(lane.ready_s + lane.short.ready_s for lane in self._lanes)
+
     def _wait_s(self, speed: float) -> float:
         """How long the last ready task would wait here."""
-        return sum(lane.ready_s + lane.short.ready_s for lane in self._lanes) / self._cores / speed
+        return self._ready_s() / self._cores / speed
 
     def _backlog_s(self, speed: float) -> float:
         shippable = sum(lane.all_shippable for lane in self._lanes)

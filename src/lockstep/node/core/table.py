@@ -66,7 +66,7 @@ class CoreTable:
         """After `assign`: sets the terms on which workers go on without the agent."""
         for lane, shifts in self._shifts.items():
             if lane not in lanes or not lane.open or lane.supervised:
-                lane.short.steer(0, 0, 0, (0, 0), 0.0)
+                lane.short.steer(0, 0, 0, 0, (0, 0), 0.0)
                 continue
             others = [each for each in lanes if each is not lane and each.waiting and each.open]
             # If it waits already, the rows that it is owed are on their way.
@@ -74,6 +74,7 @@ class CoreTable:
             lane.short.steer(
                 shifts - self._owed(lane, others),
                 shifts + more if more > 0 else 0,
+                lane.low,
                 len(lane.heap),
                 lane.heap[0][0] if lane.heap else (0, 0),
                 0.0 if others else LINGER_S,
