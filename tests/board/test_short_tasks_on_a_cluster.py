@@ -101,4 +101,5 @@ def test_a_trace_shows_each_task(tmp_path):
     assert (tmp_path / "struck").exists()
     write_trace(tmp_path / "out" / LOGS, tmp_path / "trace.json")
     events = json.loads((tmp_path / "trace.json").read_text())["traceEvents"]
-    assert sum(event["name"] == "advance" for event in events) == 8 * 30 * 6
+    names = [event["name"].partition(" (for ")[0] for event in events]  # Some may be shipped.
+    assert names.count("advance") == 8 * 30 * 6
