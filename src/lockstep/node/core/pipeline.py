@@ -10,7 +10,7 @@ from lockstep.protocol.graph import Blob, Graph, add_digests
 from lockstep.protocol.record import Layout
 from lockstep.protocol.work import Usage
 
-SHORT_S = 0.01
+SHORT_S = 0.1
 """Workers take tasks below this by themselves. Longer ones repay a choice by the agent."""
 
 
