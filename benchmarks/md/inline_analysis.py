@@ -72,9 +72,9 @@ class _Part:
         self.values |= {slot: carried.get(name) for name, slot in graph.carried.items()}
         self._tasks, self._exports = list(graph.tasks), list(graph.exports)
         self._imports = {
-            each.slot + at: address
+            each.slot + at: each.address + source
             for each in graph.imports
-            for at, address in enumerate(each.addresses)
+            for at, source in enumerate(graph.groups[each.sources])
         }
 
     def is_done(self) -> bool:

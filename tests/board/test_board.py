@@ -51,7 +51,7 @@ def ring(partition, partitions, rounds):
     for turn in range(rounds):
         mine, base = 3 * turn, turn * partitions
         graph.exports.append(Export(mine, base + partition, 0))
-        graph.imports.append(Imports(mine + 1, [base + each for each in around], 0, "the halo"))
+        graph.imports.append(Imports(mine + 1, base, 0, "the halo"))
         graph.tasks.append(Task("mix", b"", [mine, mine + 1, mine + 2], mine + 3, 1, turn))
     return graph
 

@@ -126,7 +126,7 @@ class Program:
         return Graph(
             first + self.tasks,
             tasks,
-            imports=[Imports(3, around, 0, "the halo")],
+            imports=[Imports(3, 0, 0, "the halo")],
             exports=[] if silent else [Export(0, partition, 0)],
             groups=[around],
             given={"state": 0},
@@ -147,7 +147,7 @@ class Program:
         graph = Graph(
             first + self.tasks,
             tasks,
-            imports=[Imports(imported, children, 0, "the sums")],
+            imports=[Imports(imported, 0, 0, "the sums")],
             groups=[children, [(partition - 1) // _FAN_IN]],
             given={"state": state, "parent": parent},
             carried={"carry": carried},

@@ -13,6 +13,14 @@ cdef void *map_memory(size_t address, size_t nbytes, int flags, int fd) except N
     return memory
 
 
+cdef void *zeroed(size_t nbytes) except NULL:
+    """Memory of this process alone."""
+    cdef void *memory = PyMem_Calloc(1, nbytes)
+    if not memory:
+        raise MemoryError
+    return memory
+
+
 @cython.no_gc  # It must be whole when the collector frees a board.
 cdef class Space:
     cdef readonly int fd

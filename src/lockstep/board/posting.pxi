@@ -33,14 +33,17 @@ cdef class Posting:
         graph = self.graph
         cdef State *state = self.board.state
         cdef Slots slots = Slots(self.board, graph.slots)
-        cdef int64_t slot
+        cdef int64_t slot, address
         cdef int index
+        cdef Box *box
         if not self.lock():
             return
         try:
             for each in graph.imports:
-                for slot, address in enumerate(each.addresses, each.slot):
-                    slots.at(slot)[0] = use(mailbox.cell(address))
+                slot, address = each.slot, each.address
+                for source in <list?>graph.groups[each.sources]:
+                    slots.at(slot)[0] = use(mailbox.open(address + <int64_t>source).cell)
+                    slot += 1
             for index, task in enumerate(graph.tasks):
                 self.add(index, task, orders[index], slots, graph.result)
             for each in graph.exports:
@@ -49,8 +52,9 @@ cdef class Posting:
                     link = outward(mailbox.route(route), each.address)
                     attach(state, slots.cell(each.slot), link)
                 if here:
-                    mailbox.local.add(each.address)
-                    attach(state, slots.cell(each.slot), onward(mailbox.cell(each.address), 0, 0))
+                    box = mailbox.open(each.address)
+                    box.local = True
+                    attach(state, slots.cell(each.slot), onward(box.cell, 0, 0))
             for each in graph.views:
                 link = onward(slots.cell(each.slot), each.index, each.count)
                 attach(state, slots.cell(each.parent), link)
@@ -176,11 +180,8 @@ cdef class Slots:
     cdef int64_t count
 
     def __init__(self, Board board, int64_t count):
-        self.cells = <Cell **>PyMem_Malloc(count * sizeof(Cell *))
-        if not self.cells:
-            raise MemoryError
+        self.cells = <Cell **>zeroed(count * sizeof(Cell *))
         self.state, self.count = board.state, count
-        memset(self.cells, 0, count * sizeof(Cell *))
 
     def __dealloc__(self):
         PyMem_Free(self.cells)

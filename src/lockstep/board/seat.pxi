@@ -67,7 +67,7 @@ cdef class Seat:
             go_on(place)
             self.task, self.bell = place.task, place.bell
             self.linger_s = place.ready.linger_s if place.idle else 0.0
-            if not place.ready or state.nudged or not needs_agent(state, place.ready):
+            if not place.ready or state.nudged or not needs_agent(state, place.ready, place.task):
                 return False
             state.nudged = True
             return True
@@ -83,15 +83,14 @@ cdef class Seat:
         return self.task
 
 
-cdef bint needs_agent(State *state, Ready *ready) noexcept:
+cdef bint needs_agent(State *state, Ready *ready, Task *next) noexcept:
     if state.handed.first or state.done.first or ready.count < ready.low:
         return True
     if ready.count > ready.idle and ready.seated < ready.want:
         return True
-    # While there is plenty to do, blocks for other nodes wait a little, and share one parcel.
+    # Blocks for other nodes wait a little, to share one parcel, unless this core has time anyway.
     return state.outbox.first != NULL and (
-        ready.count < ready.seated
-        or state.outbox_age_s + ready.heap[0].predicted_s / ready.seated >= state.outbox_wait_s
+        not next or state.outbox_age_s + next.kind.predicted_s / ready.seated >= state.outbox_wait_s
     )
 
 

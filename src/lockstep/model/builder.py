@@ -14,9 +14,6 @@ ELSEWHERE = -1
 """The slot of a block that exists on partition 0 only."""
 
 TASKS_MAX = 1_000_000
-ADDRESS_MASK = (1 << 63) - 1
-TURN_STRIDE = 0x1E3779B97F4A7C15
-_SOURCE_STRIDE = 0x2545F4914F6CDD1D
 _UNKNOWN = object()
 _NO_VALUE = (
     "a block stands for a value that comes later: compute with it in a @lockstep.task "
@@ -136,7 +133,7 @@ def current() -> "Builder":
 
 def address_of(label: str, source: int) -> int:
     """The number under which a block travels between partitions."""
-    return (xxhash.xxh3_64_intdigest(label.encode()) + source * _SOURCE_STRIDE) & ADDRESS_MASK
+    return (xxhash.xxh3_64_intdigest(label.encode()) >> 3) + source
 
 
 class Builder:
@@ -225,9 +222,8 @@ class Builder:
     def take(self, label: str, sources: Sequence[int]) -> list[Block]:
         if self.graph.tasks and self.graph.tasks[-1].rank == self.rank:
             self.rank += 1
-        base = address_of(label, 0)
-        addresses = [(base + source * _SOURCE_STRIDE) & ADDRESS_MASK for source in sources]
-        self.graph.imports.append(Imports(self.graph.slots, addresses, self._group(sources), label))
+        address, group = address_of(label, 0), self._group(sources)
+        self.graph.imports.append(Imports(self.graph.slots, address, group, label))
         return self.blocks(len(sources))
 
     def _group(self, partitions: Sequence[int]) -> int:

@@ -6,8 +6,11 @@ from typing import Any
 from msgspec import structs
 
 from lockstep.errors import ProgramError
-from lockstep.model.builder import ADDRESS_MASK, TURN_STRIDE, Block, Builder, Turn
+from lockstep.model.builder import Block, Builder, Turn
 from lockstep.protocol.graph import Export, Imports, View
+
+_TURN_STRIDE = 0x1E3779B97F4A7C15  # Spreads the turns' addresses far apart.
+_SALT_MASK = (1 << 61) - 1
 
 
 def repeat(builder: Builder, times: int, body: Callable[[Any, Any], Any], state: Any) -> Any:
@@ -33,7 +36,7 @@ def repeat(builder: Builder, times: int, body: Callable[[Any, Any], Any], state:
     now = list(range(graph.slots))  # Where each slot of the template lies in this turn.
     carried = [block.slot for block in initial]
     for turn in range(times):
-        shift, salt = turn * width, turn * TURN_STRIDE
+        shift, salt = turn * width, turn * _TURN_STRIDE & _SALT_MASK
         now[base:] = [*carried, *range(base + shift + len(carried), base + shift + width)]
         for task in tasks:
             builder.add(
@@ -47,12 +50,10 @@ def repeat(builder: Builder, times: int, body: Callable[[Any, Any], Any], state:
                 )
             )
         graph.views += [View(v.slot + shift, now[v.parent], v.index, v.count) for v in views]
-        graph.exports += [
-            Export(now[e.slot], (e.address + salt) & ADDRESS_MASK, e.targets) for e in exports
+        graph.exports += [Export(now[e.slot], e.address + salt, e.targets) for e in exports]
+        graph.imports += [
+            Imports(i.slot + shift, i.address + salt, i.sources, i.label) for i in imports
         ]
-        for each in imports:
-            addresses = [(address + salt) & ADDRESS_MASK for address in each.addresses]
-            graph.imports.append(Imports(each.slot + shift, addresses, each.sources, each.label))
         carried = [now[block.slot] for block in ends]
     graph.slots, builder.rank = base + times * width, rank + times * ranks
     finals = [Block(builder, slot, end.reduced) for slot, end in zip(carried, ends, strict=True)]

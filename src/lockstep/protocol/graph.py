@@ -71,7 +71,7 @@ class Imports(Struct, array_like=True, gc=False):
     """Consecutive slots that other partitions fill."""
 
     slot: int
-    addresses: list[int]
+    address: int  # Each block has this one, plus the number of its source.
     sources: int  # An index into `Graph.groups`.
     label: str
 

@@ -57,8 +57,8 @@ class Part:
             while slot in parents:
                 slot = parents[slot]
             for each in graph.imports:
-                if 0 <= slot - each.slot < len(each.addresses):
-                    source = graph.groups[each.sources][slot - each.slot]
+                if 0 <= slot - each.slot < len(sources := graph.groups[each.sources]):
+                    source = sources[slot - each.slot]
                     return f"task {task.name} waits for {each.label} from partition {source}"
         return None
 

@@ -86,7 +86,9 @@ class CoreTable:
         item, row.item = row.item, None
         assert item is not None
         if type(item) is Shift:
-            self._shifts -= Counter([item.lane])
+            self._shifts[item.lane] -= 1
+            if not self._shifts[item.lane]:
+                del self._shifts[item.lane]
         held_s = (now - row.started_at) * len(row.rows)
         self.running[item.lane.tenant] -= len(row.rows)
         self.free += [self.rows[each] for each in reversed(row.rows)]
