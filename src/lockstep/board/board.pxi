@@ -44,15 +44,14 @@ cdef class Board:
         cdef Link *link
         cdef Hold *hold
         # A worker that adds news after this look nudges the agent, or leaves that to the next.
-        cdef bint leaving = state.outbox.first != NULL and not state.outbox_waits
-        if not (state.nudged or leaving or state.handed.first or state.done.first
+        if not (state.nudged or state.handed.first or state.outbox.first or state.done.first
                 or state.released.first) or not self.lock():
             return None
         ready, sent, done = [], [], []
         try:
             while state.handed.first:
                 ready.append(self.job(<Task *>shift(&state.handed)))
-            while state.outbox.first and not state.outbox_waits:
+            while state.outbox.first:
                 link = <Link *>shift(&state.outbox)
                 if link.route in self.routes:
                     sent.append((self.routes[link.route], link.address, self.blob(link.block)))
@@ -61,14 +60,10 @@ cdef class Board:
             while state.done.first:
                 done.append((<Posting>self.postings[<size_t>shift(&state.done)]).owner)
             self.release()
-            state.nudged = False
-            state.outbox_age_s *= state.outbox_waits
+            state.nudged, state.outbox_age_s = False, 0.0
         finally:
             unlock(state)
         return ready, sent, done
-
-    def hurry(self):
-        self.state.outbox_waits = False
 
     def lend(self, int row, extent, int64_t start, int64_t nbytes, bint slab):
         cdef Place *place = self.place(row)

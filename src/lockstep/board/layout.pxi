@@ -108,7 +108,6 @@ cdef struct State:  # Its places follow it.
     bint broken
     bint nudged  # The agent has been told to collect.
     bint to_ring
-    bint outbox_waits  # For more blocks.
     double outbox_age_s, outbox_wait_s
     List handed, outbox, done, released  # For the agent: tasks, links, parts and holds.
     Ready ready[SIDES]

@@ -25,9 +25,6 @@ class Board:
         """Ready tasks that are not short; each block that leaves, after its route and address;
         and the owners of the postings that have ended."""
 
-    def hurry(self) -> None:
-        """The next `collect` takes the blocks that wait for a task which was to end soon."""
-
     def lend(self, row: int, extent: Hold, start: int, nbytes: int, slab: bool) -> None:
         """Keeps an extent for as long as the row's worker or a block needs it."""
 

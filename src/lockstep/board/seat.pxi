@@ -65,10 +65,9 @@ cdef class Seat:
             keep_newest_slab(place)
             place.task = NULL
             go_on(place)
-            state.outbox_waits = state.outbox.first != NULL and outbox_may_wait(state, place)
             self.task, self.bell = place.task, place.bell
             self.linger_s = place.ready.linger_s if place.idle else 0.0
-            if not place.ready or state.nudged or not needs_agent(state, place.ready):
+            if not place.ready or state.nudged or not needs_agent(state, place.ready, place.task):
                 return False
             state.nudged = True
             return True
@@ -84,24 +83,15 @@ cdef class Seat:
         return self.task
 
 
-cdef bint needs_agent(State *state, Ready *ready) noexcept:
+cdef bint needs_agent(State *state, Ready *ready, Task *next) noexcept:
     if state.handed.first or state.done.first or ready.count < ready.low:
         return True
     if ready.count > ready.idle and ready.seated < ready.want:
         return True
-    return state.outbox.first != NULL and not state.outbox_waits
-
-
-cdef bint outbox_may_wait(State *state, Place *place) noexcept:
-    """Blocks for other nodes share a parcel, if another task will end in a moment."""
-    cdef double left_s = state.outbox_wait_s - state.outbox_age_s
-    if place.task and place.task.kind.predicted_s < left_s * place.ready.seated:
-        return True
-    cdef int row
-    for row in range(state.rows if left_s > 0 else 0):
-        if state.places[row].task and state.places[row].task.kind.predicted_s < state.outbox_wait_s:
-            return True
-    return False
+    # Blocks for other nodes wait a little, to share one parcel, unless this core has time anyway.
+    return state.outbox.first != NULL and (
+        not next or state.outbox_age_s + next.kind.predicted_s / ready.seated >= state.outbox_wait_s
+    )
 
 
 cdef Hold *hold_at(Place *place, int64_t offset) noexcept:

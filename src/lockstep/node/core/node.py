@@ -76,7 +76,6 @@ class Node:
         self.table.expecting.clear()
         for run in self._live:
             if attempt := run.attempt:
-                attempt.board.hurry()
                 attempt.shipping.tick(now)
                 if run.program == "loaded":
                     attempt.homecoming.tick(run.record, self._speedometer.speed, now)
