@@ -1,12 +1,13 @@
 import lockstep
 
 PROGRAM = """
-import os
+import os, time
 import numpy.random
 import lockstep
 
 @lockstep.task
 def draw():
+    time.sleep(0.2)  # Or one worker could take them all.
     return os.getpid(), numpy.random.random()
 
 def analyse(step):
