@@ -55,6 +55,8 @@ def test_two_hosts_have_one_member(shares):
         ('hosts = ["a", "localhost"]\ndata = "/data"', "cannot reach a loopback"),
         (FOUR + 'control = ["z"]', "z, which is not in `hosts`"),
         (FOUR + 'ledger = "sqlite:x"', "a wrong value in ledger"),
+        (FOUR + "[host.a]\nslowdown = 4", "only virtual cores can be slowed"),
+        (FOUR + "virtual_cores = true\n[host.a]\nslowdown = 0.5", "a wrong value in host"),
         ("hosts = [", "not valid TOML"),
     ],
 )
