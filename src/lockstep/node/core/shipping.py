@@ -139,7 +139,7 @@ class Shipping:
         if self._offers and self._steals:
             # Asking a little early hides the round trip, but a long task would only wait here.
             ready = sum(lane.waiting for lane in self._lanes)
-            if self._in_waves and max(self._offers.values()) > self._wait_s(speed):
+            if self._in_waves and max(self._offers.values()) > 2 * self._wait_s(speed):
                 ready = self._lanes[Side.SIMULATION].waiting  # Its own analysis can wait.
             asked = sum(cores for cores, _ in self._asked.values())
             wanted = free + round((self._cores + 2) // 3 * self._ahead) - ready - asked
