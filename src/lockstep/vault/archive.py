@@ -53,6 +53,8 @@ log = logging.getLogger(__name__)
 class Row:
     """A result in memory: a slot on its way in, or shared by its readers on the way out."""
 
+    data_offset = 0
+
     def __init__(self, manifest: Manifest, data: bytes | bytearray) -> None:
         self.manifest = manifest
         self.data = data

@@ -52,6 +52,9 @@ class Intake:
     def wanted(self) -> list[bool]:
         return [index in self._slots for index in range(len(self._manifests))]
 
+    def data_offset(self, index: int) -> int:
+        return self._slots[index].data_offset if index in self._slots else 0
+
     def fill(self, index: int, chunks: Iterable[Chunk], check: bool = True) -> None:
         """Always uses up `chunks`, so that a stream stays in step."""
         try:

@@ -293,7 +293,7 @@ class SegmentSlot:
         self._fields = self.entry.fields
         self.nbytes = entry_bytes(packed, self._fields[1])
         self._held = bytearray(packed)
-        self._written = self._flushed = self.entry.data_offset
+        self.data_offset = self._written = self._flushed = self.entry.data_offset
         self._in_doubt = False
 
     def head(self, whole: bool) -> bytes:

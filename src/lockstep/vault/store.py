@@ -18,6 +18,8 @@ class Missing(Damaged):
 class Slot(Protocol):
     """Room for one copy. A disk that is full or fails raises `OSError`."""
 
+    data_offset: int  # Where in a file its bytes will begin.
+
     def write(self, chunk: Chunk) -> None: ...
 
     def release(self) -> None:

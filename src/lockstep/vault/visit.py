@@ -111,7 +111,7 @@ class Visit:
             more = sum(sizes.values())
             for index, nbytes in sizes.items():
                 more -= nbytes
-                intake.fill(index, self.wire.chunks(nbytes, more))
+                intake.fill(index, self.wire.chunks(nbytes, more, intake.data_offset(index)))
             self._streaming = None
             intake.commit(announce)
         self.wire.send(bulk.Verdicts(intake.verdicts, intake.writing_s))

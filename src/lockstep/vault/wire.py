@@ -51,14 +51,17 @@ class Wire(Generic[T]):
     def receive(self) -> T:
         return self.codec.decode(self._read(self.codec.length(self._read(HEADER.size))))
 
-    def chunks(self, nbytes: int, more: int = 0) -> Iterator[Chunk]:
-        """Each is valid until the next one is taken. `more` bytes are sure to follow at once."""
+    def chunks(self, nbytes: int, more: int = 0, offset: int = 0) -> Iterator[Chunk]:
+        """Each is valid until the next one is taken. `more` bytes are sure to follow at once.
+
+        Written to a file from `offset` on, they split no page, which the kernel might have to read.
+        """
         while nbytes:
             if not self._unread:
-                self._unread = self._plain[: nbytes + more]
+                self._unread = self._plain[: min(nbytes + more, CHUNK_BYTES - offset % CHUNK_BYTES)]
                 self.stream.fill(self._unread)
             chunk, self._unread = self._unread[:nbytes], self._unread[nbytes:]
-            nbytes -= len(chunk)
+            nbytes, offset = nbytes - len(chunk), offset + len(chunk)
             yield chunk
 
     def silent_s(self) -> float:
