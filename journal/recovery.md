@@ -41,6 +41,8 @@ that meets a higher one leaps past it, so its generations are new too.
 That was not enough, because a leader also *inherits* a generation from the ledger:
 
 - An inherited recovery may have ended already, so the new leader starts another.
+- A leader that had to leap ends every generation that it inherits. With a split cluster and a restored ledger, two leaders
+  once had one epoch and ran one generation on two plans, and a result was committed with one copy.
 - A node whose record is ahead of the inherited one hears nothing more of that generation.
 - Records are ordered by `published`, `saved`, `attempt`, `generation`, `revision`. With `generation` before
   `attempt`, a fresh recovery on an old record outranked the attempt that had saved three more steps.

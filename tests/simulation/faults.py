@@ -279,8 +279,9 @@ def corrupt_copies(world, lasts_s, host=None):
 
 
 @fault
-def fill_disk(world, lasts_s, host=None):
-    room = world.random.choice([-1, Urgency.ESSENTIAL, Urgency.OLDEST])
+def fill_disk(world, lasts_s, host=None, room=None):
+    if room is None:
+        room = world.random.choice([-1, Urgency.ESSENTIAL, Urgency.OLDEST])
     with _changed(_host(world, host).drive, "room", room):
         yield lasts_s
 

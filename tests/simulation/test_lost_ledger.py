@@ -109,6 +109,19 @@ def test_a_step_is_saved_although_no_disk_has_the_record_that_allowed_it(unkept,
     story.finish()
 
 
+def test_no_generation_goes_on_once_a_node_knows_a_leader_that_the_ledger_does_not():
+    """That leader had the same epoch, so it may have run the same generation on another plan."""
+    story = Story().reach(3)
+    stranger = story.add_node("machine-9", 2)
+    stranger.stop()
+    stranger.disk.term = structs.replace(story.leader.core.election.term, holder="forgotten")
+    generation = story.record.generation
+    stranger.restart()
+    story.wait(5)
+    assert story.record.attempt > generation
+    story.finish()
+
+
 def test_revocations_come_back_from_the_nodes():
     story = Story(steps=60).reach(2)
     story.spawn(story.request(client.Revoke("0A")))

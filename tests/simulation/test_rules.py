@@ -147,9 +147,17 @@ def test_rule_07_the_lag_bound_needs_no_controller():
     story.finish()
 
 
-def test_rule_08_no_space_or_no_second_machine_pauses_the_run_and_says_so():
+def test_rule_08_room_for_the_oldest_step_is_enough_to_go_on():
     story = Story(nodes=2).reach(2)
-    story.begin(faults.fill_disk, 20, story.hosts[0])
+    story.begin(faults.fill_disk, 1000, story.hosts[0], Urgency.OLDEST)
+    story.reach(29)
+    assert story.clock.now < 100 and story.record.totals.recoveries == 0
+
+
+@pytest.mark.parametrize("room", [-1, Urgency.ESSENTIAL])
+def test_rule_08_no_space_or_no_second_machine_pauses_the_run_and_says_so(room):
+    story = Story(nodes=2).reach(2)
+    story.begin(faults.fill_disk, 20, story.hosts[0], room)
     story.wait(19)
     assert story.reason == "paused: the disk of node-0 is full"
     story.reach(10).begin(faults.lose_power, 20, story.hosts[1])

@@ -71,6 +71,8 @@ class Coordinator:
         self._generation = self._new_generation(now)
         if record.phase.active:
             self._generation.inherited = record.mark
+            if self._generation.inquiry.rebuilt:  # A forgotten leader may have used its number.
+                self._generation.trouble = "the ledger has forgotten a leader"
 
     @property
     def unsettled(self) -> str:

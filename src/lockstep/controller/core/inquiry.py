@@ -17,7 +17,7 @@ SECOND_OPINION_S = 15.0
 class Inquiry:
     def __init__(self, roster: Roster, rebuilt: bool, now: float) -> None:
         """`rebuilt` says that the ledger has forgotten things since the run last got going."""
-        self._rebuilt = rebuilt
+        self.rebuilt = rebuilt
         self.hopeless = False  # Every holder has answered, and a piece is missing.
         self._roster = roster
         self._began_at = now
@@ -49,7 +49,7 @@ class Inquiry:
         if unknown or (expected and patient):
             return ""
         silent = self._may_know_better(record, heard)
-        if self._rebuilt and silent:
+        if self.rebuilt and silent:
             return (
                 f"the ledger was lost, and {few(silent)} may know a later state of the run: "
                 "start them, or `lockstep drain` those that are gone for good"
