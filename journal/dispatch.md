@@ -1,38 +1,83 @@
-# What a task costs, and what did not make it cheaper
+# What a task costs, and who hands it out
 
 ## The problem
 
 With 1 ms tasks on 4 × 4 cores, a ring ran at 0.66 and 26 neighbours at 0.53. The agent took 170 µs a task, and the
 worker about as much. We had estimated 100 µs and 60 µs.
 
-Driven in a loop with no I/O, the node's core takes 25–35 µs a task (50 with 26 neighbours). In place it takes
-four times that, and 63–72% of the agent's time is in the interpreter. So the cost is Python on cold caches: about
-400 µs for each wake-up, spread thinly over the whole path. No function has more than a tenth of it.
+Driven in a loop with no I/O, the node's core took 25–35 µs a task (50 with 26 neighbours). In place it took
+four times that, and 63–72% of the agent's time was in the interpreter. So the cost was Python on cold caches: about
+400 µs for each wake-up, spread thinly over the whole path. No function had more than a tenth of it.
 
-## Options
+## First: keep the agent on the path, and make it cheaper
 
 One run each unless noted, on 16 cores of a busy 32-vCPU VM. "MD" is an early demo with 1.2 ms tasks of seven outputs.
 
-| Design | Result | Kept |
-|---|---|---|
-| Queue short tasks in the worker, and reply in batches (20dee5c) | 3.7 tasks a wake-up; MD 0.31 → 0.36 | yes |
-| Queue 12 ms, not 4 ms | 5 ms tasks with 26 neighbours 0.74 → 0.81; 1 ms tasks within noise | yes |
-| Order the next slab between tasks | Removes a round trip for each output over 256 KB | yes |
-| Hold a blob's extent in a field, not a dict | Nothing measurable | yes, as it is clearer |
-| Compile 13 modules of the agent with mypyc | MD 0.36, 0.35 → 0.38, 0.38; 40 s to build | no: 5% does not repay a compiler at install time |
-| Pin the agent to one core | Its CPU −20%, idle cores up: ring 0.737 → 0.747, and 20 ms tasks no better | no |
-| Nap while every core has work queued (6e4baec) | Its CPU −5 to −27%, all lost again as idle cores: ring 0.727 → 0.694 | no |
-| Dispatch after every message, not once a turn | MD 0.36 → 0.33 | no |
-| No garbage collector; no holding of replies | Within noise | no |
+| Design | Result |
+|---|---|
+| Queue short tasks in the worker, and reply in batches (20dee5c) | 3.7 tasks a wake-up; MD 0.31 → 0.36 |
+| Queue 12 ms, not 4 ms | 5 ms tasks with 26 neighbours 0.74 → 0.81; 1 ms tasks within noise |
+| Order the next slab between tasks | Removes a round trip for each output over 256 KB. Kept. |
+| Compile 13 modules of the agent with mypyc | MD 0.36, 0.35 → 0.38, 0.38; 40 s to build |
+| Pin the agent to one core | Its CPU −20%, idle cores up: ring 0.737 → 0.747, and 20 ms tasks no better |
+| Nap while every core has work queued (6e4baec) | Its CPU −5 to −27%, all lost again as idle cores: ring 0.727 → 0.694 |
+| Dispatch after every message, not once a turn | MD 0.36 → 0.33 |
+| No garbage collector; no holding of replies | Within noise |
 
-## Wrong guesses
+The best of these (0fa6586) missed all six goals for small tasks, at 0.44 to 0.82. A queue in each worker had a second cost,
+which a trace of MD showed: a border task that became ready waited behind up to 12 ms of others, so a hop between nodes took 2 to 5 ms.
 
-We first blamed context switches, and batching alone changed nothing on the ring. We then expected compilation to
+**Wrong guesses.** We first blamed context switches, and batching alone changed nothing on the ring. We then expected compilation to
 halve the cost, but most of it is allocation, message coding and the event loop, which mypyc does not touch.
 
-## What is left
+## Then: take the agent off the path
 
-The goals for 1 ms tasks are missed. What would meet them is taking the agent off the path: workers that fill
-each other's cells and take their next task through counters in shared memory, in a native module. A prototype
-made before this code reached 0.89 that way. It is a second scheduler, with its own rules for a worker that dies
-holding a lock, for freeing memory, and for shipping, and none of it could run in the simulation. We did not build it.
+We had put this off as "a second scheduler that the simulation cannot run". Three choices avoid that:
+
+- **One tracker of dependences.** The board replaced the Python one, for long tasks, shipped tasks and `run_inline` too.
+  The simulation's workers take tasks from the same compiled code, so its seeds cover shifts.
+- **The board has no policy.** Python gives each task an order and each queue a few numbers: rows to keep, when to call the agent, and
+  the priority of the agent's own first task. A shift is one item on a row of the core table, so the cap needs no new argument.
+- **No repair.** A worker that dies under the lock leaves the board half changed. A robust mutex tells the next taker, the board is
+  marked broken, and the run takes the one recovery path. The lock is held for a few microseconds a task, so this is rare.
+
+Every process maps the boards at one address, so the code uses pointers and not offsets. It is Cython and not C, because half of it
+reads Python's graphs. Freeing stays with the agent: a block counts its users, and the last one hands its extent back.
+
+On 2 × 7 cores of the busy VM, one quick run each:
+
+| | Before | After | The agent's share of all cores |
+|---|---|---|---|
+| Ring, 1 ms | 0.820 | 0.906 | 6.3% → 1.9% |
+| 26 neighbours, 1 ms | 0.640 | 0.786, with 8% of the CPUs taken by others | 4.8% after |
+
+A worker's own cost is now 110 µs a task with 28 inputs: 42 to unpickle the call and map its arrays, 14 to store, 24 to unfold.
+
+### Which tasks are short
+
+We meant it for tasks under 10 ms, and feared that longer ones would ship and lend worse without the agent's choice at each
+boundary. They did not. A core no longer idles while the agent wakes, which is worth two points even with 20 ms tasks.
+Quick runs on a quiet VM, with the limit at 10 ms and then 60 ms:
+
+| `drift` (two runs) | `flip-5` | `spot` | `slow` | `spot-heavy` |
+|---|---|---|---|---|
+| 0.934, 0.932 → 0.955, 0.956 | 0.936 → 0.953 | 0.899 → 0.914 | 0.901 → 0.916 | 0.477 → 0.557 |
+
+The limit is 0.1 s. Above that a hand-over costs under 0.3%, and the agent's view of each task is worth more.
+
+### Halos: what is left
+
+Blocks for other nodes still pass through two agents. With 26 neighbours and 24 partitions on a node, every task is on a border, and each
+round of 4 ms is nearly a barrier. On 2 × 6 cores an agent then wakes 11 times a round, at 310 µs each, and sends 8 parcels.
+
+| Design (26 neighbours, 1 ms, 2 × 6; runs that should agree differ by 0.03) | Efficiency |
+|---|---|
+| Blocks gather for 1 ms, or until few tasks are ready | 0.704, 0.707 |
+| Imports addressed by source and looked up natively (c865e65) | 0.717 |
+| **Blocks gather for 1 ms, or until a core has no next task** | 0.716 |
+| The same with 4 ms | 0.728, 0.678, 0.684: the two nodes fall out of phase, and take turns |
+| Also hold them while another short task is about to end (4d8e4d2), for 1, 2 or 3 ms | 0.684, 0.686, 0.580 |
+| Wait 0.5 to 2 ms for a task before lending the core | 0.705 to 0.719 |
+
+So fewer wake-ups do not repay later halos. Two things would help, and neither is built: workers that send halos themselves, which needs
+TLS sessions in processes that run user code, and a row that passes from one program's worker to the other's without the agent.
