@@ -172,6 +172,24 @@ def test_a_view_is_a_run_of_rows_that_keeps_its_extent():
     assert all(blob.hold is extent for blob in job.blobs())
 
 
+def test_a_task_does_not_keep_a_block_that_it_only_waits_for():
+    tasks = [
+        Task("first", b"", [], 1, 1, 0),
+        Task("second", b"", [], 2, 1, 0),
+        Task("last", b"", [], 3, 1, 0, after=[0, 1, 2]),
+    ]
+    board, extents = Board(), [Extent(), Extent()]
+    flow = post(board, [Graph(4, tasks, given={"x": 0})], [number(0, extents[0])], short=False)
+    (first, second), _, _ = board.collect()
+    first.finish([number(1, extents[1])])
+    extents = [weakref.ref(each) for each in extents]
+    board.tidy()
+    assert [extent() for extent in extents] == [None, None]
+    assert flow.parts[0].posting.blocked() == (2, [2])
+    second.finish([number(2)])
+    assert [job.task.name for job in board.collect()[0]] == ["last"]
+
+
 def test_blocks_for_and_from_another_node_pass_through_the_agent():
     board = Board(1)
     flow = post(board, [ring(0, 2, 1)], owner=lambda p: "there" if p else "here")
@@ -226,6 +244,10 @@ def test_a_worker_that_ends_or_stops_under_the_lock_breaks_the_board_only(space,
     os.waitid(os.P_PID, pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
     assert (board.unseat(0), queue.take(True), board.collect()) == (None, None, None)
     assert board.broken
+    lent = weakref.ref(extent := Extent())
+    board.lend(0, extent, 0, 64, slab=False)
+    del extent
+    assert lent() is not None  # Another worker's task may still be writing to it.
     post(board, [ring(0, 1, 1)], step=1)
     assert list(flow.waits()) == []
     os.kill(pid, signal.SIGKILL)

@@ -1,5 +1,5 @@
 # The agent's handles on a board and on a task. Once a board is broken, no call changes or finds
-# anything.
+# anything on it.
 
 @cython.no_gc_clear
 cdef class Board:
@@ -73,6 +73,15 @@ cdef class Board:
                 hold = self.hold(extent)
                 hold.users, hold.start, hold.end, hold.slab = 1, start, start + nbytes, slab
                 append(&place.holds, hold)
+            finally:
+                unlock(self.state)
+        else:  # The worker will write to it all the same.
+            self.holds["lent", start] = extent
+
+    def tidy(self):
+        if self.state.released.first and self.lock():
+            try:
+                self.release()
             finally:
                 unlock(self.state)
 

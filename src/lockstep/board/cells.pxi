@@ -80,14 +80,18 @@ cdef void drop_cell(State *state, Cell *cell) noexcept:
 
 
 cdef int fill(State *state, Cell *cell, Block *block) except -1:
-    """Takes over the caller's use of the block."""
+    """Takes over the caller's use of the block. The caller is a user of the cell."""
     if cell.block:
         drop_block(state, block)
         return 0
     cell.block = block
+    cdef Edge *edge
     cdef Task *task
     while cell.edges.first:
-        task = (<Edge *>shift(&cell.edges)).task
+        edge = <Edge *>shift(&cell.edges)
+        task = edge.task
+        if edge - task.edges >= task.input_count:  # It waited for the block, and will not read it.
+            edge.cell, cell.users = NULL, cell.users - 1
         task.missing -= 1
         if not task.missing:
             make_ready(state, task)
@@ -127,7 +131,7 @@ cdef void retire(State *state, Task *task) noexcept:
     cdef int index
     for index in range(task.output_count):
         drop_cell(state, task.outputs[index])
-    for index in range(task.edge_count):
+    for index in range(task.input_count):
         drop_cell(state, task.edges[index].cell)
     task.part.tasks[task.index] = NULL
     count_down(state, task.part)

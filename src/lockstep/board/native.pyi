@@ -28,6 +28,9 @@ class Board:
     def lend(self, row: int, extent: Hold, start: int, nbytes: int, slab: bool) -> None:
         """Keeps an extent for as long as the row's worker or a block needs it."""
 
+    def tidy(self) -> None:
+        """Lets go of the extents that nothing needs any more. So does `collect`."""
+
     def unseat(self, row: int) -> Job | None:
         """For a worker that has returned or died. Gives the task that it left unfinished."""
 

@@ -106,7 +106,7 @@ cdef class Posting:
                 task = self.part.tasks[index]
                 if task and task.missing:
                     edges = range(task.edge_count)
-                    return index, [at for at in edges if not task.edges[<int>at].cell.block]
+                    return index, [at for at in edges if is_waiting(&task.edges[<int>at])]
         finally:
             unlock(self.board.state)
 
@@ -146,6 +146,7 @@ cdef class Posting:
         nbytes += len(hashed) * sizeof(int) + len(call)
         cdef Task *task = <Task *>allocate(self.board.state, nbytes)
         cdef Edge *edge
+        cdef Cell *cell
         self.part.tasks[index] = task
         task.part, task.index, task.order = self.part, index, order
         task.kind = self.kind(declared.name)
@@ -165,9 +166,11 @@ cdef class Posting:
         for at in range(edges):
             edge = &task.edges[at]
             slot = inputs[at] if at < len(inputs) else after[at - len(inputs)]
-            edge.task, edge.cell = task, use(slots.cell(slot))
-            if not edge.cell.block:
-                append(&edge.cell.edges, edge)
+            cell = slots.cell(slot)
+            if at < len(inputs) or not cell.block:
+                edge.task, edge.cell = task, use(cell)
+            if not cell.block:
+                append(&cell.edges, edge)
                 task.missing += 1
         return 0 if task.missing else make_ready(self.board.state, task)
 
@@ -201,6 +204,10 @@ cdef class Slots:
         for slot in range(self.count):
             if self.cells[slot]:
                 drop_cell(self.state, self.cells[slot])
+
+
+cdef inline bint is_waiting(Edge *edge) noexcept:
+    return edge.cell and not edge.cell.block
 
 
 cdef inline Link onward(Cell *target, int64_t index, int64_t count) noexcept:

@@ -232,6 +232,8 @@ class Pool:
 
     def _allocate(self, worker: _Worker, request: work.Allocate) -> work.Allocated:
         arena, limit = self._host.arena, self._host.memory_bytes
+        if shift := self._shift_of(worker):
+            shift.lane.board.tidy()
         used = arena.used()
         wanted = used[self._run] + request.nbytes
         # Only a run above its even share is refused, so that it cannot stop the others.
@@ -249,9 +251,12 @@ class Pool:
 
     def _lend(self, worker: _Worker, extent: Extent) -> None:
         """Keeps an extent while the running task may write to it. On a shift, the board does."""
-        item = self._host.node.table.rows[worker.rows[0]].item if worker.rows else None
-        if isinstance(item, Shift):
+        if shift := self._shift_of(worker):
             span = (extent.offset, extent.nbytes)
-            item.lane.board.lend(worker.rows[0], extent, *span, extent is worker.slab)
+            shift.lane.board.lend(worker.rows[0], extent, *span, extent is worker.slab)
         else:
             worker.extents.append(extent)
+
+    def _shift_of(self, worker: _Worker) -> Shift | None:
+        item = self._host.node.table.rows[worker.rows[0]].item if worker.rows else None
+        return item if isinstance(item, Shift) else None

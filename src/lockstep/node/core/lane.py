@@ -112,6 +112,7 @@ class Lane:
     def __init__(self, record: RunRecord, side: Side, board: Board) -> None:
         self.side = side
         self.tenant: Tenant = (record.id, side)
+        self.family = [(record.id, each) for each in Side]
         self.borrows = record.spec.policy.lends  # Its tasks may use cores that it does not own.
         self.traced = record.spec.trace
         self.open = True  # Its tasks may start.

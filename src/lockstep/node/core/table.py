@@ -125,15 +125,18 @@ class CoreTable:
             elif self._is_brief(head):
                 return lane
             if claim > 0 or self._may_borrow(lane):
-                standing = self._standing(lane, claim)
+                standing = self._standing(lane)
                 if best is None or standing > best_standing:
                     best, best_standing = lane, standing
         return None if gathering and not best_standing[0] else best
 
-    def _standing(self, lane: Lane, claim: int) -> tuple[bool, bool, int]:
+    def _standing(self, lane: Lane, freed: Lane | None = None) -> tuple[bool, bool, int]:
         """A run's idle row goes to its other program before any other run, lest that starve."""
-        tenants = [(lane.tenant[0], side) for side in Side]
-        return claim > 0, sum(self.owned[t] - self.running[t] for t in tenants) > 0, claim
+        claim = self._claim(lane) + (freed is lane)
+        idle = int(freed is not None and freed.tenant in lane.family)
+        for tenant in lane.family:
+            idle += self.owned[tenant] - self.running[tenant]
+        return claim > 0, idle > 0, claim
 
     def _is_brief(self, item: Item) -> bool:
         return item.lane.borrows and item.predicted_s < BRIEF_SHARE * self._typical_s
@@ -165,8 +168,5 @@ class CoreTable:
 
     def _outranks(self, other: Lane, lane: Lane) -> bool:
         """Whether `other` would win a row that `lane` has just given back."""
-        self.running[lane.tenant] -= 1
-        claim, theirs = self._claim(other), self._standing(other, self._claim(other))
-        wins = theirs > self._standing(lane, self._claim(lane))
-        self.running[lane.tenant] += 1
-        return wins and (claim > 0 or self._may_borrow(other))
+        wins = self._standing(other, freed=lane) > self._standing(lane, freed=lane)
+        return wins and (self._claim(other) > 0 or self._may_borrow(other))
