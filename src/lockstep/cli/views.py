@@ -6,6 +6,7 @@ from typing import Any
 from msgspec import structs
 
 from lockstep.cli.live import plain
+from lockstep.client.outline import outline
 from lockstep.protocol.client import ClusterStatus, NodeStatus, RunStatus
 from lockstep.words import count
 
@@ -13,23 +14,11 @@ _NODE_ROWS_MAX = 32
 
 
 def run_fields(status: RunStatus) -> dict[str, Any]:
-    """`simulated`, `saved` and `published` are step numbers, and -1 before the first."""
     record = status.record
-    return {
-        "id": record.id,
-        "name": record.spec.name,
-        "user": record.user,
+    return outline(status) | {
         "submitted_at": record.submitted_at,
-        "phase": record.phase,
-        "policy": str(record.spec.policy),
-        "steps": record.spec.steps,
-        "simulated": status.simulated,
-        "saved": record.saved,
-        "published": record.published,
-        "nodes": status.nodes,
         "cores": dict(zip(("simulation", "analysis"), status.cores, strict=True)),
         "degraded": record.degraded,
-        "reason": status.reason,
         "error": record.error,
         "totals": record.totals,
     }

@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from lockstep.client.outline import outline
 from lockstep.protocol.client import ClusterStatus, RunStatus, StepStats
 
 SERIES_MAX = 48
@@ -71,18 +72,4 @@ def run_view(
 
 
 def _summary(status: RunStatus) -> dict[str, Any]:
-    record = status.record
-    return {
-        "id": record.id,
-        "name": record.spec.name,
-        "user": record.user,
-        "phase": record.phase,
-        "policy": str(record.spec.policy),
-        "steps": record.spec.steps,
-        "simulated": status.simulated,
-        "saved": record.saved,
-        "published": record.published,
-        "nodes": status.nodes,
-        "cores": status.cores,
-        "reason": status.reason,
-    }
+    return outline(status) | {"cores": status.cores}
