@@ -55,6 +55,11 @@ large task would save two more snapshots at four million atoms, for 0.03 of effi
 
 ## What is left
 
+With the new runtime too (08506cb), the vapour takes 7.7 s (9.0) against 11.2 (12.7), and fills 0.49 of the cores. Thirty
+steps of the demo take 10.7 s (13.0) against 14.2 (17.3), and fill 0.38. In the demo's 8 x 6 grid every partition borders
+another node. A 16 x 4 grid has inner partitions to run during the hop, and took 10.1 s (13.4) at 0.43. That is within the
+noise, and a stopped demo could not resume on another grid, so the demo keeps its own.
+
 Two partitions on different nodes need each other's border on every timestep. So a timestep takes at least one
 task and one hop, however the rest is ordered, and the demo has only 3 to 4 ms of work for each core in that time.
 
