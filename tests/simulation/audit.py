@@ -89,6 +89,8 @@ class Audit:
             if record.generation <= old.generation:
                 return  # A late write to a restored ledger. A later generation is a real restart.
         self.records[run] = record
+        for runs in world.stranded.values() if record.phase.stopped else ():
+            runs.discard(run)  # It gives up all its nodes, and is placed anew if it resumes.
         state = (record.phase, record.generation, record.saved, record.published)
         if old is None or state != (old.phase, old.generation, old.saved, old.published):
             world.log("{}: {} in generation {}, saved {}, published {}".format(run, *state))

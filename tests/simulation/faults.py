@@ -306,12 +306,13 @@ def _cut_off(world, lasts_s, host, others, direction):
     for each in hosts:
         world.note(Cut, each.name)
     records = [each for each in world.audit.records.values() if each.phase.active]
-    served = {each: [r.id for r in records if each.name in r.plan.crew] for each in hosts}
+    for each in hosts:
+        served = (record.id for record in records if each.name in record.plan.crew)
+        world.stranded.setdefault(each, set()).update(served)
     yield from _cut(world, lasts_s, _pairs(world, [host.machine], others, direction))
     for each in hosts:
         world.note(Healed, each.name, [])
         each.reported.clear()
-        world.stranded[each] = {*world.stranded.get(each, ()), *served[each]}
 
 
 @fault
