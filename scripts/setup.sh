@@ -23,6 +23,14 @@ if [ ! -x "$venv/bin/pip" ]; then
     "$python" -m venv "$venv"
 fi
 
+headers=$("$venv/bin/python" -c 'import sysconfig; print(sysconfig.get_path("include"))')
+compiler=${CC:-$("$venv/bin/python" -c 'import sysconfig; print(sysconfig.get_config_var("CC"))')}
+if ! command -v "${compiler%% *}" >/dev/null || [ ! -f "$headers/Python.h" ]; then
+    echo "Lockstep compiles one module, which needs ${compiler%% *} and $headers/Python.h." >&2
+    echo "On Debian or Ubuntu: apt install gcc python3-dev. For another compiler, set CC." >&2
+    exit 1
+fi
+
 # pip, because it follows the site's settings for mirrors and certificates.
 echo "Installing $requirements into $venv"
 pip="$venv/bin/python -m pip --disable-pip-version-check install --quiet --no-deps"

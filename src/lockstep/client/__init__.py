@@ -2,7 +2,7 @@
 
 In reading order:
 
-    The API                    remote
+    The API                    remote, outline
     Reaching a cluster         access, leader
     Submitting                 packing, stores
     A result's way to disk     feed, collect, output, folder
