@@ -84,3 +84,9 @@ def test_a_seed_replays_under_any_hash_seed():
 @pytest.mark.parametrize("seed", [102120, 108358, 203636, 216978])
 def test_seeds_that_once_failed(seed):
     assert play(seed)[1] == []
+
+
+def test_a_task_that_kills_its_worker_is_not_handed_from_one_idle_node_to_the_next():
+    story = Story(nodes=6, partitions=2, policy="lend", costs_s=(6, 0.1), tasks=1, flaw="crashes")
+    assert judge(story) == []
+    assert story.record.phase is Phase.FAILED

@@ -70,7 +70,7 @@ class Homecoming:
         for side, nodes in list(self.volunteers.items()):
             lane = self._lanes[side]
             while nodes and isinstance(item := lane.claim_head(), OwnTask):
-                if item.wide or item.job.task.builtin:
+                if item.wide or item.job.task.builtin or item.taken_back:
                     break
                 lane.pop()
                 self._shipping.ship(nodes.pop(0), [item], 1.0, 0.0, now)

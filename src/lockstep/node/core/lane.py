@@ -54,7 +54,7 @@ class Unfolding(Item):
 
 
 class OwnTask(Item):
-    __slots__ = ("job", "part")
+    __slots__ = ("job", "part", "taken_back")
 
     def __init__(self, lane: "Lane", job: Job) -> None:
         task = job.task
@@ -63,6 +63,7 @@ class OwnTask(Item):
         predicted_s = lane.predictor.cost_s(task.name, self.part.partition)
         super().__init__(lane, task.name, predicted_s, (self.part.flow.step, job.order))
         self.wide = task.wide
+        self.taken_back = False  # Only at home can it fail its run.
         if predicted_s >= SHIPPABLE_FROM_S and not (task.wide or task.builtin):
             self.ship_s = lane.predictor.ship_s(task.name, predicted_s, job.input_bytes)
 

@@ -232,7 +232,7 @@ class Shipping:
 
     def _take_back(self, number: int) -> None:
         item = self.away.pop(number).item
-        item.ship_s = math.inf
+        item.ship_s, item.taken_back = math.inf, True
         item.lane.push(item)
 
     def _ready_s(self) -> float:
