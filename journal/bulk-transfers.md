@@ -1,7 +1,7 @@
 # What second copies cost
 
 **Problem.** Saving may cost 3 core-seconds per GB over all legs, and Python's TLS alone was known
-to take 2.3. All figures are from a shared 32-core VM under other load, with variants run in turns.
+to take 2.3. All figures are from shared 32-core VMs under other load, with variants run in turns.
 Trust the ratios. `python -m benchmarks.vault` has the workloads.
 
 ## TLS
@@ -13,17 +13,55 @@ Core-seconds per GiB over loopback, sender + receiver:
 | `SSLSocket` | 2.2 + 1.5 | 1.8 + 1.9 | 1.6 + 2.8 |
 | Memory buffers, 256 KiB a system call | 1.0 + 1.1 | 1.2 + 1.4 | 1.4 + 2.9 |
 
-`TCP_CORK` did not rescue the socket (1.4–1.9 to send). Python decrypts one 16 KiB record a call
-and gives up the GIL each time, so parallel receivers fight. The vault uses memory buffers, and
-its threads take turns at decrypting.
+`TCP_CORK` did not rescue the socket (1.4–1.9 to send). Python handles one 16 KiB record a call
+and gives up the GIL each time, so parallel receivers fight. The first vault therefore used memory buffers, and
+two links that took turns: four streams cost 4.9–5.3 core-s/GB against 3.8–4.6 for one, and were no faster.
 
-The guess that more streams are faster was wrong. In whole vaults, four streams cost 4.9–5.3
-core-s/GB, two 4.4–4.9 and one 3.8–4.6, and four were no faster than one. A second link is still
-needed to send while the first waits for an fsync, so there are two that take turns. Against two
-that run freely (commit 0f992a5) that gave 3.7–4.5 against 3.9–4.7, which is within the noise.
+## One core was not enough
 
-The goal is missed, at 3.2–4.1. Two ends of TLS and two writes come to about 2.7 with no overhead
-at all. The next step would be kernel TLS, or a native loop over the records.
+At 1.5 GB a node, efficiency was 0.64 and the simulation waited at the lag limit for a third of the run, yet saving
+cost only 2.8–3.1 core-s/GB. So the limit was the vault's share of the cores. Tasks keep every core busy, a thread
+beside one gets half a core at best, and a thread that is preempted with the GIL stops all the others.
+
+Two vaults on six CPUs, each CPU with a spinning process, show it. A step of 1.5 GB each must take under 3 s:
+
+| | Streams | Seconds a step | Core-s/GB |
+|---|---|---|---|
+| Memory buffers, taking turns (0fa6586) | 2 | 3.9–4.2 | 1.6–1.8 |
+| Memory buffers, a file for each large copy (9c60c81) | 2 | 4.2–5.2 | 1.8–2.0 |
+| | 4 | 6.1–6.4 | 2.0–2.3 |
+| **OpenSSL's own loop** | 1 | 3.2–3.6 | 1.7–1.8 |
+| | 2 | 1.9–2.1 | 1.7–1.8 |
+| | 4 | 1.7–1.9 | 1.6–1.8 |
+
+OpenSSL's buffer filter calls the TLS filter below it until a read is complete. So one call through `ctypes` moves a
+megabyte without the GIL, and needs no compiler or headers. It is the library that Python's `ssl` has loaded, and the
+other end may be any TLS client. The price is a second place that sets up a context, so the tests hold both to the same
+refusals. The guess that this would also make each byte much cheaper was wrong: a quarter of the cost is AES, and most
+of the rest is the kernel copying and clearing pages. Whole runs went from 0.64 to 0.89.
+
+| Also tried | Result |
+|---|---|
+| Kernel TLS | This kernel has none, so it is unmeasured. |
+| Helper processes for streams | Not built: each is an interpreter's memory, and segments would need locks across processes. |
+| `O_DIRECT` | 2.5–3.4 GB/s against 5.4–6.7 through the page cache, to save 0.1 core-s/GB. |
+| Huge pages in the arena (`MADV_COLLAPSE`) | Another worker's first write falls from 0.40 to 0.04 core-s/GB, but fresh pages rise from 1.07 to 2.2. |
+| **`MADV_POPULATE_READ` before a large output** | 0.12 and 0.62. Asking to write is slower (0.22), as it maps one page at a time. |
+| Buffers of 64 KiB to 4 MiB, `TCP_NOTSENT_LOWAT`, Reno | All within the noise. |
+
+## The disk's limit
+
+`snapshot-disk` used to ask for 1 GB/s of a disk that takes 5.5, and its probe wrote fresh files, which flatters us.
+It now asks for 15 GB/s, and the limit is the best of three rounds of overwriting four files. By that measure the share
+rose from 0.24 to 0.73, and the goal of 0.9 is missed. The device is then busy 99% of the time, with 16 to 87 requests
+in flight, and three or six streams did no better than two. Plain writers show where the rest goes:
+
+| | GB/s |
+|---|---|
+| Four files, overwritten | 5.2 |
+| Files of 64 MiB, each with its fsync | 4.5–4.9 |
+| The same in unaligned megabytes, as second copies were written until this was found | 3.6–4.3 |
+| The first write to a file, on this virtual disk | 1.2–4.1 |
 
 ## Wake-ups
 
