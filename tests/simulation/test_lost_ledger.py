@@ -4,6 +4,7 @@ import pytest
 from msgspec import msgpack, structs
 
 from lockstep.controller.core.coordinator import RUNS_PREFIX
+from lockstep.errors import LockstepError
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.simulation import faults
@@ -120,6 +121,23 @@ def test_no_generation_goes_on_once_a_node_knows_a_leader_that_the_ledger_does_n
     story.wait(5)
     assert story.record.attempt > generation
     story.finish()
+
+
+def test_a_record_of_the_first_format_goes_on_and_a_newer_one_is_refused():
+    def restart_with(number):
+        story.begin(faults.kill_controllers, 1)
+        story.wait(0.5)
+        fields = msgpack.decode(story.ledger.keys[RUNS_PREFIX + RUN]) | {"format": number}
+        for name in ("saving", "supersedes", "restarts", "fallback", "pledged", "open_core_s"):
+            del fields[name]
+        story.ledger.keys[RUNS_PREFIX + RUN] = msgpack.encode(fields)
+        story.reach(story.record.published + 5)
+
+    story = Story().reach(3)
+    restart_with(1)
+    assert story.record.format == 2
+    with pytest.raises(LockstepError, match="has format 3"):
+        restart_with(3)
 
 
 def test_revocations_come_back_from_the_nodes():

@@ -10,7 +10,8 @@ from msgspec import Struct
 
 from lockstep.protocol.policy import Policy
 
-RECORD_FORMAT = 1
+RECORD_FORMAT = 2
+"""Format 1 is the same without the fields about adopted steps, whose defaults are right for it."""
 
 PARTITIONS_MAX = 65_536
 

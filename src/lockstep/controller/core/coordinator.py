@@ -25,7 +25,7 @@ from lockstep.controller.core.stalls import StallWatch
 from lockstep.controller.core.steps import Mismatch, Steps
 from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
 from lockstep.protocol.graph import Side
-from lockstep.protocol.record import Mark, Phase, RunRecord
+from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
 from lockstep.words import few
 
 RUNS_PREFIX = "runs/"
@@ -367,6 +367,7 @@ class Coordinator:
         totals = self.accounts.totals(now) if self.record.phase.active else record.totals
         record = structs.replace(
             recovery.with_restarts(self.record, record),
+            format=RECORD_FORMAT,
             revision=record.revision + 1,
             totals=totals,
             open_core_s=self.accounts.open_core_s,

@@ -129,6 +129,6 @@ class Leader:
 
 def _decode_record(key: str, value: bytes) -> RunRecord:
     record = msgspec.msgpack.decode(value, type=RunRecord)
-    if record.format != RECORD_FORMAT:
+    if not 1 <= record.format <= RECORD_FORMAT:
         raise LockstepError(f"the ledger's {key} has format {record.format}: upgrade Lockstep")
     return record
