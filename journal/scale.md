@@ -71,14 +71,69 @@ A whole run of 101,000 steps on the busy machine made 92 a second. Lockstep's ow
 file level off by then too, once compaction has begun. We did not measure the single commit's own gain. Shared memory peaked at 5.0 to 5.5 of a node's share of a snapshot
 at the lag limit, and at 5.0 through a recovery, against the formula's 6.
 
-## 8. Open: a moving hot spot, and overload
+## 8. A moving hot spot scattered the partitions
 
-These ran on 32 CPUs that other work shared, at loads of 400 to 1,600.
+On 512 nodes (0.526, overloaded machine) a node had 259 descriptors, against 104 on drift. Levelling gave a partition to the
+emptiest node anywhere, which then needed links to its 26 neighbours. To take CPU contention out, we ran this load's graph on the
+simulated cluster, which matched real processes within 3 points at 8 nodes. These figures are simulated, with 64 nodes:
 
-- **Connections grow under a moving hot spot.** On 512 nodes (0.526), a node had 259 descriptors and 105 MB, against 104 and 53 MB on drift and 89 descriptors on 8 nodes.
-  The likely cause is that levelling gives a partition to the emptiest node anywhere, which then needs links to all its neighbours.
-  Moving the borders between runs of consecutive partitions would keep neighbours together. It is not built.
-- **1,000 nodes need about 46 CPUs, and we had 32.** They were running 44 s after the launch, and had published 14 of 16 steps when time ran out 185 s later: an efficiency of about 0.23.
-  The overload caused at least three recoveries and four failovers, and the machine's 125 GB were nearly full. The status line blamed "too few tasks", which was untrue.
-- **Overload raises false alarms.** The 512-node hot spot had one false eviction. A second run of the faults on 512 nodes published nothing: etcd stopped answering in time,
-  and the lead changed hands more than a dozen times. While hundreds of nodes join, a standby also hears more of them than the busier leader, and takes over for nothing.
+| Placement | Efficiency | With section 9's first change | Links a node has opened |
+|---|---|---|---|
+| Levelling (commit 0fa6586) | 0.788 | | 47 |
+| Recut the nodes that are out of balance into consecutive runs | 0.751 | 0.842 | 34 |
+| No moves | 0.759 | 0.882 | 24 |
+
+**Wrong guess:** that moving borders would mend it. A layout is four steps late, so the long cold runs that it lays ahead of the spot
+are hot when they take effect. With shipping switched off, runs lose to scatter on this spot, by 0.32 to 0.37, and tie on slow nodes.
+
+So above 17 nodes, partitions stay while shipping is cheap and keeps the cores busy (`relief.py`). If it does not, runs are recut, which
+bounds the links. Up to 17 nodes are all linked anyway, and keep levelling. With 512 simulated nodes, this and section 9 gave 0.704 to 0.841,
+and 104 links to 35. Links that are idle for 30 s now close.
+
+## 9. Long tasks were shipped as if they were short
+
+- A thief asked for a third of its cores ahead, to hide the round trip. A 0.5 s guest then waited a whole wave, so owners shipped only from a long queue.
+  The lead time is now 20 ms, whatever the task's length: 0.76 to 0.88 (simulated, 64 nodes, no moves).
+- **Rejected:** offering from a shorter queue. Balanced nodes traded tasks, their rounds stopped overlapping, and an even load fell from 0.93 to 0.83.
+- A thief keeps a core free for its simulation, yet counted its own waiting analysis, and so did not ask. Asking whenever the other's backlog is longer
+  gave 0.95 in the simulation, only 0.809 to 0.822 on 512 real nodes, and several times the traffic on balanced loads. It must now be twice as long.
+- A slow node pushed only to peers that had once asked it. It now takes a peer as fast until it learns otherwise: 0.788 to 0.843 (simulated, 512 nodes).
+- The simulation did not show the next one. A slow node that pushes its work away runs only joins, which are too brief to show its speed,
+  so it forgets that it is slow. Keeping the estimate while evidence is scarce gave 0.795 to 0.822 on 8 real nodes, and 0.679 to 0.757 on 512.
+
+On 8 nodes a round is two waves of tasks whatever we do, so even a balanced load reaches only 0.83 in the simulation.
+
+## 10. A loss caused a storm of connections
+
+With 125 nodes on 11 VMs, descriptors rose to 260 a node after two faults, and losing a machine stopped results for 11.2 s.
+The orphans were scattered. And shipping peers are offsets in the list of nodes, so every node's 16 peers changed with its length.
+A lost node's run now goes whole to its partner, which has the pieces, and the list keeps the places of those that left: 135 descriptors, and 8.2 s.
+Where pieces are dear to ship, a recovery still levels.
+
+Cutting off a fifth of 512 nodes still costs 13 to 16 s. Noticing takes 3.2 s and the recovery 1 s. The rest is the first step, in which a fifth of the nodes
+have double work, new links to open, and no costs measured. **Rejected:** analysis first after a recovery, which changed nothing (8.3 s against 7.8 s for a machine).
+
+## 11. Overload raised false alarms
+
+- The leader keeps the median lateness of the reports. Above 0.15 s the status line says "overloaded", and a silent node whose link is open gets three times as long.
+- While nodes join, a leader trails an idle standby. It now yields only once it has stopped gaining.
+- A controller that was ousted alive several times in a minute waits that many leases before it takes over.
+
+Each has a test in `tests/scale/test_overload.py`. No run of 512 or 1,000 nodes since has had a false eviction or failover, but we did not repeat the worst overload.
+
+A fault that looked like placement was not. A node without partitions volunteered to every owner every 10 s, and each gave it its most urgent task, until
+dozens waited on its one core. It now asks only for a program of which it has nothing queued.
+
+## 12. Separate machines
+
+512 nodes on 64 VMs beat the same on one machine, whose 32 CPUs they fill. An agent's profile is flat, with about 40% in TLS links, so we cut nothing.
+CPU-burning tasks on four 2-core VMs lost 12 points against one machine. Those VMs were 99% busy: 9,000 packets a second of second copies go through a tunnel on the
+same two cores. With a third core for the network, the gap was 1 point.
+
+1,000 nodes on 58 VMs ran without a fault, but their 3 s steps took 5 to 6 s, and the hot spot's cores were idle enough to set off moves. We did not find the cause.
+
+## 13. etcd's growth
+
+Its file held 30 to 60 s of history, and it kept five old log segments. It now compacts every 2 s and keeps only the segments that a restart needs.
+Memory still rises until step 6,000, by 20 MB a member: etcd 3.4 keeps its last 5,000 entries for slow followers, and has no flag for that.
+**Rejected:** comparing revisions in place of values, which would halve each entry. A ledger that was put back can repeat a revision.

@@ -21,12 +21,12 @@ def draw(rows: list[dict[str, str]]) -> Figure:
     figure.suptitle("Nodes of 32 virtual cores, with sleeping tasks. Dotted lines are goals.")
     series = defaultdict(list)
     for row in sorted(rows, key=lambda row: int(row["nodes"])):
-        series[row["load"], row["machines"]].append(row)
+        series[row["load"], row["machines"] != "1"].append(row)
     sizes = sorted({int(row["nodes"]) for row in rows})
     for axes, (column, title) in zip(figure.subplots(1, 3), _PANELS.items(), strict=True):
-        for (load, machines), group in series.items():
+        for (load, separate), group in series.items():
             if points := [(int(r["nodes"]), float(r[column])) for r in group if r[column]]:
-                style, label = ("o-", load) if machines == "1" else ("s", f"{load}, {machines} VMs")
+                style, label = ("s--", f"{load}, about 60 VMs") if separate else ("o-", load)
                 axes.plot(*zip(*points, strict=True), style, color=_COLOURS[load], label=label)
         for goal in _GOALS.get(column, ()):
             axes.axhline(goal, color="grey", linestyle=":")
@@ -34,7 +34,7 @@ def draw(rows: list[dict[str, str]]) -> Figure:
         axes.set_ylim(0, 1 if column == "efficiency" else None)
         axes.set_xticks(sizes, map(str, sizes))
         axes.minorticks_off()
-    figure.axes[0].legend(frameon=False, loc="lower left")
+    figure.axes[0].legend(frameon=False, loc="lower left", ncols=2, fontsize="small")
     return figure
 
 
