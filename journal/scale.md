@@ -119,7 +119,7 @@ have double work, new links to open, and no costs measured. **Rejected:** analys
 - While nodes join, a leader trails an idle standby. It now yields only once it has stopped gaining.
 - A controller that was ousted alive several times in a minute waits that many leases before it takes over.
 
-Each has a test in `tests/scale/test_overload.py`. No run of 512 or 1,000 nodes since has had a false eviction or failover, but we did not repeat the worst overload.
+Each has a test in `tests/scale/test_overload.py`. No run of 512 or 1,000 nodes since has had a false recovery, but we did not repeat the worst overload.
 
 A fault that looked like placement was not. A node without partitions volunteered to every owner every 10 s, and each gave it its most urgent task, until
 dozens waited on its one core. It now asks only for a program of which it has nothing queued.
@@ -130,7 +130,8 @@ dozens waited on its one core. It now asks only for a program of which it has no
 CPU-burning tasks on four 2-core VMs lost 12 points against one machine. Those VMs were 99% busy: 9,000 packets a second of second copies go through a tunnel on the
 same two cores. With a third core for the network, the gap was 1 point.
 
-1,000 nodes on 58 VMs ran without a fault, but their 3 s steps took 5 to 6 s, and the hot spot's cores were idle enough to set off moves. We did not find the cause.
+1,000 nodes on 58 VMs needed no recovery, but their 3 s steps took 5 to 6 s, and the hot spot's cores were idle enough to set off moves. We did not find the cause.
+The lead may have changed hands twice in those runs: the logs were read while the cluster was being stopped.
 
 ## 13. etcd's growth
 
