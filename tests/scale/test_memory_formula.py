@@ -1,5 +1,6 @@
 """Holds a node's memory to the formula in docs/sizing.md, measured from outside."""
 
+import contextlib
 import os
 import signal
 from pathlib import Path
@@ -45,6 +46,14 @@ def submit(local, folder, partitions, piece_bytes, steps=24):
     return cluster.submit(path, policy="lend", nodes_min=NODES)
 
 
+def vault_of(agent):
+    for child in psutil.Process(agent).children():
+        with contextlib.suppress(psutil.NoSuchProcess):  # The fork server ends with the run.
+            if "lockstep.vault" in child.cmdline():
+                return child.pid
+    raise AssertionError("the node has no vault")
+
+
 @pytest.mark.parametrize(("each", "piece_bytes"), [(1, 24 * MB), (2, 5 * MB), (4, 200_000)])
 def test_memory_stays_within_the_formula_at_the_lag_limit(tmp_path, each, piece_bytes):
     with LocalCluster(tmp_path / "state", NODES, CORES, virtual=True) as local:
@@ -53,8 +62,7 @@ def test_memory_stays_within_the_formula_at_the_lag_limit(tmp_path, each, piece_
         for _ in run.results():
             for name, pid in local.pids().items():
                 if name.startswith("node"):
-                    children = psutil.Process(pid).children()
-                    vault = [c.pid for c in children if "lockstep.vault" in c.cmdline()]
+                    vault = [vault_of(pid)]
                     fixed = max(fixed, sum(map(private_bytes, [pid, *vault])))
                     blocks = max(blocks, arena_bytes(pid))
         assert LAG_LIMIT * each * piece_bytes < blocks <= allowed_for_blocks(each * piece_bytes)
