@@ -96,11 +96,13 @@ class Speedometer:
     """The share of its cores' time that a node's tasks get. A stranger's process lowers it."""
 
     _MEMORY = 0.6  # Per report.
+    # A slow node that ships its work runs only joins, which are too brief to show its speed.
+    _IDLE_MEMORY, _IDLE_BELOW = 0.97, 0.05
     _EVIDENCE_S = 0.05
 
     def __init__(self) -> None:
         self.speed = 1.0
-        self._cost_s = self._wall_s = 0.0
+        self._cost_s = self._wall_s = self._kept_s = 0.0
 
     def add(self, usage: Usage) -> None:
         self._cost_s += usage.cost_s
@@ -109,5 +111,7 @@ class Speedometer:
     def update(self) -> None:
         if self._wall_s >= self._EVIDENCE_S:
             self.speed = min(1.0, max(0.01, self._cost_s / self._wall_s))
-            self._cost_s *= self._MEMORY
-            self._wall_s *= self._MEMORY
+            idle = self._wall_s - self._kept_s < self._IDLE_BELOW * self._kept_s
+            memory = self._IDLE_MEMORY if idle else self._MEMORY
+            self._cost_s *= memory
+            self._wall_s = self._kept_s = self._wall_s * memory
