@@ -53,8 +53,9 @@ of the rest is the kernel copying and clearing pages. Whole runs went from 0.64 
 
 `snapshot-disk` used to ask for 1 GB/s of a disk that takes 5.5, and its probe wrote fresh files, which flatters us.
 It now asks for 15 GB/s, and the limit is the best of three rounds of overwriting four files. By that measure the share
-rose from 0.24 to 0.73, and the goal of 0.9 is missed. The device is then busy 99% of the time, with 16 to 87 requests
-in flight, and three or six streams did no better than two. Plain writers show where the rest goes:
+rose from 0.24 to 0.73 over 20 steps, and one run of 60 steps reached 0.865: the goal of 0.9 is missed. With three
+or six streams, on another VM, it was 0.29–0.70, with the device busy 99% of the time and 16 to 87 requests in flight.
+So two streams stay. Plain writers show where the rest goes:
 
 | | GB/s |
 |---|---|
