@@ -137,6 +137,22 @@ earlier attempt can have published more. Its record counts as having reached tha
 The reverse also happens: nodes act on a credit before it is on their disks. After a power cut and a lost ledger, the record
 forbade a step that was on two machines. A second copy now counts as proof of its credit.
 
+## Results that only a lost ledger had published
+
+A keeper can store a result and miss its commit, while a reader gets it from the other keeper. When that other disk and
+the ledger were then lost, the step was analysed again, and could differ (seed 911788; 3 of 3 tries with real processes).
+Inventories now list stored results beyond the record, and a recovery on a node's record follows their hash chain.
+
+| Option | Outcome |
+|---|---|
+| Pledge their hashes, and compute them again | An impure analysis fails its run, often over a result that nobody saw |
+| Keep them beyond `published` until they have two copies, like adopted steps | Every attempt would need a second starting point for its analysis. Not built. |
+| **Publish them in the recovery, with a lone machine's fallback** | Chosen. Until the rebuild ends they may have one copy, and the simulation's audit allows that only here. |
+
+Pledging remains for a result whose carried state is gone, or whose attempt no record knows. Nothing is taken or pledged
+if a witness lacks the result, its snapshot or its carried state, or if neither keeper has restarted: then nobody has seen it.
+The price is that each recovery reads back the few results that are not published.
+
 ## P5 beyond one run and one fault
 
 Seeded runs mostly end within 30 s of a cut, which excuses them, so widening the judge alone failed 4 of 4,000 seeds. With runs

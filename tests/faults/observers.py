@@ -139,6 +139,7 @@ class LedgerWatch:
         self.published = -1
         self.epoch = 0
         self.witnesses = []  # The disks to ask as well, once the ledger may have forgotten.
+        self.ruined = False  # The trial has destroyed a disk's copies.
         self._run, self._note = run, note
         self._loop = asyncio.new_event_loop()
         self._ledger = open_ledger(url, credential)
@@ -157,7 +158,7 @@ class LedgerWatch:
         self.record = record = msgspec.msgpack.decode(value, type=RunRecord)
         kept = [disks.published(disk, self._run) for disk in self.witnesses]
         # A result that was lost with a lone machine stays pledged, by its hash, until it is back.
-        promised = max([record.published, *record.pledged])
+        promised = max([record.published, *record.pledged]) if self.ruined else record.published
         assert kept or promised >= self.published, "the ledger took a result back"
         self.published = max(self.published, record.published, *kept)
         self._note(h.Frontier(asked_at, self._run, self.published))

@@ -146,7 +146,7 @@ class Trial:
     def ruining(self, node):
         """For damage to all of a node's copies."""
         with self.watches[node].lock:
-            self._ruined_in = self.record.generation
+            self._ruined_in, self.ledger.ruined = self.record.generation, True
             self.watches[node].look_at_copies()
             yield
             self.note(h.Destroyed(now(), node))

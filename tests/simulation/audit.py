@@ -111,10 +111,13 @@ class Audit:
     def _check_step(self, old, record):
         """Nothing is committed before it is on two machines."""
         partitions, keys = range(record.spec.partitions), []
-        if record.saved > old.saved and not record.degraded:
+        if record.saved > old.saved and (not record.degraded or old.phase is Phase.RUNNING):
             keys += [record.key(Kind.PIECE, record.saved, each) for each in partitions]
         if record.published > old.published and not old.degraded:
             keys += [record.key(Kind.CARRY, record.published, each) for each in partitions]
             keys.append(record.key(Kind.RESULT, record.published, 0))
+        # What a forgotten ledger may have published is taken as it is found, with a way back.
+        recalled = self.forgetful and old.phase is not Phase.RUNNING and record.fallback
         for key in keys:
-            assert len(self._machines[key]) > 1, f"{key} was committed with one copy"
+            least = 1 if recalled and old.published < key.step <= record.published else 2
+            assert len(self._machines[key]) >= least, f"{key} was committed with one copy"

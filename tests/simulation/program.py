@@ -43,8 +43,24 @@ def code_of(call):
     return pickle.loads(call.call)
 
 
-def value_of(blob):
+def _load(blob):
     return 0 if blob.form == FORM_NONE else pickle.loads(blob.form)
+
+
+def value_of(blob):
+    value = _load(blob)
+    return value.line if isinstance(value, Packed) else value
+
+
+def receipt_of(blob):
+    return _load(blob).receipt
+
+
+class Packed(NamedTuple):
+    """A result, from which its receipt can be read."""
+
+    line: object
+    receipt: Receipt
 
 
 class Sums(NamedTuple):
@@ -188,4 +204,5 @@ def _pack(step, inputs):
     sums, before = inputs
     state = str(sums.state)
     line = Line(step, state, sums.snapshot.hex(), state, str(sums.parent))
-    return [line, Receipt(step, sums.snapshot, before.hash if before else b"", state.encode())]
+    receipt = Receipt(step, sums.snapshot, before.hash if before else b"", state.encode())
+    return [Packed(line, receipt), receipt]

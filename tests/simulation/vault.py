@@ -4,12 +4,14 @@ from lockstep.protocol import vault as messages
 from lockstep.protocol.control import Disk
 from lockstep.protocol.graph import digest_of
 from lockstep.protocol.record import Copy, Kind, Phase
+from lockstep.protocol.result import Kept
 from lockstep.protocol.vault import Cause, Done, Failed
 from lockstep.vault import rules
 from lockstep.vault.rules import Urgency
 from lockstep.vault.sender import UNREACHABLE_AFTER_S
 from tests.simulation.clock import Process
 from tests.simulation.disk import File
+from tests.simulation.program import receipt_of
 
 _FENCED, _DAMAGED = Failed(Cause.FENCED), Failed(Cause.DAMAGED, "bad disk")
 _UNREACHABLE = Failed(Cause.UNREACHABLE)
@@ -240,10 +242,19 @@ class Vault(Process):
                 keys = [key for key in self.disk.files if key.run == run]
                 copies = [file.copy for key in keys if (file := self._read(key))]
                 damaged = any(key.run == run and not self._obsolete(key) for key in self._damaged)
-                self._answer(request, messages.Surveyed(copies, damaged))
+                self._answer(request, messages.Surveyed(copies, damaged, self._unpublished(kept)))
                 return
             yield self._disk_s()
         self._answer(request, _FENCED)
+
+    def _unpublished(self, kept):
+        keys = [key for key in self.disk.results if key.run == kept.id]
+        return [
+            Kept(key.generation, receipt_of(file.blobs["result"]))
+            for key in keys
+            if key.step > kept.published and key.generation >= kept.attempt
+            if (file := self._read(key))
+        ]
 
     def _unpack(self, request):
         yield self._disk_s()

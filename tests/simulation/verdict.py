@@ -103,7 +103,12 @@ def _drop_second_tries(world, record):
 
 
 def _is_excused(world, record, program):
-    if program.flaw and _FLAWS[program.flaw] in record.error:
+    # A fault can deal the last of its four deaths to the task that is meant to crash.
+    flawed = f"simulation task chunk failed in step {program.flawed_step}, partition 0,"
+    killed = record.error.startswith(flawed) and "its worker was killed" in record.error
+    if program.flaw and (
+        _FLAWS[program.flaw] in record.error or (program.flaw == "crashes" and killed)
+    ):
         return record.published == program.flawed_step - 1
     if redone := _DIFFERS.match(record.error):
         published_alone = (key for key in world.audit.lost if key.run == record.id)

@@ -10,6 +10,7 @@ from lockstep.net.vault_client import Unavailable
 from lockstep.protocol import vault as v
 from lockstep.protocol.bulk import Alive
 from lockstep.protocol.record import Kind, Phase
+from lockstep.protocol.result import Kept, Receipt, Result, hash_of, pack
 from tests.vault.harness import (
     BUNDLE,
     BUNDLE_DIGEST,
@@ -134,3 +135,13 @@ def test_a_keeper_mends_damage(lab, how):
     whole.kill()
     hurt.restart()
     assert all(map(is_served, range(12)))
+
+
+def test_a_survey_lists_the_results_that_a_lost_ledger_may_have_published(lab):
+    node = lab.node()
+    packed = pack(Result(2, b"snapshot", b"previous", b"{}", {"frame": noise(1000)}))
+    for step, generation in ((1, 2), (2, 1), (2, 2)):  # Published, abandoned, and in doubt.
+        node.write(key(step, 0, generation, Kind.RESULT), result=packed)
+    node.keep(1, generation=2, eras=((0, 2),))
+    receipt = Receipt(2, b"snapshot", b"previous", hash_of(packed))
+    assert node.call(v.Survey(RUN, 2)).results == [Kept(2, receipt)]

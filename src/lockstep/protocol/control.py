@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from lockstep.protocol.record import Copy, Key, Mark, Member, RunRecord, Term
-from lockstep.protocol.result import Receipt
+from lockstep.protocol.result import Kept, Receipt
 
 REPORT_EVERY_S = 0.5
 GRANT_VALID_S = 0.5
@@ -127,6 +127,7 @@ class Inventory(Message, frozen=True):
     generation: int
     copies: list[Copy]  # Pieces and carried state, each read back and checked.
     damaged: bool  # It has found a bad copy, so the lack of a copy proves nothing.
+    results: list[Kept] = []
 
 
 class Fatal(Message, frozen=True):

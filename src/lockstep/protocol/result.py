@@ -26,6 +26,26 @@ class Receipt(Struct, frozen=True):
     hash: bytes
 
 
+class Kept(Struct, frozen=True):
+    """A result on a keeper's disk, which its record does not call published."""
+
+    generation: int
+    receipt: Receipt
+
+
+class _Heading(Struct):
+    """The small fields of a `Result`."""
+
+    step: int
+    snapshot: bytes
+    previous: bytes
+
+
+def receipt_of(packed: bytes | memoryview) -> Receipt:
+    heading = msgspec.msgpack.decode(packed, type=_Heading)
+    return Receipt(heading.step, heading.snapshot, heading.previous, hash_of(packed))
+
+
 def hash_of(packed: bytes | memoryview) -> bytes:
     return xxhash.xxh3_128_digest(packed)
 

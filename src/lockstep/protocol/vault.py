@@ -10,6 +10,7 @@ from msgspec import Struct
 from lockstep.protocol.control import Disk
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Copy, Key, Member, RunRecord, Term
+from lockstep.protocol.result import Kept
 
 
 class Message(Struct, tag=True):
@@ -115,6 +116,7 @@ class Read(Message):
 class Surveyed(Message):
     copies: list[Copy]
     damaged: bool
+    results: list[Kept] = []
 
 
 class Unpacked(Message):

@@ -19,6 +19,7 @@ import xxhash
 from lockstep import durable
 from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest
 from lockstep.protocol.record import Key, Kind, RunRecord
+from lockstep.protocol.result import Kept, receipt_of
 from lockstep.vault import rules
 from lockstep.vault.files import DISK_FORMAT, check_format, uncache
 from lockstep.vault.rules import Urgency
@@ -129,6 +130,19 @@ class Archive(Store[Row]):
         with self._lock:
             row = self._select(key)
         return len(row.data) if row else 0
+
+    def unpublished(self, kept: RunRecord) -> list[Kept]:
+        """The results beyond the record that its attempt, or a later one, made. Each is checked."""
+        rows, found = [], []
+        if self._path.exists():
+            with contextlib.suppress(OSError), self._database() as database:
+                query = "SELECT step, generation FROM results WHERE step > ? AND generation >= ?"
+                rows = database.execute(query, (kept.published, kept.attempt)).fetchall()
+        for step, generation in rows:
+            with self._lock, contextlib.suppress(msgspec.DecodeError):
+                if row := self._select(Key(kept.id, step, Kind.RESULT, 0, generation)):
+                    found.append(Kept(generation, receipt_of(memoryview(row.data))))
+        return found
 
     def uncache(self) -> None:
         with self._lock:

@@ -128,6 +128,7 @@ class Run:
                 break
             with contextlib.suppress(Damaged):  # The shelf remembers.
                 self.stores[manifest.key.kind].verify(manifest.key)
+        results = self.archive.unpublished(self.kept) if self.kept else []
         with self.changed:
             if rules.is_fenced(self.latest, generation):
                 respond(FENCED)
@@ -135,7 +136,8 @@ class Run:
                 respond(Failed(Cause.DAMAGED, str(self._keep_error)))
             else:
                 damaged = self.pieces.is_damaged(self.kept) or self.carried.is_damaged(self.kept)
-                respond(Surveyed([manifest.copy for manifest in self._manifests()], damaged))
+                copies = [manifest.copy for manifest in self._manifests()]
+                respond(Surveyed(copies, damaged, results))
 
     def _may_survey(self, generation: int) -> bool:
         if self._keep_error is not None or rules.is_fenced(self.latest, generation):

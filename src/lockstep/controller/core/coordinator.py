@@ -68,6 +68,7 @@ class Coordinator:
         self._stalls = StallWatch()
         self._mender: Mender | None = None
         self._checked = -1  # The roster's changes, when the run's members were last found well.
+        self._recalled = -1  # The attempt of the last record that came from a node.
         self._generation = self._new_generation(now)
         if record.phase.active:
             self._generation.inherited = record.mark
@@ -164,7 +165,7 @@ class Coordinator:
             generation=max(theirs.generation, ours.generation),
         )
         self.accounts = Accounts(record.totals, self._office.unix_offset_s, record.open_core_s)
-        self._mender = None
+        self._mender, self._recalled = None, record.attempt
         plan = structs.replace(record.plan, serial=record.revision + 1)
         record = structs.replace(record, plan=plan)
         if record.phase.active:
@@ -174,7 +175,8 @@ class Coordinator:
     def _new_generation(self, now: float) -> _Generation:
         # The epoch leaps when a node knows of a term that the ledger does not.
         epochs = self._office.term.epoch - self.record.attempt // _GENERATIONS_PER_EPOCH
-        return _Generation(Inquiry(self._roster, epochs >= EPOCH_LEAP, now))
+        recalled = self._recalled == self.record.attempt
+        return _Generation(Inquiry(self._roster, epochs >= EPOCH_LEAP, recalled, now))
 
     def _is_ahead(self, theirs: Mark) -> bool:
         """Whether an earlier leader gave a node a record that the ledger has since lost."""

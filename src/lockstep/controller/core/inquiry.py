@@ -15,9 +15,13 @@ SECOND_OPINION_S = 15.0
 
 
 class Inquiry:
-    def __init__(self, roster: Roster, rebuilt: bool, now: float) -> None:
-        """`rebuilt` says that the ledger has forgotten things since the run last got going."""
+    def __init__(self, roster: Roster, rebuilt: bool, recalled: bool, now: float) -> None:
+        """`rebuilt` says that the ledger has forgotten things since the run last got going.
+
+        `recalled` says that the record is a node's, as it also is after a recent backup.
+        """
         self.rebuilt = rebuilt
+        self._may_be_behind = rebuilt or recalled
         self.hopeless = False  # Every holder has answered, and a piece is missing.
         self._roster = roster
         self._began_at = now
@@ -49,7 +53,7 @@ class Inquiry:
         if unknown or (expected and patient):
             return ""
         silent = self._may_know_better(record, heard)
-        if self.rebuilt and silent:
+        if self.rebuilt and (silent := silent or self._may_have_served(record, heard)):
             return (
                 f"the ledger was lost, and {few(silent)} may know a later state of the run: "
                 "start them, or `lockstep drain` those that are gone for good"
@@ -71,7 +75,8 @@ class Inquiry:
         self, record: RunRecord, heard: Mapping[str, Inventory]
     ) -> recovery.Found | recovery.Missing:
         members = {name: self._roster.up[name].member for name in heard}
-        outcome = recovery.search(record, heard, members)
+        search = recovery.search_beyond if self._may_be_behind else recovery.search
+        outcome = search(record, heard, members)
         gap = outcome.lost if isinstance(outcome, recovery.Found) else outcome
         if gap and alone.may_undo(record, set(gap.silent) - self._roster.draining):
             earlier = recovery.search(alone.undo(record), heard, members)
@@ -89,6 +94,17 @@ class Inquiry:
             if all(name in heard and heard[name].copies for name in pair if name):
                 return []
         return sorted(record.plan.holders - heard.keys() - self._roster.draining)
+
+    def _may_have_served(self, record: RunRecord, heard: Mapping[str, Inventory]) -> list[str]:
+        """Silent keepers, if the analysis got beyond the record and no other can say how far."""
+        for name in heard.keys() & record.keepers:
+            archived = self._roster.up[name].report.disk.archived.get(record.id, -1)
+            if archived >= 0 or heard[name].copies or heard[name].results:
+                return []
+        keys = (copy.key for each in heard.values() for copy in each.copies)
+        if not any(key.kind is Kind.CARRY and key.step > record.published for key in keys):
+            return []
+        return sorted(set(record.keepers) - heard.keys() - self._roster.draining)
 
 
 def describe(record: RunRecord, gap: recovery.Missing) -> str:

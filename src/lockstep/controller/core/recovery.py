@@ -2,11 +2,11 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from msgspec import structs
 
-from lockstep.controller.core import alone
+from lockstep.controller.core import alone, unheard
 from lockstep.protocol.control import Inventory
 from lockstep.protocol.graph import add_digests
 from lockstep.protocol.record import (
@@ -19,6 +19,7 @@ from lockstep.protocol.record import (
     SavedStep,
     pack_indices,
 )
+from lockstep.protocol.result import Kept
 
 
 @dataclass(frozen=True)
@@ -43,9 +44,12 @@ class Found:
     lost: Missing | None  # The run must end before this step, so later ones are not restored.
     latest: bool = False  # No attempt can have come after the one that the record names.
     falls_back: bool = False  # What a lone machine published is lost, and is computed again.
+    results: tuple[Kept, ...] = ()  # A lost ledger may have published them, so this one does.
+    pledged: tuple[Kept, ...] = ()  # The same, but they can only be computed again.
 
     def applied(self, record: RunRecord) -> RunRecord:
         """The record of a new attempt, which has yet to make its second copies."""
+        record = unheard.pledge(unheard.publish(record, self.results), self.pledged)
         record = structs.replace(
             alone.undo(record) if self.falls_back else record,
             attempt=record.generation,
@@ -62,6 +66,18 @@ def search(
 ) -> Found | Missing:
     """`members` are the processes that sent the inventories."""
     return _Search(record, inventories, members).run()
+
+
+def search_beyond(
+    record: RunRecord, inventories: Mapping[str, Inventory], members: Mapping[str, Member]
+) -> Found | Missing:
+    """The same for a record from a node, which may have missed the last results' publication."""
+    outcome = _Search(record, inventories, members).results()
+    if isinstance(outcome, Missing):
+        return outcome
+    results, pledged = outcome
+    found = _Search(unheard.publish(record, results), inventories, members).run(bool(results))
+    return replace(found, results=results, pledged=pledged) if isinstance(found, Found) else found
 
 
 def with_restarts(old: RunRecord, new: RunRecord) -> RunRecord:
@@ -96,8 +112,11 @@ class _Search:
             for copy in inventory.copies:
                 self._holding[copy.key].append(node)
                 self._digests[copy.key] = copy.digest
+            for kept in inventory.results:
+                self._holding[self._result_key(kept)].append(node)
 
-    def run(self) -> Found | Missing:
+    def run(self, has_news: bool = False) -> Found | Missing:
+        """With news, the record has results to publish even if the very next step is lost."""
         record = self._record
         adopted, saved, unsure = self._adopt()
         live = [each for each in record.live if each.step <= record.saved] + adopted
@@ -106,7 +125,7 @@ class _Search:
         gaps = [gap for keys in needed for gap in self._gaps(keys)]
         lost = min((gap for gap in gaps if not gap.silent), key=self._cost, default=None)
         if lost is not None:
-            if lost.step <= record.published + 1:
+            if lost.step <= record.published + (not has_news):
                 return lost
             needed = [keys for keys in needed if keys[0].step < lost.step]
             gaps, unsure = [gap for gap in gaps if gap.step < lost.step], []
@@ -115,6 +134,45 @@ class _Search:
             return (gaps or self._gaps(unsure))[0]
         restores = tuple(map(self._restore, needed))
         return Found(saved, tuple(live), restores, doubts[0] if doubts else None, lost)
+
+    def results(self) -> tuple[tuple[Kept, ...], tuple[Kept, ...]] | Missing:
+        """What readers may have seen: as far as the run can go on from it, and as far as it goes.
+
+        A result is published only once it, its snapshot and its carried state have two copies.
+        """
+        record = self._record
+        if record.degraded or all(self._has_lasted(n, record.attempt) for n in record.keepers):
+            return (), ()  # Keepers serve only what their own records publish.
+        chain: list[Kept] = []
+        stored = (kept for each in self._inventories.values() for kept in each.results)
+        for kept in unheard.chain(record, stored):
+            keys = (self._result_key(kept), *self._basis(kept))
+            if kept.generation == record.attempt and any(map(self._was_single, keys)):
+                break
+            chain.append(kept)
+        pledged: tuple[Kept, ...] = ()
+        while chain:
+            if any(kept.generation != record.attempt for kept in chain):
+                pledged = pledged or tuple(chain)  # Nobody knows that attempt's plan.
+            elif not (gaps := self._gaps(keys := self._basis(chain[-1]))):
+                pieces = (self._digests[key] for key in keys if key.kind is Kind.PIECE)
+                if add_digests(*pieces) == chain[-1].receipt.snapshot:
+                    break
+            elif not any(self._was_single(key, self._seems_whole) for key in keys):
+                if all(gap.silent for gap in gaps):
+                    return gaps[0]
+                pledged = pledged or tuple(chain)
+            chain.pop()
+        return tuple(chain), pledged
+
+    def _result_key(self, kept: Kept) -> Key:
+        return Key(self._record.id, kept.receipt.step, Kind.RESULT, 0, kept.generation)
+
+    def _basis(self, kept: Kept) -> tuple[Key, ...]:
+        """The snapshot that a result was made from, and the carried state after it."""
+        step, made = kept.receipt.step, kept.generation
+        simulated = next((each.generation for each in self._record.live if each.step == step), made)
+        return *self._keys(Kind.PIECE, step, simulated), *self._keys(Kind.CARRY, step, made)
 
     def _cost(self, gap: Missing) -> tuple[int, Kind]:
         """The first result that a gap prevents. A snapshot is named before carried state."""
@@ -176,6 +234,8 @@ class _Search:
 
     def _holders(self, key: Key) -> tuple[str, ...]:
         plan = self._record.plan
+        if key.kind is Kind.RESULT:
+            return self._record.archives
         if not plan.layouts:
             return self._record.keepers  # A checkpoint was uploaded to them.
         names = plan.layout(key.step).holders(key.partition)
@@ -194,7 +254,7 @@ class _Search:
     def _machines(self, names: Iterable[str]) -> int:
         return len({self._members[n].machine if n in self._members else n for n in names})
 
-    def _gaps(self, keys: list[Key]) -> list[Missing]:
+    def _gaps(self, keys: Iterable[Key]) -> list[Missing]:
         return [
             Missing(key.kind, key.step, key.partition, self._holders(key), self._silent(key))
             for key in keys
@@ -221,10 +281,12 @@ class _Search:
 
     def _is_witness(self, name: str, generation: int) -> bool:
         """Whether a node certainly has all that it confirmed: it has not restarted since."""
-        record, inventory = self._record, self._inventories.get(name)
+        return self._has_lasted(name, generation) and not self._inventories[name].damaged
+
+    def _has_lasted(self, name: str, generation: int) -> bool:
+        record = self._record
         return (
-            inventory is not None
-            and not inventory.damaged
+            name in self._inventories
             and self._members[name] == record.plan.member.get(name)
             and record.restarts.get(name, 0) <= generation
         )

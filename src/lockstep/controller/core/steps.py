@@ -75,8 +75,8 @@ class Steps:
             raise Mismatch(f"result {step} does not match its snapshot and the result before")
         if record.pledged.get(step, receipt.hash) != receipt.hash:
             raise Mismatch(
-                f"result {step} was lost with the only machine that had it, and comes out "
-                "differently when it is computed again"
+                f"result {step} was lost with the only machine that had it or the state after it, "
+                "and comes out differently when it is computed again"
             )
         del self._receipts[step]
         pledged = record.pledged | {step: receipt.hash}

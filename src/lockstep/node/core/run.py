@@ -127,7 +127,9 @@ class Run:
         self._held = {copy.key: copy for copy in reply.copies}
         self._surveyed = True
         if self._is_asked():
-            self._announce(Inventory(self.record.id, generation, reply.copies, reply.damaged))
+            self._announce(
+                Inventory(self.record.id, generation, reply.copies, reply.damaged, reply.results)
+            )
         self._proceed(speed, now)
 
     def on_copied(

@@ -1,0 +1,63 @@
+"""A reader sees results whose commits one keeper misses. Then the other and the ledger are lost."""
+
+import dataclasses
+
+import pytest
+
+from lockstep.protocol.record import Kind, Phase
+from tests.simulation import faults
+from tests.simulation.stories import RUN, Story
+from tests.simulation.verdict import judge
+
+
+def _seen_but_unheard(**options):
+    """Returns the story, the deaf keeper, and the other."""
+    story = Story(costs_s=(0.02, 0.02), **options).reach(5)
+    deaf, other = map(story.host, story.record.keepers)
+    story.begin(faults.cut_from_controllers, 1.5, deaf, "in")
+    story.wait(1.2)
+    seen = max(len(reader.lines) for reader in story.readers[RUN]) - 1
+    assert seen > deaf.disk.records[RUN].published
+    story.begin(faults.kill_controllers, 1)
+    return story, deaf, other
+
+
+def _corrupt_carried_state(story, host):
+    published = host.disk.records[RUN].published
+    keys = [key for key in host.disk.files if key.kind is Kind.CARRY and key.step > published]
+    for key in keys:
+        host.disk.files[key] = dataclasses.replace(host.disk.files[key], corrupt=True)
+    story.audit.destroyed(host, keys)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("power_fails", [False, True])
+def test_the_results_that_the_deaf_keeper_stored_stand(seed, power_fails):
+    story, deaf, other = _seen_but_unheard(nodes=2, seed=seed)
+    story.begin(faults.empty_disk, 1, other)
+    story.begin(faults.lose_ledger, 0.5)
+    if power_fails:
+        story.begin(faults.lose_power, 1, deaf)
+    story.finish()
+
+
+@pytest.mark.parametrize("deterministic", [True, False])
+def test_without_their_carried_state_they_come_out_the_same_or_the_run_fails(deterministic):
+    story, deaf, other = _seen_but_unheard(nodes=2, deterministic=deterministic)
+    _corrupt_carried_state(story, deaf)
+    story.begin(faults.empty_disk, 1, other)
+    story.begin(faults.lose_ledger, 0.5)
+    assert judge(story) == []
+    assert story.record.phase is (Phase.FINISHED if deterministic else Phase.FAILED)
+    assert deterministic or "comes out differently" in story.record.error
+
+
+def test_a_result_that_no_keeper_can_have_served_does_not_fail_the_run():
+    story = Story(nodes=2, costs_s=(0.02, 0.02)).reach(5)
+    story.begin(faults.kill_controllers, 2)
+    story.wait(1)
+    for host in story.hosts:
+        assert max(key.step for key in host.disk.results) > story.record.published
+        _corrupt_carried_state(story, host)
+    story.begin(faults.lose_ledger, 0.5)
+    story.finish()
