@@ -153,6 +153,10 @@ Pledging remains for a result whose carried state is gone, or whose attempt no r
 if a witness lacks the result, its snapshot or its carried state, or if neither keeper has restarted: then nobody has seen it.
 The price is that each recovery reads back the few results that are not published.
 
+Random seeds met this once in 4,500, so we drew stories around the one fault pair, half of them with a third fault. Before the
+fix 373 of 1,500 failed. After it 3 did: a run that had lost both copies of a piece failed without the results that were seen.
+It now keeps them, and 0 of 5,000 fail.
+
 ## P5 beyond one run and one fault
 
 Seeded runs mostly end within 30 s of a cut, which excuses them, so widening the judge alone failed 4 of 4,000 seeds. With runs

@@ -52,6 +52,18 @@ def test_without_their_carried_state_they_come_out_the_same_or_the_run_fails(det
     assert deterministic or "comes out differently" in story.record.error
 
 
+def test_a_run_that_has_lost_its_snapshots_too_fails_and_keeps_them():
+    story, deaf, other = _seen_but_unheard(nodes=2)
+    deaf.disk.files.update(
+        {key: dataclasses.replace(file, corrupt=True) for key, file in deaf.disk.files.items()}
+    )
+    story.audit.destroyed(deaf, list(deaf.disk.files))
+    story.begin(faults.empty_disk, 1, other)
+    story.begin(faults.lose_ledger, 0.5)
+    assert judge(story) == []
+    assert "every copy of partition" in story.record.error
+
+
 def test_a_result_that_no_keeper_can_have_served_does_not_fail_the_run():
     story = Story(nodes=2, costs_s=(0.02, 0.02)).reach(5)
     story.begin(faults.kill_controllers, 2)

@@ -260,8 +260,7 @@ class Coordinator:
         found = inquiry.conclude(record, self.audience.nodes, now)
         if isinstance(found, str):
             self.waiting = found
-            lost = bool(found) and inquiry.hopeless
-            return structs.replace(record, phase=Phase.FAILED, error=found) if lost else record
+            return inquiry.fail(record, found) if inquiry.hopeless else record
         self.waiting = self._unready(crew)
         if self.waiting:
             return record

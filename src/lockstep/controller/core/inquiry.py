@@ -3,10 +3,12 @@
 import dataclasses
 from collections.abc import Iterable, Mapping
 
-from lockstep.controller.core import alone, recovery
+from msgspec import structs
+
+from lockstep.controller.core import alone, recovery, unheard
 from lockstep.controller.core.roster import Roster
 from lockstep.protocol.control import Inventory
-from lockstep.protocol.record import Key, Kind, RunRecord
+from lockstep.protocol.record import Key, Kind, Phase, RunRecord
 from lockstep.words import few
 
 INVENTORY_WAIT_S = 2.0
@@ -41,6 +43,7 @@ class Inquiry:
     def conclude(self, record: RunRecord, asked: Iterable[str], now: float) -> recovery.Found | str:
         """Where the run goes on, or else why it cannot yet."""
         roster, patient = self._roster, now < self._began_at + INVENTORY_WAIT_S
+        self.hopeless = False
         if patient and len(self._inventories) < len(record.plan.crew):
             return ""
         heard = {
@@ -70,6 +73,12 @@ class Inquiry:
             if now < self._doubted_at + SECOND_OPINION_S:
                 return describe(record, doubt)
         return dataclasses.replace(self._searched, latest=not silent)
+
+    def fail(self, record: RunRecord, error: str) -> RunRecord:
+        """Ends a hopeless run."""
+        assert isinstance(self._searched, recovery.Missing)
+        record = unheard.publish(record, self._searched.results)
+        return structs.replace(record, phase=Phase.FAILED, error=error)
 
     def _search(
         self, record: RunRecord, heard: Mapping[str, Inventory]

@@ -31,6 +31,7 @@ class Missing:
     partition: int
     holders: tuple[str, ...]
     silent: tuple[str, ...]
+    results: tuple[Kept, ...] = ()  # Readers may have seen them, so a run that fails keeps them.
 
 
 @dataclass(frozen=True)
@@ -77,7 +78,13 @@ def search_beyond(
         return outcome
     results, pledged = outcome
     found = _Search(unheard.publish(record, results), inventories, members).run(bool(results))
-    return replace(found, results=results, pledged=pledged) if isinstance(found, Found) else found
+    if isinstance(found, Found):
+        return replace(found, results=results, pledged=pledged)
+    if not found.silent and pledged and all(each.generation == record.attempt for each in pledged):
+        last = _Search(unheard.publish(record, pledged), inventories, members).run()
+        if isinstance(last, Missing) and not last.silent:
+            return replace(last, results=pledged)
+    return replace(found, results=results)
 
 
 def with_restarts(old: RunRecord, new: RunRecord) -> RunRecord:
