@@ -56,7 +56,6 @@ class Called(Message):
 
 class Unfolded(Message):
     graph: Graph
-    wall_s: float = 1.0
 
 
 class Span(Struct, array_like=True, gc=False):

@@ -83,9 +83,9 @@ class Worker(context.Context):
             return self._serve(request)
         if isinstance(request, work.Unfold):
             where = (request.side, request.step, request.partition)
-            began = time.monotonic()
-            graph = execute.unfold_piece(self._heap, self._program, *where, request.piece)
-            return work.Unfolded(graph, time.monotonic() - began)
+            return work.Unfolded(
+                execute.unfold_piece(self._heap, self._program, *where, request.piece)
+            )
         if request.cpus is None:
             return self._call(request)
         with self._widened(request.cpus):

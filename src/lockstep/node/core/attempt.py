@@ -123,7 +123,6 @@ class Attempt:
             assert isinstance(item, Unfolding)
             pipeline = self.pipelines[item.lane.side]
             stage = pipeline.stages[item.step]
-            pipeline.unfolder.on_unfolded(reply)
             pipeline.add(stage, item.partition, reply.graph, item.piece)
             at = (item.step, item.partition)
             if pipeline is self.analysis and at in self._carries:
@@ -218,11 +217,13 @@ class Attempt:
         if step >= self.simulation.next_step:
             self._pieces[step, partition] = piece
         elif step in self.simulation.stages and self._owns(step, partition):
-            self.simulation.unfolder.add(Unfolding(self.simulation.lane, step, partition, piece))
+            lane = self.simulation.lane
+            lane.push(Unfolding(lane, step, partition, piece))
 
     def _analyse(self, step: int, partition: int, piece: Blobs) -> None:
         if step in self.analysis.stages and self._owns(step, partition):
-            self.analysis.unfolder.add(Unfolding(self.analysis.lane, step, partition, piece))
+            lane = self.analysis.lane
+            lane.push(Unfolding(lane, step, partition, piece))
 
     def _carry(self, step: int, partition: int, blobs: Blobs) -> None:
         stage = self.analysis.stages.get(step)

@@ -5,7 +5,6 @@ import math
 from lockstep.node.core.costs import Tally
 from lockstep.node.core.flow import Flow, Part
 from lockstep.node.core.lane import Lane, OwnTask
-from lockstep.node.core.unfolder import Unfolder
 from lockstep.protocol.control import Gauge, Work
 from lockstep.protocol.graph import Blob, Graph, add_digests
 from lockstep.protocol.record import Layout
@@ -47,7 +46,6 @@ class Pipeline:
         self.lane = lane
         self.stages: dict[int, Stage] = {}  # In step order.
         self.next_step = first_step  # The first that is not open yet.
-        self.unfolder = Unfolder(lane)
         self._here = here
         self._shifts = shifts
         self._predictor = lane.predictor
