@@ -81,3 +81,24 @@ round of 4 ms is nearly a barrier. On 2 × 6 cores an agent then wakes 11 times 
 
 So fewer wake-ups do not repay later halos. Two things would help, and neither is built: workers that send halos themselves, which needs
 TLS sessions in processes that run user code, and a row that passes from one program's worker to the other's without the agent.
+
+### The step boundary
+
+On 2 × 16 cores all 64 graphs of a node unfold together, and a trace shows every core waiting about 60 ms of a 0.8 s step
+while the agent decodes and posts them one by one. We tried unfolding only as many at once as the agent can post, so that the other cores would
+run analysis meanwhile (e7a60f1). Quick runs on a quiet VM, without and with it:
+
+| | Ring, 1 ms | 26 neighbours, 5 ms | 26 neighbours, 1 ms |
+|---|---|---|---|
+| 2 × 16 | 0.827, 0.821 → 0.833, 0.841 | 0.854 → 0.856 | 0.656, 0.662 → 0.650, 0.655 |
+| 4 × 6 | 0.844 → 0.836 | 0.857 → 0.825 | 0.634 → 0.625 |
+
+It was taken out. The likely reason is that the analysis is needed to fill the waits for halos too, and there is only a fifth of it.
+Unrolling `repeat` on the board, from one template, would shorten the boundary itself.
+
+A longer wait before a worker gives its row back (5 ms), or a shorter one for parcels (0.2 ms), changed nothing on a small MD run (0.50 to 0.51).
+
+## What review found
+
+- An extent that was lent to a broken board was dropped at once, though a worker could still write to it. The arena could have given it to another run.
+- A task kept the blocks that it only waited for (`after=`), which defeats the usual reason for such a dependence.
