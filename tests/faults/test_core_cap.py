@@ -11,6 +11,7 @@ from tests.faults.meddler import Meddler
 from tests.faults.trial import Trial
 from tests.promises import checkers
 from tests.promises import history as h
+from tests.waiting import eventually
 
 pytestmark = pytest.mark.sandboxed
 
@@ -37,7 +38,9 @@ def test_threads_that_a_task_forces_are_caught(tmp_path):
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="two nodes need two cores")
 def test_a_restarted_agent_waits_for_workers_that_live_on(tmp_path):
     os.environ["DOT_OUTLIVES_AGENT"] = str(flag := tmp_path / "outlive")
-    shape = Shape("sqlite", nodes=2, cores=1, cpus=tuple(free_cpus()[:2]))
+    # With none, the cores would be virtual, and have no locks.
+    cpus = eventually(free_cpus, holds=lambda free: len(free) >= 2)
+    shape = Shape("sqlite", nodes=2, cores=1, cpus=tuple(cpus[:2]))
     with Trial(Lab(tmp_path, shape), "dot") as trial:
         watch = trial.watches["n0"]
         flag.mkdir()
