@@ -184,3 +184,13 @@ publishes every step that has a credit, and 6 of 6 tries passed. It costs up to 
 
 A cancel or a failure cannot wait, so the run is searched like one whose holder has restarted. Resuming and pausing it would
 have needed no new state, but hangs on the very program that was cancelled for hanging.
+
+## A keeper that believed itself complete
+
+Seed 2001844: results that were lost with a lone machine were published again by a later generation. A keeper that had been
+off meanwhile still had the old rows, and its mark "complete up to here" covered them, so it never fetched the new ones. They had one copy
+until a read or the daily check noticed. The mark is now checked against both ends of each era whenever the eras change.
+
+Two seeds of the same 20,000 were left. In 2001932 a 6 s task starts on a node that is 10 times slow, and so outlasts P5's 30 s.
+In 2012290 a one-way cut separates the only two machines, with two nodes each. No step can be saved meanwhile in any case,
+but the leader sets one node aside after another, and makes a recovery every 3 s until the cut heals.

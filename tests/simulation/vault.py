@@ -295,14 +295,20 @@ class Vault(Process):
                     self.spawn(self._take(file, latest.generation))
 
     def _archived(self, record):
-        step = self._complete.get(record.id, record.first_result - 1)
+        step = min(self._complete.get(record.id, -1), record.published)
+        step = rules.still_complete(record, step, self.disk.results.__contains__)
+        step = max(step, record.first_result - 1)
         while step < record.published and self._read(rules.result_key(record, step + 1)):
             step += 1
         self._complete[record.id] = step
         return step
 
     def _state(self):
-        archived = {record.id: self._archived(record) for record in self._kept_here()}
+        archived = {
+            record.id: self._archived(record)
+            for record in self._kept_here()
+            if record.phase is not Phase.QUEUED or record.id in self.disk.bundles
+        }
         return Disk(1 << 50, self._host.drive.room < Urgency.LATER, archived=archived)
 
     def _tick(self):

@@ -145,3 +145,23 @@ def test_a_survey_lists_the_results_that_a_lost_ledger_may_have_published(lab):
     node.keep(1, generation=2, eras=((0, 2),))
     receipt = Receipt(2, b"snapshot", b"previous", hash_of(packed))
     assert node.call(v.Survey(RUN, 2)).results == [Kept(2, receipt)]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_keeper_fetches_results_that_a_later_generation_published_again(lab, restarts):
+    stale, other = lab.node(), lab.node()
+    for step in range(4):
+        stale.write_result(step, 1)
+        other.write_result(step, 1 if step < 2 else 2)
+    stale.keep(3, nodes=(stale, other))
+    until(lambda: stale.disk.archived == {RUN: 3})
+    stale.write_result(4, 1)  # Which also stores how far it is complete.
+    if restarts:
+        stale.restart()
+    again = {"generation": 2, "eras": ((0, 1), (2, 2)), "nodes": (stale, other)}
+    stale.keep(3, **again)
+    until(lambda: stale.disk.archived == {RUN: 1})
+    other.keep(3, **again)
+    until(lambda: stale.disk.archived == {RUN: 3})
+    other.kill()
+    assert follow(stale, 2, 2) == [packed_result(2, 2), packed_result(3, 2)]

@@ -83,6 +83,7 @@ class Archive(Store[Row]):
         self._lock = threading.RLock()
         self._connection: sqlite3.Connection | None = None
         self._progress_read = False
+        self._eras: tuple[tuple[int, int], ...] = ()  # For which `complete` is known to hold.
         self._used_at = 0.0
         self._shared: weakref.WeakValueDictionary[Key, Row] = weakref.WeakValueDictionary()
         self._recent: deque[Row] = deque(maxlen=8)  # Viewers all ask for the newest steps.
@@ -168,6 +169,10 @@ class Archive(Store[Row]):
             if not self._progress_read and self._path.exists():
                 with self._database():
                     pass
+            self.complete = min(self.complete, kept.published)
+            if kept.eras != self._eras:
+                self.complete = rules.still_complete(kept, self.complete, self._has_row)
+                self._eras = kept.eras
             self.complete = max(self.complete, kept.first_result - 1)
             while self.complete < kept.published:
                 gaps, last = self.gaps(kept, self.complete + 1)
@@ -209,6 +214,11 @@ class Archive(Store[Row]):
         self._shared[row.manifest.key] = row
         if len(row.data) <= CHUNK_BYTES:
             self._recent.append(row)
+
+    def _has_row(self, key: Key) -> bool:
+        with self._database() as database:
+            query = "SELECT 1 FROM results WHERE step = ? AND generation = ?"
+            return database.execute(query, _row_id(key)).fetchone() is not None
 
     def _select(self, key: Key) -> Row | None:
         row = None

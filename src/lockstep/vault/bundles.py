@@ -53,6 +53,10 @@ class Bundles:
         """Like `has`, without reading the file."""
         return digest in self._checked
 
+    def exists(self, digest: bytes) -> bool:
+        """Unlike `has`, it never reads the file."""
+        return self._zip(digest).exists()
+
     def has(self, digest: bytes) -> bool:
         if digest not in self._checked:
             with contextlib.suppress(OSError):

@@ -1,5 +1,6 @@
 """The vault's decisions, as pure functions of a run's record. `None` is a run not yet known."""
 
+from collections.abc import Callable
 from enum import IntEnum
 
 from lockstep.protocol.record import Key, Kind, Phase, RunRecord
@@ -50,6 +51,20 @@ def result_key(kept: RunRecord | None, step: int) -> Key | None:
         return None
     generation = kept.era(step)
     return None if generation is None else Key(kept.id, step, Kind.RESULT, 0, generation)
+
+
+def still_complete(kept: RunRecord, complete: int, holds: Callable[[Key], bool]) -> int:
+    """How much is left of a run of results without gaps, under a record with other eras.
+
+    Results that were lost with a lone machine are published again, by a later generation.
+    """
+    ends = [first - 1 for first, _ in kept.eras[1:]] + [complete]
+    for (first, _), end in zip(kept.eras, ends, strict=False):
+        first, last = max(first, kept.first_result), min(end, complete)
+        keys = [result_key(kept, step) for step in {first, last} if first <= last]
+        if not all(key and holds(key) for key in keys):
+            return first - 1
+    return complete
 
 
 def may_serve(kept: RunRecord | None, key: Key) -> bool:

@@ -71,6 +71,14 @@ class Run:
         kept = self.kept
         return kept is not None and self._node in kept.keepers and not rules.is_deleted(kept)
 
+    @property
+    def is_in_place(self) -> bool:
+        """Whether it is a keeper. For a queued run, that counts only once the program is here."""
+        kept = self.kept
+        if kept is None or not self.is_keeper:
+            return False
+        return kept.phase is not Phase.QUEUED or self.bundles.exists(kept.spec.bundle)
+
     def rotten(self) -> list[Key]:
         """A stopped run's copies that were found bad here. A running run recovers instead."""
         kept = self.kept

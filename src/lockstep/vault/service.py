@@ -186,7 +186,7 @@ class Service:
             space.full,
             round(space.writing.read(), 2),
             round(self._outlet.sending.read(), 2),
-            {run.id: run.archive.complete for run in self._disk.runs() if run.is_keeper},
+            {run.id: run.archive.complete for run in self._disk.runs() if run.is_in_place},
             tuple(run.id for run in self._disk.runs() if run.latest is None),
         )
 

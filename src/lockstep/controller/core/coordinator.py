@@ -199,7 +199,7 @@ class Coordinator:
     def _next(self, now: float) -> RunRecord:
         match self.record.phase:
             case Phase.QUEUED:
-                return self._admit(self.record)
+                return self._admit(self.record, now)
             case Phase.RECOVERING:
                 return self._end_if_done(self.record) or self._recover(self.record, now)
             case Phase.RUNNING:
@@ -217,9 +217,11 @@ class Coordinator:
             return self._mender.begin(self._next_generation(record), now)
         return self._mender.advance(record, self._generation.inquiry, self.audience.nodes, now)
 
-    def _admit(self, record: RunRecord) -> RunRecord:
+    def _admit(self, record: RunRecord, now: float) -> RunRecord:
         if not self.crew:
-            return record
+            # Snapshots stay where they are until it starts, but a program alone can move.
+            movable = record.saved < 0 and not self._roster.warming_up(now)
+            return keeping.tend(record, self._roster, self.planner, now) if movable else record
         if error := queueing.refusal(record, list(self._roster.up.values())):
             return structs.replace(record, phase=Phase.FAILED, error=f"the run cannot fit: {error}")
         self.accounts.reset()

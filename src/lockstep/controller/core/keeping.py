@@ -20,7 +20,7 @@ def release(record: RunRecord, roster: Roster) -> RunRecord:
 
 
 def tend(record: RunRecord, roster: Roster, planner: Planner, now: float) -> RunRecord:
-    """Replaces a stopped run's keeper that is draining, or has been away for long."""
+    """Replaces an idle run's keeper that is draining, or has been away for long."""
     absent = [name for name in record.keepers if name not in roster.up]
     if any(roster.absent_s(name, now) < GRACE_S for name in absent):
         return planner.amend(record)  # The other may be looking for results, at old addresses.
@@ -41,6 +41,10 @@ def needs(record: RunRecord, roster: Roster, node: str) -> bool:
         node in record.plan.holders and (record.phase.active or record.saved >= 0)
     ):
         return True
+    if record.phase is Phase.QUEUED and node in record.archives:
+        keepers = map(roster.up.get, record.keepers)
+        if not all(each and record.id in each.report.disk.archived for each in keepers):
+            return True  # Its successor is still fetching the program.
     behind = LAG_STEPS_MAX if record.phase.active else 0  # Reports trail the record.
     return node in record.archives and _archived(record, roster) < record.published - behind
 
