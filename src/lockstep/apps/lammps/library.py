@@ -62,6 +62,9 @@ def instance(variables: Mapping[str, str], threads: int) -> Iterator[Any]:
         arguments += ["-var", name, value]
     with tempfile.TemporaryDirectory(prefix="lockstep-lammps-") as folder, contextlib.chdir(folder):
         lammps = module.lammps(cmdargs=arguments)
+        # MPICH removes this only in MPI_Finalize, which a worker never reaches. It stays mapped.
+        for segment in Path("/dev/shm").glob(f"mpich_shm_{os.getpid():x}_*"):
+            segment.unlink(missing_ok=True)
         try:
             if lammps.has_package("OPENMP"):
                 lammps.command(f"package omp {threads}")
