@@ -73,10 +73,10 @@ round of 4 ms is nearly a barrier. On 2 × 6 cores an agent then wakes 11 times 
 | Design (26 neighbours, 1 ms, 2 × 6; runs that should agree differ by 0.03) | Efficiency |
 |---|---|
 | Blocks gather for 1 ms, or until few tasks are ready | 0.704, 0.707 |
-| Imports addressed by source and looked up natively (c865e65) | 0.717 |
+| Imports addressed by source and looked up natively (048c53c) | 0.717 |
 | **Blocks gather for 1 ms, or until a core has no next task** | 0.716 |
 | The same with 4 ms | 0.728, 0.678, 0.684: the two nodes fall out of phase, and take turns |
-| Also hold them while another short task is about to end (4d8e4d2), for 1, 2 or 3 ms | 0.684, 0.686, 0.580 |
+| Also hold them while another short task is about to end (5d0f402), for 1, 2 or 3 ms | 0.684, 0.686, 0.580 |
 | Wait 0.5 to 2 ms for a task before lending the core | 0.705 to 0.719 |
 
 So fewer wake-ups do not repay later halos. Two things would help, and neither is built: workers that send halos themselves, which needs
