@@ -64,7 +64,8 @@ def test_a_runs_life_from_the_command_line(cli, run_file, tmp_path):
         assert second.costs(tmp_path / "costs.jsonl") == [0, 1]
         assert complete_run(click.Context(main), None, "sec") == [second.id]
         talker = lockstep.connect().submit(TALKER)
-        assert [line for _, line in talker.logs(follow=True)] == ["step 0", "step 1"]
+        printed = [line for _, line in talker.logs(follow=True)]
+        assert sorted(printed) == ["step 0", "step 1"]  # Both may unfold at once.
         talker.delete()
         assert f"results of run {run}" in cli("fetch", second.id, out, code=1)
         cli("delete", run)
