@@ -91,3 +91,9 @@ at 8–12 core-ms to 111–312 at 3–7.5. Bulk needs more than a core, so it en
 behind a slow disk. The sender reads `TCP_INFO` instead, and gives up when data or probes have gone
 unacknowledged for 4 s. A receiver without space never blocks a stream: it answers "full", and the
 sender offers again, so the oldest step can pass later ones.
+
+## Lanes overtake each other
+
+With several lanes, steps no longer arrive in order. On a nearly full disk, steps 2 and 3 could take the room that step 1 would need
+once it was the oldest, and the run then waited for space for ever. An existing test caught it, in 15 of 96 runs on an overloaded machine.
+A later step now also leaves room for each earlier one that has not come: 0 of 96. Sending in step order would have cost the overlap between steps.

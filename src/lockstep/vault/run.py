@@ -92,7 +92,7 @@ class Run:
                 if self.latest is None or self.latest.plan.serial != record.plan.serial:
                     self._step_bytes = rules.step_bytes(record, self._node)
                 fences = self.latest is None or rules.is_fenced(record, self.latest.generation)
-                self.latest = record
+                self.latest, self.pieces.oldest_step = record, record.published + 1
                 if fences:
                     self.changed.notify_all()
         self.claim_space()

@@ -4,6 +4,7 @@ import bisect
 import contextlib
 import itertools
 import logging
+import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -55,6 +56,7 @@ class Shelf(Store[SegmentSlot]):
         self._spares: list[_Spare] = []  # Smallest first.
         self._numbers = itertools.count(1)
         self._serial = 0
+        self.oldest_step = sys.maxsize  # That is not published. Unknown until a record comes.
         self._unreadable: list[Path] = []  # Kept, so that a restart finds the damage again.
         self._suspect_through: int | None = None  # The last step that they can have held.
 
@@ -181,7 +183,13 @@ class Shelf(Store[SegmentSlot]):
         needed = capacity - segment.capacity
         if urgency is Urgency.LATER:
             # The oldest step may turn out as large, and the headroom does not know that yet.
-            needed += max(0, self._group_bytes(group) + capacity - segment.end - self.step_bytes)
+            size = self._group_bytes(group) + capacity - segment.end
+            needed += max(0, size - self.step_bytes)
+            # Lanes overtake each other, and a step that comes late must still fit.
+            with self._lock:
+                present = {each.step for each in self._groups}
+            overtaken = set(range(self.oldest_step + 1, group.step)) - present
+            needed += len(overtaken) * max(size, self.step_bytes)
         with self._space.taking(needed, urgency):
             segment.grow(capacity)
 
