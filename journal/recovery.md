@@ -194,3 +194,9 @@ until a read or the daily check noticed. The mark is now checked against both en
 Two seeds of the same 20,000 were left. In 2001932 a 6 s task starts on a node that is 10 times slow, and so outlasts P5's 30 s.
 In 2012290 a one-way cut separates the only two machines, with two nodes each. No step can be saved meanwhile in any case,
 but the leader sets one node aside after another, and makes a recovery every 3 s until the cut heals.
+
+## Old damage disqualified a witness
+
+A node that came back with unreadable files called itself damaged for the next eight steps, so its lack of a piece proved nothing. When its partner
+then went silent, the run waited over a step that had never been saved. A fault test hit this in two full runs of five. Such files are older than
+the process, so they hold nothing that it confirmed, just as with an empty disk. They no longer count against a witness. The simulated vault does not model them.

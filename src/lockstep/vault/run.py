@@ -145,7 +145,8 @@ class Run:
             else:
                 damaged = self.pieces.is_damaged(self.kept) or self.carried.is_damaged(self.kept)
                 copies = [manifest.copy for manifest in self._manifests()]
-                respond(Surveyed(copies, damaged, results))
+                bad = any(each.has_bad_copies(self.kept) for each in (self.pieces, self.carried))
+                respond(Surveyed(copies, damaged, results, damaged and not bad))
 
     def _may_survey(self, generation: int) -> bool:
         if self._keep_error is not None or rules.is_fenced(self.latest, generation):

@@ -129,8 +129,12 @@ class Shelf(Store[SegmentSlot]):
             return [e.manifest for each in self._needed(kept) for e in each.entries.values()]
 
     def is_damaged(self, kept: RunRecord | None) -> bool:
+        return bool(self._unreadable) or self.has_bad_copies(kept)
+
+    def has_bad_copies(self, kept: RunRecord | None) -> bool:
+        """Leaves out the files that were unreadable at the start."""
         with self._lock:
-            return bool(self._unreadable) or any(each.damaged for each in self._needed(kept))
+            return any(each.damaged for each in self._needed(kept))
 
     def dropped(self, kept: RunRecord) -> list[Key]:
         """The copies that were bad when read, and are still needed."""

@@ -288,7 +288,10 @@ class _Search:
 
     def _is_witness(self, name: str, generation: int) -> bool:
         """Whether a node certainly has all that it confirmed: it has not restarted since."""
-        return self._has_lasted(name, generation) and not self._inventories[name].damaged
+        if not self._has_lasted(name, generation):
+            return False
+        inventory = self._inventories[name]
+        return not inventory.damaged or inventory.inherited
 
     def _has_lasted(self, name: str, generation: int) -> bool:
         record = self._record

@@ -127,9 +127,8 @@ class Run:
         self._held = {copy.key: copy for copy in reply.copies}
         self._surveyed = True
         if self._is_asked():
-            self._announce(
-                Inventory(self.record.id, generation, reply.copies, reply.damaged, reply.results)
-            )
+            found = (reply.copies, reply.damaged, reply.results, reply.inherited)
+            self._announce(Inventory(self.record.id, generation, *found))
         self._proceed(speed, now)
 
     def on_copied(
