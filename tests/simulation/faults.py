@@ -239,7 +239,7 @@ def jump_clock(world, lasts_s):
 
 def _replace_disk(world, host, disk):
     old, host.disk = host.disk, disk
-    kept = disk.files | disk.results
+    kept = {key for key, file in (disk.files | disk.results).items() if not file.corrupt}
     world.audit.destroyed(host, [key for key in old.files | old.results if key not in kept])
 
 
