@@ -191,12 +191,30 @@ Seed 2001844: results that were lost with a lone machine were published again by
 off meanwhile still had the old rows, and its mark "complete up to here" covered them, so it never fetched the new ones. They had one copy
 until a read or the daily check noticed. The mark is now checked against both ends of each era whenever the eras change.
 
-Two seeds of the same 20,000 were left. In 2001932 a 6 s task starts on a node that is 10 times slow, and so outlasts P5's 30 s.
-In 2012290 a one-way cut separates the only two machines, with two nodes each. No step can be saved meanwhile in any case,
-but the leader sets one node aside after another, and makes a recovery every 3 s until the cut heals.
+## Two machines that take turns
+
+Seed 2012290 cuts the only two machines apart, with two nodes each. A node that was set aside came back as soon as its peer was out
+too, on the theory that the peer was the culprit. So the four took turns, with a recovery every 3 s. Links fail by machine, so the node now
+probes another on its peer's machine, and comes back unprobed only if that machine has none left. 51 recoveries became 5.
 
 ## Old damage disqualified a witness
 
 A node that came back with unreadable files called itself damaged for the next eight steps, so its lack of a piece proved nothing. When its partner
 then went silent, the run waited over a step that had never been saved. A fault test hit this in two full runs of five. Such files are older than
-the process, so they hold nothing that it confirmed, just as with an empty disk. They no longer count against a witness. The simulated vault does not model them.
+the process, so they hold nothing that it confirmed, just as with an empty disk. They no longer count against a witness.
+
+## Three things that a search forgot
+
+Each showed once in 20,000 seeds, and each was first guessed to be one of the documented assumptions. None was.
+Printing every search's inputs and outcome found them in minutes, where the story alone had not.
+
+| Seed | What happened | Now |
+|---|---|---|
+| 4012650 | A step was adopted because an emptied disk might have had its second copy. That node was then no holder, so the next recovery did not ask about it, found only witnesses, and simulated the saved step again. | The record names every node that may have had a copy, not only those that may have one. |
+| 4013016 | Both holders' copies were corrupt, and the run failed. The partition was moving, and its silent next owner had a third copy. | The next owner is waited for, like a holder. |
+| 3008106 | A lone machine published an adopted step, and its disk was rolled back. The returning machine proved the step unsaved, so it was simulated again, although its pieces were there and readers had its result. | A step with a pledged result stays as long as its pieces do. |
+
+Keeping every adopted step for good would have hidden the first, but not its twin: with the one known holder silent, the step was still taken for unsaved.
+
+Seeds drawn from only the disk, cancel and cut faults found one error in the test: a disk image that held a corrupt copy replaced a good one,
+and the checker was not told that the copy was destroyed.

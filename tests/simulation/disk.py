@@ -21,6 +21,7 @@ class Disk:
     files: dict = field(default_factory=dict)  # Pieces and carried state, by key.
     results: dict = field(default_factory=dict)
     bundles: set = field(default_factory=set)
+    unreadable: bool = False  # It has files so ruined that nothing says what they held.
 
     def image(self):
         held = {name: getattr(self, name).copy() for name in ("records", "files", "results")}

@@ -1,11 +1,16 @@
 """A second fault strikes before the copies that the first one cost have been made again."""
 
+import dataclasses
+
 import pytest
 
+from lockstep.controller.core.inquiry import SECOND_OPINION_S
 from lockstep.protocol import client
 from lockstep.protocol.control import Broken
 from lockstep.protocol.record import Kind, Phase
 from lockstep.vault.rules import Urgency
+from tests.promises.checkers import saved_snapshots
+from tests.promises.history import Stored, of
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
 from tests.simulation.verdict import judge
@@ -13,6 +18,11 @@ from tests.simulation.verdict import judge
 
 def steps_on(host):
     return {key.step for key in host.disk.files if key.kind is Kind.PIECE}
+
+
+def break_attempt(story, host):
+    host.agent.node._tell_leader(Broken(RUN, story.record.generation, cause="lost a worker"))
+    host.agent.wake()
 
 
 def adopting_an_unsaved_step():
@@ -131,8 +141,7 @@ def test_an_attempt_that_breaks_by_itself_is_redone_and_no_node_is_set_aside():
     story = Story().reach(2)
     host = story.hosts[1]
     for _ in range(4):
-        host.agent.node._tell_leader(Broken(RUN, story.record.generation, cause="lost a worker"))
-        host.agent.wake()
+        break_attempt(story, host)
         story.recover()
         assert host.name in story.record.plan.owners
     story.finish()
@@ -151,3 +160,95 @@ def test_work_that_is_lost_together_with_the_leader_counts_as_repeated():
     alone_s = repeated_s()
     assert alone_s > 16
     assert 0.75 * alone_s < repeated_s(faults.kill_leader) < 1.25 * alone_s
+
+
+def test_a_step_that_an_emptied_disk_helped_to_save_outlasts_a_second_recovery():
+    """By then that node is no holder, and all that are can testify that they never had it."""
+    story = Story(nodes=4, partitions=1, costs_s=(0.4, 0.1)).reach(3)
+    survivor, emptied = story.holders()
+    story.spawn(story.request(client.Drain(emptied.name)))
+    story.run_until(lambda: story.leader.core.leader.roster.draining, every_s=0.001)
+    story.begin(faults.kill_controllers, 3)
+    story.wait(2)
+    unheard = max(each.step for each in saved_snapshots(story.history))
+    assert unheard > story.record.saved and unheard in steps_on(emptied)
+    story.begin(faults.empty_disk, 0, emptied)
+    for host in story.hosts:
+        host.drive.room = Urgency.ESSENTIAL
+    story.recover()
+    assert story.record.reach == unheard and emptied.name not in story.record.plan.holders
+    break_attempt(story, survivor)
+    story.recover()
+    assert story.record.reach == unheard
+    for host in story.hosts:
+        host.drive.room = Urgency.LATER
+    story.finish()
+
+
+def test_the_copy_that_a_move_made_is_waited_for_when_both_holders_lose_theirs():
+    story = Story(nodes=4, partitions=1).reach(3)
+    holders = story.holders()
+    for host in holders:
+        story.spawn(story.request(client.Drain(host.name)))
+    story.run_until(lambda: story.holders()[0] not in holders)
+    heir, moved = story.holders()[0], story.record.plan.layouts[-1].first_step - 1
+    story.run_until(lambda: story.record.published == moved - 1 and moved in steps_on(heir))
+    story.begin(faults.lose_power, 20, heir)
+    for host in holders:
+        key = story.record.key(Kind.PIECE, moved, 0)
+        host.disk.files[key] = dataclasses.replace(host.disk.files[key], corrupt=True)
+        story.audit.destroyed(host, [key])
+    break_attempt(story, holders[0])
+    story.wait(15)
+    assert story.reason.startswith(f"waiting for {heir.name}"), story.reason
+    story.finish()
+
+
+def test_a_step_that_a_lone_machine_published_is_not_simulated_again_though_it_was_never_saved():
+    story = Story(nodes=2, costs_s=(0.4, 0.1), deterministic=True).reach(3)
+    last, other = story.holders()
+    other.drive.room = Urgency.ESSENTIAL
+    story.wait(3)
+    image, saved = last.disk.image(), story.record.saved
+    story.begin(faults.cut_from_all, 12, other, "both")
+    story.reach(saved + 1)
+    first = story.record.live[-1]
+    story.begin(faults.old_disk, 15, last, image)  # The other is back first, as a witness.
+    story.wait(20)
+    other.drive.room = Urgency.LATER
+    story.finish()
+    stored = (each for each in of(story.history, Stored) if each.step == first.step)
+    assert {each.generation for each in stored} == {first.generation}
+
+
+def test_files_that_were_ruined_before_a_process_began_do_not_discredit_it():
+    story = Story(nodes=2, costs_s=(0.4, 0.1)).reach(3)
+    witness, silent = story.hosts
+    witness.disk.unreadable = True
+    story.begin(faults.kill_node, 0, witness)
+    story.recover()
+    story.add_node("machine-2", 0)
+    story.reach(story.record.reach + 2)
+    witness.drive.room = Urgency.ESSENTIAL
+    story.wait(3)
+    story.begin(faults.lose_power, 1000, silent)
+    witness.drive.room = Urgency.LATER
+    began_at = story.clock.now
+    story.recover()
+    assert story.clock.now - began_at < SECOND_OPINION_S
+    story.reach(29)
+
+
+def test_a_node_stays_aside_while_it_cannot_reach_the_machine_of_its_peer():
+    """Otherwise the nodes of two machines take turns, with a recovery for each."""
+    story = Story(nodes=2, steps=60)
+    for machine in story.machines:
+        story.add_node(machine, 2)
+    story.reach(3).begin(faults.cut_from_peer, 20, *story.machines)
+    roster = story.leader.core.leader.roster
+    roster.nodes["node-0"].cut_from, roster.nodes["node-1"].cut_from = "node-1", "node-2"
+    roster.drain(())
+    story.wait(2)
+    assert not {"node-0", "node-1"} & roster.up.keys()
+    story.finish()
+    assert len(roster.up) == 4

@@ -81,7 +81,7 @@ def test_a_seed_replays_under_any_hash_seed():
     assert len(outputs) == 1
 
 
-@pytest.mark.parametrize("seed", [102120, 108358, 203636, 216978])
+@pytest.mark.parametrize("seed", [102120, 108358, 203636, 216978, 2012290, 3008106, 4012650])
 def test_seeds_that_once_failed(seed):
     assert play(seed)[1] == []
 

@@ -242,7 +242,8 @@ class Vault(Process):
                 keys = [key for key in self.disk.files if key.run == run]
                 copies = [file.copy for key in keys if (file := self._read(key))]
                 damaged = any(key.run == run and not self._obsolete(key) for key in self._damaged)
-                self._answer(request, messages.Surveyed(copies, damaged, self._unpublished(kept)))
+                found = (copies, damaged, self._unpublished(kept), self.disk.unreadable)
+                self._answer(request, messages.Surveyed(*found))
                 return
             yield self._disk_s()
         self._answer(request, _FENCED)

@@ -200,7 +200,7 @@ class Node:
 
     def survey(self, generation=1, run=RUN):
         reply = self.call(v.Survey(run, generation))
-        return set(reply.copies), reply.damaged
+        return set(reply.copies), reply.damaged or reply.unreadable
 
     def client(self, name="ada", role=Role.USER):
         return VaultClient(self.lab.credential(name, role), self.member, PATIENCE_S)

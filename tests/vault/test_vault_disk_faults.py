@@ -11,7 +11,7 @@ import pytest
 
 from lockstep.protocol import vault as v
 from lockstep.protocol.record import Kind, Term
-from tests.vault.harness import PATIENCE_S, copy_of, flip, key, noise, record, until
+from tests.vault.harness import PATIENCE_S, RUN, copy_of, flip, key, noise, record, until
 
 MB = 1 << 20
 
@@ -51,6 +51,16 @@ def test_damage_anywhere_in_a_file_is_reported(lab, how, offset):
     assert all(node.load(copy) == {"a": noise(5000, copy.key.partition)} for copy in found)
     published = itertools.count(0, 20)
     until(lambda: node.keep(next(published)) or node.survey() == (set(), False))
+
+
+def test_a_file_that_is_ruined_at_the_start_is_told_apart_from_a_bad_copy(lab):
+    node = lab.node()
+    node.keep()
+    node.write(key(0), a=noise(5000))
+    node.kill()
+    node.segments()[0].write_bytes(noise(9000, 1))
+    reply = node.start().call(v.Survey(RUN, 1))
+    assert (reply.copies, reply.damaged, reply.unreadable) == ([], False, True)
 
 
 def test_a_copy_that_does_not_match_its_digest_is_not_acknowledged(lab):

@@ -128,7 +128,7 @@ class Inventory(Message, frozen=True):
     copies: list[Copy]  # Pieces and carried state, each read back and checked.
     damaged: bool  # It has found a bad copy, so the lack of a copy proves nothing.
     results: list[Kept] = []
-    inherited: bool = False  # The damage is older than this process, and all that it confirmed.
+    unreadable: bool = False  # It began with ruined files, which hold nothing that it confirmed.
 
 
 class Fatal(Message, frozen=True):

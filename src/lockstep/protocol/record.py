@@ -146,7 +146,7 @@ class Restore(Struct, frozen=True):
     step: int
     nodes: tuple[str, ...]
     sources: bytes  # For each partition, an index into `nodes`.
-    silent: tuple[str, ...] = ()  # The other holders, heard or not: they may have copies too.
+    silent: tuple[str, ...] = ()  # The other nodes, heard or not, that may have or have had copies.
 
     def source(self, partition: int) -> str:
         return self.nodes[unpack_indices(self.sources)[partition]]

@@ -117,7 +117,7 @@ class Surveyed(Message):
     copies: list[Copy]
     damaged: bool
     results: list[Kept] = []
-    inherited: bool = False  # All that damage is in files that it could not read at its start.
+    unreadable: bool = False  # It has files that it could not read at its start.
 
 
 class Unpacked(Message):

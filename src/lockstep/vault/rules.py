@@ -78,6 +78,11 @@ def urgency(latest: RunRecord | None, key: Key) -> Urgency:
     return Urgency.ESSENTIAL if oldest or key.kind is Kind.RESULT else Urgency.OLDEST
 
 
+def later_steps_before(latest: RunRecord | None, step: int) -> range:
+    """The steps between the oldest unpublished one, which has headroom, and `step`."""
+    return range(latest.published + 2 if latest else step, step)
+
+
 def step_bytes(record: RunRecord, node: str) -> int:
     """A first guess at what one step puts on a node's disk, both first and second copies."""
     if not record.plan.layouts:

@@ -55,8 +55,8 @@ class Run:
         self.committing: set[object] = set()  # Intakes that have passed the fence.
         self._keep_error: OSError | None = None
 
-        self.pieces = Shelf(folder / "pieces", self._make_folder, space)
-        self.carried = Shelf(folder / "carried", self._make_folder, space)
+        self.pieces = Shelf(folder / "pieces", self._make_folder, space, lambda: self.latest)
+        self.carried = Shelf(folder / "carried", self._make_folder, space, lambda: self.latest)
         self.archive = Archive(folder / "results", self._make_folder, space, self.tidy)
         self.bundles = Bundles(folder / "bundles", self._make_folder, space, self.tidy)
         self.logs = Logs(folder / "logs", self._make_folder)
@@ -92,7 +92,7 @@ class Run:
                 if self.latest is None or self.latest.plan.serial != record.plan.serial:
                     self._step_bytes = rules.step_bytes(record, self._node)
                 fences = self.latest is None or rules.is_fenced(record, self.latest.generation)
-                self.latest, self.pieces.oldest_step = record, record.published + 1
+                self.latest = record
                 if fences:
                     self.changed.notify_all()
         self.claim_space()
@@ -143,10 +143,10 @@ class Run:
             elif self._keep_error is not None:
                 respond(Failed(Cause.DAMAGED, str(self._keep_error)))
             else:
-                damaged = self.pieces.is_damaged(self.kept) or self.carried.is_damaged(self.kept)
                 copies = [manifest.copy for manifest in self._manifests()]
-                bad = any(each.has_bad_copies(self.kept) for each in (self.pieces, self.carried))
-                respond(Surveyed(copies, damaged, results, damaged and not bad))
+                damaged = self.pieces.is_damaged(self.kept) or self.carried.is_damaged(self.kept)
+                unreadable = bool(self.pieces.unreadable or self.carried.unreadable)
+                respond(Surveyed(copies, damaged, results, unreadable))
 
     def _may_survey(self, generation: int) -> bool:
         if self._keep_error is not None or rules.is_fenced(self.latest, generation):

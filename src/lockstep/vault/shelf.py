@@ -4,7 +4,6 @@ import bisect
 import contextlib
 import itertools
 import logging
-import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -44,11 +43,18 @@ class _Spare(NamedTuple):
 
 
 class Shelf(Store[SegmentSlot]):
-    def __init__(self, folder: Path, make_folder: Callable[[Path], None], space: Space) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        make_folder: Callable[[Path], None],
+        space: Space,
+        latest: Callable[[], RunRecord | None],
+    ) -> None:
         self.step_bytes = 0  # The most that one step has asked for lately.
         self._folder = folder
         self._make_folder = make_folder
         self._space = space
+        self._latest = latest
         self._lock = threading.Lock()  # For `_groups`, and never held while the disk works.
         self._groups: dict[Key, list[Segment]] = {}  # Oldest first.
         self._arranging = threading.Lock()  # For everything below.
@@ -56,8 +62,7 @@ class Shelf(Store[SegmentSlot]):
         self._spares: list[_Spare] = []  # Smallest first.
         self._numbers = itertools.count(1)
         self._serial = 0
-        self.oldest_step = sys.maxsize  # That is not published. Unknown until a record comes.
-        self._unreadable: list[Path] = []  # Kept, so that a restart finds the damage again.
+        self.unreadable: list[Path] = []  # Kept, so that a restart finds the damage again.
         self._suspect_through: int | None = None  # The last step that they can have held.
 
     def reserve(self, manifest: Manifest, urgency: Urgency) -> SegmentSlot:
@@ -129,10 +134,7 @@ class Shelf(Store[SegmentSlot]):
             return [e.manifest for each in self._needed(kept) for e in each.entries.values()]
 
     def is_damaged(self, kept: RunRecord | None) -> bool:
-        return bool(self._unreadable) or self.has_bad_copies(kept)
-
-    def has_bad_copies(self, kept: RunRecord | None) -> bool:
-        """Leaves out the files that were unreadable at the start."""
+        """Whether a copy that is needed was found bad."""
         with self._lock:
             return any(each.damaged for each in self._needed(kept))
 
@@ -192,7 +194,7 @@ class Shelf(Store[SegmentSlot]):
             # Lanes overtake each other, and a step that comes late must still fit.
             with self._lock:
                 present = {each.step for each in self._groups}
-            overtaken = set(range(self.oldest_step + 1, group.step)) - present
+            overtaken = set(rules.later_steps_before(self._latest(), group.step)) - present
             needed += len(overtaken) * max(size, self.step_bytes)
         with self._space.taking(needed, urgency):
             segment.grow(capacity)
@@ -284,13 +286,13 @@ class Shelf(Store[SegmentSlot]):
         segment.path.unlink(missing_ok=True)
 
     def _outlive_unreadable(self, kept: RunRecord) -> None:
-        if not self._unreadable:
+        if not self.unreadable:
             return
         if self._suspect_through is None:
             # The record on this disk may trail the one under which the file was written.
             self._suspect_through = kept.published + 2 * (LAG_STEPS_MAX + 1)
-        while self._unreadable and kept.released > self._suspect_through:
-            self._unreadable.pop().unlink(missing_ok=True)
+        while self.unreadable and kept.released > self._suspect_through:
+            self.unreadable.pop().unlink(missing_ok=True)
 
     def _recover(self) -> None:
         if self._recovered:
@@ -319,7 +321,7 @@ class Shelf(Store[SegmentSlot]):
             log.warning("%s is damaged", segment.path)
         if segment.head.key is None:
             if segment.damaged:
-                self._unreadable.append(segment.path)
+                self.unreadable.append(segment.path)
             else:
                 self._add_spare(segment)
             return

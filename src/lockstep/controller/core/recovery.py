@@ -194,9 +194,11 @@ class _Search:
         adopted, saved = list[SavedStep](), self._record.saved
         for step, generation in self._candidates():
             keys = self._keys(Kind.PIECE, step, generation)
-            if any(self._was_single(key) for key in keys):
+            missing = [key for key in keys if key not in self._holding]
+            seen = step in self._record.pledged  # Saved or not, its result must come out again.
+            if (missing or not seen) and any(self._was_single(key) for key in keys):
                 break
-            if missing := [key for key in keys if key not in self._holding]:
+            if missing:
                 return adopted, saved, missing if all(map(self._silent, missing)) else []
             digest = add_digests(*(self._digests[key] for key in keys))
             adopted.append(SavedStep(step, generation, digest))
@@ -251,7 +253,10 @@ class _Search:
         return tuple(dict.fromkeys(names))
 
     def _silent(self, key: Key) -> tuple[str, ...]:
-        silent = tuple(name for name in self._holders(key) if name not in self._inventories)
+        names, plan = self._holders(key), self._record.plan
+        if plan.layouts and key.kind is not Kind.RESULT:
+            names += (plan.layout(key.step + 1).owner(key.partition),)  # A move makes a third copy.
+        silent = (name for name in names if name not in self._inventories)
         former = self._former_silent if self._is_restored(key) else ()
         return tuple(dict.fromkeys((*silent, *former)))
 
@@ -273,12 +278,15 @@ class _Search:
         holding = self._holding.get(key, ())
         if self._machines(holding) > 1:
             return False
-        names = self._holders(key)
+        unsure = (name for name in self._doubtful(key) if not believed(name))
+        return self._machines((*holding, *unsure)) < 2
+
+    def _doubtful(self, key: Key) -> list[str]:
+        """The nodes that show no copy, but may have had one."""
+        names, holding = self._holders(key), self._holding.get(key, ())
         if self._is_restored(key):
             names += self._suspects(key.generation)
-        lacking = (name for name in names if name not in holding)
-        unsure = (n for n in lacking if not (self._is_witness(n, key.generation) or believed(n)))
-        return self._machines((*holding, *unsure)) < 2
+        return [n for n in names if n not in holding and not self._is_witness(n, key.generation)]
 
     def _suspects(self, generation: int) -> tuple[str, ...]:
         if generation not in self._suspected:
@@ -288,10 +296,7 @@ class _Search:
 
     def _is_witness(self, name: str, generation: int) -> bool:
         """Whether a node certainly has all that it confirmed: it has not restarted since."""
-        if not self._has_lasted(name, generation):
-            return False
-        inventory = self._inventories[name]
-        return not inventory.damaged or inventory.inherited
+        return self._has_lasted(name, generation) and not self._inventories[name].damaged
 
     def _has_lasted(self, name: str, generation: int) -> bool:
         record = self._record
@@ -305,9 +310,8 @@ class _Search:
         """Nothing tells a restart from a disk that was put back to a moment of the same step."""
         if name not in self._whole:
             inventory = self._inventories.get(name)
-            self._whole[name] = bool(
-                inventory and not inventory.damaged and self._has_last_saved(name)
-            )
+            intact = inventory is not None and not (inventory.damaged or inventory.unreadable)
+            self._whole[name] = intact and self._has_last_saved(name)
         return self._whole[name]
 
     def _has_last_saved(self, name: str) -> bool:
@@ -327,8 +331,9 @@ class _Search:
         # Alternating between a piece's holders spreads the reading.
         sources = [self._holding[key][key.partition % len(self._holding[key])] for key in keys]
         indices = pack_indices(nodes.setdefault(source, len(nodes)) for source in sources)
-        others = {n for key in keys for n in self._holders(key) if n not in self._inventories}
-        others.update(*(self._holding[key] for key in keys))
-        others.update(self._former_silent if self._is_restored(keys[0]) else ())
+        others = {name for key in keys for name in (*self._holding[key], *self._silent(key))}
+        if keys[0].kind is Kind.PIECE and keys[0].step > self._record.saved:
+            # A holder that may have lost its copy is why the step may be saved, now and later.
+            others.update(*map(self._doubtful, keys))
         silent = tuple(sorted(others - nodes.keys()))
         return Restore(keys[0].kind, keys[0].step, tuple(nodes), indices, silent)

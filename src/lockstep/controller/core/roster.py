@@ -177,10 +177,7 @@ class Roster:
                 node.resting_until = 0.0
                 self._changed(f"{name} may try its disk again")
             if node.cut_from is not None and probing:
-                if peer := self.up.get(node.cut_from):
-                    self.tell(name, Probe(self._office.term.epoch, peer.member))
-                else:
-                    self.reached(node, node.cut_from)
+                self._probe(node, self.nodes[node.cut_from])
 
     def settle(self) -> None:
         if self._stale:
@@ -199,6 +196,15 @@ class Roster:
         if node.resting_until or node.report.disk_failing:
             return "disk failing"
         return "" if node.hello.version == self._version else f"version {node.hello.version}"
+
+    def _probe(self, node: NodeState, peer: NodeState) -> None:
+        """Links fail by machine, so a peer that is out itself is replaced by one beside it."""
+        beside = (n for n in self.up.values() if n.member.machine == peer.member.machine)
+        if target := self.up.get(peer.member.name) or next(beside, None):
+            node.cut_from = target.member.name
+            self.tell(node.member.name, Probe(self._office.term.epoch, target.member))
+        else:
+            self.reached(node, peer.member.name)
 
     def _rest_are_silent(self, since: float) -> bool:
         """A standby listens too, so a node that died with the last leader costs no second wait."""

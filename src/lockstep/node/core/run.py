@@ -127,7 +127,7 @@ class Run:
         self._held = {copy.key: copy for copy in reply.copies}
         self._surveyed = True
         if self._is_asked():
-            found = (reply.copies, reply.damaged, reply.results, reply.inherited)
+            found = (reply.copies, reply.damaged, reply.results, reply.unreadable)
             self._announce(Inventory(self.record.id, generation, *found))
         self._proceed(speed, now)
 
