@@ -54,16 +54,20 @@ def render(renderer: frame.Renderer, positions: np.ndarray) -> bytes:
         bands, rows = renderer.bands_of(*strip)
         for band, tile in zip(bands, frame.render(scene, camera, look, rows), strict=True):
             tiles[band].append(tile)
-    done = {band.top: frame.finish_band(tiles[band], band, camera, look, None) for band in tiles}
-    return frame.join_bands([done], camera).data
+    done = [frame.finish_band(tiles[band], band, camera, look, None) for band in tiles]
+    return frame.join_bands(done, camera).data
 
 
-def compare(name: str, python: Path, repeats: int, folder: Path) -> None:
+def set_scene(name: str) -> tuple[frame.Renderer, np.ndarray]:
     make, length, options = SCENES[name]
     positions, system = make(length, **options), system_of(length)
     view = CameraSettings(zoom=0.9, look_at=(length / 2,) * 3)
     settings = AnalysisSettings(width=1920, height=1080, camera=view, background="black")
-    renderer = frame.Renderer(system, settings, Distances(system, settings))
+    return frame.Renderer(system, settings, Distances(system, settings)), positions
+
+
+def compare(name: str, python: Path, repeats: int, folder: Path) -> None:
+    renderer, positions = set_scene(name)
     camera, scene, image = renderer.camera, folder / "scene.npz", folder / "image.npy"
     centres = camera.transform(positions).astype(np.float32)
     np.savez(scene, centres=centres, radius=0.5, size=camera[:2], focal=camera.focal, samples=4)
@@ -109,4 +113,5 @@ def main(scenes: tuple[str, ...], repeats: int, environment: Path) -> None:
             compare(name, python, repeats, Path(folder))
 
 
-main()
+if __name__ == "__main__":
+    main()
