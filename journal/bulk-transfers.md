@@ -36,8 +36,9 @@ Two vaults on six CPUs, each CPU with a spinning process, show it. A step of 1.5
 
 OpenSSL's buffer filter calls the TLS filter below it until a read is complete. So one call through `ctypes` moves a
 megabyte without the GIL, and needs no compiler or headers. It is the library that Python's `ssl` has loaded, and the
-other end may be any TLS client. The price is a second place that sets up a context, so the tests hold both to the same
-refusals. The guess that this would also make each byte much cheaper was wrong: a quarter of the cost is AES, and most
+other end may be any TLS client. Its context copies its demands from the one that `ssl` has made, and the tests hold both
+to the same refusals. `ssl` stays as a second path: a Python with OpenSSL built in offers no library to call, and the system
+may have none. The guess that this would also make each byte much cheaper was wrong: a quarter of the cost is AES, and most
 of the rest is the kernel copying and clearing pages. Whole runs went from 0.64 to 0.89.
 
 | Also tried | Result |

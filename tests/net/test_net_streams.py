@@ -144,6 +144,10 @@ def test_a_peer_that_falls_short_is_refused(issue, ends, secure, tmp_path, kind,
 
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_file_that_is_no_credential_is_named(ends, secure, tmp_path, kind):
-    (path := tmp_path / "notes.txt").write_text("hello")
-    with pytest.raises(LockstepError, match=r"notes\.txt is not a Lockstep credential"):
+    path = tmp_path / "notes.txt"
+    with pytest.raises(LockstepError, match=r"cannot read the credential .*notes\.txt"):
         secure(kind, Credential(path), ends[0], True)
+    for content in (b"hello", b"\xff"):
+        path.write_bytes(content)
+        with pytest.raises(LockstepError, match=r"notes\.txt is not a Lockstep credential"):
+            secure(kind, Credential(path), ends[0], True)

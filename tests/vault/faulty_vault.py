@@ -4,6 +4,7 @@ stall-SUFFIX   fsyncs of files with that suffix wait; `stalled` says that one do
 fail-SUFFIX    one such fsync fails
 slow           writes of bulk data wait
 scrubbing      if it is there at the start, days pass in moments
+no-libssl      if it is there at the start, no OpenSSL library can be loaded
 synced         a folder that gets each file as it was when its last fsync began
 """
 
@@ -13,6 +14,7 @@ import sys
 import time
 from pathlib import Path
 
+from lockstep.net import streams
 from lockstep.vault import scrub, service
 from lockstep.vault.__main__ import main
 
@@ -53,5 +55,7 @@ def write(fd, data, offset):
 if fault("scrubbing").exists():
     scrub.FIRST_AFTER_S = scrub.EVERY_S = 0.1
     service._IDLE_TICK_S = 0.1
+if fault("no-libssl").exists():
+    streams.lib = None
 os.fdatasync, os.pwrite = sync, write
 main(sys.argv[1:])

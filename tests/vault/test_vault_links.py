@@ -75,3 +75,17 @@ def test_a_send_outlives_a_broken_link(lab):
     there.restart().keep()
     here.do(v.Send(key(1), 1, there.member, here.blobs(a=b"y")))
     until(lambda: len(there.survey()[0]) == 2)
+
+
+def test_a_vault_without_an_openssl_library_sends_takes_and_is_fenced(lab):
+    plain, usual = lab.node(faulty=True, start=False), lab.node()
+    plain.fault("no-libssl").touch()
+    plain.start()
+    data = noise(30_000_000)
+    for step, (here, there) in enumerate([(plain, usual), (usual, plain)]):
+        here.do(v.Send(key(step), 1, there.member, here.blobs(a=data)))
+        assert there.load(there.arrived.get(timeout=PATIENCE_S)) == {"a": data}
+    usual.process.send_signal(signal.SIGSTOP)
+    send = plain.ask(v.Send(key(2), 1, usual.member, plain.blobs(a=data)))
+    plain.keep(generation=2)
+    assert send.result(PATIENCE_S).cause is v.Cause.FENCED

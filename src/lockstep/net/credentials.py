@@ -58,6 +58,7 @@ class Credential:
         return _CERTIFICATE.findall(self.path.read_text(encoding="utf-8-sig"))[1:]
 
     def _context(self, protocol: int, first_root: int) -> ssl.SSLContext:
+        """What every link demands. `libssl.copy_context` reads it from here."""
         if known := self._contexts.get((protocol, first_root)):
             return known
         context = ssl.SSLContext(protocol)

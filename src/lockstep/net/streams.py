@@ -18,9 +18,8 @@ import struct
 from collections.abc import Callable
 from typing import Any, Protocol
 
-from lockstep.errors import LockstepError
 from lockstep.net import libssl
-from lockstep.net.credentials import Credential, Identity, identity_from, identity_of
+from lockstep.net.credentials import Credential, Identity, identity_of
 from lockstep.net.libssl import lib
 from lockstep.protocol.bulk import Chunk
 
@@ -47,10 +46,10 @@ class Stream(Protocol):
 
 
 def opener(credential: Credential, server: bool) -> Callable[[socket.socket], Stream]:
+    context = credential.server_context() if server else credential.client_context()
     if lib is None:
-        context = credential.server_context() if server else credential.client_context()
         return functools.partial(PortableStream, context, server)
-    return functools.partial(NativeStream, _context(credential), server)
+    return functools.partial(NativeStream, libssl.copy_context(context, credential.path), server)
 
 
 class NativeStream:
@@ -79,12 +78,7 @@ class NativeStream:
     def shake_hands(self) -> Identity:
         self._call(lib.BIO_ctrl, libssl.BIO_C_DO_STATE_MACHINE, 0, None)
         self.flush()
-        certificate = lib.OPENSSL_sk_value(lib.SSL_get0_verified_chain(self._session), 0)
-        if not certificate:
-            raise ConnectionResetError("the other side has no valid certificate")
-        role = _subject(certificate, libssl.NID_ORGANIZATIONAL_UNIT)
-        name = _subject(certificate, libssl.NID_COMMON_NAME)
-        return identity_from(role, name, _serial(certificate))
+        return libssl.identity_of(self._session)
 
     def write(self, data: Chunk) -> None:
         self._until_rekey -= len(data)
@@ -130,7 +124,7 @@ class NativeStream:
 
 
 class PortableStream:
-    """Where OpenSSL cannot be called directly. All links together then get about one core."""
+    """For a Python with OpenSSL built in, on a system with none. All links share about a core."""
 
     def __init__(self, context: ssl.SSLContext, server: bool, connection: socket.socket) -> None:
         connection.setblocking(True)
@@ -157,54 +151,3 @@ def _pointer(data: Chunk) -> object:
     if isinstance(data, bytes) or memoryview(data).readonly:
         return bytes(data)
     return ctypes.byref(ctypes.c_char.from_buffer(data))
-
-
-@functools.cache
-def _context(credential: Credential) -> int:
-    """The same demands as in `Credential`: TLS 1.3, and a certificate from one of the roots."""
-    context: int = lib.SSL_CTX_new(lib.TLS_method())
-    path, roots = os.fsencode(credential.path), credential.roots()
-    if not (
-        context
-        and lib.SSL_CTX_ctrl(
-            context, libssl.SSL_CTRL_SET_MIN_PROTO_VERSION, ssl.TLSVersion.TLSv1_3, None
-        )
-        and lib.SSL_CTX_use_certificate_chain_file(context, path)
-        and lib.SSL_CTX_use_PrivateKey_file(context, path, libssl.SSL_FILETYPE_PEM)
-        and roots
-        and all(_trust(context, root.encode()) for root in roots)
-    ):
-        libssl.take_error()
-        raise LockstepError(f"{credential.path} is not a Lockstep credential")
-    demand = libssl.SSL_VERIFY_PEER | libssl.SSL_VERIFY_FAIL_IF_NO_PEER_CERT
-    lib.SSL_CTX_set_verify(context, demand, None)
-    # After a signal, the rest of a write may come from a copy of its bytes.
-    lib.SSL_CTX_ctrl(
-        context, libssl.SSL_CTRL_MODE, libssl.SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER, None
-    )
-    lib.SSL_CTX_set_num_tickets(context, 0)
-    lib.SSL_CTX_set_quiet_shutdown(context, True)  # Closing must never wait for the other side.
-    return context
-
-
-def _trust(context: int, pem: bytes) -> bool:
-    source = lib.BIO_new_mem_buf(pem, len(pem))
-    root = lib.PEM_read_bio_X509(source, None, None, None)
-    trusted = root and lib.X509_STORE_add_cert(lib.SSL_CTX_get_cert_store(context), root)
-    lib.X509_free(root)
-    lib.BIO_free_all(source)
-    return bool(trusted)
-
-
-def _subject(certificate: int, field: int) -> str:
-    text = ctypes.create_string_buffer(1024)
-    lib.X509_NAME_get_text_by_NID(lib.X509_get_subject_name(certificate), field, text, len(text))
-    return text.value.decode(errors="replace")
-
-
-def _serial(certificate: int) -> str:
-    number = lib.ASN1_INTEGER_to_BN(lib.X509_get0_serialNumber(certificate), None)
-    digits = ctypes.create_string_buffer((lib.BN_num_bits(number) + 7) // 8)
-    lib.BN_bn2bin(number, digits)
-    lib.BN_free(number)
-    return digits.raw.hex().upper()
