@@ -3,12 +3,14 @@
 stall-SUFFIX   fsyncs of files with that suffix wait; `stalled` says that one does
 fail-SUFFIX    one such fsync fails
 slow           writes of bulk data wait
+bad-INODE      the first sector of that file cannot be read
 scrubbing      if it is there at the start, days pass in moments
 no-libssl      if it is there at the start, no OpenSSL library can be loaded
 synced         a folder that gets each file as it was when its last fsync began
 """
 
 import errno
+import io
 import os
 import sys
 import time
@@ -18,7 +20,7 @@ from lockstep.net import streams
 from lockstep.vault import scrub, service
 from lockstep.vault.__main__ import main
 
-real_sync, real_write = os.fdatasync, os.pwrite
+real_sync, real_write, real_read, real_open = os.fdatasync, os.pwrite, os.pread, Path.open
 
 
 def fault(name):
@@ -52,10 +54,28 @@ def write(fd, data, offset):
     return real_write(fd, data, offset)
 
 
+def read(fd, nbytes, offset):
+    if offset < 4096 and fault(f"bad-{os.fstat(fd).st_ino}").exists():
+        raise OSError(errno.EIO, "Input/output error")
+    return real_read(fd, nbytes, offset)
+
+
+class Zip(io.FileIO):
+    def read(self, nbytes=-1):
+        read(self.fileno(), 0, self.tell())
+        return super().read(nbytes)
+
+
+def open_path(path, mode="r", *more, **options):
+    if (path.suffix, mode) == (".zip", "rb"):
+        return Zip(path)
+    return real_open(path, mode, *more, **options)
+
+
 if fault("scrubbing").exists():
     scrub.FIRST_AFTER_S = scrub.EVERY_S = 0.1
     service._IDLE_TICK_S = 0.1
 if fault("no-libssl").exists():
     streams.lib = None
-os.fdatasync, os.pwrite = sync, write
+os.fdatasync, os.pwrite, os.pread, Path.open = sync, write, read, open_path
 main(sys.argv[1:])

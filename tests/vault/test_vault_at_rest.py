@@ -97,6 +97,32 @@ def test_a_rotten_bundle_is_mended(pair, lab):
     rot(pair[0], b"print(1)")
 
 
+def test_a_bundle_on_a_bad_sector_is_fetched_again(pair, lab):
+    hurt, _ = pair
+    stop(pair, 0)
+    for node in pair:
+        with node.client() as client:
+            client.upload_bundle(RUN, lab.file("bundle.zip", BUNDLE))
+    [path] = hurt.folder.rglob("*.zip")
+    with path.open("rb") as bad:  # Or a new file could get its inode.
+        hurt.fault(f"bad-{(inode := os.fstat(bad.fileno()).st_ino)}").touch()
+        until(lambda: path.stat().st_ino != inode)
+    assert path.read_bytes() == BUNDLE
+
+
+def test_a_copy_on_a_bad_sector_is_fetched_again_into_another_file(pair):
+    hurt, _ = pair
+    data = noise(100_000)
+    for node in pair:
+        copy = node.write(key(1, 40), a=data)
+    stop(pair, 0)
+    [bad] = hurt.segments()
+    hurt.fault(f"bad-{bad.stat().st_ino}").touch()
+    until(lambda: len(hurt.segments()) == 2)
+    until(lambda: hurt.survey() == ({copy}, False))
+    assert hurt.load(copy) == {"a": data}
+
+
 def test_a_resume_drops_old_bundles_but_not_one_that_a_later_record_may_name(lab):
     node = lab.node()
     node.keep(nodes=[node])

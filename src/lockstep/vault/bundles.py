@@ -1,6 +1,7 @@
 """A run's programs on one node: zip files named by their digest, and the folders made of them."""
 
 import contextlib
+import errno
 import logging
 import os
 import shutil
@@ -89,8 +90,10 @@ class Bundles:
             with self._zip(digest).open("rb") as file:
                 nbytes = self._zip(digest).stat().st_size
                 yield nbytes, checked_bundle(read_chunks(file, nbytes), digest)
-        except (Damaged, FileNotFoundError) as error:
-            self._forget(digest, error)
+        except (Damaged, OSError) as error:
+            # The reader's own link may fail in here too.
+            if isinstance(error, Damaged) or error.errno in (errno.ENOENT, errno.EIO):
+                self._forget(digest, error)
             raise
 
     def read_back(self, digest: bytes) -> Iterator[int]:

@@ -62,7 +62,7 @@ def _read_back(run: Run) -> Iterator[int]:
         yield from run.pieces.read_back(kept)
         yield from run.carried.read_back(kept)
     if run.is_keeper:
-        with contextlib.suppress(Damaged, FileNotFoundError):
+        with contextlib.suppress(Damaged, OSError):
             yield from run.bundles.read_back(kept.spec.bundle)
         steps = range(kept.first_result, kept.published + 1)
         start = random.randrange(len(steps) or 1)

@@ -208,7 +208,7 @@ class Segment:
             for entry in list(self.entries.values()):
                 offset = entry.data_offset - len(entry.packed) - _ENTRY_BYTES
                 heads[offset] = self.entry_head(offset, True, *entry.fields) + entry.packed
-            rotten = [at for at, data in heads.items() if os.pread(self._fd, len(data), at) != data]
+            rotten = [at for at, data in heads.items() if self._has_rotted(data, at)]
             for offset in rotten:
                 write_at(self._fd, heads[offset], offset)
         if rotten:
@@ -224,6 +224,13 @@ class Segment:
         except OSError:
             self.entries.clear()
             self.damaged.add(UNKNOWN)
+
+    def _has_rotted(self, data: bytes, offset: int) -> bool:
+        try:
+            return os.pread(self._fd, len(data), offset) != data
+        except OSError:  # A bad sector cannot be written in part. Its copies fail their own check.
+            self.appendable = False
+            return False
 
     def _read_head(self) -> bool:
         data = os.pread(self._fd, HEAD_BYTES, 0)
