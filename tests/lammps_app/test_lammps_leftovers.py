@@ -1,18 +1,43 @@
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 pytest.importorskip("lammps")
 
+SHARED = Path("/dev/shm")
 WORKER = """
+import os
 from lockstep.apps.lammps import library
+input()
 with library.instance({}, 1):
-    print(open("/proc/self/maps").read())
+    print(open("/proc/self/maps").read(), flush=True)
+os._exit(0)
 """
 
 
-def test_a_worker_leaves_no_file_in_shared_memory():
-    maps = subprocess.check_output([sys.executable, "-c", WORKER], text=True).splitlines()
+@pytest.fixture
+def worker():
+    """It waits for a line, so that a test can prepare for its process id."""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", WORKER], text=True, **pipes) as process:
+        yield process
+
+
+def test_a_worker_leaves_no_file_in_shared_memory(worker):
+    before = set(SHARED.iterdir())
+    maps = worker.communicate("\n")[0].splitlines()
     assert any("liblammps" in line for line in maps)
     assert [line for line in maps if "/dev/shm/" in line and "(deleted)" not in line] == []
+    new = {path.name for path in SHARED.iterdir() if path not in before}  # Some may be strangers'.
+    assert [name for name in new if f"{worker.pid:x}" in name or str(worker.pid) in name] == []
+
+
+def test_a_leftover_that_it_may_not_remove_does_not_stop_a_worker(worker):
+    (leftover := SHARED / f"mpich_shm_{worker.pid:x}_9").mkdir()  # Not even root can unlink it.
+    try:
+        worker.communicate("\n")
+    finally:
+        leftover.rmdir()
+    assert worker.returncode == 0

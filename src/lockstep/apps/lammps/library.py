@@ -64,7 +64,8 @@ def instance(variables: Mapping[str, str], threads: int) -> Iterator[Any]:
         lammps = module.lammps(cmdargs=arguments)
         # MPICH removes this only in MPI_Finalize, which a worker never reaches. It stays mapped.
         for segment in Path("/dev/shm").glob(f"mpich_shm_{os.getpid():x}_*"):
-            segment.unlink(missing_ok=True)
+            with contextlib.suppress(OSError):  # Another account's process once had this id.
+                segment.unlink()
         try:
             if lammps.has_package("OPENMP"):
                 lammps.command(f"package omp {threads}")
