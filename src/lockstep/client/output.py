@@ -6,7 +6,6 @@ only cursor: whatever lies beyond it is written again.
 
 import fcntl
 import os
-import re
 import shutil
 from collections.abc import Sequence
 from contextlib import suppress
@@ -16,14 +15,13 @@ from typing import Self
 import msgspec
 
 from lockstep import durable
-from lockstep.client import folder
+from lockstep.client import data_link, folder
 from lockstep.client.folder import Provenance, Seal
 from lockstep.client.table import Table
 from lockstep.errors import LockstepError
 from lockstep.protocol.result import Result
 
-_LOCK, _OWNER = "lock", "owner"
-_DATA_NAME = re.compile(r"lockstep-[0-9a-f]{8}")
+_LOCK = "lock"
 _OURS = (folder.RESULTS, folder.VALUES, folder.SUMMARY, folder.TIMELINE, folder.PROVENANCE)
 
 
@@ -65,7 +63,7 @@ class Output:
     def __exit__(self, *_: object) -> None:
         with self._lock, suppress(OSError):
             if self.provenance is None and self.last is None:  # Nothing began, so leave nothing.
-                self._own_data()
+                data_link.own_target(self.path)
                 self._forget()
                 (self._hidden / _LOCK).unlink()
                 for each in self._made:
@@ -84,7 +82,7 @@ class Output:
 
     def claim(self, provenance: Provenance) -> None:
         if provenance.local:
-            self._own_data()
+            data_link.own_target(self.path)
         if provenance != self.provenance:
             self.write_json(folder.PROVENANCE, provenance)
             durable.sync(self.path.absolute().parent)
@@ -160,31 +158,12 @@ class Output:
             )
 
     def _forget(self) -> None:
-        self._remove_data()
+        data_link.remove_target(self.path)
         for path in self._hidden.iterdir():
             if path.is_dir() and not path.is_symlink():
                 shutil.rmtree(path)
             elif path.name != _LOCK:
                 path.unlink()
-
-    def _data(self) -> Path | None:
-        """The folder that was made for this one's nodes under `--data`."""
-        data = (self.path / folder.DATA_LINK).resolve()
-        return data if _DATA_NAME.fullmatch(data.name) and data.is_dir() else None
-
-    def _identity(self) -> bytes:
-        """A copy of this folder has the same link, but must not delete what it leads to."""
-        stat = self._hidden.stat()
-        return f"{stat.st_dev} {stat.st_ino}\n".encode()
-
-    def _own_data(self) -> None:
-        if data := self._data():
-            durable.replace_file(data / _OWNER, self._identity())
-
-    def _remove_data(self) -> None:
-        data = self._data()
-        if data and (data / _OWNER).is_file() and (data / _OWNER).read_bytes() == self._identity():
-            shutil.rmtree(data)
 
     def _refuse_others_files(self) -> None:
         if self.path.exists() and not self.path.is_dir():

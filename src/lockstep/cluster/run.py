@@ -1,6 +1,5 @@
 """Runs one program on a local cluster of its own, whose state lives in the output folder."""
 
-import secrets
 import threading
 import time
 from collections.abc import Callable, Mapping
@@ -9,8 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from lockstep import durable
-from lockstep.client import access, collect, folder, stores
+from lockstep.client import access, collect, data_link, folder, stores
 from lockstep.client.collect import Collector, Observer, Progress
 from lockstep.client.folder import LocalShape
 from lockstep.client.leader import Leader
@@ -84,7 +82,7 @@ def run_local(
             shape.cores,
             virtual=shape.virtual,
             slow=options.slow,
-            data=_link_data(output, options.data),
+            data=data_link.make(out, options.data, resuming=output.last is not None),
             ledger=options.ledger,
         ) as cluster:
             own = cluster.credential.path.read_bytes()  # So that a dashboard can find it.
@@ -152,27 +150,6 @@ def _finished_summary(output: Output, packed: Packed) -> dict[str, Any] | None:
     summary = folder.read_summary(output.path)
     whole = output.next_step == packed.manifest.steps == summary.get("steps")
     return summary if whole and summary.get("phase") == Phase.FINISHED else None
-
-
-def _link_data(output: Output, data: Path | None) -> Path | None:
-    """Each output folder has its own folder in `data`, and remembers where that is."""
-    link = output.path / folder.DATA_LINK
-    before = link.readlink() if link.is_symlink() else None
-    if data is None and before is None:
-        return None
-    target = before or Path(f"lockstep-{secrets.token_hex(4)}")
-    if data is not None:
-        target = data.absolute() / target.name
-    if output.last and not target.is_dir():
-        kept = before or output.path / folder.CLUSTER
-        raise LockstepError(f"the run was saved in {kept}, and cannot resume from {target}")
-    target.mkdir(parents=True, exist_ok=True)
-    if target != before:
-        link.unlink(missing_ok=True)
-        link.symlink_to(target)
-        for parent in (target.parent, link.parent):
-            durable.sync(parent)
-    return target
 
 
 def _await_nodes(leader: Leader, nodes: int, stopped: Callable[[], bool]) -> list[RunStatus]:
