@@ -16,6 +16,7 @@ from lockstep.node.arena import sparse_memory
 from lockstep.node.core.flow import Flow, Part
 from lockstep.protocol.graph import Blob, Export, Graph, Hold, Imports, Side, Task, View
 from lockstep.protocol.work import Usage
+from tests.board.fatal import Fatal
 
 USAGE = Usage(0.001, 0.001, 0.001)
 NOBODY = (0, 0)
@@ -219,18 +220,6 @@ def test_a_worker_leaves_between_tasks_when_the_agent_says_so(terms, tasks):
     queue.steer(*terms)
     assert serve(seat) == tasks
     assert board.unseat(0) is None
-
-
-class Fatal:
-    """An output that signals its process when it is read, which happens under the lock."""
-
-    def __init__(self, number):
-        self._number = number
-
-    @property
-    def offset(self):
-        os.kill(os.getpid(), self._number)
-        return 0
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])

@@ -1,5 +1,6 @@
 """Tasks that workers take by themselves fail, and are retried, like any others."""
 
+import inspect
 import json
 
 import pytest
@@ -8,6 +9,7 @@ import lockstep
 from lockstep.client.exports import write_trace
 from lockstep.client.folder import LOGS
 from lockstep.errors import LockstepError
+from tests.board.fatal import Fatal
 
 PROGRAM = """
 import os, signal, sys
@@ -28,14 +30,7 @@ def first_time():
         return False
     return True
 
-class Fatal:
-    def __init__(self, number):
-        self.number = number
-
-    @property
-    def offset(self):
-        os.kill(os.getpid(), self.number)
-
+{Fatal}
 def under_the_lock(number):
     sys.modules["lockstep.worker.execute"].store = lambda *_: [Fatal(number)]
 
@@ -72,7 +67,8 @@ program = lockstep.Program(
 
 def run(folder, fault, **options):
     path = folder / "program.py"
-    path.write_text(PROGRAM.format(flag=str(folder / "struck"), fault=fault))
+    flag = str(folder / "struck")
+    path.write_text(PROGRAM.format(flag=flag, fault=fault, Fatal=inspect.getsource(Fatal)))
     options |= {"nodes": 2, "cores": 2, "virtual_cores": True}
     return path, list(lockstep.run(path, out=folder / "out", **options))
 

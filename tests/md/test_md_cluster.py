@@ -24,26 +24,23 @@ def on_cluster(path, out, nodes, cores):
     return done.returncode, done.stderr
 
 
-def test_other_nodes_and_an_extension_change_no_digit(tmp_path):
-    expected = [each.line for each in inline_results(run_file(tmp_path, **KEYS, steps=4))]
-    for steps, nodes, cores in [(2, 2, 1), (4, 3, 2)]:
-        code, log = on_cluster(
-            run_file(tmp_path, **KEYS, steps=steps), tmp_path / "out", nodes, cores
-        )
+def check_digits(folder, keys, shapes):
+    """Runs two steps on a cluster of the first shape, and two more on one of the second."""
+    expected = [each.line for each in inline_results(run_file(folder, **keys, steps=4))]
+    for steps, shape in zip((2, 4), shapes, strict=True):
+        code, log = on_cluster(run_file(folder, **keys, steps=steps), folder / "out", *shape)
         assert code == 0, log
-        assert (tmp_path / "out/results.jsonl").read_bytes().splitlines() == expected[:steps]
+        assert (folder / "out/results.jsonl").read_bytes().splitlines() == expected[:steps]
+
+
+def test_other_nodes_and_an_extension_change_no_digit(tmp_path):
+    check_digits(tmp_path, KEYS, [(2, 1), (3, 2)])
 
 
 def test_domains_that_follow_a_droplet_change_no_digit_either(tmp_path):
     name = write_data(tmp_path / "start.data", *droplet_in_gas())
     keys = {"input": name, "grid": [3, 2, 2], "timesteps_per_step": 10, "initial_temperature": 1}
-    expected = [each.line for each in inline_results(run_file(tmp_path, **keys, steps=4))]
-    for steps, nodes, cores in [(2, 3, 1), (4, 2, 2)]:
-        code, log = on_cluster(
-            run_file(tmp_path, **keys, steps=steps), tmp_path / "out", nodes, cores
-        )
-        assert code == 0, log
-        assert (tmp_path / "out/results.jsonl").read_bytes().splitlines() == expected[:steps]
+    check_digits(tmp_path, keys, [(3, 1), (2, 2)])
 
 
 def test_a_blow_up_reaches_the_user(tmp_path):
