@@ -13,9 +13,16 @@ from lockstep.cli.completion import complete_run
 from lockstep.client import access
 from lockstep.cluster.local import LocalCluster
 
+
+@lockstep.task
+def say(number, before):
+    """`before` orders the steps, which may otherwise be analysed at once."""
+    print("step", number)
+
+
 TALKER = lockstep.Program(
     simulate=lambda step: None,
-    analyse=lambda step: print("step", step.number),
+    analyse=lambda step: step.carry("said", say(step.number, step.carried("said"))),
     partitions=1,
     steps=2,
 )
@@ -64,8 +71,7 @@ def test_a_runs_life_from_the_command_line(cli, run_file, tmp_path):
         assert second.costs(tmp_path / "costs.jsonl") == [0, 1]
         assert complete_run(click.Context(main), None, "sec") == [second.id]
         talker = lockstep.connect().submit(TALKER)
-        printed = [line for _, line in talker.logs(follow=True)]
-        assert sorted(printed) == ["step 0", "step 1"]  # Both may unfold at once.
+        assert [line for _, line in talker.logs(follow=True)] == ["step 0", "step 1"]
         talker.delete()
         assert f"results of run {run}" in cli("fetch", second.id, out, code=1)
         cli("delete", run)
