@@ -237,10 +237,32 @@ def test_files_that_the_script_reads_travel_and_those_it_writes_do_not(tmp_path)
     assert (home / "my lab" / "old.dump").read_text() == "from an earlier run"
 
 
+def test_inputs_may_have_names_and_folders_that_are_not_ascii(tmp_path):
+    text = CRYSTAL.replace("units lj", "units metal").replace("0.8442", "3.615")
+    lines = []
+    for folder, potential in (("plain", "Cu.eam"), ("Müller 温度", "Cu é.eam")):
+        home = tmp_path / folder
+        home.mkdir()
+        shutil.copy(library.shared_folder() / "bench" / "Cu_u3.eam", home / potential)
+        tail = f'pair_style eam\npair_coeff 1 1 "{potential}"\nfix 1 all nve\nrun 10'
+        (home / "in.copper").write_text(text + tail, "utf-8")
+        results = run(home / "in.copper", timesteps_per_step=5)
+        lines.append([(sorted(each), each["TotEng"]) for each in results])
+    assert len(lines[0]) == 2 and lines[0] == lines[1]
+
+
+def test_files_whose_published_names_would_be_equal_are_all_kept(script):
+    tail = "run 5\nprint plus file q+.txt\nprint equals file q=.txt\nprint bar file q_.txt"
+    [result] = run(script(CRYSTAL + tail))
+    kept = {value for name, value in result.items() if name.endswith("q_.txt")}
+    assert kept == {b"plus\n", b"equals\n", b"bar\n"}
+
+
 @pytest.mark.parametrize(
     ("tail", "settings", "message"),
     [
         ("fix 1 all nvx\nrun 5", {}, r"in.test, line 12 \(fix 1 all nvx\): .*Unrecognized fix"),
+        ("fix 1 all nvé\nrun 5", {}, "line 12 .*Unrecognized fix.*garbles all but ASCII"),
         ("include absent.inc", {}, "line 12 .*absent.inc does not exist"),
         ("shell echo hello\nrun 5", {}, "`shell` is not supported"),
         ("run 5\nclear", {}, "line 13 .*`clear` is not supported"),

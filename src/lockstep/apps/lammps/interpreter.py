@@ -13,7 +13,7 @@ from typing import Any, Self
 from msgspec import Struct
 
 from lockstep import LockstepError, ProgramError
-from lockstep.apps.lammps import commands
+from lockstep.apps.lammps import commands, library
 from lockstep.apps.lammps.script import Line, read_lines, unquoted, words_of
 
 COMMANDS_MAX = 100_000
@@ -99,7 +99,7 @@ class Interpreter:
                 if _IN_A_FOLDER.fullmatch(name) and _is_within(name):
                     Path(name).parent.mkdir(parents=True, exist_ok=True)
             elif _FILE_NAME.fullmatch(name) and (path := self._find_file(name)):
-                words[place] = f'"{path}"'
+                words[place] = library.word_for(path)
         self.lammps.command(" ".join(words))
 
     def _interpret(self, line: Line, words: list[str]) -> Run | None:
@@ -197,12 +197,18 @@ def blamed_on(line: Line, when: str = "") -> Iterator[None]:
     """Names the script's line in an error. LAMMPS raises a plain `Exception` for its own."""
     try:
         yield
+    except UnicodeDecodeError as error:  # Its message quotes what LAMMPS has garbled.
+        message = _gist(error.object.decode(errors="replace"))
+        raise ProgramError(f"{line}: {when}{message}; LAMMPS garbles all but ASCII") from None
     except Exception as error:
         is_from_lammps = type(error) is Exception or type(error).__module__ == "lammps.core"
         if not is_from_lammps and not isinstance(error, LockstepError):
             raise
-        message = " ".join(str(error).partition("Last input line")[0].split())
-        raise ProgramError(f"{line}: {when}{message}") from None
+        raise ProgramError(f"{line}: {when}{_gist(str(error))}") from None
+
+
+def _gist(message: str) -> str:
+    return " ".join(message.partition("Last input line")[0].split())
 
 
 def _is_within(name: str) -> bool:

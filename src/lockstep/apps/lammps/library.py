@@ -52,6 +52,17 @@ def shared_folder() -> Path:
     return Path(load().__file__).parent / "share" / "lammps"
 
 
+def word_for(path: Path) -> str:
+    """Names an input file in a command of the living instance. LAMMPS garbles all but ASCII."""
+    if str(path).isascii():
+        return f'"{path}"'
+    # Beside the working directory, where it would be published. LAMMPS reads the suffix.
+    folder = Path(tempfile.mkdtemp(dir="..")).name
+    link = Path("..", folder, path.name.encode("ascii", "replace").decode().replace("?", "_"))
+    link.symlink_to(path)
+    return f'"{link}"'
+
+
 @contextlib.contextmanager
 def instance(variables: Mapping[str, str], threads: int) -> Iterator[Any]:
     """While it lives, the working directory is an empty folder for whatever LAMMPS writes."""
@@ -60,7 +71,10 @@ def instance(variables: Mapping[str, str], threads: int) -> Iterator[Any]:
     arguments = ["-screen", str(SCREEN), "-nocite"]
     for name, value in variables.items():
         arguments += ["-var", name, value]
-    with tempfile.TemporaryDirectory(prefix="lockstep-lammps-") as folder, contextlib.chdir(folder):
+    with (
+        tempfile.TemporaryDirectory(prefix="lockstep-lammps-") as scratch,
+        contextlib.chdir(tempfile.mkdtemp(dir=scratch)),
+    ):
         lammps = module.lammps(cmdargs=arguments)
         # MPICH removes this only in MPI_Finalize, which a worker never reaches. It stays mapped.
         for segment in Path("/dev/shm").glob(f"mpich_shm_{os.getpid():x}_*"):

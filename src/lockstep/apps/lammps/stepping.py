@@ -153,5 +153,8 @@ def _outputs() -> dict[str, lockstep.File]:
         if path.is_file() and path.stat().st_size:
             suffix = path.suffix if re.fullmatch(r"\.\w{1,16}", path.suffix) else ".txt"
             name = re.sub(r"^\W|[^\w .-]", "_", str(path))[-80:]
-            files[name if "." in name else name + suffix] = lockstep.File(path.read_bytes(), suffix)
+            name += "" if "." in name else suffix
+            while name in files:  # They differed only in what was replaced or cut.
+                name = f"_{name}"
+            files[name] = lockstep.File(path.read_bytes(), suffix)
     return files
