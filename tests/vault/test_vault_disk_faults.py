@@ -54,13 +54,22 @@ def test_damage_anywhere_in_a_file_is_reported(lab, how, offset):
 
 
 def test_a_file_that_is_ruined_at_the_start_is_told_apart_from_a_bad_copy(lab):
+    def survey():
+        reply = node.call(v.Survey(RUN, 1))
+        return reply.copies, reply.damaged, reply.unreadable
+
     node = lab.node()
     node.keep()
     node.write(key(0), a=noise(5000))
+    flip(node.folder, noise(5000)[100:130])
+    assert survey() == ([], True, False)  # Only this discredits the node as a witness.
     node.kill()
     node.segments()[0].write_bytes(noise(9000, 1))
-    reply = node.start().call(v.Survey(RUN, 1))
-    assert (reply.copies, reply.damaged, reply.unreadable) == ([], False, True)
+    node.start()
+    assert survey() == ([], False, True)
+    node.write(key(1), a=noise(5000, 2))
+    flip(node.folder, noise(5000, 2)[100:130])
+    assert survey() == ([], True, True)
 
 
 def test_a_copy_that_does_not_match_its_digest_is_not_acknowledged(lab):
