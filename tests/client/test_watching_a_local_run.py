@@ -43,3 +43,10 @@ def test_an_inline_mistake_shows_its_line_and_a_typo_its_command(cli, tmp_path):
     message = cli("run", path, "--inline", code=1)
     assert message.count("File") == 1 and "line 9" in message
     assert "Did you mean 'status'?" in cli("stauts", code=2)
+
+
+def test_an_inline_mistake_without_a_line_of_the_users_names_its_task(cli, tmp_path):
+    path = tmp_path / "wrong.py"
+    path.write_text(TALKER.replace("@lockstep.task", "@lockstep.task(outputs=2)"))
+    message = cli("run", path, "--inline", code=1)
+    assert "of 2 values" in message and "in task talk of simulation step 0" in message

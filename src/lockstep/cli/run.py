@@ -156,6 +156,7 @@ def _run_inline(file: Path, out: Path | None) -> None:
         for result in inline.write_inline(file, out) if out else inline.inline_results(file):
             click.echo(result.line)
     except ProgramError as error:
-        if file.suffix.lower() == ".py" and "Traceback" in (text := tracebacks.describe(error)):
+        text = tracebacks.describe(error)  # Where it happened: a traceback, or a note on the task.
+        if file.suffix.lower() == ".py" and ("Traceback" in text or hasattr(error, "__notes__")):
             raise ProgramError(f"the program failed:\n{text}") from None
         raise

@@ -26,6 +26,8 @@ def repeat(builder: Builder, times: int, body: Callable[[Any, Any], Any], state:
     # The body sees stand-ins for its state, so that they differ from blocks that it closes over.
     stand_ins = builder.blocks(len(initial))
     returned = body(_shaped(state, stand_ins), Turn())
+    if returned is None and state is not None:
+        raise ProgramError("the body of repeat() must return the next state, not None")
     ends = [builder.here(each) for each in _members(returned)]
     if len(ends) != len(initial):
         raise ProgramError(f"the body of repeat() took {len(initial)} blocks and gave {len(ends)}")

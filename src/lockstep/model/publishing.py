@@ -39,9 +39,9 @@ def pack_result(
         if (file := _as_file(value)) is not None:
             value = _path(name, step, file.suffix)
             files[value] = bytes(file.data)
-        values[name] = value
+        values[name] = _json(name, value)
     previous = before.hash if before else b""
-    line = msgspec.json.encode(values, enc_hook=_plain)
+    line = msgspec.json.encode(values)
     packed = result.pack(Result(step, snapshot, previous, line, files))
     if len(packed) > RESULT_BYTES_MAX:
         raise ProgramError(f"a result has at most {RESULT_BYTES_MAX:,} bytes, not {len(packed):,}")
@@ -82,7 +82,14 @@ def _path(name: str, step: int, suffix: str) -> str:
     return f"{'frames' if suffix in _IMAGE_SUFFIXES else 'files'}/{name}-{step:06d}{suffix}"
 
 
+def _json(name: str, value: Any) -> msgspec.Raw:
+    try:
+        return msgspec.Raw(msgspec.json.encode(value, enc_hook=_plain))
+    except TypeError as error:
+        raise ProgramError(f"{name!r} cannot be published as JSON: {error}") from None
+
+
 def _plain(value: Any) -> Any:
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
-    raise ProgramError(f"a {type(value).__name__} cannot be published as JSON")
+    raise TypeError(f"it holds a {type(value).__name__}")

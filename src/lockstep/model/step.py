@@ -66,7 +66,10 @@ class Step:
         Where one partition fills several places, what goes out to the left comes in from the right.
         """
         if len(blocks) != len(self.neighbours):
-            raise ProgramError(f"{len(blocks)} blocks are for {len(self.neighbours)} neighbours")
+            raise ProgramError(
+                "exchange_each() needs a block for each of the program's `neighbours`: "
+                f"{len(self.neighbours)}, not {len(blocks)}"
+            )
         label, places = self._next_label("exchange_each"), Counter[int]()
         for block, neighbour in zip(blocks, self.neighbours, strict=True):
             self._give(f"{label}, {places[neighbour]} for {neighbour}", block, [neighbour])
