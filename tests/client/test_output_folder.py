@@ -142,6 +142,7 @@ def test_verify_names_the_damage(tmp_path, name, change, problem):
     outcome = CliRunner().invoke(main, ["verify", str(tmp_path), "--json"])
     [found] = json.loads(outcome.stdout)["problems"]
     assert outcome.exit_code == 1 and problem in found
+    assert "remove the lines of results.jsonl" in outcome.stderr
 
 
 def test_verify_sees_two_trajectories_in_one_folder(tmp_path):

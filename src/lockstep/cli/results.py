@@ -35,7 +35,10 @@ def verify_command(out: Path, as_json: bool) -> None:
             notes.append(f"with {missing:,} still to come")
         click.echo(f"{out} is sound: {', '.join([count(verdict.steps, 'step'), *notes])}.")
     if verdict.problems:
-        raise LockstepError(f"{out} is damaged")
+        raise LockstepError(
+            f"{out} is damaged: if the nodes' disks still hold the run, remove the lines of "
+            "results.jsonl from the first such step on, then run or fetch again"
+        )
 
 
 @click.command()
