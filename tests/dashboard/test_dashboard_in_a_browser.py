@@ -6,6 +6,7 @@ import pytest
 import lockstep
 from benchmarks.sharing.lab import running_lab
 from lockstep.client.access import find
+from lockstep.client.inline import write_inline
 from lockstep.client.leader import Leader
 from lockstep.dashboard import passes
 from lockstep.net.authority import read_identity
@@ -89,3 +90,14 @@ def test_a_thousand_nodes_fit_on_the_screen_and_trouble_is_named(page):
         eventually(point, holds=lambda text: "node-000 on rack-0: up" in text)
         page.get_by_role("button", name="slowness").click()
         expect(page.locator("#low")).to_have_text("full speed")
+
+
+def test_a_name_beside_a_short_value_is_shown_whole(page, start_dashboard, tmp_path):
+    path, out = tmp_path / "short.py", tmp_path / "out"
+    text = PAINTER.read_text().replace('"note": MARKUP', '"has_converged": "no"')
+    path.write_text(text.replace("steps=30", "steps=1"))
+    list(write_inline(path, out))
+    page.goto(start_dashboard(out)[1])
+    name = page.locator("#values dt")
+    expect(name).to_have_text("has_converged")
+    assert name.evaluate("name => name.scrollWidth <= name.clientWidth")

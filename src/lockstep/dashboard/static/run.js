@@ -40,7 +40,7 @@ function showProgress(run) {
     [`${run.saved - run.published} of ${LAG_STEPS_MAX}`, "lag"],
     [totals.core_s ? percent(Math.min(1, totals.useful_core_s / totals.core_s)) : "–", "mean efficiency"],
     [pace ? duration(pace) : "–", "a step"],
-    running && pace ? [duration(pace * (run.steps - run.published - 1)), "left"] : [duration(totals.wall_s), "so far"],
+    running && pace ? [duration(pace * (run.steps - run.published - 1)), "left"] : [duration(totals.wall_s), "taken"],
     [number(totals.recoveries), "recoveries"],
   ];
   show($("figures"), ...figures.map(([value, name]) => html("div", {}, html("b", {}, value), html("span", {}, name))));
