@@ -1,6 +1,8 @@
 import json
 import signal
 
+import pytest
+
 from lockstep.cluster.prints import Prints
 
 TALKER = """
@@ -50,3 +52,8 @@ def test_an_inline_mistake_without_a_line_of_the_users_names_its_task(cli, tmp_p
     path.write_text(TALKER.replace("@lockstep.task", "@lockstep.task(outputs=2)"))
     message = cli("run", path, "--inline", code=1)
     assert "of 2 values" in message and "in task talk of simulation step 0" in message
+
+
+@pytest.mark.parametrize("command", ["status", "logs"])
+def test_a_mistyped_folder_is_not_taken_for_a_run_on_a_cluster(cli, tmp_path, command):
+    assert "typo is not an output folder" in cli(command, tmp_path / "typo", code=1)

@@ -8,6 +8,7 @@ import msgspec
 
 from lockstep.cli.completion import run_argument
 from lockstep.cli.options import cluster_option, json_option, print_json
+from lockstep.cli.runs import provenance_of
 from lockstep.client import exports, folder
 from lockstep.client.logs import saved_logs
 from lockstep.client.remote import Run, connect
@@ -115,11 +116,9 @@ def costs(run: str, output: Path | None, cluster: Path | None, as_json: bool) ->
 
 def _find(run: str, cluster: Path | None) -> Run | Path:
     """A local run's folder has its logs. Any other output folder names its run."""
-    provenance = folder.read_provenance(Path(run))
+    provenance = provenance_of(run)
     if provenance and provenance.local:
         return Path(run)
-    if provenance is None and "/" in run:
-        raise LockstepError(f"{run} is not an output folder")
     return connect(cluster).run(provenance.run if provenance else run)
 
 

@@ -21,6 +21,7 @@ from lockstep.client.folder import CLUSTER, Provenance, last_step, read_provenan
 from lockstep.client.remote import Run, connect
 from lockstep.cluster import daemon
 from lockstep.cluster.admin import ACCESS_FILE
+from lockstep.errors import LockstepError
 from lockstep.protocol.client import RunStatus
 from lockstep.protocol.record import Phase
 from lockstep.words import count
@@ -79,7 +80,7 @@ def status(run: str | None, cluster: Path | None, as_json: bool) -> None:
     Without RUN, show the whole cluster.
     """
     if run is not None:
-        provenance = read_provenance(out := Path(run))
+        provenance, out = provenance_of(run), Path(run)
         if provenance and provenance.local:
             if daemon.holder(out / CLUSTER) is None:
                 return _show_at_rest(out, provenance, as_json)
@@ -89,6 +90,14 @@ def status(run: str | None, cluster: Path | None, as_json: bool) -> None:
     if as_json:
         return print_json(views.cluster_fields(found))
     return click.echo(views.cluster_text(found))
+
+
+def provenance_of(run: str) -> Provenance | None:
+    """`None` if the argument RUN is an id, and not an output folder."""
+    provenance = read_provenance(Path(run))
+    if provenance is None and "/" in run:
+        raise LockstepError(f"{run} is not an output folder")
+    return provenance
 
 
 @click.command()
