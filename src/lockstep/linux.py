@@ -1,5 +1,6 @@
 """The few Linux calls that Python does not wrap."""
 
+import contextlib
 import ctypes
 import fcntl
 import os
@@ -8,7 +9,6 @@ import resource
 import signal
 import struct
 import weakref
-from pathlib import Path
 
 PARENT_VARIABLE = "LOCKSTEP_PARENT"
 
@@ -84,9 +84,29 @@ def _schedule(policy: int, reset_on_fork: bool, slice_ns: int) -> None:
         _libc.syscall(number, 0, struct.pack("IIQiIQQQ", *fields), 0)
 
 
-def is_stopped(pid: int) -> bool:
-    """Whether a signal has stopped the process. One that a debugger holds does not count."""
-    try:
-        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].startswith(b"T")
-    except OSError:
-        return False
+def current_cpu() -> int:
+    return int(_libc.sched_getcpu())
+
+
+class Thread:
+    """What the scheduler says of a thread. A process's id stands for its first one."""
+
+    def __init__(self, id: int) -> None:
+        self._stat = -1  # Kept open, since finding the file takes longer than reading it.
+        with contextlib.suppress(OSError):
+            self._stat = os.open(f"/proc/{id}/task/{id}/stat", os.O_RDONLY)
+            weakref.finalize(self, os.close, self._stat)
+
+    def is_runnable(self) -> bool:
+        """Whether it is on a CPU or waits for one."""
+        return self._state() == b"R"
+
+    def is_stopped(self) -> bool:
+        """Whether a signal has stopped it. One that a debugger holds does not count."""
+        return self._state() == b"T"
+
+    def _state(self) -> bytes:
+        try:
+            return os.pread(self._stat, 128, 0).rpartition(b") ")[2][:1]
+        except OSError:
+            return b""

@@ -65,7 +65,8 @@ class Watchdog:
 
     def check(self, pids: Sequence[int], now: float) -> None:
         since = self._stopped_since
-        self._stopped_since = {pid: since.get(pid, now) for pid in pids if linux.is_stopped(pid)}
+        stopped = [pid for pid in pids if linux.Thread(pid).is_stopped()]
+        self._stopped_since = {pid: since.get(pid, now) for pid in stopped}
         for pid, stopped_at in self._stopped_since.items():
             if now - stopped_at >= STOPPED_FOR_S:
                 with contextlib.suppress(ProcessLookupError):

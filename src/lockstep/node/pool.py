@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from lockstep import linux
 from lockstep.board import Space
 from lockstep.net.frames import Codec, frame
 from lockstep.net.link import Link
@@ -27,12 +28,15 @@ _FROM_WORKER: Codec[work.FromWorker] = Codec(work.FromWorker)
 _FROM_SERVER: Codec[work.FromServer] = Codec(work.FromServer)
 
 _TIMER_STEP_S = 0.001  # The loop's timers may be this early, and no task may end early.
+_DOZE_S = 0.0002  # Ample for a worker that has a CPU to get from its reply to sleep.
 _FORKS_ASKED_MAX = 64  # The server's socket holds some 270 requests, fewer than a large node makes.
 
 _THREAD_LIMITS = ("OMP", "OPENBLAS", "MKL", "BLIS", "NUMBA", "NUMEXPR")
 _ENVIRONMENT = {f"{library}_NUM_THREADS": "1" for library in _THREAD_LIMITS} | {
     # After a wide task, idle library threads must sleep and not spin.
     "OMP_WAIT_POLICY": "passive",
+    "GOMP_SPINCOUNT": "0",  # These two overrule the policy, and a site may have set them.
+    "KMP_BLOCKTIME": "0",
     "OPENBLAS_THREAD_TIMEOUT": "4",
     # Keeps freed temporaries in the worker: fresh pages are 30 times slower than reused ones.
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
@@ -58,15 +62,27 @@ class Host:
 
 
 class _Worker:
-    def __init__(self, number: int, place: tuple[int, int]) -> None:
+    def __init__(self, number: int, place: tuple[int, int], cpu: int | None) -> None:
         self.number = number
         self.place = place
+        self.cpu = cpu  # None on virtual cores.
         self.link: Link[work.FromWorker] = Link(_FROM_WORKER)
         self.pid = 0
+        self.thread: linux.Thread | None = None  # Once it is forked, on a real core.
         self.fate: str | None = None
         self.rows: deque[int] = deque()  # Of the tasks that it has been given, in order.
         self.extents: list[Extent] = []  # That its running task may write to.
         self.slab: Extent | None = None
+
+    def falls_asleep(self) -> bool:
+        """Whether it sleeps, after a moment's wait. Its reply may have let the agent preempt it."""
+        deadline = time.monotonic() + _DOZE_S
+        while self.thread is None or self.thread.is_runnable():
+            if time.monotonic() > deadline:
+                return False
+            if self.cpu == linux.current_cpu():
+                os.sched_yield()
+        return True
 
 
 class Pool:
@@ -112,9 +128,9 @@ class Pool:
         self._outbox[worker].append(effect.message)
 
     def flush(self) -> None:
-        while self._outbox:
-            worker, messages = self._outbox.popitem()
-            worker.link.send_all(messages)
+        """Wakes no worker that has no row: the slab that it ordered goes with its next task."""
+        for worker in [each for each in self._outbox if each.rows]:
+            worker.link.send_all(self._outbox.pop(worker))
 
     def stop(self) -> None:
         self._stopping = True
@@ -133,12 +149,12 @@ class Pool:
         place = (kind, row)
         if worker := self._placed.get(place):
             return worker
-        worker = self._placed[place] = _Worker(next(self._numbers), place)
+        cpu = None if self._host.config.virtual else self._host.cpus[row]
+        worker = self._placed[place] = _Worker(next(self._numbers), place, cpu)
         self._workers[worker.number] = worker
         worker.link.on_message = functools.partial(self._on_worker, worker)
         worker.link.on_close = functools.partial(self._bury, worker)
         ours, theirs = socket.socketpair()
-        cpu = None if self._host.config.virtual else self._host.cpus[row]
         self._unasked.append((work.Fork(worker.number, cpu), theirs))
         self._ask_for_forks()
         self._host.tasks.create_task(children.attach(worker.link, ours))
@@ -158,16 +174,16 @@ class Pool:
         node = self._host.node
         match message:
             case work.Loaded():
-                if not self._host.config.virtual or self._timers:
-                    rows = range(1 if self._timers else len(self._host.cpus))
-                    for side, row in itertools.product(Side, rows):
-                        self._worker(side, row)
+                if self._timers:  # Any other worker starts on the row of its first task.
+                    for side in Side:
+                        self._worker(side, 0)
                 node.on_program_loaded(self._run)
             case work.Raised(error):
                 self.stop()
                 node.on_program_failed(self._run, error)
             case work.Forked(number, pid):
-                self._workers[number].pid = pid
+                worker = self._workers[number]
+                worker.pid, worker.thread = pid, None if worker.cpu is None else linux.Thread(pid)
                 self._forks_asked -= 1
                 self._ask_for_forks()
             case work.Exited(number, code):
@@ -196,13 +212,15 @@ class Pool:
             del self._placed[worker.place]
         known = worker.fate or self._server_fate
         if worker.link.closed and known and self._workers.pop(worker.number, None):
+            self._outbox.pop(worker, None)
             while worker.rows:
                 self._host.node.on_crashed(worker.rows.popleft(), worker.fate, time.monotonic())
             self._host.wake()
 
     def _on_worker(self, worker: _Worker, message: work.FromWorker) -> None:
         if isinstance(message, work.Allocate):
-            worker.link.send(self._allocate(worker, message))
+            self._outbox[worker].append(self._allocate(worker, message))
+            asyncio.get_running_loop().call_soon(self.flush)  # Its reply may be right behind.
             return
         if isinstance(message, work.Nudge):
             self._host.wake()
@@ -224,7 +242,15 @@ class Pool:
             due = self._host.node.table.rows[row].started_at + message.usage.wall_s
             asyncio.get_running_loop().call_at(due + _TIMER_STEP_S, self._finish, row, message)
         else:
-            self._finish(row, message)
+            self._finish_once_asleep(worker, row, message)
+
+    def _finish_once_asleep(self, worker: _Worker, row: int, reply: work.Reply) -> None:
+        """Until then the worker keeps its row, or two threads would want one core."""
+        if worker.cpu is None or worker.link.closed or worker.falls_asleep():
+            self._finish(row, reply)
+        else:
+            again = functools.partial(self._finish_once_asleep, worker, row, reply)
+            asyncio.get_running_loop().call_later(_TIMER_STEP_S, again)
 
     def _finish(self, row: int, reply: work.Reply) -> None:
         self._host.node.on_finished(row, reply, time.monotonic())

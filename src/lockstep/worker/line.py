@@ -1,6 +1,7 @@
 """A worker's line to its agent. Where one worker serves many virtual cores, requests queue up
 here, and their replies go back together."""
 
+import select
 import socket
 import time
 from collections import deque
@@ -16,6 +17,8 @@ class Line:
     def __init__(self, link: socket.socket) -> None:
         self.round_trips = 0
         self._link = link
+        self._readable = select.poll()
+        self._readable.register(link, select.POLLIN)
         self._codec: Codec[work.ToWorker] = Codec(work.ToWorker)
         self._inbox = bytearray()
         self._requests: deque[work.Work] = deque()
@@ -25,6 +28,8 @@ class Line:
 
     def next_request(self) -> work.Work:
         while not self._requests:
+            # A blocking `recv` would also wake whenever the agent reads, with no row to run on.
+            self._readable.poll()
             self._read()
         return self._requests.popleft()
 

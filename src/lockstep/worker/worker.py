@@ -1,13 +1,11 @@
 """A worker: runs one program's tasks on one core, and sleeps whenever it holds no row."""
 
-import contextlib
 import os
 import resource
 import socket
 import threading
 import time
-from collections.abc import Iterator, Sequence
-from pathlib import Path
+from collections.abc import Sequence
 from typing import Any
 
 from numpy.typing import DTypeLike, NDArray
@@ -17,7 +15,7 @@ from lockstep.model import context, tracebacks
 from lockstep.model.program import Program
 from lockstep.protocol import work
 from lockstep.protocol.result import Receipt
-from lockstep.worker import execute
+from lockstep.worker import execute, threads
 from lockstep.worker.line import Line
 from lockstep.worker.slabs import Slabs
 from lockstep.worker.values import Heap
@@ -88,8 +86,12 @@ class Worker(context.Context):
             )
         if request.cpus is None:
             return self._call(request)
-        with self._widened(request.cpus):
-            return self._call(request)
+        self.cores = len(request.cpus)
+        try:
+            with threads.widened(request.cpus, self._cpu):
+                return self._call(request)
+        finally:
+            self.cores = 1
 
     def _serve(self, request: work.Serve) -> work.Served:
         seat = self._seat = Seat(request.seat)
@@ -123,25 +125,6 @@ class Worker(context.Context):
             cost_s = wall_s  # It waited for something of its own, so the core is not to blame.
         receipt = values[-1] if isinstance(values[-1], Receipt) else None
         return work.Called(outputs, work.Usage(wall_s, cost_s, useful_s, owed_s), receipt)
-
-    @contextlib.contextmanager
-    def _widened(self, cpus: list[int]) -> Iterator[None]:
-        import threadpoolctl  # Only wide tasks pay for it.
-
-        self.cores = len(cpus)
-        self._pin_all_threads(cpus)
-        try:
-            with threadpoolctl.threadpool_limits(len(cpus)):
-                yield
-        finally:
-            self.cores = 1
-            self._pin_all_threads([self._cpu or 0])
-
-    def _pin_all_threads(self, cpus: list[int]) -> None:
-        if self._cpu is not None:
-            for thread in Path("/proc/self/task").iterdir():
-                with contextlib.suppress(ProcessLookupError):
-                    os.sched_setaffinity(int(thread.name), cpus)
 
 
 def _describe(error: BaseException) -> str:

@@ -1,0 +1,62 @@
+"""Gives a wide task's cores to its libraries' threads, and takes them back."""
+
+import contextlib
+import os
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from lockstep import linux
+
+_NAP_S = 50e-6
+_SPIN_S_MAX = 0.25
+"""Of CPU time for each thread. Libraries spin for less, so this one is the task's own."""
+
+
+@contextlib.contextmanager
+def widened(cpus: Sequence[int], home: int | None) -> Iterator[None]:
+    """Ends with every other thread asleep. `home` is the worker's CPU, or None on virtual cores."""
+    if home is not None:
+        _pin_all(cpus)
+    try:
+        _limit_pools(len(cpus))
+        yield
+    finally:
+        # Not back to what they were: a library that the task has loaded may be wide by now, too.
+        _limit_pools(1)
+        # A pool's thread reports that its work is done, and only then goes to sleep.
+        _wait_until_asleep(set(_threads()) - {threading.get_native_id()})
+        if home is not None:
+            _pin_all([home])
+
+
+def _limit_pools(threads: int) -> None:
+    import threadpoolctl  # Only wide tasks pay for it.
+
+    for library in threadpoolctl.ThreadpoolController().lib_controllers:
+        before = set(_threads())
+        library.set_num_threads(threads)
+        # OpenBLAS starts its threads here, and NumPy and SciPy have a pool each.
+        _wait_until_asleep(set(_threads()) - before)
+
+
+def _wait_until_asleep(ids: set[int]) -> None:
+    others = [linux.Thread(each) for each in ids]
+    limit_s = _others_cpu_s() + _SPIN_S_MAX * len(others)
+    while any(each.is_runnable() for each in others) and _others_cpu_s() < limit_s:
+        time.sleep(_NAP_S)
+
+
+def _others_cpu_s() -> float:
+    return time.process_time() - time.thread_time()
+
+
+def _pin_all(cpus: Sequence[int]) -> None:
+    for thread in _threads():
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread, cpus)
+
+
+def _threads() -> Iterator[int]:
+    return (int(each.name) for each in Path("/proc/self/task").iterdir())

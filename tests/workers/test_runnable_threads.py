@@ -1,0 +1,150 @@
+"""P4 at its edges: no thread of a worker is awake once its row is given up.
+
+Each test stretches the moment in question, and asserts an order of events, not a duration.
+"""
+
+import os
+import select
+import socket
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+import lockstep
+from lockstep.node.cpus import free_cpus, usable_cpus
+from tests.waiting import eventually
+
+PROGRAM = """
+import os, time
+from pathlib import Path
+import numpy as np
+import lockstep
+from lockstep.worker.line import Line
+
+def dawdling(method):
+    def call(line, *arguments):
+        end = time.thread_time() + 0.004
+        while time.thread_time() < end:
+            pass
+        return method(line, *arguments)
+    return call
+
+Line.next_request = dawdling(Line.next_request)  # At its start, and after each reply.
+Line._read = dawdling(Line._read)  # Whenever it is woken.
+
+WORKERS = Path(os.environ["WORKERS"], str(os.getpid()))  # Those of this fork server.
+WORKERS.mkdir(exist_ok=True)
+os.register_at_fork(after_in_child=lambda: (WORKERS / str(os.getpid())).touch())
+
+def others_awake():
+    others = set(os.listdir(WORKERS)) - {str(os.getpid())}
+    return sum(") R " in Path("/proc", each, "stat").read_text() for each in others)
+
+@lockstep.task(outputs=2)
+def look(*_):
+    return others_awake(), np.zeros(300_000)  # So large that the worker keeps ordering slabs.
+
+def simulate(step):
+    step.save("awake", look()[0])
+
+def analyse(step):
+    step.publish("awake", step.gather(step.snapshot("awake")))
+    step.publish("awake later", step.gather(look(step.snapshot("awake"))[0]))
+
+program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, steps=20)
+"""
+
+WAITER = """
+import socket
+from lockstep.protocol.work import Nudge
+from lockstep.worker.line import Line
+
+line = Line(socket.socket(fileno=0))
+line.tell(Nudge())
+line.next_request()
+"""
+
+WIDE = """
+import os, threading
+from pathlib import Path
+import numpy as np
+import threadpoolctl
+from lockstep.worker.threads import widened
+
+def states():
+    others = set(os.listdir("/proc/self/task")) - {str(threading.get_native_id())}
+    stats = (Path("/proc/self/task", each, "stat").read_text() for each in others)
+    return "".join(each.rpartition(") ")[2][0] for each in stats)
+
+def widths():
+    return {library["num_threads"] for library in threadpoolctl.threadpool_info()}
+
+with widened([0, 1, 2], home=None):
+"""
+
+
+def after_a_wide_task(script):
+    # Idle threads of OpenBLAS then spin for 2**26 cycles, some 20 ms.
+    spinning = {"OPENBLAS_NUM_THREADS": "1", "OPENBLAS_THREAD_TIMEOUT": "26"}
+    command = [sys.executable, "-c", WIDE + script]
+    return subprocess.check_output(command, env=os.environ | spinning, text=True, timeout=120)
+
+
+@pytest.mark.xdist_group("real-cores")
+@pytest.mark.skipif(len(usable_cpus()) < 2, reason="two nodes need two cores")
+def test_a_task_never_finds_another_worker_awake_on_its_core(tmp_path, monkeypatch):
+    monkeypatch.setenv("WORKERS", str(tmp_path))
+    (tmp_path / "program.py").write_text(PROGRAM)
+    eventually(free_cpus, holds=lambda free: len(free) >= 2)
+    results = lockstep.run(tmp_path / "program.py", out=tmp_path / "out", nodes=2, cores=1)
+    assert [each["awake"] + each["awake later"] for each in results] == [[0] * 4] * 20
+
+
+def test_reading_a_reply_does_not_wake_the_worker():
+    agent, link = socket.socketpair()
+    with agent, link, subprocess.Popen([sys.executable, "-c", WAITER], stdin=link) as worker:
+
+        def sleeps():
+            eventually(lambda: psutil.Process(worker.pid).status() == psutil.STATUS_SLEEPING)
+            return psutil.Process(worker.pid).num_ctx_switches().voluntary
+
+        try:
+            assert select.select([agent], [], [], 60)[0]
+            before = eventually(lambda: (count := sleeps()) == sleeps() and count)
+            assert agent.recv(4096)
+            assert sleeps() == before
+        finally:
+            worker.kill()
+
+
+def test_a_wide_task_starts_and_ends_with_its_pool_asleep():
+    script = """
+    print(states(), widths())
+    np.dot(np.ones((500, 500)), np.ones((500, 500)))
+print(states(), widths())
+"""
+    assert after_a_wide_task(script) == "SS {3}\nSS {1}\n"
+
+
+def test_a_library_that_a_wide_task_loads_is_narrowed_after_it():
+    pytest.importorskip("scipy")
+    script = """
+    import scipy.linalg
+    threadpoolctl.threadpool_limits(3)
+print(widths())
+"""
+    assert after_a_wide_task(script) == "{1}\n"
+
+
+def test_a_thread_that_never_sleeps_does_not_hold_up_the_task():
+    script = """
+    import hashlib
+    spinner = threading.Thread(target=hashlib.pbkdf2_hmac, args=("sha256", b"", b"", 2**31 - 1))
+    spinner.daemon = True
+    spinner.start()
+print(spinner.is_alive(), flush=True)
+os._exit(0)
+"""
+    assert after_a_wide_task(script) == "True\n"
