@@ -219,9 +219,8 @@ class Coordinator:
 
     def _admit(self, record: RunRecord, now: float) -> RunRecord:
         if not self.crew:
-            # Snapshots stay where they are until it starts, but a program alone can move.
-            movable = record.saved < 0 and not self._roster.warming_up(now)
-            return keeping.tend(record, self._roster, self.planner, now) if movable else record
+            # It may wait for days, and until then needs the same care as a stopped run.
+            return record if self._roster.warming_up(now) else self._preserve(record, now)
         if error := queueing.refusal(record, list(self._roster.up.values())):
             return structs.replace(record, phase=Phase.FAILED, error=f"the run cannot fit: {error}")
         self.accounts.reset()

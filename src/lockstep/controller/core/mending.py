@@ -20,7 +20,7 @@ from lockstep.protocol.record import Key, Phase, RunRecord
 
 
 class Mender:
-    """For one spell in which a run is stopped."""
+    """For one spell in which a run is stopped or queued."""
 
     def __init__(self, roster: Roster, planner: Planner, epoch: int, record: RunRecord) -> None:
         self.waiting = ""  # Why the search cannot end, if it waits for more than answers.

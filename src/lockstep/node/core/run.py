@@ -105,7 +105,7 @@ class Run:
 
     def duplicate(self, order: Duplicate) -> None:
         record = self.record
-        if order.generation == record.generation and record.phase.stopped:
+        if order.generation == record.generation and not record.phase.active:
             self._duplication = Duplication(record, order, self._out)
 
     def on_link_broken(self, peer: Member, now: float) -> None:
