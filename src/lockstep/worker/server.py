@@ -17,6 +17,7 @@ from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.arena import ARENA_BYTES
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
+from lockstep.worker import prints
 from lockstep.worker.worker import Worker
 
 
@@ -32,6 +33,7 @@ def serve(agent: socket.socket, arena_fd: int, folder: Path, mode: str) -> None:
         agent.sendall(frame(Raised(str(error))))
         return
     memory = memoryview(mmap.mmap(arena_fd, ARENA_BYTES))
+    prints.write_whole_lines()
     gc.freeze()  # Keeps the collector off the pages that workers share.
     agent.sendall(frame(Loaded()))
     _Server(agent, program, memory, mode == "timers").run()

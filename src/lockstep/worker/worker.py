@@ -15,7 +15,7 @@ from lockstep.model import context, tracebacks
 from lockstep.model.program import Program
 from lockstep.protocol import work
 from lockstep.protocol.result import Receipt
-from lockstep.worker import execute, threads
+from lockstep.worker import execute, prints, threads
 from lockstep.worker.line import Line
 from lockstep.worker.slabs import Slabs
 from lockstep.worker.values import Heap
@@ -56,6 +56,7 @@ class Worker(context.Context):
             except BaseException as error:  # sys.exit() in a task is its failure, too.
                 reply = work.Raised(_describe(error))
             self._heap.end_task()
+            prints.flush()
             self._agent.reply(reply, self._slabs.order_next())
 
     def empty(self, shape: int | Sequence[int], dtype: DTypeLike) -> NDArray[Any]:
