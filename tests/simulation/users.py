@@ -59,6 +59,9 @@ class Owner(Client):
         submit = client.Submit(self.run, self._spec)
         while True:
             status = yield from self.ask(client.Inspect(self.run))
+            if isinstance(status, client.Refused) and self._left_no_trace():
+                yield 0.7  # Submitting it again would make another run under the same name.
+                continue
             if isinstance(status, client.Refused) or status.record.phase is Phase.UPLOADING:
                 status = yield from self.ask(submit)
                 assert isinstance(status, client.RunStatus), status
@@ -71,6 +74,12 @@ class Owner(Client):
             if isinstance(status, client.RunStatus):
                 self.status = status
             yield 0.7
+
+    def _left_no_trace(self):
+        """Whether faults destroyed every disk and ledger that knew of its saved steps."""
+        world = self._world
+        saved = self.run in world.audit.records and world.audit.records[self.run].saved >= 0
+        return saved and not any(self.run in host.disk.records for host in world.hosts)
 
     def _upload(self, status):
         keepers = status.record.keepers
