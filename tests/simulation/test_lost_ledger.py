@@ -9,6 +9,7 @@ from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
+from tests.simulation.users import Client
 from tests.simulation.vault import Vault
 
 
@@ -154,3 +155,23 @@ def test_revocations_come_back_from_the_nodes():
     story.spawn(survey())
     story.wait(2)
     assert [reply.revoked for reply in replies] == [["0A"]]
+
+
+def test_no_list_of_runs_is_given_out_before_they_are_back():
+    story, listed = Story(steps=200).reach(3), []
+
+    def poll():
+        operator = Client(story, "operator")
+        while True:
+            listed.append(len((yield from operator.ask(client.Survey())).runs))
+
+    story.spawn(poll())
+    leader = story.leader.core.leader
+    story.begin(faults.lose_ledger, 1)
+    story.run_until(
+        lambda: story.leader and story.leader.core.leader not in (leader, None), 9, 1e-4
+    )
+    for host in story.hosts:
+        story.begin(faults.cut_from_controllers, 1.5, host, "out")
+    story.wait(10)
+    assert set(listed) == {1} and story.record.generation > 1000

@@ -16,6 +16,7 @@ class Docket:
     def __init__(self, office: Office, roster: Roster, now: float) -> None:
         self.runs: dict[str, Coordinator] = {}
         self.open: dict[str, Coordinator] = {}  # The runs that are queued or active.
+        self.began_empty = True  # The ledger had no run when this term began.
         self.on_phase: Callable[[float], None] = lambda now: None
         self.queue = queueing.Queue()
         self._office = office
@@ -28,6 +29,7 @@ class Docket:
         run = self.runs[record.id] = Coordinator(self._office, self._roster, record, stored, now)
         run.on_commit = functools.partial(self._on_commit, run)
         if stored:
+            self.began_empty = False
             self._file(run)
         return run
 
