@@ -1,4 +1,5 @@
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -132,6 +133,11 @@ def test_a_script_runs_its_own_program_to_the_end_without_waiting(tmp_path):
 def test_a_wrong_option_gets_one_sentence(cli, run_file, tmp_path, words, sentence):
     [line] = cli("run", run_file(1), "--out", tmp_path / "out", *words, code=1).splitlines()
     assert sentence in line and not (tmp_path / "out").exists()
+
+
+def test_a_path_that_is_not_utf8_is_refused_by_name(cli, run_file, tmp_path):
+    out = tmp_path / os.fsdecode(b"caf\xe9")
+    assert "is not UTF-8" in cli("run", run_file(2), *SMALL, "--out", out, code=1)
 
 
 def test_help_and_completion_load_no_subcommand(cli):

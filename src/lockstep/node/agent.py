@@ -40,6 +40,11 @@ log = logging.getLogger(__name__)
 
 
 def serve(config: NodeConfig) -> None:
+    try:
+        str(config.data.absolute()).encode()  # Messages carry paths as text.
+    except UnicodeEncodeError:
+        name = os.fsencode(config.data.absolute()).decode(errors="replace")
+        raise LockstepError(f"the path of the data folder {name} is not UTF-8") from None
     locks: dict[int, int] = {}
     if config.virtual:
         rows = list(range(1 if config.cores is None else config.cores))
