@@ -15,6 +15,7 @@ PARENT_VARIABLE = "LOCKSTEP_PARENT"
 _libc = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
 _MADV_POPULATE_READ = 22
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _PREFAULT_BYTES_MIN = 1 << 20
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274, "ppc64le": 355}
 
@@ -55,6 +56,13 @@ def prefault(memory: memoryview, offset: int, nbytes: int) -> None:
         slack = start % resource.getpagesize()
         span = ctypes.c_void_p(start - slack), ctypes.c_size_t(nbytes + slack)
         _libc.madvise(*span, _MADV_POPULATE_READ)
+
+
+def keep_freed_memory() -> None:
+    """For tasks' temporaries: fresh pages are 30 times slower than reused ones."""
+    if mallopt := getattr(_libc, "mallopt", None):  # Only glibc has it.
+        mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+        mallopt(_M_TRIM_THRESHOLD, 128 << 20)
 
 
 def allow_all_descriptors() -> None:

@@ -1,4 +1,7 @@
 import re
+import subprocess
+import sys
+from pathlib import Path
 
 import lockstep
 
@@ -27,3 +30,9 @@ def test_lines_that_tasks_print_at_once_stay_whole(tmp_path):
     assert logs.count("no end") == 1
     expected = {f"partition {p} line {line}" for p in range(16) for line in range(500)}
     assert set(re.sub("no end\n?", "", logs).splitlines()) == expected
+
+
+def test_printing_on_a_full_disk_raises_nothing():
+    script = "from lockstep.worker import prints; prints.take_over(); print('x' * 20_000); print(1)"
+    with Path("/dev/full").open("wb") as full:
+        assert subprocess.run([sys.executable, "-c", script], stdout=full).returncode == 0

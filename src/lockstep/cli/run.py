@@ -10,6 +10,7 @@ from typing import Any
 
 import click
 
+from lockstep import linux
 from lockstep.cli import INTERRUPTED
 from lockstep.cli.live import LiveLine, sum_up
 from lockstep.cli.options import json_option, policy_option, print_json, trace_option
@@ -152,6 +153,7 @@ def _opening(progress: Progress, out: Path, options: Options) -> str:
 def _run_inline(file: Path, out: Path | None) -> None:
     from lockstep.client import inline  # It imports NumPy.
 
+    linux.keep_freed_memory()  # As in a worker, so that a profile shows the same.
     try:
         for result in inline.write_inline(file, out) if out else inline.inline_results(file):
             click.echo(result.line)

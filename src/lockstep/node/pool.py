@@ -38,9 +38,6 @@ _ENVIRONMENT = {f"{library}_NUM_THREADS": "1" for library in _THREAD_LIMITS} | {
     "GOMP_SPINCOUNT": "0",  # These two overrule the policy, and a site may have set them.
     "KMP_BLOCKTIME": "0",
     "OPENBLAS_THREAD_TIMEOUT": "4",
-    # Keeps freed temporaries in the worker: fresh pages are 30 times slower than reused ones.
-    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
     "PYTHONHASHSEED": "0",  # A set of strings must iterate alike on every node.
     "PYTHONUNBUFFERED": "1",
 }

@@ -1,20 +1,36 @@
-"""A node's workers print into one file, so each line must be a single write."""
+"""A node's workers print into one file: a line in a single write, and never with an error."""
 
 import contextlib
 import io
 import sys
+from typing import Any
 
-_STREAMS = [each for each in (sys.stdout, sys.stderr) if isinstance(each, io.TextIOWrapper)]
+_streams: list[io.TextIOWrapper] = []
 
 
-def write_whole_lines() -> None:
-    """Unbuffered, `print` writes each of its arguments by itself."""
-    for stream in _STREAMS:
-        stream.reconfigure(line_buffering=True, write_through=False)
+class _Log(io.FileIO):
+    def write(self, data: Any, /) -> int:
+        try:
+            return super().write(data)
+        except OSError:  # A full disk costs the line. It must not fail the task that printed.
+            return memoryview(data).nbytes
+
+
+def take_over() -> None:
+    """Python's own streams are unbuffered here, so `print` would write each argument by itself."""
+    sys.stdout, sys.stderr = _streams[:] = [
+        io.TextIOWrapper(
+            io.BufferedWriter(_Log(fd, "w", closefd=False)),
+            encoding="utf-8",
+            errors="backslashreplace",
+            line_buffering=True,
+        )
+        for fd in (1, 2)
+    ]
 
 
 def flush() -> None:
     """For a line without an end, which would be lost with the worker."""
-    for stream in _STREAMS:
-        with contextlib.suppress(OSError, ValueError):  # A full disk, or user code closed it.
+    for stream in _streams:
+        with contextlib.suppress(ValueError):  # User code closed it.
             stream.flush()

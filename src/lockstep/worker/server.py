@@ -25,6 +25,8 @@ def serve(agent: socket.socket, arena_fd: int, folder: Path, mode: str) -> None:
     """`mode` is "timers" where the agent serves the tasks' sleep, and else "real"."""
     # When memory runs out, the kernel should take user code and spare the agent.
     Path("/proc/self/oom_score_adj").write_text("1000")
+    linux.keep_freed_memory()
+    prints.take_over()
     try:
         program = bundle.load(folder)
         with bundle.users_errors():
@@ -33,7 +35,7 @@ def serve(agent: socket.socket, arena_fd: int, folder: Path, mode: str) -> None:
         agent.sendall(frame(Raised(str(error))))
         return
     memory = memoryview(mmap.mmap(arena_fd, ARENA_BYTES))
-    prints.write_whole_lines()
+    prints.flush()  # Or each worker would print the rest again.
     gc.freeze()  # Keeps the collector off the pages that workers share.
     agent.sendall(frame(Loaded()))
     _Server(agent, program, memory, mode == "timers").run()
