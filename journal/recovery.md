@@ -217,4 +217,19 @@ Printing every search's inputs and outcome found them in minutes, where the stor
 Keeping every adopted step for good would have hidden the first, but not its twin: with the one known holder silent, the step was still taken for unsaved.
 
 Seeds drawn from only the disk, cancel and cut faults found one error in the test: a disk image that held a corrupt copy replaced a good one,
-and the checker was not told that the copy was destroyed.
+and the checker was not told that the copy was destroyed. And when every disk and the ledger were lost, the simulated user submitted the run again under
+its old name, so the checker took two runs for one. That user now gives up.
+
+## A program was blamed for a dying disk
+
+The audit shut down one node's file system under five runs, and two of them failed for good: "the program could not be unpacked". A program
+is read from the node's disk, so any of its failures can be the disk's. We had never seen it, since our faults damaged files and left the disk working.
+
+| Option | Outcome |
+|---|---|
+| Tell the errors apart by their number | Kept for unpacking, which is our code. User code wraps, hides or crashes on them. |
+| Try a failed task on a second node | Doubles the time to every honest error, and a program may fail on one node only. Not built. |
+| **Write to the disk before blaming the program** | Chosen. It costs one fsync for each failure. |
+
+A bad sector under one unpacked file, on a disk that still takes writes, fails the run with that error. Reading the same code showed that `print`
+raised on a full disk, and so failed its run. Workers now drop such lines.

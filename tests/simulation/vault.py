@@ -66,6 +66,8 @@ class Vault(Process):
                 self.spawn(self._survey(request))
             case messages.Unpack():
                 self.spawn(self._unpack(request))
+            case messages.Check():
+                self._answer(request, _DAMAGED if self._host.drive.failing else Done())
             case messages.KeepTerm():
                 self.spawn(self._keep_term(request))
             case _:
@@ -264,7 +266,7 @@ class Vault(Process):
                 self._answer(request, _FENCED)
                 return
             yield _TICK_S
-        self._answer(request, messages.Unpacked("", ""))
+        self._answer(request, _DAMAGED if self._host.drive.failing else messages.Unpacked("", ""))
 
     def _sources(self, record, names):
         members = (record.plan.member.get(name) for name in names)

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from lockstep.protocol import vault as v
+from lockstep.protocol.control import Fatal
 from lockstep.protocol.record import Kind, Term
 from tests.vault.harness import PATIENCE_S, RUN, copy_of, flip, key, noise, record, until
 
@@ -245,3 +246,15 @@ def test_a_run_whose_results_fill_the_disk_stops_only_itself(cramped):
     node.write(key(0, run="run-2"), a=noise(MB // 4))
     node.write(key(0, kind=Kind.RESULT, run="run-2"), result=b"result")
     assert not write.done()
+
+
+def test_a_check_fails_on_a_disk_that_takes_no_write_but_not_on_a_full_one(lab, cramped):
+    check = v.Check(Fatal(RUN, 1, 0, "a task raised"))
+    full, folder = cramped
+    with pytest.raises(OSError, match="No space"):
+        (folder / "stranger").write_bytes(bytes(65 * MB))
+    assert full.call(check) == v.Done()
+    node = lab.node()
+    assert node.call(check) == v.Done()
+    node.folder.rename(lab.folder / "gone")
+    assert node.call(check).cause is v.Cause.DAMAGED

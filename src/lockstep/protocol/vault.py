@@ -7,7 +7,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-from lockstep.protocol.control import Disk
+from lockstep.protocol.control import Disk, Fatal
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Copy, Key, Member, RunRecord, Term
 from lockstep.protocol.result import Kept
@@ -77,6 +77,12 @@ class Unpack(Message):
     bundle: bytes
 
 
+class Check(Message):
+    """Done unless the disk gives errors. If it does, a program that failed may be blameless."""
+
+    failure: Fatal
+
+
 class Append(Message):
     """Adds lines to one of the run's logs, which have a bounded size. No fsync."""
 
@@ -91,7 +97,7 @@ class Revoke(Message):
     serials: list[str]
 
 
-Request = KeepTerm | KeepRecord | Write | Send | Load | Survey | Unpack | Append | Revoke
+Request = KeepTerm | KeepRecord | Write | Send | Load | Survey | Unpack | Check | Append | Revoke
 
 
 class Done(Message):
@@ -102,6 +108,7 @@ class Cause(StrEnum):
     FENCED = "fenced"  # A later generation or record made the request pointless.
     DAMAGED = "damaged"  # The copy on this disk is missing or bad, or the disk gave an error.
     UNREACHABLE = "unreachable"
+    INVALID = "invalid"  # A bundle that no disk could unpack.
 
 
 class Failed(Message):

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -11,7 +12,7 @@ from lockstep import durable
 from lockstep.errors import LockstepError
 from lockstep.protocol.bulk import RUN_ID
 from lockstep.protocol.record import Term
-from lockstep.vault.files import Register, make_folder
+from lockstep.vault.files import Register, is_full, make_folder
 from lockstep.vault.run import Run
 from lockstep.vault.space import Space
 
@@ -38,6 +39,16 @@ class DataFolder:
         for path in (*(root / "records").iterdir(), *(root / "runs").iterdir()):
             if RUN_ID.fullmatch(path.stem):
                 self.run(path.stem)
+
+    def check(self) -> None:
+        """Raises unless a write reaches the disk, or only lacks room."""
+        try:
+            with tempfile.TemporaryFile(dir=self._root, buffering=0) as file:
+                file.write(b"check")
+                os.fsync(file.fileno())
+        except OSError as error:
+            if not is_full(error):
+                raise
 
     def runs(self) -> list[Run]:
         with self._added:

@@ -15,7 +15,7 @@ from lockstep.protocol.record import Key, Member, Phase, RunRecord
 from lockstep.protocol.vault import Cause, Failed, Reply, Unpacked
 from lockstep.vault import rules
 from lockstep.vault.bundles import BadBundle
-from lockstep.vault.files import is_full
+from lockstep.vault.files import is_failing, is_full
 from lockstep.vault.intake import Intake
 from lockstep.vault.lanes import RETRY_S, spawn
 from lockstep.vault.rules import Urgency
@@ -61,7 +61,8 @@ class Fetcher:
                     if isinstance(error, OSError) and is_full(error):
                         run.space.refuse(run.id, Urgency.OLDEST)
                     elif not rules.is_deleted(run.latest):
-                        return Failed(Cause.DAMAGED, str(error))
+                        ours = isinstance(error, OSError) and is_failing(error)
+                        return Failed(Cause.DAMAGED if ours else Cause.INVALID, str(error))
             if record and record.phase.stopped:
                 break
         return Failed(Cause.FENCED, "the run no longer needs this bundle")

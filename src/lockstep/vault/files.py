@@ -23,6 +23,11 @@ def is_full(error: OSError) -> bool:
     return error.errno in (errno.ENOSPC, errno.EDQUOT)
 
 
+def is_failing(error: OSError) -> bool:
+    """Whether the disk is to blame. File systems turn read-only when they find damage."""
+    return error.errno in (errno.EIO, errno.EROFS, errno.EUCLEAN, errno.EBADMSG, errno.ESTALE)
+
+
 def check_format(found: int, path: Path) -> None:
     if found != DISK_FORMAT:
         raise LockstepError(

@@ -117,6 +117,8 @@ class Service:
                 spawn(_survey, run(name), generation, respond)
             case messages.Unpack(name, bundle):
                 spawn(lambda: respond(self._fetcher.unpack(run(name), bundle)))
+            case messages.Check():
+                spawn(_do_chores, [(self._check, respond)])
             case messages.Append(name, log_name, data):
                 self._logging.put((lambda: _append(run(name), log_name, data), respond))
             case messages.KeepTerm(term):
@@ -128,6 +130,10 @@ class Service:
                 self._server.evict()
                 save = functools.partial(self._disk.revoked.save, frozenset(self._revoked), True)
                 self._registering.put((lambda: self._register(save), respond))
+
+    def _check(self) -> Reply:
+        self._disk.check()
+        return Done()
 
     def _register(self, save: Callable[[], None]) -> Reply:
         self._disk.space.insist("", save)

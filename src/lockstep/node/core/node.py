@@ -124,6 +124,8 @@ class Node:
                 self.runs[run].on_surveyed(generation, reply, self._speedometer.speed, now)
             case vault.Unpack(run=run, bundle=bundle):
                 self.runs[run].on_unpacked(bundle, reply)
+            case vault.Check(failure=failure):
+                self.runs[failure.run].on_checked(failure, reply)
             case vault.KeepTerm(term=term):
                 if isinstance(reply, vault.Done) and self.follower.kept(term):
                     self._greet(now)

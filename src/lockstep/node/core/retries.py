@@ -2,7 +2,16 @@
 
 import math
 
-from lockstep.protocol.vault import Cause, Failed, KeepRecord, KeepTerm, Reply, Request, Survey
+from lockstep.protocol.vault import (
+    Cause,
+    Failed,
+    KeepRecord,
+    KeepTerm,
+    Reply,
+    Request,
+    Survey,
+    Unpack,
+)
 
 _RETRY_S = 0.5
 
@@ -22,7 +31,7 @@ class Retries:
                 run = ""
             case KeepRecord():
                 run = request.record.id
-            case Survey():
+            case Survey() | Unpack():
                 run = request.run
             case _:
                 return

@@ -54,6 +54,7 @@ class Run:
         self._held: dict[Key, Copy] = {}
         self._early: list[tuple[str, PeerMessage]] = []
         self._news: list[_News] = []
+        self._failures: list[Fatal] = []  # Of the program, until the disk is found well.
 
     @property
     def active(self) -> bool:
@@ -66,6 +67,7 @@ class Run:
         self._out.append(AskVault(vault.KeepRecord(record)))
         if fresh or not record.phase.active:
             self.attempt, self._rebuild, self._surveyed, self._news = None, None, False, []
+            self._failures = []
             self.busy_s = self.paused_s = 0.0
         self._recorded_s = self.busy_s
         if fresh:
@@ -156,8 +158,10 @@ class Run:
         if isinstance(reply, vault.Unpacked):
             self.program = "loading"
             self._out.append(StartProgram(self.record.id, self.record.spec, reply))
-        elif isinstance(reply, vault.Failed) and reply.cause is vault.Cause.DAMAGED:
+        elif isinstance(reply, vault.Failed) and reply.cause is vault.Cause.INVALID:
             self.on_program_failed(f"the program could not be unpacked: {reply.detail}")
+        elif isinstance(reply, vault.Failed) and reply.cause is vault.Cause.DAMAGED:
+            pass  # The node reports a failing disk, and repeats the request.
         else:
             self.program = "absent"
             self._manage_program()
@@ -181,7 +185,7 @@ class Run:
 
     def stuck(self) -> str | None:
         """What waits for what, if nothing is under way here but the tasks that are running."""
-        if self.attempt is None or self.program in ("unpacking", "loading"):
+        if self.attempt is None or self._failures or self.program in ("unpacking", "loading"):
             return None
         # Without the program, all that can be queued are guests, which their owners take back.
         return self.attempt.stuck(self.attempt.lanes if self.program == "loaded" else [])
@@ -213,8 +217,21 @@ class Run:
         self.fail(item.step, f"{what} failed {where}:\n{error}")
 
     def fail(self, step: int, error: str) -> None:
-        if all(step < each.step for each in self._news if isinstance(each, Fatal)):
-            self._announce(Fatal(self.record.id, self.record.generation, step, error))
+        """A program reads its files from this disk, so the disk is heard before it is blamed."""
+        known = (each for each in (*self._news, *self._failures) if isinstance(each, Fatal))
+        if all(step < each.step for each in known):
+            self._failures.append(Fatal(self.record.id, self.record.generation, step, error))
+            self._out.append(AskVault(vault.Check(self._failures[-1])))
+
+    def on_checked(self, failure: Fatal, reply: vault.Reply) -> None:
+        if failure not in self._failures:
+            return
+        self._failures.remove(failure)
+        if isinstance(reply, vault.Done):
+            self._announce(failure)
+        else:
+            self._announce(Broken(self.record.id, failure.generation))
+            self._manage_program()
 
     def _announce(self, message: _News) -> None:
         if message not in self._news:
