@@ -197,6 +197,19 @@ Seed 2012290 cuts the only two machines apart, with two nodes each. A node that 
 too, on the theory that the peer was the culprit. So the four took turns, with a recovery every 3 s. Links fail by machine, so the node now
 probes another on its peer's machine, and comes back unprobed only if that machine has none left. 51 recoveries became 5.
 
+On more machines, blaming single nodes stalled the run. One machine reached the leader and no other machine, nodes at both ends were
+set aside, and among them were both holders of some piece. Simulated, with 3 or 4 machines of up to 4 nodes, in 5 shapes with 8 seeds each:
+
+| Strikes, and setting aside | Stalled until the cut healed |
+|---|---|
+| By node | 23 of 40 |
+| By node, probing the peer's machine | 29 of 40 |
+| **By machine** | 0 of 40, after 1 or 2 recoveries |
+
+The price is paid when a node dies and its accuser is heard before its link closes: its neighbours are set aside until their next probe.
+On two machines that left only one, and the next save came after 1.1 to 1.3 s instead of 0.75. So there, single nodes are still blamed.
+On three, it comes after 0.76 to 0.79 s, against 0.73 to 0.79.
+
 ## Old damage disqualified a witness
 
 A node that came back with unreadable files called itself damaged for the next eight steps, so its lack of a piece proved nothing. When its partner

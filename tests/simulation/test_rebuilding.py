@@ -252,3 +252,18 @@ def test_a_node_stays_aside_while_it_cannot_reach_the_machine_of_its_peer():
     assert not {"node-0", "node-1"} & roster.up.keys()
     story.finish()
     assert len(roster.up) == 4
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_run_goes_on_without_a_machine_of_several_nodes_that_reaches_only_the_leader(seed):
+    story = Story(nodes=3, partitions=24, steps=200, seed=seed, costs_s=(0.2, 0.2))
+    for machine in story.machines * 3:
+        story.add_node(machine, 2)
+    story.reach(15)
+    for other in story.machines[1:]:
+        story.begin(faults.cut_from_peer, 60, story.machines[0], other)
+    story.wait(30)
+    saved = story.record.saved
+    story.wait(10)
+    assert story.record.saved > saved, story.reason
+    story.finish()

@@ -127,18 +127,26 @@ class Roster:
         self.draining, self._stale = frozenset(names), True
 
     def blame_link(self, accuser: str, accused: str, now: float) -> None:
-        """Sets aside one of two nodes that reach the leader but not each other."""
+        """Sets aside one end of a link between two nodes that reach the leader.
+
+        Links fail by machine. Node by node, both ends would go, and both copies of some piece.
+        """
         if accuser not in self.up or accused not in self.up:
             return
         if self.up[accused].link is None:
             self._evict(self.up[accused])  # Its process is gone, so there is no need to wait.
             return
         pair = [self.up[accused], self.up[accuser]]
-        for node in pair:
+        # Of only two machines, neither can be spared, and the accused may just have died.
+        spare = machines(node.member for node in self.nodes.values() if not node.silent) > 2
+        whole = spare and machines(node.member for node in pair) > 1
+        ends = {node.member.name: self._beside(node) if whole else [node] for node in pair}
+        for node in (*ends[accused], *ends[accuser]):
             node.strikes = _recent(node.strikes, now)
         culprit, other = sorted(pair, key=lambda node: -len(node.strikes))
-        culprit.cut_from = other.member.name
-        self._changed(f"{culprit.member.name} is set aside: no link to {culprit.cut_from}")
+        for node in ends[culprit.member.name]:
+            node.cut_from = other.member.name
+            self._changed(f"{node.member.name} is set aside: no link to {node.cut_from}")
 
     def blame_disk(self, name: str, now: float) -> None:
         node = self.nodes[name]
@@ -199,12 +207,14 @@ class Roster:
 
     def _probe(self, node: NodeState, peer: NodeState) -> None:
         """Links fail by machine, so a peer that is out itself is replaced by one beside it."""
-        beside = (n for n in self.up.values() if n.member.machine == peer.member.machine)
-        if target := self.up.get(peer.member.name) or next(beside, None):
+        if target := self.up.get(peer.member.name) or next(iter(self._beside(peer)), None):
             node.cut_from = target.member.name
             self.tell(node.member.name, Probe(self._office.term.epoch, target.member))
         else:
             self.reached(node, peer.member.name)
+
+    def _beside(self, node: NodeState) -> list[NodeState]:
+        return [each for each in self.up.values() if each.member.machine == node.member.machine]
 
     def _rest_are_silent(self, since: float) -> bool:
         """A standby listens too, so a node that died with the last leader costs no second wait."""
