@@ -6,11 +6,13 @@ from contextlib import contextmanager
 import click
 import psutil
 import pytest
+from click.testing import CliRunner
 
 import lockstep
 from lockstep.cli import main
 from lockstep.cli.completion import complete_run
 from lockstep.client import access
+from lockstep.client.remote import Run
 from lockstep.cluster.local import LocalCluster
 
 
@@ -96,6 +98,25 @@ def test_a_reader_outlives_a_frozen_leader_and_a_frozen_store(run_file, tmp_path
             for process in frozen:
                 process.resume()
     assert seen == list(lockstep.run_inline(path))
+
+
+def test_a_follower_goes_on_if_the_run_is_resumed_while_it_ends(run_file, tmp_path, monkeypatch):
+    def fetch_and_resume(run, *arguments):
+        monkeypatch.setattr(Run, "fetch", fetch)
+        summary = fetch(run, *arguments)
+        assert summary["phase"] == "cancelled"
+        run.resume()
+        return summary
+
+    fetch, out = Run.fetch, tmp_path / "out"
+    with running(tmp_path / "state", 2):
+        run = lockstep.connect().submit(run_file(100))
+        next(iter(run))
+        run.cancel()
+        monkeypatch.setattr(Run, "fetch", fetch_and_resume)
+        done = CliRunner().invoke(main, ["fetch", run.id, str(out), "--follow"])
+    assert done.exit_code == 0, done.output
+    assert len((out / "results.jsonl").read_text().splitlines()) == 100
 
 
 def test_a_checkpoint_of_a_cancelled_run_waits_until_the_disks_are_searched(tmp_path):

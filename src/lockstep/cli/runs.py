@@ -202,13 +202,20 @@ def _show(status: RunStatus, as_json: bool) -> None:
 
 
 def _fetch(run: Run, out: Path, follow: bool, as_json: bool) -> None:
+    stopped = None
     with LiveLine() as live:
-        summary = run.fetch(out, follow, live)
+        while True:
+            summary = run.fetch(out, follow, live)
+            if not follow or summary["phase"] in (Phase.FINISHED, Phase.PAUSED):
+                break
+            if (record := run.status().record).phase == summary["phase"]:  # Or it was resumed.
+                stopped = record
+                break
     if as_json:
         print_json(summary)
     elif summary["phase"] == Phase.FINISHED:
         click.echo(f"{sum_up(summary)}\nThe results are in {out}")
     else:
         click.echo(f"{out} has {count(summary['steps'], 'step')}. The run is {summary['phase']}.")
-    if follow and summary["phase"] not in (Phase.FINISHED, Phase.PAUSED):
-        require_finished(run.status().record)
+    if stopped:
+        require_finished(stopped)
