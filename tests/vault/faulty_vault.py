@@ -4,6 +4,7 @@ stall-SUFFIX   fsyncs of files with that suffix wait; `stalled` says that one do
 fail-SUFFIX    one such fsync fails
 slow           writes of bulk data wait
 bad-INODE      the first sector of that file cannot be read
+ruined-NAME    the file of that name cannot be touched
 scrubbing      if it is there at the start, days pass in moments
 no-libssl      if it is there at the start, no OpenSSL library can be loaded
 synced         a folder that gets each file as it was when its last fsync began
@@ -20,7 +21,8 @@ from lockstep.net import streams
 from lockstep.vault import scrub, service
 from lockstep.vault.__main__ import main
 
-real_sync, real_write, real_read, real_open = os.fdatasync, os.pwrite, os.pread, Path.open
+real_sync, real_write, real_read = os.fdatasync, os.pwrite, os.pread
+real_open, real_touch = Path.open, Path.touch
 
 
 def fault(name):
@@ -60,6 +62,12 @@ def read(fd, nbytes, offset):
     return real_read(fd, nbytes, offset)
 
 
+def touch(path):
+    if fault(f"ruined-{path.name}").exists():
+        raise OSError(errno.EUCLEAN, "Structure needs cleaning")
+    real_touch(path)
+
+
 class Zip(io.FileIO):
     def read(self, nbytes=-1):
         read(self.fileno(), 0, self.tell())
@@ -77,5 +85,6 @@ if fault("scrubbing").exists():
     service._IDLE_TICK_S = 0.1
 if fault("no-libssl").exists():
     streams.lib = None
-os.fdatasync, os.pwrite, os.pread, Path.open = sync, write, read, open_path
+os.fdatasync, os.pwrite, os.pread = sync, write, read
+Path.open, Path.touch = open_path, touch
 main(sys.argv[1:])

@@ -11,8 +11,19 @@ import pytest
 
 from lockstep.protocol import vault as v
 from lockstep.protocol.control import Fatal
-from lockstep.protocol.record import Kind, Term
-from tests.vault.harness import PATIENCE_S, RUN, copy_of, flip, key, noise, record, until
+from lockstep.protocol.record import Kind, Phase, Term
+from tests.vault.harness import (
+    BUNDLE,
+    BUNDLE_DIGEST,
+    PATIENCE_S,
+    RUN,
+    copy_of,
+    flip,
+    key,
+    noise,
+    record,
+    until,
+)
 
 MB = 1 << 20
 
@@ -258,3 +269,16 @@ def test_a_check_fails_on_a_disk_that_takes_no_write_but_not_on_a_full_one(lab, 
     assert node.call(check) == v.Done()
     node.folder.rename(lab.folder / "gone")
     assert node.call(check).cause is v.Cause.DAMAGED
+
+
+@pytest.mark.parametrize("phase", [Phase.FINISHED, Phase.QUEUED])
+def test_a_ruined_file_of_one_run_counts_against_the_disk_only_while_it_runs(lab, phase):
+    """The agent repeats a request that fails as damaged, and serves no run meanwhile."""
+    node = lab.node(faulty=True)
+    node.keep()
+    with node.client() as client:
+        client.upload_bundle(RUN, lab.file("bundle.zip", BUNDLE))
+    node.fault("ruined-output.log").touch()
+    assert node.call(v.Unpack(RUN, BUNDLE_DIGEST)).cause is v.Cause.DAMAGED
+    node.keep(phase=phase)
+    assert node.call(v.Unpack(RUN, BUNDLE_DIGEST)).cause is v.Cause.FENCED

@@ -60,7 +60,9 @@ class Fetcher:
                 except (BadBundle, OSError) as error:
                     if isinstance(error, OSError) and is_full(error):
                         run.space.refuse(run.id, Urgency.OLDEST)
-                    elif not rules.is_deleted(run.latest):
+                    elif not (run.latest and run.latest.phase.active):
+                        break  # Or one ruined file would keep the node from every later run.
+                    else:
                         ours = isinstance(error, OSError) and is_failing(error)
                         return Failed(Cause.DAMAGED if ours else Cause.INVALID, str(error))
             if record and record.phase.stopped:
