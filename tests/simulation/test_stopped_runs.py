@@ -90,3 +90,12 @@ def test_a_pause_leaves_no_saved_step_unpublished():
     story.begin(faults.kill_node, 1, story.holders()[0])  # So that its disks are searched.
     story.wait(20)
     assert story.record.published == story.record.saved == last_saved(story)
+
+
+def test_the_status_names_a_result_that_every_keeper_lacks():
+    story = stopped(faults.pause_run)
+    for keeper in story.record.keepers:
+        assert "no good copy" not in story.reason
+        story.host(keeper).agent.on_vault(DiskChanged(Disk(1 << 50, missing={RUN: 2})))
+        story.wait(2)
+    assert story.reason.startswith("result 2 has no good copy")

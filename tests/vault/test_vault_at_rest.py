@@ -50,6 +50,16 @@ def rot(node, needle):
     until(is_mended)
 
 
+def test_a_result_that_no_keeper_has_is_reported_until_it_turns_up(pair):
+    for node in pair:
+        for step in (0, 1, 3):
+            node.write_result(step)
+    stop(pair, 3)
+    until(lambda: all(node.disk.missing == {RUN: 2} for node in pair))
+    pair[1].write_result(2)
+    until(lambda: not any(node.disk.missing for node in pair))
+
+
 def test_a_rotten_result_is_mended_before_its_twin_is_lost(pair):
     hurt, whole = pair
     for node in pair:

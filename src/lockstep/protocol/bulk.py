@@ -14,7 +14,7 @@ from msgspec import Struct
 from lockstep.errors import LockstepError
 from lockstep.protocol.arena import aligned
 from lockstep.protocol.graph import Blob, digest_of
-from lockstep.protocol.record import Copy, Key, Phase
+from lockstep.protocol.record import Copy, Key, Kind, Phase
 
 BULK_FORMAT = 1
 CHUNK_BYTES = 1 << 20
@@ -73,7 +73,9 @@ class Manifest(Struct, frozen=True, array_like=True):
 
 
 def describe(key: Key) -> str:
-    what = ("the piece", "the carried state", "the result")[key.kind]
+    if key.kind is Kind.RESULT:
+        return f"the result of step {key.step}"
+    what = "the piece" if key.kind is Kind.PIECE else "the carried state"
     return f"{what} of step {key.step}, partition {key.partition}"
 
 

@@ -85,6 +85,7 @@ class Disk(Struct, frozen=True):
     send_busy: float = 0.0  # The same for sending copies, apart from the receiver's disk.
     archived: dict[str, int] = {}  # By run that it keeps: it has every result up to this step.
     unrecorded: tuple[str, ...] = ()  # Runs of which it has files, but no record.
+    missing: dict[str, int] = {}  # By run that it keeps: a result that it sought in vain.
 
 
 class Report(Message, frozen=True):

@@ -46,6 +46,7 @@ class Fetcher:
         self._revoked = revoked
         self._lock = threading.Lock()
         self._healing: set[Run] = set()
+        self.missing: dict[str, int] = {}  # By run: the first result that the last pass left out.
 
     def unpack(self, run: Run, digest: bytes) -> Reply:
         for timeout_s in _rounds():
@@ -89,6 +90,7 @@ class Fetcher:
                 log.warning("could not mend the copies of run %s: %s", run.id, error)
         with self._lock:
             self._healing.remove(run)
+            self.missing.pop(run.id, None)
         run.tidy()  # A gap may have opened since the last look.
 
     def _fill(self, run: Run, timeout_s: float) -> bool:
@@ -105,7 +107,11 @@ class Fetcher:
             self._get_results(run, gaps, sources, timeout_s)
             run.archive.advance(kept)
             step = last + 1
-        return run.archive.advance(kept) and has_bundle
+        if complete := run.archive.advance(kept):
+            self.missing.pop(run.id, None)
+        else:
+            self.missing[run.id] = run.archive.complete + 1
+        return complete and has_bundle
 
     def _get_bundle(self, run: Run, record: RunRecord, timeout_s: float) -> bool:
         digest = record.spec.bundle

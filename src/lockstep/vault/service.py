@@ -194,6 +194,7 @@ class Service:
             round(self._outlet.sending.read(), 2),
             {run.id: run.archive.complete for run in self._disk.runs() if run.is_in_place},
             tuple(run.id for run in self._disk.runs() if run.latest is None),
+            self._fetcher.missing.copy(),
         )
 
     def _stir(self) -> None:

@@ -8,7 +8,7 @@ from lockstep.controller.core.coordinator import Coordinator
 from lockstep.controller.core.roster import NodeState, Roster
 from lockstep.protocol.client import StepStats
 from lockstep.protocol.control import REPORT_EVERY_S
-from lockstep.protocol.record import LAG_STEPS_MAX, Phase
+from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
 
 _SATURATED = 0.5
 _WELL_USED = 0.8
@@ -45,8 +45,17 @@ def reason(run: Coordinator, roster: Roster, now: float) -> str:
         case Phase.RUNNING:
             names = sorted(record.plan.holders.union(record.keepers, record.plan.crew))
             nodes = {name: roster.up[name] for name in names if name in roster.up}
-            return _halted(run, roster, nodes, now) or _bottleneck(run, roster, nodes)
-    return record.error.partition("\n")[0].rstrip(":")
+            trouble = _halted(run, roster, nodes, now) or _lost_result(record, roster)
+            return trouble or _bottleneck(run, roster, nodes)
+    return record.error.partition("\n")[0].rstrip(":") or _lost_result(record, roster)
+
+
+def _lost_result(record: RunRecord, roster: Roster) -> str:
+    disks = (roster.up[name].report.disk for name in record.keepers if name in roster.up)
+    steps = {disk.missing.get(record.id) for disk in disks}
+    if len(steps) != 1 or None in steps:
+        return ""
+    return f"result {steps.pop()} has no good copy on any node that is up"
 
 
 def _halted(run: Coordinator, roster: Roster, nodes: dict[str, NodeState], now: float) -> str:
