@@ -94,8 +94,9 @@ def test_a_pause_leaves_no_saved_step_unpublished():
 
 def test_the_status_names_a_result_that_every_keeper_lacks():
     story = stopped(faults.pause_run)
+    story.wait(3)  # Until the vaults have nothing new to say themselves.
     for keeper in story.record.keepers:
-        assert "no good copy" not in story.reason
+        assert story.reason == ""
         story.host(keeper).agent.on_vault(DiskChanged(Disk(1 << 50, missing={RUN: 2})))
         story.wait(2)
     assert story.reason.startswith("result 2 has no good copy")
