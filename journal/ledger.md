@@ -52,3 +52,12 @@ ledger from the nodes.
 Left open: an old disk votes if another member is down at that moment, since that looks like a restart
 of the whole cluster. The nodes' own records cover it. And if two disks belong to different foundings
 while the third is empty, all wait until an operator deletes one.
+
+## A member that runs and cannot follow
+
+The audit put all three members back to backups that were taken a moment apart. Later one host died, and the other two made no majority
+for 35 s. We guessed that the two older copies had elected a leader, and overwritten entries that the third had committed. Forcing that
+order reproduced it: the third member logs nothing, and stays behind until it restarts.
+
+Each member now reads from itself every 2 s. After three failures in a row while both others serve, it starts again, and so is replaced.
+In the same trial a leader was then there 3 s after the kill. A death within those 10 s still stops the ledger.

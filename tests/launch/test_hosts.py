@@ -99,6 +99,27 @@ def test_a_run_outlives_a_host_and_a_restart_over_ssh(tmp_path, ssh_settings, et
         assert list(data.iterdir()) == []
 
 
+def test_an_etcd_member_that_stops_following_is_replaced_before_it_is_needed(
+    tmp_path, etcd_program
+):
+    def etcds(host):
+        return [each for each in alive(processes_in(data / host)) if each.name() == "etcd"]
+
+    data = tmp_path / "data"
+    with cluster_file(tmp_path, "abc", "stand_in = true") as file:
+        lockstep("cluster", "prepare", file)
+        for share in tmp_path.glob("lab.state/hosts/*.json"):
+            lockstep("cluster", "host", "start", share)
+        shared = api.connect(tmp_path / "lab.state/access.pem")
+        shared.status()
+        [stuck] = eventually(lambda: etcds("c"))
+        stuck.suspend()
+        eventually(lambda: not alive([stuck]) and etcds("c"))
+        lockstep("cluster", "host", "stop", data / "a/share.json")
+        run = shared.submit(synthetic(tmp_path / "job.toml", 3))
+        eventually(lambda: run.status().record.published == 2)
+
+
 def test_hosts_start_by_themselves_on_an_existing_etcd(tmp_path, etcd_program):
     """Neither names a stand-in machine, so they are one."""
     with Etcd(tmp_path / "etcd", 1) as etcd:

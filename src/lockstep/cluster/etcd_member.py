@@ -11,6 +11,7 @@ is a week-old copy. So before etcd starts:
 | otherwise                | is empty  | waits                                                |
 
 If that leaves the ledger empty or old, the leader rebuilds it from the nodes.
+Disks of different ages can leave one member unable to follow, so such a member starts again.
 Each member has three ports in a row: etcd's for clients, etcd's for peers, and this module's.
 """
 
@@ -38,6 +39,7 @@ from lockstep.net.tls import Address, format_address
 _ASK_S = 1.0
 _RETRY_S = 0.1
 _WATCH_S = 2.0
+_STRIKES = 3
 _ELECTION_S = 10.0
 """How long two running members get to elect a leader without this one's vote."""
 
@@ -70,6 +72,7 @@ class EtcdMember:
         self._others = [each for each in range(len(members)) if each != number]
         endpoints = [format_address(*members[each]) for each in self._others or [number]]
         self._gateway = Gateway(endpoints, credential.ledger_context(), b"/")
+        self._own = Gateway([format_address(*members[number])], credential.ledger_context(), b"/")
         data.mkdir(mode=0o700, parents=True, exist_ok=True)
         has_data = (data / "token").exists() and any(data.glob("raft/member/wal/*.wal"))
         self._standing = Standing(
@@ -86,6 +89,7 @@ class EtcdMember:
             await self._run(state)
         finally:
             await self._gateway.close()
+            await self._own.close()
 
     async def _settle(self) -> str:
         """Waits until etcd may start, and returns its `--initial-cluster-state`."""
@@ -151,6 +155,7 @@ class EtcdMember:
             env=_environment(),
             preexec_fn=functools.partial(die_with_parent, os.getpid()),
         )
+        strikes = 0
         while process.returncode is None:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(process.wait(), _WATCH_S)
@@ -158,6 +163,11 @@ class EtcdMember:
             tokens = {other.token for other in others.values()}
             if self._standing.token not in tokens and await self._served_token(others):
                 log.warning("the other members have founded a new etcd")
+                return
+            left_behind = not await self._own.serving(_ASK_S) and await self._served_token(others)
+            strikes = strikes + 1 if left_behind else 0
+            if strikes >= _STRIKES:
+                log.warning("the other members serve, and this one has stopped following them")
                 return
         if process.returncode not in (0, -signal.SIGKILL, -signal.SIGTERM):
             raise LockstepError(f"etcd ended with status {process.returncode}")
