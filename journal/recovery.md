@@ -171,6 +171,10 @@ Swapping the healed node for the spare failed when the spare had been cut off to
 *each* run works on the node again failed 131 of 1,500 seeds, mostly where the queue had rightly moved that run, so
 any run counts. Programs are sized for their share of the cluster: four steps of 10 s on one core outlast any deadline.
 
+The audit saw a healed node miss one run's seat three times, in records that did not show the crew. With five simulated runs and a second
+fault soon after the heal, 1 of 546 seats did not come back: the queue had moved that run in the 2 s between the cut and the eviction.
+The node worked for the other runs, so we left the queue alone and narrowed the sentence in the docs.
+
 ## When both copies are gone
 
 The run publishes every saved step before the lost one, and then fails with the step and the machines.
