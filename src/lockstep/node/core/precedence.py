@@ -21,11 +21,11 @@ def arrange(
         return
     if policy.name != "auto" or not policy.lends:
         return
-    if behind <= 1:
-        # Analysis that is not yet due goes slowly, and so is left to fill the simulation's waits.
-        simulation.loan = (owned[analysis.tenant] + 1) // 2
+    if behind <= 0:
+        # The oldest step goes first, and its simulation before its analysis.
+        simulation.loan = owned[analysis.tenant]
     else:
-        # Once due, it goes first, unless others run it while this node feeds its neighbours.
+        # Analysis goes first, unless others run it while this node feeds its neighbours.
         simulation.loan = 0 if helped else -owned[simulation.tenant]
     analysis.loan = -simulation.loan
 
