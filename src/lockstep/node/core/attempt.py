@@ -16,6 +16,7 @@ from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.homecoming import Homecoming
 from lockstep.node.core.lane import GuestTask, Item, Lane, OwnTask, Unfolding
 from lockstep.node.core.pipeline import Pipeline, Stage
+from lockstep.node.core.precedence import Reserve
 from lockstep.node.core.shipping import Ring, Shipping
 from lockstep.protocol import peer
 from lockstep.protocol.control import Progress
@@ -54,6 +55,7 @@ class Attempt:
         self.copies = Copies(here, record, held, out, self._stored, self._loaded)
         self.shipping = Shipping(here, cores, record, ring, self.lanes, self._send)
         self.homecoming = Homecoming(here, self.lanes, self.shipping, self._send)
+        self.reserve = Reserve(cores)
         self.has_news = False  # The leader should get `progress`.
         # Peers that were sent what cannot be sent again, and the last step that needs it.
         self.relied_on: dict[Member, int] = {}
@@ -156,6 +158,14 @@ class Attempt:
         for (node, _, _), blocks in self._blocks.items():
             self._send_reliably(node, blocks, blocks.step)
         self._blocks.clear()
+
+    def note_waste(self, free: int, now: float) -> None:
+        """`free` cores have found nothing to run."""
+        simulated = self.simulation.computed_through()
+        # Keeping analysis back cannot help a simulation that waits for a credit.
+        idle = free if simulated + 1 < self.simulation.next_step else 0
+        traded = len(self.shipping.away) + self.shipping.guests
+        self.reserve.observe(simulated, idle, traded, now)
 
     def progress(self, now: float) -> Progress:
         self.has_news = False

@@ -61,6 +61,7 @@ class Node:
                 attempt.flush()
                 if run.program == "loaded":
                     attempt.shipping.settle(len(self.table.free), self._speedometer.speed, now)
+                attempt.note_waste(len(self.table.free), now)
                 if attempt.has_news:
                     self._tell_leader(attempt.progress(now))
         self.table.steer(lanes)
@@ -248,9 +249,8 @@ class Node:
             if run.attempt and run.program == "loaded":
                 attempt, policy = run.attempt, run.record.spec.policy
                 behind = attempt.simulation.computed_through() - attempt.analysis.computed_through()
-                arrange(
-                    attempt.lanes, policy, behind, self.table.owned, bool(attempt.shipping.away)
-                )
+                helped, reserve = bool(attempt.shipping.away), attempt.reserve.wanted
+                arrange(attempt.lanes, policy, behind, self.table.owned, helped, reserve)
                 lanes += attempt.lanes
         return lanes
 

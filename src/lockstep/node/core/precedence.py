@@ -5,13 +5,65 @@ from collections.abc import Mapping, Sequence
 from lockstep.node.core.lane import GuestTask, Lane, Tenant
 from lockstep.protocol.policy import Policy
 
+# These two are in shares of a node's core time in one step.
+_ALLOWED = 0.015
+_EXCESS_MAX = 0.05
+
+_TRADE_WASTE = 0.05
+"""A shipped task counts as this much of an idle core, at both ends, so that both decide alike."""
+
+_CALM_STEPS = 24
+"""A reserve hides the waits that it fills. Only doing without tells, and that has to be rare."""
+
+
+class Reserve:
+    """Decides whether a node keeps analysis back to fill the simulation's waits.
+
+    That makes results a whole step later, however little is kept. So it starts only when waste
+    beyond an allowance has added up, and ends after a row of steps within the allowance.
+    """
+
+    def __init__(self, cores: int) -> None:
+        self._cores = max(cores, 1)
+        self._steps_left = 1  # The first step that is measured has a reserve.
+        self._excess = 0.0
+        self._simulated = -1
+        self._began_at = self._seen_at = 0.0
+        self._waste = self._wasted_s = 0.0
+
+    @property
+    def wanted(self) -> bool:
+        return self._steps_left > 0
+
+    def observe(self, simulated: int, idle: int, traded: int, now: float) -> None:
+        """From now on, `idle` cores have no task, and `traded` tasks are away or guests here."""
+        self._wasted_s += self._waste * (now - self._seen_at)
+        self._waste, self._seen_at = (idle + _TRADE_WASTE * traded) / self._cores, now
+        if simulated != self._simulated:
+            # Step 0 says nothing, since there is no analysis yet to fill it.
+            if self._simulated >= 0 and now > self._began_at:
+                self._judge(self._wasted_s / (now - self._began_at))
+            self._simulated, self._began_at, self._wasted_s = simulated, now, 0.0
+
+    def _judge(self, waste: float) -> None:
+        self._excess = max(0.0, self._excess + waste - _ALLOWED)
+        if self._excess > (0.0 if self.wanted else _EXCESS_MAX):
+            self._excess, self._steps_left = 0.0, _CALM_STEPS
+        elif self.wanted:
+            self._steps_left -= 1
+
 
 def arrange(
-    lanes: Sequence[Lane], policy: Policy, behind: int, owned: Mapping[Tenant, int], helped: bool
+    lanes: Sequence[Lane],
+    policy: Policy,
+    behind: int,
+    owned: Mapping[Tenant, int],
+    helped: bool,
+    reserve: bool,
 ) -> None:
     """`behind` counts the steps that this node has simulated and not yet analysed.
 
-    `helped` says that other nodes are running some of its tasks.
+    `helped` says that other nodes are running some of its tasks. `reserve` is `Reserve.wanted`.
     """
     simulation, analysis = lanes
     if policy.name == "turns":
@@ -21,12 +73,16 @@ def arrange(
         return
     if policy.name != "auto" or not policy.lends:
         return
-    if behind <= 0:
-        # The oldest step goes first, and its simulation before its analysis.
-        simulation.loan = owned[analysis.tenant]
+    if behind <= (1 if reserve else 0):
+        # Analysis that is not yet due goes slowly, and so is left to fill the simulation's waits.
+        simulation.loan = (owned[analysis.tenant] + 1) // 2
+    elif helped:
+        simulation.loan = 0  # Others run the analysis, while this node feeds its neighbours.
+    elif behind == 1:
+        # The simulation keeps some cores, or its neighbours would run out of halos.
+        simulation.loan = -((owned[simulation.tenant] + 1) // 2)
     else:
-        # Analysis goes first, unless others run it while this node feeds its neighbours.
-        simulation.loan = 0 if helped else -owned[simulation.tenant]
+        simulation.loan = -owned[simulation.tenant]
     analysis.loan = -simulation.loan
 
 

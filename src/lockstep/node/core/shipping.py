@@ -71,6 +71,7 @@ class Shipping:
         send: Callable[[str, PeerMessage], None],
     ) -> None:
         self.away: dict[int, _Away] = {}
+        self.guests = 0  # Tasks of other nodes that wait or run here.
         self.tasks_shipped = 0
         self.bytes_moved = 0
         self._here = here
@@ -203,11 +204,13 @@ class Shipping:
     def on_shipment(self, node: str, shipment: Shipment) -> None:
         self._asked.pop(node, None)
         self.on_offer(node, shipment.backlog_s)
+        self.guests += len(shipment.tasks)
         for shipped in shipment.tasks:
             lane = self._lanes[shipped.side]
             lane.push(GuestTask(lane, node, shipped, shipment.blobs))
 
     def give_back(self, guest: GuestTask, outputs: list[Blob], usage: Usage | None) -> None:
+        self.guests -= 1
         self.bytes_moved += sum(blob.nbytes for blob in outputs)
         self._send(guest.owner, Returned(*self._head, outputs, guest.id, usage))
 
