@@ -1,0 +1,51 @@
+"""Analysis is kept back only where the simulation has waits for it to fill."""
+
+import statistics
+
+import pytest
+
+from lockstep.node.core.precedence import Reserve
+from tests.simulation.program import Program
+from tests.simulation.stories import RUN
+from tests.simulation.verdict import judge
+from tests.simulation.world import World
+
+
+def decisions(wastes, step_s=1.0):
+    """Whether a node of 100 cores has a reserve after each step, given idle and traded cores."""
+    reserve, found = Reserve(100), []
+    for step, waste in enumerate([*wastes, (0, 0)]):
+        reserve.observe(step, *waste, step * step_s)
+        found.append(reserve.wanted)
+    return found[1:]
+
+
+@pytest.mark.parametrize("step_s", [0.01, 1.0, 100.0])
+def test_a_reserve_starts_with_waste_and_outlasts_it(step_s):
+    found = decisions([(0, 0)] * 3 + [(10, 0)] * 2 + [(0, 0)] * 30, step_s)
+    assert found == [False] * 3 + [True] * 25 + [False] * 7
+
+
+def test_slight_waste_starts_a_reserve_only_if_it_lasts():
+    assert not any(decisions([(0, 0), (4, 0), (0, 0)] * 20))
+    assert decisions([(0, 0)] + [(4, 0)] * 4)[-1]
+
+
+def test_only_heavy_shipping_counts_as_waste():
+    assert not any(decisions([(0, 10)] * 50))
+    assert all(decisions([(0, 60)] * 50))
+
+
+@pytest.mark.parametrize(("hot", "prompt"), [(1, True), (8, False)])
+def test_results_wait_for_the_next_step_only_under_skew(hot, prompt):
+    def cost_s(side, step, partition):
+        return 0.4 * (hot if partition == 0 else 1)
+
+    world = World(0, cores=[4] * 3)
+    world.submit(RUN, Program(12, 30, cost_s, tasks=8), "auto:no-move", nodes_min=3)
+    world.run_until(lambda: world.audit.published[RUN] >= 20, limit_s=300)
+    steps = list(world.leader.core.leader.docket.runs[RUN].accounts.history)[5:]
+    step_s = (steps[-1].published_s - steps[0].published_s) / (len(steps) - 1)
+    latency_s = statistics.median(each.latency_s for each in steps)
+    assert (latency_s < 0.9 * step_s) == prompt, latency_s / step_s
+    assert judge(world) == []
