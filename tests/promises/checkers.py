@@ -196,6 +196,8 @@ def resumptions(history):
     for healed in of(history, Healed):
         groups = [healed.runs] if healed.shared else [[run] for run in healed.runs]
         for runs, side in itertools.product(groups, (0, 1)):
+            if side == 0 and set(runs) <= set(healed.simulated):
+                continue
             times = (w.at for w in worked[healed.node, side] if healed.shared or w.run in runs)
             done_at = min((at for at in times if at > healed.at), default=math.inf)
             until = min(done_at, healed.at + RESUME_S)

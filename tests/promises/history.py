@@ -113,6 +113,7 @@ class Healed(Event, frozen=True):
     node: str
     runs: list[str]
     shared: bool = False  # Runs share the cluster, so work for any run will do.
+    simulated: list[str] = []  # Runs whose last step is saved, so that only analysis is left.
 
 
 class Disturbed(Event, frozen=True):

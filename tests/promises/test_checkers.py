@@ -20,6 +20,7 @@ def ended(*lines):
 
 HEALED = [h.Cut(1, "n0"), h.Healed(5, "n0", ["r"]), h.Worked(6, "n0", "r", 0)]
 SHARED = [h.Cut(1, "n0"), h.Healed(5, "n0", ["r", "q"], True), h.Worked(6, "n0", "r", 0)]
+ANALYSED = h.Worked(6, "n0", "r", 1)
 
 GOOD = {
     "a whole run": [*saved(1, 0), h.Seen(2, "ann", "r", line(0)), ended(line(0))],
@@ -28,10 +29,13 @@ GOOD = {
     "a lag of three": [*saved(1, 2), h.Frontier(2, "r", -1)],
     "resumed in time": [*HEALED, h.Worked(34, "n0", "r", 1)],
     "it works for another run": [*SHARED, h.Worked(7, "n0", "q", 1), ended()],
+    "only analysis is left": [h.Healed(5, "n0", ["r"], True, ["r"]), ANALYSED],
     "another fault came between": [*HEALED, h.Disturbed(20)],
 }
 
 BAD = {
+    "the analysis that is left does not resume": ("P5", [h.Healed(5, "n0", ["r"], True, ["r"])]),
+    "another run still simulates": ("P5", [h.Healed(5, "n0", ["r", "q"], True, ["r"]), ANALYSED]),
     "a saved step is missing": ("P1", [*saved(1, 0), h.Destroyed(2, "n0"), ended()]),
     "a saved step was simulated again": ("P1", [*saved(1, 0), ended(line(0, snapshot=8))]),
     "a step is there twice": ("P1", [ended(line(0), line(0))]),

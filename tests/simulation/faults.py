@@ -35,14 +35,16 @@ def fault(script):
 
 def _expect_work(world):
     """All faults are over, so every node that has not worked since its cut has 30 s to."""
-    running = [run for run in world.audit.records if _has_work(world, run)]
+    records = world.audit.records
+    running = [run for run in records if _has_work(world, run)]
+    simulated = [run for run in running if records[run].saved == records[run].spec.steps - 1]
     gone = [machine for machine, _ in world.gone]
     for host, runs in world.stranded.items():
         if len({side for _, side in host.reported}) == 2:
             runs.clear()
         if host.machine not in gone and runs.intersection(running):
             world.network.kernel.after(1e-6, host.reported.clear)  # Only later work counts.
-            world.note(Healed, host.name, running, True)
+            world.note(Healed, host.name, running, True, simulated)
 
 
 def _has_work(world, run):
