@@ -157,21 +157,27 @@ def test_revocations_come_back_from_the_nodes():
     assert [reply.revoked for reply in replies] == [["0A"]]
 
 
-def test_no_list_of_runs_is_given_out_before_they_are_back():
-    story, listed = Story(steps=200).reach(3), []
+@pytest.mark.parametrize("question", [client.Survey(), client.Inspect(RUN)], ids=["all", "one"])
+@pytest.mark.parametrize("from_backup", [False, True], ids=["lost", "restored"])
+def test_runs_are_not_shown_before_the_nodes_have_corrected_the_ledger(from_backup, question):
+    story, shown = Story(steps=200).reach(2), []
+    backup = dict(story.ledger.keys) if from_backup else {}
+    story.reach(10)
 
     def poll():
         operator = Client(story, "operator")
         while True:
-            listed.append(len((yield from operator.ask(client.Survey())).runs))
+            reply = yield from operator.ask(question)
+            shown.append([run.record.published for run in getattr(reply, "runs", [reply])])
 
     story.spawn(poll())
     leader = story.leader.core.leader
-    story.begin(faults.lose_ledger, 1)
+    story.begin(faults.restore_ledger, 1, backup)
     story.run_until(
         lambda: story.leader and story.leader.core.leader not in (leader, None), 9, 1e-4
     )
     for host in story.hosts:
         story.begin(faults.cut_from_controllers, 1.5, host, "out")
     story.wait(10)
-    assert set(listed) == {1} and story.record.generation > 1000
+    assert shown == sorted(shown) and shown[-1] > shown[0] >= [10]
+    assert {len(runs) for runs in shown} == {1} and story.record.generation > 1000

@@ -58,7 +58,7 @@ class Desk:
     def on_request(self, link: LinkId, user: User, request: client.Request, now: float) -> None:
         if user.serial in self._settings.revoked:
             self._reply(link, Refused("this credential has been revoked"))
-        elif isinstance(request, client.Survey) and self._may_lack_runs(now):
+        elif self._docket.may_be_behind(now):
             self._reply(link, NotNow("the nodes have yet to say which runs they know"))
         elif isinstance(request, client.Survey):
             self._reply(link, self._cluster_status(now))
@@ -103,15 +103,6 @@ class Desk:
             if watcher.run not in shared:
                 shared[watcher.run] = self._status(watcher.run, now)
             self._update(link, watcher, shared[watcher.run])
-
-    def _may_lack_runs(self, now: float) -> bool:
-        """An empty ledger may be a lost one, whose runs are about to come back from the nodes."""
-        roster, runs = self._roster, self._docket.runs
-        if not (self._docket.began_empty and roster.warming_up(now)):
-            return False
-        named = (run for node in roster.nodes.values() for run in node.hello.marks)
-        unheard = roster.present_at.keys() - roster.nodes.keys()
-        return bool(unheard) or any(run not in runs or not runs[run].exists for run in named)
 
     def _reply(self, link: LinkId, reply: client.Reply) -> None:
         self._office.out.append(Tell(link, reply))

@@ -16,7 +16,6 @@ class Docket:
     def __init__(self, office: Office, roster: Roster, now: float) -> None:
         self.runs: dict[str, Coordinator] = {}
         self.open: dict[str, Coordinator] = {}  # The runs that are queued or active.
-        self.began_empty = True  # The ledger had no run when this term began.
         self.on_phase: Callable[[float], None] = lambda now: None
         self.queue = queueing.Queue()
         self._office = office
@@ -29,9 +28,20 @@ class Docket:
         run = self.runs[record.id] = Coordinator(self._office, self._roster, record, stored, now)
         run.on_commit = functools.partial(self._on_commit, run)
         if stored:
-            self.began_empty = False
             self._file(run)
         return run
+
+    def may_be_behind(self, now: float) -> bool:
+        """Any ledger may be a lost or an old one, until the nodes have said what they know."""
+        roster, runs = self._roster, self.runs
+        return roster.warming_up(now) and (
+            roster.awaits_hello(now)
+            or any(
+                run not in runs or not runs[run].exists or theirs > runs[run].record.mark
+                for node in roster.nodes.values()
+                for run, theirs in node.hello.marks.items()
+            )
+        )
 
     def touch(self, run: Coordinator) -> None:
         self._touched[run.record.id] = run

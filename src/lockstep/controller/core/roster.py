@@ -69,6 +69,11 @@ class Roster:
         """So soon after an election, a node that has not said hello may be perfectly well."""
         return now - self._began_at < self.silence_s
 
+    def awaits_hello(self, now: float) -> bool:
+        """No node has said hello, or one that seems alive has yet to."""
+        alive = (name for name, at in self.present_at.items() if now - at < self.silence_s)
+        return not self.nodes or any(name not in self.nodes for name in alive)
+
     def is_lost(self, member: Member, now: float) -> bool:
         if member.name not in self.nodes:
             return not self.warming_up(now)
