@@ -250,3 +250,17 @@ is read from the node's disk, so any of its failures can be the disk's. We had n
 
 A bad sector under one unpacked file, on a disk that still takes writes, fails the run with that error. Reading the same code showed that `print`
 raised on a full disk, and so failed its run. Workers now drop such lines.
+
+## A new leader showed a backup
+
+The audit put etcd back to a backup, and for 0.1 s the list of runs showed a run at step 38 that had published 989. Results were right, since
+readers keep their own cursor. We had already held the list back after an *empty* ledger, and guessed that only that case could mislead.
+But a leader cannot tell a backup from an ordinary failover before the nodes have spoken.
+
+| Option | Outcome |
+|---|---|
+| Hold requests back only after the epoch has leapt | A recent backup has the same epoch, and the leader answers before its leap too. Not built. |
+| Wait out the whole grace period after each election | Adds 2.5 s to every failover. Not built. |
+| **Wait for the nodes that are heard, and for their later records to be committed** | Chosen. They answer within a round trip, and the grace period bounds the wait. |
+
+A run whose nodes are all away can still show as the backup had it. Nothing could know better then.
