@@ -73,9 +73,7 @@ def watch(nodes: str, access: Path | None, steps: int) -> None:
     for step in range(steps):
         began = time.time()
         witness.await_results(1)
-        out = {name for each in witness.sightings if each.at > began for name in each.out}
-        row = {"step": step, "at": round(time.time(), 1), "out": sorted(out)}
-        click.echo(json.dumps(row | witness.since(began, out)))
+        click.echo(json.dumps({"step": step, "at": round(time.time(), 1)} | witness.since(began)))
     click.echo(json.dumps({"digests": witness.digests(), "violations": [*witness.violations]}))
     witness.run.cancel()
     witness.run.delete()

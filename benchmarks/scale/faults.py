@@ -35,7 +35,9 @@ def measure(nodes: int, per_machine: int, folder: Path) -> list[dict[str, Any]]:
             witness.await_results(2)
             opened = _connections_opened(lab) - opened
             row = {"fault": name, "connects_per_node": round(opened / nodes, 1)}
-            rows.append(row | witness.since(at, set(victims)))
+            seen = witness.since(at)
+            seen["false_evictions"] = len(set(seen.pop("out")).difference(victims))
+            rows.append(row | seen)
     except Exception as error:
         witness.violations.add(f"{error}: {witness.sightings[-1].reason}")
     return [*rows, {"digests": witness.digests(), "violations": sorted(witness.violations)}]

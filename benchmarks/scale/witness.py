@@ -70,13 +70,13 @@ class Witness:
         """Each depends on every byte of every step before it."""
         return {step: each[:8] for step, (_, each) in enumerate(self.results) if step % 5 == 4}
 
-    def since(self, began: float, victims: set[str]) -> dict[str, Any]:
+    def since(self, began: float) -> dict[str, Any]:
         times = [at for at, _ in self.results]
         times = times[max(sum(at < began for at in times) - 1, 0) :]
         seen = self.sightings[max(sum(each.at < began for each in self.sightings) - 1, 0) :]
         return {
             "gaps_s": [round(b - a, 1) for a, b in itertools.pairwise(times)],
-            "false_evictions": len(set().union(*(each.out for each in seen)) - victims),
+            "out": sorted(set().union(*(each.out for each in seen))),
             "failovers": len({each.epoch for each in seen}) - 1,
             "recoveries": seen[-1].recoveries - seen[0].recoveries,
             "grants_refused": seen[-1].grants_refused - seen[0].grants_refused,
