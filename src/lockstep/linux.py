@@ -15,7 +15,7 @@ PARENT_VARIABLE = "LOCKSTEP_PARENT"
 _libc = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
 _MADV_POPULATE_READ = 22
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _PREFAULT_BYTES_MIN = 1 << 20
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274, "ppc64le": 355}
 
@@ -60,9 +60,22 @@ def prefault(memory: memoryview, offset: int, nbytes: int) -> None:
 
 def keep_freed_memory() -> None:
     """For tasks' temporaries: fresh pages are 30 times slower than reused ones."""
-    if mallopt := getattr(_libc, "mallopt", None):  # Only glibc has it.
-        mallopt(_M_MMAP_THRESHOLD, 32 << 20)
-        mallopt(_M_TRIM_THRESHOLD, 128 << 20)
+    _glibc("mallopt", _M_MMAP_THRESHOLD, 32 << 20)
+    _glibc("mallopt", _M_TRIM_THRESHOLD, 128 << 20)
+
+
+def share_one_heap() -> None:
+    """For threads that come and go. Each would get a heap, and leave megabytes in it for good."""
+    _glibc("mallopt", _M_ARENA_MAX, 1)
+
+
+def return_freed_memory() -> None:
+    _glibc("malloc_trim", 0)
+
+
+def _glibc(name: str, *arguments: int) -> None:
+    if function := getattr(_libc, name, None):  # Other C libraries lack these.
+        function(*arguments)
 
 
 def allow_all_descriptors() -> None:

@@ -5,6 +5,7 @@ import socket
 import threading
 from pathlib import Path
 
+import psutil
 import pytest
 
 from lockstep.errors import LockstepError
@@ -60,6 +61,23 @@ def test_a_bundle_goes_from_a_client_to_a_keeper_to_a_worker(lab):
     with keeper.restart().client("bob") as client:
         client.download_bundle(RUN, BUNDLE_DIGEST, lab.folder / "back.zip")
     assert (lab.folder / "back.zip").read_bytes() == BUNDLE
+
+
+def test_an_idle_vault_returns_the_memory_of_links_that_have_ended(lab):
+    node = lab.node()
+    node.keep(nodes=[node], phase=Phase.UPLOADING)
+    digest = upload(node, zipped({"data": noise(4 << 20)}))
+    node.keep(nodes=[node], bundle=digest, phase=Phase.PAUSED)
+
+    def private_mb():
+        return psutil.Process(node.process.pid).memory_full_info().uss / 1e6
+
+    before = private_mb()
+    with contextlib.ExitStack() as links:
+        for _ in range(40):
+            links.enter_context(node.client()).download_bundle(RUN, digest, lab.folder / "back")
+        assert private_mb() > before + 10
+    until(lambda: private_mb() < before + 10)
 
 
 def test_unpacking_ends_when_the_run_has_another_bundle(lab):

@@ -37,6 +37,7 @@ def main(arguments: list[str]) -> NoReturn:
     linux.allow_all_descriptors()
     with contextlib.suppress(OSError):  # A thread that wakes then interrupts no task or sibling.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    linux.share_one_heap()
     # Freeing a large block teaches glibc to keep smaller ones, instead of faulting them in anew.
     bytes(4 << 20)
     try:

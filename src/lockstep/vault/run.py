@@ -185,6 +185,8 @@ class Run:
 
     def _remove(self) -> None:
         self.archive.close()
+        self.pieces.forget()
+        self.carried.forget()
         with self._making, contextlib.suppress(OSError):  # The next start tries again.
             if self._folder.exists():
                 shutil.rmtree(self._folder, ignore_errors=True)

@@ -182,6 +182,7 @@ class Service:
             if _differs(state, told):
                 self._tell(messages.DiskChanged(told := state))
             elif not (busy or state.full or state.write_busy or state.send_busy):
+                linux.return_freed_memory()
                 self._stirred.wait(_IDLE_TICK_S)
             self._stirred.clear()
 

@@ -181,6 +181,11 @@ class Shelf(Store[SegmentSlot]):
             self._outlive_unreadable(kept)
         return len(free) == len(obsolete)
 
+    def forget(self) -> None:
+        """For a deleted run, whose files go with its folder."""
+        with self._lock:
+            self._groups.clear()
+
     def _make_room(self, segment: Segment, group: Key, nbytes: int, urgency: Urgency) -> None:
         end = segment.end + nbytes
         if end <= segment.capacity:
