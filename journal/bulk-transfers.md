@@ -98,3 +98,18 @@ sender offers again, so the oldest step can pass later ones.
 With several lanes, steps no longer arrive in order. On a nearly full disk, steps 2 and 3 could take the room that step 1 would need
 once it was the oldest, and the run then waited for space for ever. An existing test caught it, in 15 of 96 runs on an overloaded machine.
 A later step now also leaves room for each earlier one that has not come: 0 of 96. Sending in step order would have cost the overlap between steps.
+
+## A heap for every thread
+
+A node's memory rose from 88 to 99 MB over four runs on one cluster. The long test had missed it, since it is one run. On three local
+nodes, short runs of 64 partitions then added 0.9 MB each to a vault, measured after its links and threads had ended.
+We first suspected the cache of recent results, which is emptied. The map of the process showed hundreds of heaps of 1 to 3 MB:
+glibc gives a new thread its own, up to eight for each CPU, and each kept the buffers of the last link that used it.
+
+| Option | A vault after 200 runs |
+|---|---|
+| As it was | 248 MB |
+| **One heap, trimmed when no run is active** | 53 MB, from 27 at the start. The rest is the index of the copies that it still holds. |
+
+One heap means one lock, but nearly all allocation is under the GIL anyway. Three alternating quick runs of `snapshot-node` gave 0.849, 0.851 and 0.873
+before, and 0.847, 0.848 and 0.874 after. `snapshot-disk` gave 0.230, 0.259 and 0.280, against 0.224, 0.269 and 0.298.
