@@ -3,12 +3,17 @@
 import pytest
 
 from lockstep.protocol import client
+from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Phase
 from tests.simulation import faults
 from tests.simulation.program import Program
-from tests.simulation.stories import Story
+from tests.simulation.stories import RUN, Story
 from tests.simulation.verdict import judge
 from tests.simulation.world import World
+
+
+def _attempt(host):
+    return host.agent.node.runs[RUN].attempt
 
 
 def test_the_program_of_a_queued_run_leaves_its_drained_keepers():
@@ -62,3 +67,35 @@ def test_the_snapshots_of_a_queued_run_leave_its_drained_holders(stop):
         story.spawn(story.request(client.Drain(host.name, draining=False)))
     faults.replace_destroyed_machines(story)
     story.reach(29).finish()
+
+
+def test_a_newcomer_that_leaves_again_is_sent_no_task():
+    story = Story(nodes=3, policy="auto", partitions=3, costs_s=(10, 10), tasks=1, steps=1000)
+    *owners, visitor = story.reach(0).hosts
+
+    def drain(draining):
+        story.spawn(story.request(client.Drain(visitor.name, draining=draining)))
+
+    drain(True)
+    story.run_until(lambda: visitor.name not in story.record.plan.workers, limit_s=300)
+    drain(False)
+    story.run_until(lambda: any(_attempt(host).homecoming.volunteers for host in owners))
+    drain(True)
+    story.run_until(lambda: visitor.name not in story.record.plan.workers)
+    for _ in range(3000):
+        story.wait(0.01)
+        away = [each for host in owners for each in _attempt(host).shipping.away.values()]
+        assert visitor.name not in {each.thief for each in away}
+
+
+def test_a_node_that_has_left_a_run_gives_a_shipped_task_back():
+    """It would run when the node next joins, long after its step was saved."""
+    story = Story(nodes=0, policy="auto", partitions=4, costs_s=(10, 10), steps=1000)
+    owner, store = story.add_node("machine-0", 1), story.add_node("machine-1", 0)
+    lane = _attempt(story.reach(0).host(owner.name)).lanes[Side.SIMULATION]
+    story.run_until(lambda: lane.shippable and lane.head().ship_s < 1, limit_s=300)
+    shipping = _attempt(owner).shipping
+    shipping.ship(store.name, [lane.pop()], 1.0, 0.0, owner.agent.now)
+    story.wait(0.5)
+    assert not shipping.away and not any(each.waiting for each in _attempt(store).lanes)
+    story.reach(story.record.published + 1)

@@ -93,9 +93,9 @@ class Attempt:
         """A peer may have heard of a credit or a newcomer first. Its messages wait for ours."""
         if isinstance(message, peer.Blocks):
             return message.step < self.pipelines[message.side].next_step
-        if isinstance(message, peer.Want | peer.Volunteer):
+        if isinstance(message, peer.Want):
             return node in self.record.plan.member
-        return True
+        return not isinstance(message, peer.Volunteer) or node in self.record.plan.crew
 
     def on_peer(self, node: str, message: peer.PeerMessage, speed: float, now: float) -> None:
         match message:

@@ -31,6 +31,7 @@ class Homecoming:
         self._lanes = lanes
         self._shipping = shipping
         self._send = send
+        self._crew: Sequence[str] = ()
         self._homeless = False
         self._renew_at = 0.0
         self._lacking: list[Side] = []
@@ -39,6 +40,7 @@ class Homecoming:
 
     def update(self, record: RunRecord) -> None:
         plan, was_homeless = record.plan, self._homeless
+        self._crew = plan.crew
         self._homeless = self._here in plan.crew and self._here not in plan.layouts[0].partitions_of
         if self._homeless != was_homeless:
             self._lacking = list(Side) * self._homeless
@@ -69,6 +71,7 @@ class Homecoming:
         """Call it when tasks have become ready, before any core has its pick."""
         for side, nodes in list(self.volunteers.items()):
             lane = self._lanes[side]
+            nodes[:] = [node for node in nodes if node in self._crew]  # Some may have left again.
             while nodes and isinstance(item := lane.claim_head(), OwnTask):
                 if item.wide or item.job.task.builtin or item.taken_back:
                     break

@@ -9,6 +9,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import cast
 
 from lockstep.node.core.lane import GuestTask, Item, Lane, OwnTask
 from lockstep.protocol.graph import Blob, Side
@@ -81,7 +82,7 @@ class Shipping:
         self._send = send
         self._head = (record.id, record.generation)
         self._ids = itertools.count(record.revision << 32)  # Unlike any earlier attempt's.
-        self._steals = False
+        self._steals = self._works = False
         self._ships = record.spec.policy.ships
         self._peers: set[str] = set()
         self._untold: dict[str, float] = {}  # Peers to make an offer to, and from when on.
@@ -101,7 +102,8 @@ class Shipping:
         if not record.spec.policy.ships:
             # Under every policy, a node that has come back works before it has partitions again.
             peers -= set(plan.layouts[0].nodes)
-        self._steals = self._here in plan.crew
+        self._steals, self._works = self._here in plan.crew, self._here in plan.workers
+        self._turn_guests_away()
         # Telling all again also reaches a peer that has restarted.
         self._peers, self._untold = peers, dict.fromkeys(sorted(peers), 0.0)
         known = {*self._offers, *self._asked, *(away.thief for away in self.away.values())}
@@ -208,6 +210,7 @@ class Shipping:
         for shipped in shipment.tasks:
             lane = self._lanes[shipped.side]
             lane.push(GuestTask(lane, node, shipped, shipment.blobs))
+        self._turn_guests_away()
 
     def give_back(self, guest: GuestTask, outputs: list[Blob], usage: Usage | None) -> None:
         self.guests -= 1
@@ -232,6 +235,12 @@ class Shipping:
         That holds until the analysis is due.
         """
         return self._ahead < 0.25 and self._lanes[Side.SIMULATION].loan >= 0
+
+    def _turn_guests_away(self) -> None:
+        """A node that has left the run has no program, and would keep them until it returns."""
+        for lane in () if self._works else self._lanes:
+            while lane.heap and isinstance(lane.heap[0][2], GuestTask):  # They come first.
+                self.give_back(cast(GuestTask, lane.pop()), [], None)
 
     def _take_back(self, number: int) -> None:
         item = self.away.pop(number).item
