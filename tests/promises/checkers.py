@@ -184,17 +184,6 @@ def p5_cut_off(history):
             yield f"the {program} of {run} did not resume on {healed.node} after {healed.at:.3f} s"
 
 
-def _is_simulated(history, healed, run):
-    """Its last step was saved, and no fault made it simulate any piece again."""
-    if run not in healed.simulated:
-        return False
-    before, after = set(), set()
-    for each in of(history, Stored):
-        if each.run == run:
-            (after if each.at > healed.at else before).add((each.step, each.generation))
-    return after <= before
-
-
 def resumptions(history):
     """For each healed node, run and program: the seconds until it finished work there.
 
@@ -207,7 +196,7 @@ def resumptions(history):
     for healed in of(history, Healed):
         groups = [healed.runs] if healed.shared else [[run] for run in healed.runs]
         for runs, side in itertools.product(groups, (0, 1)):
-            if side == 0 and all(_is_simulated(history, healed, run) for run in runs):
+            if side == 0 and set(runs) <= set(healed.simulated):
                 continue
             times = (w.at for w in worked[healed.node, side] if healed.shared or w.run in runs)
             done_at = min((at for at in times if at > healed.at), default=math.inf)

@@ -35,10 +35,6 @@ GOOD = {
 
 BAD = {
     "the analysis that is left does not resume": ("P5", [h.Healed(5, "n0", ["r"], True, ["r"])]),
-    "it falls back, and must simulate after all": (
-        "P5",
-        [h.Healed(5, "n0", ["r"], True, ["r"]), ANALYSED, *saved(7, 0)],
-    ),
     "another run still simulates": ("P5", [h.Healed(5, "n0", ["r", "q"], True, ["r"]), ANALYSED]),
     "a saved step is missing": ("P1", [*saved(1, 0), h.Destroyed(2, "n0"), ended()]),
     "a saved step was simulated again": ("P1", [*saved(1, 0), ended(line(0, snapshot=8))]),

@@ -8,7 +8,7 @@ import msgspec
 from lockstep.controller.core.coordinator import RUNS_PREFIX
 from lockstep.controller.core.election import LEASE_S, TERM_KEY
 from lockstep.protocol.record import Kind, Phase, RunRecord, Term
-from tests.promises.history import Destroyed, Elected, Frontier, Stored
+from tests.promises.history import Destroyed, Elected, Frontier, Healed, Stored
 
 _RECORD = msgspec.msgpack.Decoder(RunRecord)
 
@@ -89,6 +89,10 @@ class Audit:
             if record.generation <= old.generation:
                 return  # A late write to a restored ledger. A later generation is a real restart.
         self.records[run] = record
+        if old is not None and record.saved < old.saved:  # It may have to simulate after all.
+            for each in world.history:
+                if isinstance(each, Healed) and run in each.simulated:
+                    each.simulated.remove(run)
         for runs in world.stranded.values() if record.phase.stopped else ():
             runs.discard(run)  # It gives up all its nodes, and is placed anew if it resumes.
         state = (record.phase, record.generation, record.saved, record.published)
