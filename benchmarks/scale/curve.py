@@ -26,7 +26,7 @@ def draw(rows: list[dict[str, str]]) -> Figure:
     for axes, (column, title) in zip(figure.subplots(1, 3), _PANELS.items(), strict=True):
         for (load, separate), group in series.items():
             if points := [(int(r["nodes"]), float(r[column])) for r in group if r[column]]:
-                style, label = ("s--", f"{load}, about 60 VMs") if separate else ("o-", load)
+                style, label = ("s--", f"{load}, 64 VMs") if separate else ("o-", load)
                 axes.plot(*zip(*points, strict=True), style, color=_COLOURS[load], label=label)
         for goal in _GOALS.get(column, ()):
             axes.axhline(goal, color="grey", linestyle=":")
