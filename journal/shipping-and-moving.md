@@ -50,3 +50,20 @@ A node's speed is CPU time over wall time in its tasks. A task that sleeps or wa
 node look nearly dead, so one that gave up its core by itself counts at full speed. A lower clock rate is
 invisible to this measure. A calibration loop would see it, but would be noisy, and such a node sheds work
 anyway, because its partitions look hot.
+
+## A task for a node that had left
+
+A record on separate machines showed one step stalling twice for 1.05 s, with no fault active. Five seconds later a node that the queue had moved
+the run off, and back onto, began with exactly those two tasks, long after their step was saved. It happened once in each of two runs, and never on one machine.
+
+The first guess was a shipment that crossed the new plan on its way. But the owner takes those back when it gets the plan, so they cannot stall.
+One task of each program pointed to a newcomer's request for work, which its owner kept after the newcomer had left again.
+Random drains in the simulation never hit it (4 seeds of 30 drains). A script that drains while the request is pending does.
+
+| Option | Outcome |
+|---|---|
+| Ignore a request from outside the crew | A newcomer can hear of its seat before the owner does, and would wait 2 s to ask again. Not built. |
+| **Hold such a request until the plan names its sender, and forget those who have left** | Chosen. It ends the stall. |
+| **A node that has left gives waiting tasks back** | Also chosen: a shipment that does cross the plan would otherwise run when the node returns. |
+
+The next record on separate machines did not show it, which is weak evidence for so rare a race. Both scripted tests fail without the change.
