@@ -15,7 +15,8 @@ from typing import Self
 import msgspec
 
 from lockstep import durable
-from lockstep.client import data_link, folder
+from lockstep.client import aside, data_link, folder
+from lockstep.client.aside import Aside
 from lockstep.client.folder import Provenance, Seal
 from lockstep.client.table import Table
 from lockstep.errors import LockstepError
@@ -30,7 +31,9 @@ class InUse(LockstepError):
 
 
 class Output:
-    """Holds the folder's lock while it is open. Opening changes no result."""
+    """Holds the folder's lock while it is open. Opening only mends what a crash left."""
+
+    last: Seal | None
 
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -44,11 +47,10 @@ class Output:
         try:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             self.provenance = folder.read_provenance(path)
-            self.last: Seal | None = None
-            self._ends = {folder.RESULTS: 0, folder.SEALS: 0}
             if self.provenance is None:
                 self._forget()  # `rm DIR/*` leaves the hidden folder of the run before.
             self._drafts.mkdir(exist_ok=True)
+            aside.finish(path)
             self._find_cursor()
         except BaseException as error:
             self._lock.close()
@@ -103,6 +105,24 @@ class Output:
         self.last = seals[-1]
         self.table.extend(lines)
 
+    def move_aside(self, step: int) -> Aside | None:
+        """Makes `step` the next one. Returns where it and the later ones went, if it had any."""
+        if self.provenance is None or self.last is None or self.last.step < step:
+            return None
+        aside.begin(self.path, self.provenance, max(step, self.provenance.first_step))
+        moved = aside.finish(self.path)
+        self._find_cursor()
+        self.table = Table(self.path)
+        return moved
+
+    def hash_at(self, step: int) -> bytes | None:
+        """The hash of a step's result, if the folder has it."""
+        if step < self.next_step:
+            for text, _ in folder.lines_backwards(self.path / folder.SEALS):
+                if folder.step_of(text) == step:
+                    return bytes.fromhex(msgspec.json.decode(text, type=Seal).hash)
+        return None
+
     def _write_files(self, files: list[tuple[str, bytes]]) -> None:
         """No reader sees half a file, or a later step's file before an earlier one's."""
         for name, _ in files:
@@ -142,6 +162,8 @@ class Output:
         self._ends[name] += len(text)
 
     def _find_cursor(self) -> None:
+        self.last = None
+        self._ends = {folder.RESULTS: 0, folder.SEALS: 0}
         line, end = next(folder.lines_backwards(self.path / folder.RESULTS), (b"", 0))
         if not end:
             return

@@ -1,0 +1,106 @@
+"""Moves the last steps of an output folder aside, when they are about to be computed again.
+
+    OUT/superseded/1-steps-41-57/results.jsonl, frames/, files/, run.json, .lockstep/
+
+That is an output folder of its own. It is filled as a draft, which counts from the moment that it
+has its lines: whoever next opens OUT finishes the move, so two trajectories never share a folder.
+"""
+
+import itertools
+import os
+import re
+import shutil
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+from msgspec import structs
+
+from lockstep import durable
+from lockstep.client import folder
+from lockstep.client.folder import Provenance
+from lockstep.client.table import Table
+
+SUPERSEDED = "superseded"
+_DRAFT = f"{folder.HIDDEN}/superseded"
+_STEP_OF_FILE = re.compile(r".*-(\d{6,})(\.\w+)+")
+
+
+@dataclass(frozen=True)
+class Aside:
+    """Its text tells the user what happened."""
+
+    first: int
+    last: int
+    path: Path
+
+    def __str__(self) -> str:
+        steps = f"Steps {self.first} to {self.last} are"
+        steps = steps if self.last > self.first else f"Step {self.last} is"
+        return f"{steps} computed again. The earlier lines and files are now in {self.path}"
+
+
+def begin(out: Path, provenance: Provenance, first: int) -> None:
+    """Commits to moving the steps from `first` on."""
+    draft = out / _DRAFT
+    (draft / folder.HIDDEN).mkdir(parents=True)
+    own = structs.replace(provenance, first_step=first, local=None)
+    durable.replace_file(draft / folder.PROVENANCE, msgspec.json.format(msgspec.json.encode(own)))
+    durable.sync(draft.parent)
+    for name in (folder.SEALS, folder.RESULTS):
+        durable.replace_file(draft / name, _lines_from(out / name, first))
+
+
+def finish(out: Path) -> Aside | None:
+    """Completes a move that was committed, and forgets one that was not."""
+    draft = out / _DRAFT
+    provenance = folder.read_provenance(draft)
+    if provenance is None or not (draft / folder.RESULTS).exists():
+        shutil.rmtree(draft, ignore_errors=True)
+        return None
+    first, last = provenance.first_step, folder.last_step(draft)
+    # The summary goes before the lines that it counts, and those before the files that they name.
+    _move([out / folder.SUMMARY, out / folder.TIMELINE], draft)
+    for name in (folder.RESULTS, folder.SEALS):
+        _cut(out / name, first)
+    for name in folder.FILE_FOLDERS:
+        numbered = ((path, _STEP_OF_FILE.fullmatch(path.name)) for path in (out / name).glob("*"))
+        _move([path for path, step in numbered if step and int(step[1]) >= first], draft / name)
+    for each in (out, draft):
+        Table(each).rebuild()
+    (home := out / SUPERSEDED).mkdir(exist_ok=True)
+    number = next(n for n in itertools.count(1) if not any(home.glob(f"{n}-*")))
+    target = draft.rename(home / f"{number}-steps-{first}-{last}")
+    for each in (home, out, draft.parent):
+        durable.sync(each)
+    return Aside(first, last, target)
+
+
+def _offset(path: Path, first: int) -> int:
+    """Where the lines of the steps before `first` end."""
+    for line, end in folder.lines_backwards(path):
+        if (step := folder.step_of(line)) is not None and step < first:
+            return end
+    return 0
+
+
+def _lines_from(path: Path, first: int) -> Iterator[bytes]:
+    with path.open("rb") as file:
+        file.seek(_offset(path, first))
+        yield from (line for line in file if line.endswith(b"\n"))
+
+
+def _cut(path: Path, first: int) -> None:
+    if path.exists():
+        os.truncate(path, _offset(path, first))
+        durable.sync(path)
+
+
+def _move(paths: list[Path], target: Path) -> None:
+    if paths := [path for path in paths if path.exists()]:
+        target.mkdir(exist_ok=True)
+        for path in paths:
+            shutil.move(path, target / path.name)  # Users link frames/ to other disks.
+        for each in (target, target.parent, paths[0].parent):
+            durable.sync(each)
