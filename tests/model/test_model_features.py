@@ -240,6 +240,19 @@ def test_carried_state_lasts_for_one_step():
     assert got == [([None] * 3, None), ([0, 1, 2], 3), ([None] * 3, None)]
 
 
+def test_carried_names_may_take_turns_and_begin_late():
+    def analyse(step):
+        mine, other = ("odd", "even") if step.number % 2 else ("even", "odd")
+        step.publish("turn", step.gather(step.carried(other)))
+        step.carry(mine, step.number)
+        if step.number >= 2:
+            step.publish("late", step.gather(step.carried("late")))
+            step.carry("late", step.number)
+
+    got = [(each["turn"], each.get("late")) for each in results(analyse, partitions=1, steps=4)]
+    assert got == [([None], None), ([0], None), ([1], [None]), ([2], [2])]
+
+
 def test_each_kind_of_value_is_published_in_its_own_way():
     pixels = np.arange(24, dtype=np.uint8).reshape(2, 4, 3)
 

@@ -97,6 +97,18 @@ def test_a_mistake_in_the_program(arguments, words):
         results(**arguments)
 
 
+@pytest.mark.parametrize("first_read", [0, 1])
+@pytest.mark.parametrize("reduced", [False, True])
+def test_a_misspelt_carried_name_does_not_restart_the_sum(first_read, reduced):
+    def analyse(step):
+        before = step.carried("totl") if step.number >= first_read else None
+        count = lockstep.task(lambda before: (before or 0) + 1)(before)
+        step.carry("total", total(step) if reduced else count)
+
+    with refused("carried('totl') names nothing that the step before carried. It carried 'total'"):
+        results(analyse, steps=2)
+
+
 def test_a_block_cannot_be_smuggled_out_of_its_step():
     kept = []
     with refused("a block belongs to one step and partition"):

@@ -210,6 +210,7 @@ class AnalysisStep(Step):
         super().__init__(*args)
         self._published: list[tuple[str | None, Any]] = []
         self._carried: dict[str, Block] = {}
+        self._carrying: set[str] = set()  # Also the names that only partition 0 keeps.
 
     def snapshot(self, name: str) -> Block:
         """A block that this partition saved in this step."""
@@ -227,6 +228,7 @@ class AnalysisStep(Step):
         """Keeps a block for this partition's analysis of the next step."""
         if not isinstance(block, Block) or block.slot != ELSEWHERE:
             self._keep("carry", name, block)
+        self._carrying.add(name)
 
     def publish(self, name: str, block: Any) -> None:
         """Makes a value of the whole step part of its result.

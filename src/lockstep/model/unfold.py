@@ -1,11 +1,13 @@
 """Calls a program's function for one step and partition, and returns the graph it declared."""
 
+from lockstep.errors import ProgramError
 from lockstep.model import builder
 from lockstep.model.builder import Builder
 from lockstep.model.program import Program
 from lockstep.model.publishing import pack_result
 from lockstep.model.step import AnalysisStep, Piece, SimulationStep
 from lockstep.protocol.graph import START, Graph, Side, add_digests
+from lockstep.words import few
 
 _CHAIN = "lockstep receipt"
 
@@ -23,11 +25,35 @@ def unfold(
         else:
             analysis = AnalysisStep(*arguments)
             program.analyse(analysis)
+            _add_name_check(recorder, analysis)
             _add_result(recorder, analysis, digest)
         _copy_borrowed(recorder)
         return recorder.finish()
     finally:
         builder.active = None
+
+
+def _add_name_check(recorder: Builder, step: AnalysisStep) -> None:
+    """A name that is only read, beside one that is only carried, may be a misspelling of it.
+
+    Steps may also take turns with their names. Only what the step before did carry can tell.
+    """
+    only_read = sorted(step._carried.keys() - step._carrying)
+    only_carried = sorted(step._carrying - step._carried.keys())
+    if only_read and only_carried:
+        blocks = [{name: step.carried(name) for name in each} for each in (only_read, only_carried)]
+        recorder.call("carried", _check_names, blocks)
+        recorder.graph.tasks[-1].builtin = True
+
+
+def _check_names(read: dict[str, object], unread: dict[str, object]) -> None:
+    missing = [name for name, value in read.items() if value is None]
+    dropped = [name for name, value in unread.items() if value is not None]
+    if missing and dropped:
+        raise ProgramError(
+            f"carried({missing[0]!r}) names nothing that the step before carried. "
+            f"It carried {few([*map(repr, dropped)])}, which this step does not read"
+        )
 
 
 def _add_result(recorder: Builder, step: AnalysisStep, digest: bytes) -> None:
