@@ -3,6 +3,7 @@
 import fcntl
 import itertools
 import os
+import platform
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,6 +13,7 @@ from lockstep.errors import LockstepError
 _CPUS = Path("/sys/devices/system/cpu")
 _CGROUPS = Path("/sys/fs/cgroup")
 _LOCK_WAIT_S = 5.0
+_VECTORS = ("avx512f", "avx2", "avx", "sve2", "sve", "asimd")
 
 
 def usable_cpus() -> list[int]:
@@ -60,6 +62,20 @@ def memory_bytes() -> int:
     limits = _cgroup_files("memory.max", "memory.limit_in_bytes")
     physical = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     return min([physical, *(int(text) for text in limits if text.isdecimal())])
+
+
+def processor_type() -> str:
+    """Such as "AMD EPYC 9654 96-Core Processor (x86_64, avx512f)".
+
+    Libraries choose their code by the widest vectors, and a virtual machine may hide those.
+    """
+    lines = Path("/proc/cpuinfo").read_text().partition("\n\n")[0].splitlines()
+    facts = {name.strip(): text.strip() for name, _, text in (x.partition(":") for x in lines)}
+    parts = [f"{name} {facts[name]}" for name in ("CPU implementer", "CPU part") if name in facts]
+    model = facts.get("model name") or facts.get("cpu") or ", ".join(parts) or "unknown"
+    flags = (facts.get("flags") or facts.get("Features", "")).split()
+    widest = [each for each in _VECTORS if each in flags][:1]
+    return f"{model} ({', '.join([platform.machine(), *widest])})"
 
 
 def _try_lock(cpu: int) -> int | None:

@@ -76,6 +76,7 @@ class Meter(Struct, frozen=True, array_like=True):
     in_flight: int  # Blocks sent less blocks received. In a stall, the sum over nodes is 0.
     stuck: str | None  # Set when it has nothing to do or save: what waits for what.
     revision: int  # Of the record that it acts on.
+    processor: str = ""  # The type that computes for the run here.
 
 
 class Disk(Struct, frozen=True):

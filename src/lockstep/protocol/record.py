@@ -222,6 +222,7 @@ class Totals(Struct, frozen=True):
     tasks_shipped: int = 0
     bytes_moved: int = 0
     recoveries: int = 0
+    processors: tuple[str, ...] = ()  # Every type that has loaded the program, also before then.
 
 
 class Mark(NamedTuple):
@@ -260,6 +261,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     first_result: int = 0  # Above 0 for a run that came from a checkpoint.
     thin: int = -1  # The last step whose result had one copy, until it has two.
     fallback: Fallback | None = None  # Kept until a second machine has what came after it.
+    held: SavedStep | None = None  # A client is copying this step to a checkpoint.
     pledged: dict[int, bytes] = {}  # By step: the hashes of the results that came after it.
     keepers: tuple[str, ...] = ()  # The nodes that keep every result, and the program.
     archives: tuple[str, ...] = ()  # Every node that ever did.
@@ -319,6 +321,10 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         elif step <= self.published:
             made = self.era(step)
         return Key(self.id, step, kind, partition, self.generation if made is None else made)
+
+    def is_held(self, key: Key) -> bool:
+        """Whether to leave an obsolete copy on its disk for now. No promise depends on it."""
+        return self.held is not None and key.step == self.held.step and not self.phase.stopped
 
     def is_obsolete(self, key: Key) -> bool:
         """Whether a copy may be deleted. Nothing else allows it."""

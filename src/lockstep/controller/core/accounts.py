@@ -42,12 +42,14 @@ class Accounts:
         self._sums[name] += amount  # type: ignore[assignment]  # A Counter adds floats, too.
 
     def admit(self, record: RunRecord, now: float) -> None:
-        self._base = Totals(now + self._unix_offset_s, record.published + 1)
+        self._base = Totals(
+            now + self._unix_offset_s, record.published + 1, processors=self._base.processors
+        )
         self._sums.clear()
         self.history.clear()
 
     def reset(self) -> None:
-        self._base = Totals()
+        self._base = Totals(processors=self._base.processors)
         self._sums.clear()
 
     @property
@@ -69,6 +71,9 @@ class Accounts:
     def metered(self, node: str, meter: Meter, owners: int, now: float) -> None:
         last, self.meters[node] = self.meters.get(node), meter
         elapsed_s, self._metered_at[node] = now - self._metered_at.get(node, now), now
+        if meter.processor and meter.processor not in (known := self._base.processors):
+            processors = tuple(sorted([*known, meter.processor]))
+            self._base = structs.replace(self._base, processors=processors)
         new = meter.counters
         old = last.counters if last else new if self._inherited else Counters()
         if new.busy_s < old.busy_s:  # The node has restarted.

@@ -13,3 +13,4 @@ class Hardware:
     virtual: bool = False
     unix_offset_s: float = 0.0  # Turns the node's clock into Unix time, for traces.
     boards: Space | None = None  # None where tasks run in this process.
+    processor: str = ""  # Its type, for people.

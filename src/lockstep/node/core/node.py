@@ -275,9 +275,10 @@ class Node:
     def _meter(self, run: Run) -> Meter:
         record, attempt, loaded = run.record, run.attempt, run.program == "loaded"
         head = (record.id, record.generation, loaded)
+        processor = self._hardware.processor if loaded else ""
         if attempt is None:
             idle = (Gauge(), Gauge())
-            return Meter(*head, record.saved, idle, Counters(), 0, None, record.revision)
+            return Meter(*head, record.saved, idle, Counters(), 0, None, record.revision, processor)
         running = [self.table.running[record.id, side] for side in Side]
         speed = self._speedometer.speed
         gauges = (
@@ -294,7 +295,9 @@ class Node:
         stuck = None if any(running) else run.stuck()
         simulated = attempt.simulation.computed_through()
         in_flight = sum(stage.in_flight for stage in attempt.stages())
-        return Meter(*head, simulated, gauges, counters, in_flight, stuck, record.revision)
+        return Meter(
+            *head, simulated, gauges, counters, in_flight, stuck, record.revision, processor
+        )
 
     def _tell_leader(self, message: control.FromNode) -> None:
         if self.follower.leader is not None:
