@@ -1,6 +1,9 @@
 """Files as people have them read alike, and what cannot be read is refused by name and line."""
 
+import bz2
 import gzip
+import lzma
+import re
 from pathlib import Path
 
 import numpy as np
@@ -79,9 +82,13 @@ FULL = (
 LABELLED = DATA.replace("Masses", "Atom Type Labels\n\n1 Ar\n2 He\n\nMasses").replace(
     "5 2 4", "5 He 4"
 )
+BARE = DATA.replace(" # atomic", "")
 FORMS = {
     "data": DATA,
     "full style without bonds": FULL,
+    "full style, not named": FULL.replace(" # full", ""),
+    "charge style, not named": re.sub(r"(?m)^(\d+ \d)( \S+ \S+ \S+ \S+ )", r"\1 0.0\2", BARE),
+    "molecular style, not named": re.sub(r"(?m)^(\d+)( \d \S+ \S+ \S+ \S+ )", r"\1 7\2", BARE),
     "type labels": LABELLED,
     "comments": DATA.replace("\n5 2", "\n# one\n\n5 2").replace("0 0 -1", "0 0 -1 # two"),
     "no title or style": DATA.replace("Three atoms", "").replace(" # atomic", ""),
@@ -93,6 +100,9 @@ FORMS = {
         "pp pp pp\n-1.0 3.0\n0.0 8.0\n2.0 4.0", "xy xz yz pp pp pp\n-1 3 0\n0 8 0\n2 4 0"
     ),
     "xyz": XYZ,
+    "xyz with remarks": XYZ.replace(
+        "id:I:1", r'id:I:1 origin="relaxed at night" lattice=fcc note="say \"pbc=F\" there"'
+    ),
     "xyz in brackets": XYZ.replace(
         '"4 0 0 0 8 0 0 0 2"', "[[4, 0, 0], [0, 8, 0], [0, 0, 2]] pbc=[T,T,T]"
     ),
@@ -101,6 +111,8 @@ SAVED = {
     "plain": str.encode,
     "windows": lambda text: text.replace("\n", "\r\n").encode("utf-8-sig"),
     "tabs, no last newline": lambda text: text.replace(" ", "\t").rstrip().encode(),
+    "plain.bz2": lambda text: bz2.compress(text.encode()),
+    "plain.XZ": lambda text: lzma.compress(text.encode()),
     "plain.gz": lambda text: gzip.compress(text.encode() + b"\n\n"),
 }
 
@@ -114,7 +126,12 @@ def read(folder, content, name="input", **keys):
 @pytest.mark.parametrize("saved", SAVED)
 @pytest.mark.parametrize("form", FORMS)
 def test_every_form_gives_the_same_atoms(tmp_path, form, saved):
-    found = read(tmp_path, SAVED[saved](FORMS[form]), saved)
+    content = SAVED[saved](FORMS[form])
+    if content.startswith(b"ITEM") and "no last newline" in saved:
+        with pytest.raises(InputError, match="may be cut off inside that value"):
+            read(tmp_path, content)
+        content += b"\t"
+    found = read(tmp_path, content, saved)
     assert (found.origin, found.lengths) == ((-1, 0, 2), (4, 8, 2))
     assert found.atoms.ids.tolist() == [5, 9, 70]
     assert found.atoms.types.tolist() == [2, 1, 1]
@@ -141,7 +158,10 @@ def test_every_form_gives_the_same_atoms(tmp_path, form, saved):
         (DATA, "2 4.0 #", "1 4.0 #", "line 12: expected a type that has no line yet"),
         (DATA, "# atomic", "# sph", "line 16: the atom style sph is not supported"),
         (FULL, "5 1 2 0 4", "5 1 2 -1 4", "line 20: this atom has a charge"),
-        (FULL, " # full", "", "line 19: 10 values do not fit atom style"),
+        (FULL, "# full", "# charge", "line 19: 10 values do not fit the atom style charge"),
+        (BARE, "2.5 0 0 0", "2.5 0 0 0 0 0 0", "line 16: 11 values fit no supported atom style"),
+        (XYZ, "4 0 0 0 8 0 0 0 2", "fcc", "line 2: Lattice must be nine numbers, not 'fcc'"),
+        ("LammpS RestartT\0\1\0\0\0", "", "", "input is binary.*restart2data"),
         (DUMP, "9 1", "5 1", "line 12: an earlier atom has the same id"),
         (DUMP, "pp pp pp", "pp pp ff", "line 5: the box has a 'ff' boundary"),
         (DUMP, " zu", " z", "line 9: the dump has no column 'zu'"),
@@ -165,9 +185,52 @@ def test_a_file_cut_off_anywhere_before_its_last_value_names_a_line(tmp_path, te
             read(tmp_path, text[:end])
 
 
-def test_a_cut_off_gzip_file_says_so(tmp_path):
+@pytest.mark.parametrize("name", ["plain.gz", "plain.bz2", "plain.XZ"])
+def test_a_bad_compressed_file_says_so(tmp_path, name):
     with pytest.raises(InputError, match="cut off"):
-        read(tmp_path, gzip.compress(DATA.encode())[:-20], "start.data.gz")
+        read(tmp_path, SAVED[name](DATA)[:-20], name)
+    with pytest.raises(InputError, match="not compressed that way"):
+        read(tmp_path, DATA, name)
+    with pytest.raises(InputError, match="compressed file's name must end in"):
+        read(tmp_path, SAVED[name](DATA))
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        HEAD.replace("\n3\n", "\n4\n") + "ITEM: ATOMS id type x y z\n",
+        DATA.partition("70 1")[0].replace("3 atoms", "4 atoms"),
+        '4\nLattice="4 0 0 0 8 0 0 0 4" Properties=id:I:1:type:I:1:pos:R:3\n',
+    ],
+)
+def test_a_cut_inside_the_last_number_is_seen(tmp_path, head):
+    text = head + "\n".join(f"{i} 1 {i / 2} 1 {2.125 + i / 4:.4f}" for i in range(1, 5))
+    assert read(tmp_path, text).atoms.positions[3, 2] == 3.125
+    for lost in range(1, 6):
+        with pytest.raises(InputError, match="may be cut off inside that value"):
+            read(tmp_path, text[:-lost])
+
+
+def test_atom_style_settles_what_the_columns_leave_open(tmp_path):
+    (tmp_path / "two.data").write_text(
+        BARE.partition("70 1")[0] + "1 1 2 0 1 3\n2 2 1 1 4 3\n3 1 2 2 7 3\n"
+    )
+    with pytest.raises(InputError, match="fit both charge and molecular; set atom_style"):
+        load(tmp_path, input="two.data")
+    [step] = run(tmp_path, input="two.data", atom_style="molecular")
+    assert step.types.tolist() == [2, 1, 2]
+
+
+def test_xyz_velocities_need_their_units_by_name(tmp_path):
+    (tmp_path / "model.xyz").write_text(XYZ.replace("velo", "vel"))
+    keys = {"input": "model.xyz", "units": "metal", "masses": [40, 4], "dt": INSTANT}
+    keys["lj"] = {"epsilon": 0, "sigma": 1}
+    with pytest.raises(ProgramError, match="set velocity_units"):
+        load(tmp_path, **keys)
+    load(tmp_path, initial_temperature=300, **keys)
+    for name, speed in {"angstrom/ps": 1, "angstrom/fs": 1000, "ase": 98.22695}.items():
+        [step] = run(tmp_path, velocity_units=name, **keys)
+        assert step.velocities[0, 2] == pytest.approx(-speed)
 
 
 def test_any_frame_can_be_chosen_even_before_a_cut(tmp_path):
@@ -232,3 +295,16 @@ def test_a_cut_off_potential_file_names_its_line(tmp_path):
     (tmp_path / "Cu.eam").write_text("".join(lines[:200]))
     with pytest.raises(InputError, match=r"Cu\.eam, line 200: the file is cut off"):
         load(tmp_path, lattice={"cells": 4, "constant": 3.6}, eam="Cu.eam")
+
+
+def test_spare_values_after_a_potential_are_ignored_but_other_formats_are_not(tmp_path):
+    keys = {"lattice": {"cells": 3, "constant": 3.6}}
+    whole = potential_file("Cu_mishin1.eam.alloy")
+    (tmp_path / "Cu.eam.alloy").write_text(Path(whole).read_text() + "\n0.0\n")
+    [spare], [plain] = (run(tmp_path, eam=file, **keys) for file in ("Cu.eam.alloy", whole))
+    assert spare.potential_energy == plain.potential_energy
+    with pytest.raises(InputError, match=r"as in an ADP file$"):
+        load(tmp_path, eam=potential_file("Ni.adp"), **keys)
+    (tmp_path / "AlFe.eam").write_bytes(Path(potential_file("AlFe_mm.eam.fs")).read_bytes())
+    with pytest.raises(InputError, match=r"Finnis-Sinclair file needs \.fs"):
+        load(tmp_path, eam="AlFe.eam", **keys)

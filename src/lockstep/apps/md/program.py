@@ -30,6 +30,8 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     settings = lockstep.read_settings(table, Settings)
     source = _source(settings)
     units = _units(settings, source)
+    if settings.initial_temperature is None:
+        source.name_velocity_units(settings.velocity_units, units)
     choice = potentials.choose(settings, source, units)
     names, cutoff = source.type_names | choice.type_names, choice.potential.cutoff
     system = System(
@@ -81,7 +83,7 @@ def _source(settings: Settings) -> Source:
     else:
         assert settings.input is not None
         source = read_configuration(
-            lockstep.input_file(settings.input), settings.frame, settings.input
+            lockstep.input_file(settings.input), settings.frame, settings.input, settings.atom_style
         )
     if settings.type_names is not None:
         source.name_types(settings.type_names)
@@ -123,6 +125,8 @@ def _identity(settings: Settings, system: System, potential_files: list[str]) ->
     values |= {"units": system.units, "dt": system.dt, "cutoff": system.cutoff}
     values |= {"grid": system.grid.shape, "masses": system.masses}
     del values["steps"], values["analysis"]
+    if settings.velocity_units == "angstrom/ps":  # The run's own units, so it changes nothing.
+        del values["velocity_units"]
     identity = {k: msgspec.json.encode(v).decode() for k, v in values.items() if v is not None}
     if settings.input is not None:
         identity["input"] = _digest(settings.input)

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 import numpy as np
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from lockstep.apps.md.analysis import AnalysisSettings
 
@@ -21,15 +21,22 @@ class _Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
 
 class Lattice(_Table, frozen=True, kw_only=True):
-    kind: Literal["fcc", "bcc", "sc"] = "fcc"
+    kind: Literal["fcc", "bcc", "sc", "diamond", "hcp"] = "fcc"
     cells: Count | Triple
     density: Positive | None = None
     constant: Positive | None = None
     fractions: Annotated[tuple[Positive, ...], Meta(min_length=1)] = (1.0,)
+    # These stay out of a run's identity unless they are given, so that earlier runs resume.
+    c_over_a: Positive | UnsetType = UNSET
+    basis_types: tuple[Count, ...] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         if (self.density is None) == (self.constant is None):
             raise ValueError("Give either density or constant")
+        if self.c_over_a is not UNSET and self.kind != "hcp":
+            raise ValueError("Only an hcp lattice has a c_over_a")
+        if self.basis_types is not UNSET and len(self.fractions) > 1:
+            raise ValueError("Give either fractions or basis_types")
 
 
 class Pair(_Table, frozen=True, kw_only=True):
@@ -74,6 +81,8 @@ class Settings(_Table, frozen=True, kw_only=True):
 
     input: str | None = None
     frame: int = -1
+    atom_style: Literal["atomic", "charge", "bond", "angle", "molecular", "full"] | None = None
+    velocity_units: Literal["angstrom/ps", "angstrom/fs", "ase"] | None = None
     lattice: Lattice | None = None
     masses: tuple[Positive, ...] | None = None
     type_names: tuple[str, ...] | None = None

@@ -82,6 +82,7 @@ class Configuration(Source):
     def atoms_of(self, system: System, partition: int) -> Atoms:
         rows = self._order[self._starts[partition] : self._starts[partition + 1]]
         atoms = Atoms._make(each[rows] for each in self.atoms)
+        atoms.velocities[...] *= self.velocity_scale
         if self.momenta:
             atoms.velocities[...] /= np.array(system.masses)[atoms.types - 1, None]
         return atoms

@@ -32,11 +32,12 @@ _EXTRAS = (
     "bodies",
 )
 _HARMLESS = re.compile(r"(bond|angle|dihedral|improper) types|extra \w+ per atom")
+_ROWS_SAMPLED = 1000
 _SECTIONS = ("Atoms", "Velocities", "Masses", "Pair Coeffs", "PairIJ Coeffs", "Atom Type Labels")
 
 
-def read_data(text: Text) -> Configuration:
-    return _Reader(text).read()
+def read_data(text: Text, atom_style: str | None) -> Configuration:
+    return _Reader(text, atom_style).read()
 
 
 def _split(line: str) -> tuple[str, str]:
@@ -49,8 +50,8 @@ def _starts_section(line: str) -> bool:
 
 
 class _Reader:
-    def __init__(self, text: Text) -> None:
-        self._text = text
+    def __init__(self, text: Text, atom_style: str | None) -> None:
+        self._text, self._atom_style = text, atom_style
         self._counts: dict[str, int] = {}
         self._box = np.full((2, 3), np.nan)
         self._sections: dict[str, tuple[Rows, str]] = {}
@@ -76,6 +77,8 @@ class _Reader:
         rows, columns = self._atoms()
         if "Velocities" in self._sections:
             columns["velocity"] = self._velocities(columns["id"])
+        for each, _ in self._sections.values():
+            each.require_ending(always_ends_lines=False)
         units = re.search(r"\bunits = (\w+)", title)
         return Configuration(
             rows,
@@ -139,24 +142,41 @@ class _Reader:
 
     def _atoms(self) -> tuple[Rows, dict[str, Reals]]:
         rows, comment = self._sections["Atoms"]
-        style = comment.split()[0].partition("/")[0] if comment else "atomic"
-        width = len(rows.words(0))
-        if _OTHER_STYLES.fullmatch(style):
-            raise rows.error(0, f"the atom style {style} is not supported")
-        names = _STYLES.get(style, _STYLES["atomic"])  # Any other comment is only a comment.
+        names, width = _STYLES[self._style(rows, comment)], len(rows.words(0))
         first = len(names)
-        if width not in (first + 3, first + 6):
-            raise rows.error(
-                0,
-                f"{width} values do not fit atom style {style!r}; name one of "
-                f"{', '.join(_STYLES)} in a comment, such as 'Atoms # charge'",
-            )
         table = rows.table(width, {names.index("type"): self._type} if self._labels else {})
         columns = dict(zip(names, table.T, strict=False))
         columns["position"] = table[:, first : first + 3]
         if width > first + 3:
             columns["image"] = table[:, first + 3 :]
         return rows, columns
+
+    def _style(self, rows: Rows, comment: str) -> str:
+        named = self._atom_style or (comment.split()[0].partition("/")[0] if comment else "")
+        if _OTHER_STYLES.fullmatch(named):
+            raise rows.error(0, f"the atom style {named} is not supported")
+        width = len(rows.words(0))
+        # Any other comment is only a comment. The styles bond and angle read like molecular.
+        styles = [named] if named in _STYLES else ["atomic", "charge", "molecular", "full"]
+        fitting = [style for style in styles if width - len(_STYLES[style]) in (3, 6)]
+        if len(fitting) > 1:
+            fitting = [style for style in fitting if self._has_types(rows, style)] or fitting
+        if len(fitting) == 1:
+            return fitting[0]
+        problem = f"fit both {' and '.join(fitting)}" if fitting else "fit no supported atom style"
+        if named in _STYLES:
+            problem = f"do not fit the atom style {named}"
+        raise rows.error(
+            0,
+            f"{width} values {problem}; set atom_style in the run file to one of "
+            f"{', '.join(_STYLES)}",
+        )
+
+    def _has_types(self, rows: Rows, style: str) -> bool:
+        at = _STYLES[style].index("type")
+        valid = {*map(str, range(1, self._counts["atom types"] + 1)), *self._labels}
+        sample = range(min(len(rows.lines), _ROWS_SAMPLED))
+        return all(valid.issuperset(rows.words(row)[at : at + 1]) for row in sample)
 
     def _velocities(self, ids: Reals) -> Reals:
         rows = self._sections["Velocities"][0]

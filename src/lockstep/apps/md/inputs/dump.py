@@ -33,6 +33,8 @@ def read_dump(text: Text, frame: int) -> Configuration:
     # Columns that are not used may hold anything, such as nan.
     readers: dict[int, Any] = {at: len for at, name in enumerate(names) if name not in wanted}
     table = rows.table(len(names), readers | ({} if label is None else {label: elements}))
+    if label == len(names) - 1 or names[-1] in wanted:
+        rows.require_ending(always_ends_lines=True)
 
     def vector(form: str) -> Reals | None:
         keys = [form.format(axis) for axis in "xyz"]

@@ -44,10 +44,12 @@ def read_tables(text: Text) -> Tables:
         embedding, charge, density = np.split(values, [rhos, rhos + radii])
         rho_max = (rhos - 1) * drho
         tables = Tables([], [mass], cutoff, dr, drho, rho_max, embedding, density, charge)
-    for _ in text:
-        raise text.error(
-            "there is more here than the header says (name a Finnis-Sinclair file *.fs)"
-        )
+    # LAMMPS ignores what follows the tables. A whole table more is another format, though.
+    line = text.line + 1
+    spare = sum(len(each.partition("#")[0].split()) for each in text)
+    if spare >= tables.pair.shape[-1]:
+        problem = f"there are {spare:,} values more than the header says, as in an ADP file"
+        raise text.error(problem + _fs_hint(text, len(tables.elements)), line)
     return tables
 
 
@@ -78,8 +80,9 @@ def _setfl(text: Text, named: list[str]) -> Tables:
     rhos, drho, radii, dr, cutoff = _sampling(text, text.expect("the table sizes").split())
     densities = count if ".fs" in text.name.lower() else 1
     masses, embedding, density = [], [], []
-    for element in elements:
-        masses.append(_mass(text, text.expect(f"the tables of {element}").split()))
+    for index, element in enumerate(elements):
+        words = text.expect(f"the tables of {element}").split()
+        masses.append(_mass(text, words, _fs_hint(text, count) if index else ""))
         values = _values(text, rhos + densities * radii)
         embedding.append(values[:rhos])
         density.append(np.broadcast_to(values[rhos:].reshape(densities, radii), (count, radii)))
@@ -91,10 +94,16 @@ def _setfl(text: Text, named: list[str]) -> Tables:
     )
 
 
-def _mass(text: Text, words: list[str]) -> float:
-    number, mass = text.numbers(words[:2], 2)
+def _fs_hint(text: Text, elements: int) -> str:
+    """With one element, the two kinds of setfl file are the same."""
+    may_be = elements > 1 and ".fs" not in text.name.lower()
+    return " (a Finnis-Sinclair file needs .fs in its name)" if may_be else ""
+
+
+def _mass(text: Text, words: list[str], hint: str = "") -> float:
+    number, mass = text.numbers(words[:2]) if len(words) > 1 else (0.0, 0.0)
     if not number.is_integer() or mass <= 0:
-        raise text.error("expected an atomic number and a mass")
+        raise text.error(f"expected an atomic number and a mass{hint}")
     return mass
 
 

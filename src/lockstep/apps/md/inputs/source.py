@@ -10,8 +10,15 @@ from numpy.typing import NDArray
 from lockstep import ProgramError
 from lockstep.apps.md.kernel import Indices, Reals
 from lockstep.apps.md.snapshot import System, Vector
+from lockstep.apps.md.units import UNITS
 
 TYPES_MAX = 1000
+VELOCITY_UNITS = {
+    "angstrom/ps": 1.0,
+    "angstrom/fs": 1000.0,
+    # ASE's unit of time makes an atomic mass unit times a squared velocity an electronvolt.
+    "ase": UNITS["metal"].kinetic ** -0.5,
+}
 
 
 class Atoms(NamedTuple):
@@ -33,6 +40,9 @@ class Source:
     has_velocities: bool = False
     momenta: bool = False
     """The velocities are still to be divided by the masses, which the input may not know."""
+    velocity_units_vary: bool = False
+    """The format's writers disagree on the unit, so the run file must name it."""
+    velocity_scale: float = 1.0
     units: str | None = None
     masses: dict[int, float] = field(default_factory=dict)
     type_names: dict[int, str] = field(default_factory=dict)
@@ -46,6 +56,19 @@ class Source:
         if len(names) < self.types:
             raise ProgramError(f"type_names lists {len(names)} names for {self.types} types")
         self.types, self.type_names = len(names), dict(enumerate(names, 1))
+
+    def name_velocity_units(self, name: str | None, units: str) -> None:
+        if name is not None:
+            if units != "metal" or self.momenta:
+                why = "ASE's momenta have their own" if self.momenta else "the run is in lj units"
+                raise ProgramError(f"remove velocity_units from the run file: {why}")
+            self.velocity_scale = VELOCITY_UNITS[name]
+        elif units == "metal" and self.has_velocities and self.velocity_units_vary:
+            raise ProgramError(
+                "an XYZ file does not state the units of its velocities, so set velocity_units in "
+                'the run file: "angstrom/fs" for GPUMD and QUIP, "angstrom/ps" for LAMMPS in metal '
+                'units, or "ase"'
+            )
 
     def divide(self, system: System) -> None:
         """Prepares for `atoms_of`."""

@@ -1,7 +1,10 @@
 """Lines and tables of a text file, with errors that name the line."""
 
+import bz2
 import gzip
+import lzma
 import math
+import re
 import zlib
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
@@ -16,6 +19,10 @@ from lockstep.apps.md.kernel import Reals
 
 T = TypeVar("T")
 
+_OPENERS: dict[str, Any] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
+_DECIMALS = re.compile(r"[-+]?\d*\.(\d+(?:[eE][-+]?\d*)?)")
+_ROWS_COMPARED = 100
+
 
 class InputError(lockstep.ProgramError):
     """An input file is damaged, or holds something that is not supported."""
@@ -25,15 +32,16 @@ class InputError(lockstep.ProgramError):
 def reading(path: Path, name: str | None = None) -> Iterator["Text"]:
     """`name` is what the user calls the file."""
     name = name or path.name
-    opener = gzip.open if name.lower().endswith(".gz") else open
+    opener = _OPENERS.get(Path(name).suffix.lower(), open)
     with opener(path, "rt", encoding="utf-8-sig", errors="replace") as stream:
         text = Text(stream, name)
         try:
             yield text
         except EOFError:
             raise text.error("the compressed file is cut off after this line") from None
-        except (gzip.BadGzipFile, zlib.error) as error:
-            raise text.error(f"the compressed file is damaged ({error})") from None
+        except (OSError, lzma.LZMAError, zlib.error) as error:
+            state = "cannot be read" if opener is open else "is damaged, or not compressed that way"
+            raise text.error(f"the file {state} ({error})") from None
 
 
 class Text:
@@ -43,10 +51,14 @@ class Text:
         self._stream = stream
         self.name = name
         self.line = 0
+        self.open_line = 0
+        """The last line, if the file ends right after a word of it."""
 
     def __iter__(self) -> Iterator[str]:
         for line in self._stream:
             self.line += 1
+            if not line[-1].isspace():
+                self.open_line = self.line
             if (line := line.strip()) and line[0] != "#":
                 yield line
 
@@ -64,7 +76,7 @@ class Text:
         if count is not None and len(words) != count:
             raise self.error(f"expected {count} numbers, not {' '.join(words)[:80]!r}")
         for word in words:
-            if not _is_number(word):
+            if not is_number(word):
                 raise self.error(f"{word[:80]!r} is not a finite number")
         return [float(word) for word in words]
 
@@ -126,9 +138,31 @@ class Rows:
                 hint = "; is the file cut off?" if cut else ""
                 raise self.error(row, f"expected {width} values, not {len(words)}{hint}")
             for column, word in enumerate(words):
-                if not _is_number(word, readers.get(column, float)):
+                if not is_number(word, readers.get(column, float)):
                     raise self.error(row, f"{word[:80]!r} is not a finite number")
         raise self.error(0, "the table that starts here has a number in a strange form")
+
+    def require_ending(self, always_ends_lines: bool) -> None:
+        """Refuses a last value that may have lost digits, where the file has no final line end.
+
+        People save whole files that way too, so the other rows' decimals are the evidence.
+        """
+        if self.numbers[-1] != self.text.open_line or "#" in self.lines[-1]:
+            return
+        *others, last = (
+            len(found[1]) if (found := _DECIMALS.fullmatch(self.words(row)[-1])) else 0
+            for row in range(len(self.lines))[-_ROWS_COMPARED:]
+        )
+        if always_ends_lines:
+            doubtful = last == 0 or {*others} != {last}
+        else:
+            doubtful = len(others) > 2 and min(others) > max(last, 1)
+        if doubtful:
+            raise self.error(
+                -1,
+                f"the file has no line end after {self.words(-1)[-1][:80]!r}, so it may be cut off "
+                "inside that value; if it is whole, add a line end",
+            )
 
     def require(self, good: Any, problem: str) -> None:
         if not good.all():
@@ -138,7 +172,7 @@ class Rows:
         return self.text.error(problem, self.numbers[row])
 
 
-def _is_number(word: str, reader: Callable[[str], float] = float) -> bool:
+def is_number(word: str, reader: Callable[[str], float] = float) -> bool:
     try:
         return math.isfinite(reader(word)) and ("_" not in word or reader is not float)
     except ValueError:

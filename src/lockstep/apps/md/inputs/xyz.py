@@ -8,12 +8,13 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.md.inputs.configuration import Configuration, Names, refuse_tilt
-from lockstep.apps.md.inputs.text import Rows, Text
+from lockstep.apps.md.inputs.text import Rows, Text, is_number
 from lockstep.apps.md.units import UNITS
 
 _ENTRY = re.compile(
-    r"""([\w-]+)\s*=\s*(?:"([^"]*)"|'([^']*)'|\[(.*?\]?)\s*\](?!\s*,)|\{([^}]*)\}|(\S+))"""
+    r"""([\w-]+)\s*=\s*(?:"((?:\\.|[^"\\])*)"|'([^']*)'|\[(.*?\]?)\s*\](?!\s*,)|\{([^}]*)\}|(\S+))"""
 )
+_KEYS = ("Lattice", "Origin", "Properties", "pbc")
 _MEANINGS = {
     "position": (3, "pos", "position", "positions"),
     "velocity": (3, "velo", "vel", "velocity", "velocities"),
@@ -28,7 +29,9 @@ _MEANINGS = {
 
 def read_xyz(text: Text, frame: int) -> Configuration:
     comment, line, rows = text.pick(_frames(text), frame)
-    entries = {key.lower(): "".join(value) for key, *value in _ENTRY.findall(comment)}
+    found = {key: "".join(value) for key, *value in _ENTRY.findall(comment)}
+    # ASE writes the user's own keys here too, such as lattice=fcc beside Lattice="...".
+    entries = {key.lower(): found[key] for key in [*found, *_KEYS] if key in found}
     text.line, last = line, text.line
     box = _box(text, entries)
     places, width = _places(text, entries.get("properties", "species:S:1:pos:R:3"))
@@ -37,12 +40,16 @@ def read_xyz(text: Text, frame: int) -> Configuration:
     names, used = Names(), {at for place in places.values() for at in place}
     readers: dict[int, Any] = {at: len for at in range(width) if at not in used}
     table = rows.table(width, readers | dict.fromkeys(places.get("species", ()), names))
+    if width - 1 in used:
+        rows.require_ending(always_ends_lines=False)
     columns = {key: table[:, at if len(at) > 1 else at[0]] for key, at in places.items()}
     known = names.describe(columns["species"], columns) if "species" in columns else {}
     if "momentum" in columns and "velocity" not in columns:
         # ASE's unit of time makes an atomic mass unit times a squared velocity an electronvolt.
         columns["velocity"] = columns["momentum"] / math.sqrt(UNITS["metal"].kinetic)
         known |= {"units": "metal", "momenta": True}
+    else:
+        known["velocity_units_vary"] = True
     return Configuration(rows, columns, box, **known)
 
 
@@ -54,18 +61,22 @@ def _frames(text: Text) -> Iterator[tuple[str, int, Rows]]:
 
 
 def _box(text: Text, entries: dict[str, str]) -> Any:
-    def words(key: str, default: str = "") -> list[str]:
-        return re.sub(r"[][,]", " ", entries.get(key, default)).split()
+    def words(key: str) -> list[str]:
+        return re.sub(r"[][,]", " ", entries.get(key, "")).split()
 
     if "lattice" not in entries:
         raise text.error('there is no Lattice="..." here, and plain XYZ does not give the box')
     if any(word.lower() not in ("t", "true", "1") for word in words("pbc")):
         raise text.error("pbc is false along an axis; only periodic boundaries are supported")
-    cell = np.reshape(text.numbers(words("lattice"), 9), (3, 3))
+    if len(words("lattice")) != 9 or not all(map(is_number, words("lattice"))):
+        raise text.error(f"Lattice must be nine numbers, not {entries['lattice'][:80]!r}")
+    cell = np.reshape(text.numbers(words("lattice")), (3, 3))
     lengths = cell.diagonal()
     # Cells that were made from lengths and angles carry the rounding error of cos(90 degrees).
     refuse_tilt(text, abs(cell - np.diag(lengths)) > 1e-14 * abs(lengths).max())
-    origin = np.array(text.numbers(words("origin", "0 0 0"), 3))
+    # Any other origin is a remark, such as where the structure came from.
+    is_point = len(words("origin")) == 3 and all(map(is_number, words("origin")))
+    origin = np.array(text.numbers(words("origin"))) if is_point else np.zeros(3)
     return np.array([origin, origin + lengths])
 
 
