@@ -117,7 +117,8 @@ def test_own_functions_see_all_atoms_or_add_up(own_code):
     )
     system = system_of(LENGTH, (2, 2, 3), names=("1", "2"))
     positions = liquid(LENGTH, density=0.1)
-    result = analyse(system, positions, measure=[f"{file}:fastest"], total=f"{file}:profile")
+    keys = {"measure": [f"{file}:fastest"], "total": f"{file}:profile", "reach": 0}
+    result = analyse(system, positions, **keys)
     atoms = atoms_of(system, positions)
     assert result["fastest"] == [atoms["ids"][(atoms["velocities"] ** 2).sum(axis=1).argmax()], 10]
     mass, _ = np.histogram(atoms["positions"][:, 2], 4, (0, LENGTH), weights=atoms["types"])

@@ -14,6 +14,7 @@ from lockstep.apps.md.analysis.kernels import Array
 from lockstep.apps.md.analysis.render.colours import Colouring
 from lockstep.apps.md.analysis.render.frame import Renderer
 from lockstep.apps.md.analysis.settings import AnalysisSettings, Distances, is_due
+from lockstep.apps.md.analysis.surroundings import Region
 from lockstep.apps.md.snapshot import System, Vector
 
 _CLUSTER_ARRAYS = ("cluster", "cluster_size")
@@ -60,6 +61,7 @@ class Analysis:
         values: dict[str, Any] = {name: step.snapshot(name) for name in step.names}
         values |= {"origin": np.array(system.origin), "lengths": np.array(system.lengths)}
         values |= {"step": step.number, "timestep": timestep}
+        values[custom.REGION] = Region.of(system, step.partition, self._distances.reach)
         if "masses" in self._needs:
             values["masses"] = masses_of(values[snapshot.TYPES], system.masses)
 

@@ -11,13 +11,16 @@ import numpy as np
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import snapshot
+from lockstep.apps.md.analysis import surroundings
 from lockstep.apps.md.analysis.kernels import Array
+from lockstep.apps.md.analysis.surroundings import Region
 
 PER_ATOM = (
     *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.IMAGES),
     *(snapshot.ENERGIES, "masses", "coordination", "cluster", "cluster_size", "displacement"),
 )
 CONSTANTS = ("origin", "lengths", "step", "timestep")
+REGION = "region"
 GATHERED_ATOMS_MAX = 10_000_000
 
 
@@ -44,19 +47,42 @@ class UserFunction:
                 )
         self._run = lockstep.task(function)
         self._run_on_all = lockstep.task(_on_all_atoms(function))
+        self._paint = _task_around(surroundings.per_atom, function, reference)
+        self._add = _task_around(surroundings.share_of_total, function, reference)
 
-    def declare(self, values: Mapping[str, Any]) -> Any:
+    def declare_colour(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
         """Its result for one partition's atoms."""
-        return self._run(**{name: values[name] for name in self.parameters})
+        return self._declare(self._paint, step, values)
 
     def declare_measure(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> None:
-        arrays = {name: values[name] for name in PER_ATOM if name in self.parameters}
-        constants = {name: values[name] for name in CONSTANTS if name in self.parameters}
+        arrays, constants = self._arguments(values)
         pieces = step.gather((values[snapshot.IDS], arrays))
         step.publish_all(named(self.name, self._run_on_all(pieces, constants)))
 
     def declare_total(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> None:
-        step.publish_all(step.reduce(add_totals, named(self.name, self.declare(values))))
+        share = named(self.name, self._declare(self._add, step, values))
+        step.publish_all(step.reduce(surroundings.add_totals, share))
+
+    def _declare(self, task: Any, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
+        arrays, constants = self._arguments(values)
+        region: Region = values[REGION]
+        if not (snapshot.POSITIONS in arrays and region.reach and region.grid.size > 1):
+            return self._run(**arrays, **constants)
+        # Every partition checks the first step. After that they take turns.
+        check = step.number == 0 or step.number % step.partitions == step.partition
+        return task(surroundings.declare(step, region, arrays), region, constants, check)
+
+    def _arguments(self, values: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
+        arrays = {name: values[name] for name in PER_ATOM if name in self.parameters}
+        return arrays, {name: values[name] for name in CONSTANTS if name in self.parameters}
+
+
+def _task_around(how: Callable[..., Any], function: Callable[..., Any], reference: str) -> Any:
+    @functools.wraps(function)
+    def run(*arguments: Any) -> Any:
+        return how(function, reference, *arguments)
+
+    return lockstep.task(run)
 
 
 def _on_all_atoms(function: Callable[..., Any]) -> Callable[..., Any]:
@@ -75,7 +101,3 @@ def _on_all_atoms(function: Callable[..., Any]) -> Callable[..., Any]:
 @lockstep.task
 def named(name: str, result: Any) -> dict[str, Any]:
     return dict(result) if isinstance(result, Mapping) else {name: result}
-
-
-def add_totals(a: dict[str, Any], b: dict[str, Any]) -> dict[str, Any]:
-    return a | b | {name: np.sum([a[name], b[name]], axis=0) for name in a if name in b}

@@ -51,6 +51,7 @@ class AnalysisSettings(Struct, forbid_unknown_fields=True, frozen=True):
 
     measure: str | list[str] = field(default_factory=list)
     total: str | list[str] = field(default_factory=list)
+    reach: Annotated[float, Meta(ge=0, le=1e9)] | None = None
     dump_every: Every = 0
 
 
@@ -77,6 +78,9 @@ class Distances:
                 f"analysis.radius lists {len(self.radii)} radii for {len(system.masses)} types"
             )
         self.occlusion = settings.occlusion_distance or system.cutoff
+        self.reach = system.cutoff if settings.reach is None else settings.reach
+        _check("reach", settings.reach or 0, min(divided, default=math.inf))
+        self.reach = min([self.reach, *divided])
 
         self.halo = max(self.rdf if settings.rdf_bins else 0, self.neighbour)
         _check("rdf_distance", self.rdf if settings.rdf_bins else 0, min(widths))

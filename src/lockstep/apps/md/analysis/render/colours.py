@@ -77,7 +77,9 @@ class Colouring:
             return paint_types(values[snapshot.TYPES], self._palette)
         if self._by == "cluster":
             return paint_clusters(values["cluster"], values["cluster_size"], self._palette)
-        source = self._function.declare(values) if self._function else values[self.needs[0]]
+        source = (
+            self._function.declare_colour(step, values) if self._function else values[self.needs[0]]
+        )
         if self._range:
             return paint_in_range(
                 source, self._by, values[snapshot.IDS], self._range, self._palette
