@@ -10,8 +10,8 @@ import math
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import halo, noise
-from lockstep.apps.md.kernel import In1, In2, Kernel, Out2, Reals, load_all, signed, unsigned
+from lockstep.apps.md import elementary, halo, noise
+from lockstep.apps.md.kernel import In1, In2, Kernel, Out2, Reals, signed, unsigned
 from lockstep.apps.md.layout import ID, TYPE, VELOCITY
 from lockstep.apps.md.settings import Thermostat
 from lockstep.apps.md.snapshot import System
@@ -33,12 +33,13 @@ class Integrator:
         self._system, self._seed, self._units = system, seed, UNITS[system.units]
         self._inertia = np.array(system.masses) * self._units.kinetic
         self._thermostat = thermostat
-        self._memory = math.exp(-system.dt / thermostat.damping) if thermostat else 1.0
+        self._memory = float(elementary.exp(-system.dt / thermostat.damping)) if thermostat else 1.0
         self._langevin = thermostat is not None and thermostat.kind == "langevin"
         self.rescales = thermostat is not None and thermostat.kind == "csvr"
 
     def load(self) -> None:
-        load_all(_move, noise.key)
+        _move.load()
+        noise.load()
 
     def advance(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> float:
         """Moves the atoms from `timestep` to the next one, and gives their kinetic energy.
@@ -87,10 +88,11 @@ class Integrator:
     def _scale(self, timestep: int, kinetic: float | None) -> float:
         if not kinetic:
             return 1.0
-        random = np.random.default_rng([self._seed, timestep])
+        shape = (freedoms(self._system) - 1) / 2
+        normal, gamma = noise.normal_and_gamma(self._seed, timestep, shape)
         share = (1 - self._memory) * self._thermal_energy(timestep) / (2 * kinetic)
-        along = math.sqrt(self._memory) + random.normal() * math.sqrt(share)
-        across = 2 * random.gamma((freedoms(self._system) - 1) / 2) * share
+        along = math.sqrt(self._memory) + normal * math.sqrt(share)
+        across = 2 * gamma * share
         return math.copysign(math.sqrt(along * along + across), along)
 
 

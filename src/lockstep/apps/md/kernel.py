@@ -7,6 +7,7 @@ from typing import Annotated, Any, Generic, ParamSpec, TypeVar
 import numba
 import numpy as np
 from numba import types
+from numba.extending import register_jitable
 from numpy.typing import NDArray
 
 P = ParamSpec("P")
@@ -66,3 +67,9 @@ def inlined(function: F) -> F:
     options = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "_nrt": False}
     compiled: F = numba.njit(error_model="numpy", forceinline=True, **options)(function)
     return compiled
+
+
+def also_compiled(function: F) -> F:
+    """A plain function that kernels may call too."""
+    register_jitable(error_model="numpy", forceinline=True)(function)
+    return function

@@ -3,12 +3,14 @@
 No generator has state, so it does not matter where, in which order or how often a task runs.
 """
 
+import math
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from lockstep.apps.md.kernel import Kernel, Reals, inlined, signed, unsigned
+from lockstep.apps.md import elementary
+from lockstep.apps.md.kernel import In1, Kernel, Reals, inlined, load_all, signed, unsigned
 
 # Streams that are no timestep.
 TYPES, SPEEDS, DIRECTIONS = -1, -4, -7
@@ -43,8 +45,36 @@ def uniform(seed: int, stream: int, ids: NDArray[np.int64]) -> Reals:
 
 def normal_vectors(seed: int, ids: NDArray[np.int64]) -> Reals:
     speeds, directions = (
-        np.stack([uniform(seed, stream + axis, ids) for axis in range(3)], axis=1)
+        np.stack([uniform(seed, stream + axis, ids) for axis in range(3)], axis=1).ravel()
         for stream in (SPEEDS, DIRECTIONS)
     )
-    vectors: Reals = np.sqrt(-2 * np.log(speeds)) * np.cos(2 * np.pi * directions)
-    return vectors
+    return _box_muller(speeds, directions).reshape(-1, 3)
+
+
+def normal_and_gamma(seed: int, timestep: int, shape: float) -> tuple[float, float]:
+    """Two independent variates. `shape` is 0, or at least 1."""
+    mode, first = shape - 1 / 3, 0
+    while True:  # The rejection method of Marsaglia and Tsang.
+        drawn = uniform(seed, timestep, np.arange(first, first + 5))
+        normal, trial = _box_muller(drawn[:2], drawn[2:4]).tolist()
+        if shape == 0:
+            return normal, 0.0
+        root = 1 + trial / math.sqrt(9 * mode)
+        cube, first = root * root * root, first + len(drawn)
+        if cube > 0:
+            bound = trial * trial / 2 + mode * (1 - cube + elementary.log(cube))
+            if elementary.log(drawn[4]) < bound:
+                return normal, mode * cube
+
+
+def load() -> None:
+    load_all(key, _box_muller)
+
+
+@Kernel
+def _box_muller(speeds: In1, directions: In1) -> Reals:
+    normals = np.empty(len(speeds))
+    for i in range(len(speeds)):
+        length = math.sqrt(-2 * elementary.log(speeds[i]))
+        normals[i] = length * elementary.cos(2 * math.pi * directions[i])
+    return normals

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 import lockstep
+from lockstep.apps.md.exact_numpy import exact_numpy
 from lockstep.apps.md.forces import columns
 from lockstep.apps.md.kernel import Reals
 from lockstep.apps.md.layout import TYPE
@@ -55,7 +56,8 @@ class CustomPair:
         if len(r) == 0:
             return r, r
         r.flags.writeable = False
-        result = self._function(r, *types)
+        with exact_numpy():
+            result = self._function(r, *types)
         if not isinstance(result, tuple) or [np.shape(each) for each in result] != [r.shape] * 2:
             raise lockstep.ProgramError(
                 "a force function must return (energy, force), each with one value per distance"
@@ -67,7 +69,9 @@ def find_function(reference: str) -> Callable[..., Any]:
     file, _, name = reference.rpartition(":")
     if not file:
         raise lockstep.ProgramError(f'force must look like "forces.py:morse", not {reference!r}')
-    function: Callable[..., Any] | None = runpy.run_path(str(lockstep.input_file(file))).get(name)
+    path = str(lockstep.input_file(file))
+    with exact_numpy():
+        function: Callable[..., Any] | None = runpy.run_path(path).get(name)
     if not callable(function):
         raise lockstep.ProgramError(f"{file} has no function {name!r}")
     return function
