@@ -111,6 +111,15 @@ def prepare(file: Path, state: Path | None) -> None:
 
 
 @cluster.command()
+@click.argument("node")
+@cluster_option
+def forget(node: str, cluster: Path | None) -> None:
+    """Stop listing NODE, which is gone for good. It is listed again if it comes back."""
+    admin.forget(access.find(cluster), node)
+    click.echo(f"{node} is forgotten.")
+
+
+@cluster.command()
 def sbatch() -> None:
     """Print a Slurm job script that runs a program, checkpoints it in time, and resumes it."""
     script = resources.files("lockstep.cluster").joinpath("job.sbatch").read_text()

@@ -133,7 +133,7 @@ def _name(kind: Kind, partition: int) -> str:
 
 def _download(leader: Leader, record: RunRecord, draft: Path) -> None:
     """Asks each copy's planned holders first. After a recovery, any node may have it."""
-    members = {node.member.name: node.member for node in leader.survey().nodes}
+    members = {n.member.name: n.member for n in leader.survey().nodes if n.member.host}
     step, credential = record.published, leader.access.credential
     wanted = {record.key(kind, step, partition) for kind, partition in _parts(record.spec)}
     for choice in range(2 if record.plan.layouts else 0):

@@ -44,6 +44,9 @@ class LogReader:
 
     def _read_node(self, member: Member) -> Iterator[tuple[str, bytes]]:
         name = member.name
+        if not member.host:
+            self.silent.add(name)
+            return
         try:
             with VaultClient(self._leader.access.credential, member, _NODE_TIMEOUT_S) as vault:
                 while (part := vault.read_log(self._run, self._log, self._offsets[name])).data:

@@ -11,7 +11,7 @@ from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
 from lockstep.errors import LockstepError
 from lockstep.net.authority import Authority, read_identity
 from lockstep.net.credentials import Identity, Role
-from lockstep.protocol.client import Drain, Revoke
+from lockstep.protocol.client import ClusterStatus, Drain, Forget, Revoke
 
 ACCESS_FILE = "access.pem"
 
@@ -99,6 +99,25 @@ def drain(operator: Access, node: str, draining: bool = True, wait: bool = True)
         elif states.get(node) != "draining":
             raise LockstepError(f"{node} went {states.get(node, 'away')} before it was drained")
         time.sleep(0.2)
+
+
+def forget(operator: Access, node: str) -> None:
+    leader = Leader(operator)
+    states = {each.member.name: each.state for each in leader.survey().nodes}
+    if node not in states:
+        raise LockstepError(f"there is no node {node!r}")
+    if states[node] != "silent":
+        raise LockstepError(f"{node} is still {states[node]}: drain it and switch it off first")
+    leader.call(Forget([node]))
+
+
+def forget_others(leader: Leader, status: ClusterStatus, names: Collection[str]) -> ClusterStatus:
+    """For a cluster that has been started with these nodes, and had more before."""
+    gone = [n.member.name for n in status.nodes if n.state == "silent"]
+    if gone := [name for name in gone if name not in names]:
+        leader.call(Forget(gone))
+        return leader.survey()
+    return status
 
 
 def _people(authority: Authority) -> list[Identity]:

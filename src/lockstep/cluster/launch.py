@@ -20,7 +20,7 @@ import msgspec
 from lockstep.client import access
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.cluster import daemon, remote
-from lockstep.cluster.admin import ACCESS_FILE, send_revocations
+from lockstep.cluster.admin import ACCESS_FILE, forget_others, send_revocations
 from lockstep.cluster.hosts import ClusterFile, Share, divide, read_cluster_file
 from lockstep.cluster.local import LocalCluster, account_name
 from lockstep.cluster.supervisor import arguments, last_words
@@ -206,7 +206,7 @@ def _await_nodes(state: Path, names: set[str], check: Callable[[set[str]], None]
             send_revocations(state, known=status.revoked)
             missing = names - {node.member.name for node in status.nodes if node.state != "silent"}
             if not missing:
-                return status
+                return forget_others(leader, status, names)
             problem = _list(dict.fromkeys(sorted(missing), "its node has not joined"))
         except Unreachable as error:
             problem = str(error)

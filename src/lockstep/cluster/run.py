@@ -16,7 +16,7 @@ from lockstep.client.logs import LogReader
 from lockstep.client.output import Output
 from lockstep.client.packing import Packed, Source, differences, packing
 from lockstep.client.remote import Run
-from lockstep.cluster.admin import ACCESS_FILE
+from lockstep.cluster.admin import ACCESS_FILE, forget_others
 from lockstep.cluster.local import LocalCluster
 from lockstep.cluster.prints import Listener, Prints
 from lockstep.errors import LockstepError
@@ -159,7 +159,7 @@ def _await_nodes(leader: Leader, nodes: int, stopped: Callable[[], bool]) -> lis
         status = leader.survey()
         up = sum(node.state == "up" and node.cores > 0 for node in status.nodes)
         if up >= nodes:
-            return status.runs
+            return forget_others(leader, status, ()).runs
         if time.monotonic() > deadline:
             raise LockstepError(f"only {up} of the {nodes} nodes started")
         time.sleep(0.02 + nodes / 1000)

@@ -82,14 +82,21 @@ class Drain(Message, frozen=True):
     draining: bool = True
 
 
+class Forget(Message, frozen=True):
+    """For an administrator: these nodes are gone for good, and are no longer listed."""
+
+    nodes: list[str]
+
+
 class Revoke(Message, frozen=True):
     """For an administrator."""
 
     serial: str
 
 
+Administration = Drain | Forget | Revoke
 Request = (
-    Submit | Prepare | Resume | Pause | Cancel | Delete | Inspect | Watch | Survey | Drain | Revoke
+    Submit | Prepare | Resume | Pause | Cancel | Delete | Inspect | Watch | Survey | Administration
 )
 
 
@@ -116,7 +123,7 @@ class RunStatus(Message, frozen=True):
 
 
 class NodeStatus(Struct, frozen=True):
-    member: Member
+    member: Member  # Without an address, if it has been silent since before this leader.
     state: str  # "up", "silent", "cut off", "draining" or "drained".
     cores: int
     granted: tuple[int, int]  # By `Side`.

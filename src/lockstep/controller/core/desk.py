@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from msgspec import structs
 
 from lockstep.controller.core import edits, statuses
+from lockstep.controller.core.census import Census
 from lockstep.controller.core.coordinator import Coordinator, Edit
 from lockstep.controller.core.docket import Docket
 from lockstep.controller.core.effects import Close, LinkId, Tell
@@ -43,6 +44,7 @@ class Desk:
         roster: Roster,
         docket: Docket,
         settings: Settings,
+        census: Census,
         users: Mapping[LinkId, User],
     ) -> None:
         self._name = name
@@ -50,6 +52,7 @@ class Desk:
         self._roster = roster
         self._docket = docket
         self._settings = settings
+        self._census = census
         self._users = users
         self._watchers: dict[LinkId, _Watcher] = {}
         self._status_at = 0.0
@@ -62,7 +65,7 @@ class Desk:
             self._reply(link, NotNow("the nodes have yet to say which runs they know"))
         elif isinstance(request, client.Survey):
             self._reply(link, self._cluster_status(now))
-        elif isinstance(request, client.Drain | client.Revoke):
+        elif isinstance(request, client.Administration):
             self._administer(link, user, request)
         elif isinstance(request, client.Submit) and request.run not in self._docket.runs:
             self._submit(link, user, request, now)
@@ -157,17 +160,20 @@ class Desk:
                 return record if record.phase.active else self._with_live_keepers(run, record)
         return edits.steer(request, record)
 
-    def _administer(self, link: LinkId, user: User, request: client.Drain | client.Revoke) -> None:
+    def _administer(self, link: LinkId, user: User, request: client.Administration) -> None:
         if not user.admin:
             self._reply(link, Refused("only an administrator may do that"))
         elif isinstance(request, client.Drain) and not self._is_known(request.node):
             self._reply(link, Refused(f"there is no node {request.node!r}"))
+        elif isinstance(request, client.Forget):
+            self._census.forget(request.nodes, functools.partial(self._administered, link))
         else:
             self._settings.change(request, functools.partial(self._administered, link))
 
     def _is_known(self, node: str) -> bool:
         records = (run.record for run in self._docket.runs.values())
         named = node in self._roster.nodes or node in self._roster.draining
+        named = named or node in self._census.nodes()
         return named or any(node in record.plan.member for record in records)
 
     def _administered(self, link: LinkId, now: float) -> None:
@@ -192,7 +198,7 @@ class Desk:
             status = client.ClusterStatus(
                 self._name,
                 self._office.term.epoch,
-                statuses.of_nodes(self._roster, runs),
+                statuses.of_nodes(self._census.nodes(), self._roster, runs),
                 [self._status(run, now) for run in runs],
                 list(self._settings.revoked),
             )

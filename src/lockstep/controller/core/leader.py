@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 import msgspec
 
+from lockstep.controller.core.census import CENSUS_KEY, Census
 from lockstep.controller.core.coordinator import RUNS_PREFIX
 from lockstep.controller.core.desk import Desk, User
 from lockstep.controller.core.docket import Docket
@@ -32,7 +33,10 @@ class Leader:
         self.roster = Roster(office, version, now)
         self.docket = Docket(office, self.roster, now)
         self._settings = Settings(office, self.roster, ledger.get(SETTINGS_KEY))
-        self.desk = Desk(name, office, self.roster, self.docket, self._settings, users)
+        self._census = Census(office, self.roster, ledger.get(CENSUS_KEY))
+        self.desk = Desk(
+            name, office, self.roster, self.docket, self._settings, self._census, users
+        )
         self.docket.on_phase = self.desk.on_phase
         self._names: dict[LinkId, str] = {}
         for key, value in sorted(ledger.items()):
@@ -77,6 +81,7 @@ class Leader:
     def tick(self, now: float) -> None:
         self.roster.tick(now)
         self._settings.tick(now)
+        self._census.tick(now)
         self.docket.tick(now)
         self.desk.tick(now)
 

@@ -1,12 +1,15 @@
 """What users are shown of a run and of a node."""
 
+from collections.abc import Mapping
+
 from msgspec import structs
 
 from lockstep.controller.core import diagnosis, keeping
+from lockstep.controller.core.census import Known
 from lockstep.controller.core.coordinator import Coordinator
 from lockstep.controller.core.roster import Roster
 from lockstep.protocol.client import NodeStatus, RunStatus
-from lockstep.protocol.record import Plan
+from lockstep.protocol.record import Member, Plan
 
 
 def of_run(run: Coordinator, roster: Roster, now: float) -> RunStatus:
@@ -26,10 +29,19 @@ def of_run(run: Coordinator, roster: Roster, now: float) -> RunStatus:
     )
 
 
-def of_nodes(roster: Roster, runs: list[Coordinator]) -> list[NodeStatus]:
+def of_nodes(
+    known: Mapping[str, Known], roster: Roster, runs: list[Coordinator]
+) -> list[NodeStatus]:
     active = [run for run in runs if run.record.phase.active]
-    names = sorted(roster.nodes, key=lambda name: (len(name), name))
-    return [_of_node(name, roster, active, runs) for name in names]
+    return [
+        _of_node(name, roster, active, runs) if name in roster.nodes else _absent(name, known[name])
+        for name in sorted(known, key=lambda name: (len(name), name))
+    ]
+
+
+def _absent(name: str, known: Known) -> NodeStatus:
+    member = Member(name, known.machine, 0, "", 0, 0)
+    return NodeStatus(member, "silent", known.cores, (0, 0), 0.0, 0.0, 0.0, 0, 0, 0, [])
 
 
 def _of_node(

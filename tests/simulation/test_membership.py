@@ -1,0 +1,34 @@
+"""A dead node stays on the list, whoever leads, until an administrator forgets it."""
+
+from lockstep.protocol import client
+from tests.simulation import faults
+from tests.simulation.world import World
+
+
+def ask(world, request):
+    replies = []
+
+    def script():
+        replies.append((yield from world.request(request)))
+
+    world.spawn(script())
+    world.run_until(lambda: replies)
+    return {node.member.name: (node.state, node.cores) for node in replies[0].nodes}
+
+
+def fail_over(world):
+    world.spawn(faults.kill_leader(world, 5))
+    world.clock.run_for(10)
+
+
+def test_a_dead_node_is_listed_through_failovers_until_it_is_forgotten():
+    world = World(0, cores=[2, 2, 3])
+    world.clock.run_for(5)
+    world.spawn(faults.destroy_machine(world, 0, world.host("node-2")))
+    up = {"node-0": ("up", 2), "node-1": ("up", 2)}
+    for _ in range(2):
+        fail_over(world)
+        assert ask(world, client.Survey()) == up | {"node-2": ("silent", 3)}
+    assert ask(world, client.Forget(["node-1", "node-2"])) == up
+    fail_over(world)
+    assert ask(world, client.Survey()) == up
