@@ -19,28 +19,33 @@ class Crowded:
     """Also counts what it is asked for."""
 
     credential = None
+    spent = False
 
-    def __init__(self):
+    def __init__(self, steps=STEPS):
         self.watches = self.surveys = 0
-        self.read = []
-        spec = RunSpec(name="long", bundle=b"", partitions=4000, steps=2 * STEPS)
-        ends = {"saved": STEPS, "published": STEPS - 1}
+        self.read, self.others = [], []
+        spec = RunSpec(name="long", bundle=b"", partitions=4000, steps=2 * steps)
+        ends = {"saved": steps, "published": steps - 1}
         record = RunRecord(id="a", user="u", submitted_at=0, spec=spec, phase=Phase.RUNNING, **ends)
-        stats = [StepStats(n, 3.0 * n, 1, 5, 3, 20_000, 12_000, 1) for n in range(98_000, STEPS)]
-        self.status = RunStatus(record, STEPS, 1000, (20_000, 12_000), "a reason", [], stats)
+        stats = [StepStats(n, 3.0 * n, 1, 5, 3, 20_000, 12_000, 1) for n in range(steps)[-2000:]]
+        self.status = RunStatus(record, steps, 1000, (20_000, 12_000), "a reason", [], stats)
 
     def survey(self):
         self.surveys += 1
-        return ClusterStatus("controller-0", 1, list(map(_node, range(1000))), [self.status], [])
+        runs = [self.status, *self.others]
+        return ClusterStatus("controller-0", 1, list(map(_node, range(1000))), runs, [])
 
     def watch(self, run):
         self.watches += 1
         while True:
-            yield self.status
+            yield next(each for each in (self.status, *self.others) if each.record.id == run)
             time.sleep(0.2)
 
     def results(self):
         return self
+
+    def last_step(self, status):
+        return status.record.published
 
     def line(self, status, step):
         self.read.append(step)

@@ -12,7 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.sharing.lab import Job, running_lab
 from lockstep.client.leader import Leader
-from lockstep.dashboard import passes, server, track
+from lockstep.dashboard import history, passes, server
 from lockstep.net.authority import Authority, read_identity
 from lockstep.net.credentials import Credential, Role
 from lockstep.protocol.client import Revoke
@@ -87,15 +87,15 @@ def test_it_never_leaves_loopback_in_the_clear():
 
 
 def test_forty_viewers_of_a_long_run_share_one_bounded_feed():
-    source, began = crowded.Crowded(), time.monotonic()
-    expected = [*range(0, crowded.STEPS, track.stride(crowded.STEPS)), crowded.STEPS - 1]
+    source, began = crowded.Crowded(5000), time.monotonic()
 
     def view(_):
-        while json.loads(get(f"{url}/api/runs/a", token)[1])["sampled"] != expected:
+        while (run := json.loads(get(f"{url}/api/runs/a", token)[1]))["read"] < 5000:
             assert get(f"{url}/api/cluster", token)[0] == 200
             time.sleep(0.2)
+        assert len(run["series"][0]["xs"]) <= history.POINTS_MAX + 2
 
     with crowded.serving(source) as (url, token), ThreadPoolExecutor(40) as pool:
         list(pool.map(view, range(40)))
     assert source.watches == 1 and source.surveys <= 1 + time.monotonic() - began
-    assert sorted(source.read) == expected and len(expected) <= track.POINTS_MAX + 1
+    assert sorted(source.read) == list(range(5000))

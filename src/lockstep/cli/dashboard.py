@@ -36,9 +36,7 @@ def dashboard(
 
     It shows the cluster or, with OUT, that output folder's run, while it runs and afterwards.
     """
-    if out and cluster:
-        raise click.UsageError("give an output folder or --cluster, not both")
-    source = FolderSource(out) if out else ClusterSource(access.find(cluster))
+    source = FolderSource(out, cluster) if out else ClusterSource(access.find(cluster))
 
     def ready(url: str, own_pass: str) -> None:
         click.echo(_link(url, own_pass))

@@ -17,7 +17,7 @@ from lockstep.cli.options import (
 )
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import require_finished
-from lockstep.client.folder import CLUSTER, Provenance, last_step, read_provenance
+from lockstep.client.folder import CLUSTER, Provenance, last_step, read_access, read_provenance
 from lockstep.client.remote import Run, connect
 from lockstep.cluster import daemon
 from lockstep.cluster.admin import ACCESS_FILE
@@ -85,6 +85,8 @@ def status(run: str | None, cluster: Path | None, as_json: bool) -> None:
             if daemon.holder(out / CLUSTER) is None:
                 return _show_at_rest(out, provenance, as_json)
             cluster = out / CLUSTER / ACCESS_FILE
+        elif provenance:
+            cluster = cluster or read_access(out)
         return _show(connect(cluster).run(provenance.run if provenance else run).status(), as_json)
     found = connect(cluster).status()
     if as_json:

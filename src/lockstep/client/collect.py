@@ -12,6 +12,7 @@ from lockstep.client.folder import Provenance, Version
 from lockstep.client.leader import Leader
 from lockstep.client.meter import Meter
 from lockstep.client.output import Output
+from lockstep.durable import replace_file
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.model.manifest import Manifest
 from lockstep.protocol.client import RunStatus
@@ -37,6 +38,8 @@ class Collector:
 
     def collect(self, follow: bool, observe: Observer, stop: Callable[[], bool]) -> None:
         output, meter = self._output, self._meter
+        access_path = self._leader.access.credential.path.resolve()
+        replace_file(output.path / folder.ACCESS_PATH, bytes(access_path))
         meter.heard(self.status)
         with Feed(self._leader, self.status, output.next_step, output.chain, meter.heard) as feed:
             for batch in feed.batches(follow):

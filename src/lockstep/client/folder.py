@@ -2,8 +2,10 @@
 
 import json
 import mmap
+import os
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +32,7 @@ TIMINGS = f"{HIDDEN}/timings.jsonl"
 LOGS = f"{HIDDEN}/logs"
 CLUSTER = f"{HIDDEN}/cluster"
 DATA_LINK = f"{HIDDEN}/data"
+ACCESS_PATH = f"{HIDDEN}/access-path"  # Not a link, through which a copy could take the key.
 
 FILE_NAME = re.compile(r"(frames|files)/\w[\w .-]*")
 
@@ -114,6 +117,15 @@ def read_provenance(folder: Path) -> Provenance | None:
         raise LockstepError(f"{path} is damaged: {error}") from None
     check_format(found.format, OUTPUT_FORMAT, folder)
     return found
+
+
+def read_access(folder: Path) -> Path | None:
+    """The access file with which the folder was last fetched, if this user can read it."""
+    with suppress(OSError):
+        path = Path(os.fsdecode((folder / ACCESS_PATH).read_bytes()))
+        if path.is_file() and os.access(path, os.R_OK):
+            return path
+    return None
 
 
 def last_step(folder: Path) -> int:

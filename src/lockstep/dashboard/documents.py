@@ -3,15 +3,16 @@
 import gzip
 import time
 from collections.abc import Mapping
-from itertools import islice
 from typing import Any
 
 import msgspec
 
 from lockstep.client.outline import outline
+from lockstep.dashboard.history import History
+from lockstep.dashboard.offline import Offline
 from lockstep.protocol.client import ClusterStatus, RunStatus, StepStats
+from lockstep.protocol.record import Phase
 
-SERIES_MAX = 48
 _STOPPED_RUNS_MAX = 30
 
 
@@ -27,8 +28,7 @@ class Document:
 
 
 def cluster_view(status: ClusterStatus, trouble: str) -> dict[str, Any]:
-    stopped = [run for run in status.runs if run.record.phase.stopped]
-    runs = [run for run in status.runs if not run.record.phase.stopped]
+    listed = _listed(status.runs)
     return {
         "leader": status.leader,
         "trouble": trouble,
@@ -46,30 +46,39 @@ def cluster_view(status: ClusterStatus, trouble: str) -> dict[str, Any]:
             }
             for node in status.nodes
         ],
-        "runs": [_summary(run) for run in runs + stopped[::-1][:_STOPPED_RUNS_MAX]],
+        "runs": [_summary(run) for run in listed],
+        "unlisted": len(status.runs) - len(listed),
     }
 
 
 def run_view(
-    status: RunStatus,
-    stats: Mapping[int, StepStats],
-    points: Mapping[int, Mapping[str, float]],
-    framed: list[int],
+    status: RunStatus, stats: Mapping[int, StepStats], history: History, spent: bool
 ) -> dict[str, Any]:
-    steps = sorted(points)
-    names = dict.fromkeys(name for step in steps for name in points[step])
     return _summary(status) | {
         "first": status.record.first_result,
         "error": status.record.error,
         "totals": status.record.totals,
         "stats": [stats[step] for step in sorted(stats)],
-        "sampled": steps,
-        "series": [
-            (name, [points[step].get(name) for step in steps]) for name in islice(names, SERIES_MAX)
-        ],
-        "framed": framed,
+        "newest": history.newest,
+        "read": history.count,
+        "spent": spent,
+        "series": history.plots(),
     }
 
 
+def _listed(runs: list[RunStatus]) -> list[RunStatus]:
+    """The open runs, then those that stopped last. Others' short runs push out no failure."""
+    stopped = sorted((r for r in runs if r.record.phase.stopped), key=_stopped_at, reverse=True)
+    failed = [run for run in stopped[_STOPPED_RUNS_MAX:] if run.record.phase is Phase.FAILED]
+    recent = stopped[:_STOPPED_RUNS_MAX] + failed[:_STOPPED_RUNS_MAX]
+    return [run for run in runs if not run.record.phase.stopped] + recent
+
+
+def _stopped_at(status: RunStatus) -> float:
+    record = status.record
+    return max(record.submitted_at, record.totals.admitted_at + record.totals.wall_s)
+
+
 def _summary(status: RunStatus) -> dict[str, Any]:
-    return outline(status) | {"cores": status.cores}
+    phase = status.phase if isinstance(status, Offline) else status.record.phase
+    return outline(status) | {"phase": phase, "cores": status.cores}

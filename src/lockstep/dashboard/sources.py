@@ -5,6 +5,7 @@ import mmap
 import threading
 from collections import OrderedDict
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
 
@@ -13,22 +14,28 @@ from msgspec import structs
 from lockstep.client import access, folder, meter
 from lockstep.client.leader import Leader
 from lockstep.cluster.admin import ACCESS_FILE
+from lockstep.dashboard import offline
 from lockstep.errors import LockstepError
 from lockstep.net.credentials import Credential
 from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol import result
 from lockstep.protocol.client import ClusterStatus, RunStatus
-from lockstep.protocol.policy import Policy
-from lockstep.protocol.record import Phase, RunRecord, RunSpec, Totals
 from lockstep.protocol.result import Result
 
 _PATIENCE_S = 2.0
 _STORE_TIMEOUT_S = 3.0
 _CACHE_BYTES, _CACHE_RESULTS = 32 << 20, 256
+_BACKLOG_BYTES_MAX = 2 << 30  # A result comes with its images, and a long run has 100 GB of them.
 
 
 class Results(Protocol):
     """One run's published steps. `Unavailable` means that it may work later."""
+
+    @property
+    def spent(self) -> bool:
+        """Whether old steps are now too costly to read just for the plots."""
+
+    def last_step(self, status: RunStatus) -> int: ...
 
     def line(self, status: RunStatus, step: int) -> bytes: ...
 
@@ -72,6 +79,14 @@ class _Stores:
         self._lock = threading.Lock()
         self._vault: VaultClient | None = None
         self._cache: OrderedDict[int, tuple[Result, int]] = OrderedDict()
+        self._fetched_bytes = 0
+
+    @property
+    def spent(self) -> bool:
+        return self._fetched_bytes > _BACKLOG_BYTES_MAX
+
+    def last_step(self, status: RunStatus) -> int:
+        return status.record.published
 
     def line(self, status: RunStatus, step: int) -> bytes:
         return self._result(status, step).line
@@ -91,6 +106,7 @@ class _Stores:
         with self._lock:
             if step not in cache:
                 packed = self._fetch(status, step)
+                self._fetched_bytes += len(packed)
                 room = _CACHE_BYTES - len(packed)
                 while cache and (
                     len(cache) >= _CACHE_RESULTS or sum(size for _, size in cache.values()) > room
@@ -116,16 +132,21 @@ class FolderSource:
     """Results always come from the folder, so they outlast the cluster of a `lockstep run`."""
 
     credential: Credential | None = None
+    spent = False
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, cluster: Path | None = None) -> None:
         self._path = path
-        self._saved()
+        self._cluster = cluster
+        offline.read_status(path)
 
     def survey(self) -> ClusterStatus:
-        try:
-            return self._leader().survey()
-        except (LockstepError, OSError):
-            return ClusterStatus("", 0, [], [self._saved()], [])
+        """With only the folder's own run, since the folder has no other's results."""
+        stored = offline.read_status(self._path)
+        with suppress(LockstepError, OSError):
+            found = self._leader().survey()
+            if own := [run for run in found.runs if run.record.id == stored.record.id]:
+                return structs.replace(found, runs=own)
+        return ClusterStatus("", 0, [], [stored], [])
 
     def watch(self, run: str) -> Iterator[RunStatus]:
         steps = [each.stats for each in meter.read_timings(self._path) if each.stats]
@@ -134,10 +155,13 @@ class FolderSource:
                 yield structs.replace(status, steps=steps + status.steps)
                 steps = []
         except (LockstepError, OSError):
-            yield structs.replace(self._saved(), steps=steps)
+            yield structs.replace(offline.read_status(self._path), steps=steps)
 
     def results(self) -> Results:
         return self
+
+    def last_step(self, status: RunStatus) -> int:
+        return min(status.record.published, folder.last_step(self._path))
 
     def line(self, status: RunStatus, step: int) -> bytes:
         if step > folder.last_step(self._path):
@@ -167,31 +191,7 @@ class FolderSource:
 
     def _leader(self) -> Leader:
         """Each start of the run has new addresses."""
-        return Leader(access.find(self._path / folder.CLUSTER / ACCESS_FILE), _PATIENCE_S)
-
-    def _saved(self) -> RunStatus:
-        if (made := folder.read_provenance(self._path)) is None:
-            raise LockstepError(f"{self._path} is not a Lockstep output folder")
-        summary, last = folder.read_summary(self._path), folder.last_step(self._path)
-        failed = summary.get("phase") == Phase.FAILED
-        record = RunRecord(
-            id=made.run,
-            user="",
-            submitted_at=0.0,
-            spec=RunSpec(
-                name=made.name,
-                bundle=b"",
-                partitions=made.partitions,
-                steps=made.steps,
-                policy=Policy.parse(summary.get("policy", "auto")),
-            ),
-            phase=Phase.FAILED if failed else Phase.PAUSED,
-            error=summary.get("error", ""),
-            saved=last,
-            published=last,
-            first_result=made.first_step,
-            totals=Totals(**{n: summary[n] for n in Totals.__struct_fields__ if n in summary}),
-        )
-        if last + 1 == made.steps:
-            record = structs.replace(record, phase=Phase.FINISHED)
-        return RunStatus(record, last, 0, (0, 0), "", [])
+        made = folder.read_provenance(self._path)
+        if made and made.local:
+            return Leader(access.find(self._path / folder.CLUSTER / ACCESS_FILE), _PATIENCE_S)
+        return Leader(access.find(self._cluster or folder.read_access(self._path)), _PATIENCE_S)

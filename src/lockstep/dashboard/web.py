@@ -47,6 +47,7 @@ def application(hub: Hub, gate: Gate) -> web.Application:
     app.router.add_get("/api/cluster", routes.cluster)
     app.router.add_get("/api/runs/{run}", routes.run)
     app.router.add_get(_STEP, routes.values)
+    app.router.add_get(_STEP + "/earlier", routes.earlier)
     app.router.add_get(_STEP + "/frames/{name}", routes.frame)
     app.router.add_get("/metrics", routes.metrics)
     for path in routes.assets:
@@ -99,6 +100,11 @@ class _Routes:
         track, step = self._step(request)
         line = await self._read(lambda: track.results.line(track.status, step))
         return web.Response(body=line, content_type="application/json")
+
+    async def earlier(self, request: web.Request) -> web.Response:
+        track, step = self._step(request)
+        steps = await self._read(lambda: Document(track.earlier(step)).plain)
+        return web.Response(body=steps, content_type="application/json")
 
     async def frame(self, request: web.Request) -> web.Response:
         (track, step), name = self._step(request), request.match_info["name"]

@@ -1,12 +1,14 @@
 // Takes the pass out of the address bar, keeps it for this origin only, and sends it along.
 
 export class Denied extends Error {}
+export class Missing extends Error {}
 
 export function takePass() {
-  const given = new URLSearchParams(location.hash.slice(1)).get("pass");
+  const fields = new URLSearchParams(location.hash.slice(1)), given = fields.get("pass");
   if (given) {
     localStorage.setItem("pass", given.replace(/[^\w-]/g, ""));
-    history.replaceState(null, "", location.pathname);
+    fields.delete("pass");
+    history.replaceState(null, "", location.pathname + (fields.size ? `#${fields}` : ""));
   }
 }
 
@@ -16,7 +18,7 @@ export async function get(path) {
     signal: AbortSignal.timeout(60_000),
   });
   if (response.ok) return response;
-  throw new (response.status === 401 ? Denied : Error)(await response.text());
+  throw new ({ 401: Denied, 404: Missing }[response.status] ?? Error)(await response.text());
 }
 
 export const getJson = async (path) => (await get(path)).json();

@@ -1,6 +1,6 @@
 import { html, number, show, svg } from "./dom.js";
 
-const TOP = 6, BOTTOM = 16, DIGIT_WIDTH = 6.2;
+const TOP = 6, BOTTOM = 16, DIGIT_WIDTH = 6.2, NULL_WIDTH_MIN = 2;
 
 // Round values that enclose the data.
 function ticks(low, high) {
@@ -12,13 +12,25 @@ function ticks(low, high) {
   return Array.from({ length }, (_, index) => (first + index) * gap);
 }
 
+// The indices of each unbroken stretch of values that pass the test.
+function stretches(ys, test) {
+  const found = [];
+  ys.forEach((value, index) => {
+    if (!test(value)) return;
+    if (found.at(-1)?.at(-1) !== index - 1) found.push([]);
+    found.at(-1).push(index);
+  });
+  return found;
+}
+
 // Each layer is {ys, kind}, and those with `area` are filled down to the axis.
+// A null, which is how NaN and infinity are published, breaks the line and is marked.
 export function draw(box, xs, layers, { cursor, floor, label = number } = {}) {
   const values = layers.flatMap((layer) => layer.ys).filter(Number.isFinite);
-  if (!values.length) return show(box);
-  const levels = ticks(floor ?? Math.min(...values), Math.max(...values, floor + 1e-3 || -Infinity));
+  if (!xs.length) return show(box);
+  const levels = values.length ? ticks(floor ?? Math.min(...values), Math.max(...values, floor + 1e-3 || -Infinity)) : [];
   const names = levels.map((level) => number(level, 7));
-  const left = 8 + DIGIT_WIDTH * Math.max(...names.map((name) => name.length));
+  const left = 8 + DIGIT_WIDTH * Math.max(0, ...names.map((name) => name.length));
   const width = box.clientWidth, base = box.clientHeight - BOTTOM;
   const x = (at) => (left + ((width - left) * (at - xs[0])) / (xs.at(-1) - xs[0] || 1)).toFixed(1);
   const y = (at) => (base - ((base - TOP) * (at - levels[0])) / (levels.at(-1) - levels[0])).toFixed(1);
@@ -27,9 +39,16 @@ export function draw(box, xs, layers, { cursor, floor, label = number } = {}) {
     svg("text", { x: left - 6, y: y(level), dy: 3, "text-anchor": "end" }, names[index]),
   ]);
   for (const { ys, kind, area } of layers) {
-    const points = xs.flatMap((at, i) => (Number.isFinite(ys[i]) ? `${x(at)},${y(ys[i])}` : []));
-    const closing = area ? `V${base}H${left}Z` : "h0";
-    if (points.length) parts.push(svg("path", { class: kind, d: `M${points.join("L")}${closing}` }));
+    for (const nulls of stretches(ys, (value) => value === null)) {
+      const [from, to] = [x(xs[nulls[0]]), x(xs[nulls.at(-1)])];
+      const band = { x: from - NULL_WIDTH_MIN / 2, width: to - from + NULL_WIDTH_MIN, y: TOP, height: base - TOP };
+      parts.push(svg("rect", { class: "null", ...band }));
+    }
+    const lines = stretches(ys, Number.isFinite).map((line) => line.map((i) => `${x(xs[i])},${y(ys[i])}`));
+    const path = (some) => some.map((line) => `M${line.join("L")}${area ? `V${base}H${left}Z` : "h0"}`).join("");
+    const lone = lines.filter((line) => line.length === 1);
+    if (lines.length) parts.push(svg("path", { class: kind, d: path(lines) }));
+    if (lone.length && kind === "line") parts.push(svg("path", { class: "dots", d: path(lone) }));
   }
   if (cursor >= xs[0] && cursor < xs.at(-1)) {
     parts.push(svg("line", { class: "cursor", x1: x(cursor), x2: x(cursor), y1: TOP, y2: base }));
@@ -41,7 +60,7 @@ export function draw(box, xs, layers, { cursor, floor, label = number } = {}) {
   show(box, svg("svg", {}, ...parts));
 }
 
-// Small plots side by side. Each is {name, value, xs, ys}, with any of the options of `draw`.
+// Small plots side by side. Each is {name, value, warning, xs, ys}, with any of the options of `draw`.
 export function drawAll(parent, plots) {
   if (parent.children.length !== plots.length) {
     const blank = () => html("figure", {}, html("figcaption"), html("div", { class: "chart" }));
@@ -49,7 +68,8 @@ export function drawAll(parent, plots) {
   }
   plots.forEach((plot, index) => {
     const [caption, box] = parent.children[index].children;
-    show(caption, html("span", { title: plot.name }, plot.name), html("b", {}, plot.value));
+    const warning = plot.warning ? html("em", {}, plot.warning) : "";
+    show(caption, html("span", { title: plot.name }, plot.name), warning, html("b", {}, plot.value));
     draw(box, plot.xs, [{ ys: plot.ys, kind: "line" }], plot);
   });
 }

@@ -1,4 +1,4 @@
-import { Denied, getJson, takePass } from "./api.js";
+import { Denied, Missing, getJson, takePass } from "./api.js";
 import { $, count, html, number, percent, show } from "./dom.js";
 import { showNodes } from "./nodes.js";
 import { phase, showRun } from "./run.js";
@@ -7,13 +7,22 @@ const POLL_MS = 500;
 
 let chosen = null, wake = () => {};
 
-function choose(runs) {
+// The page never turns to another run by itself. A folder, though, has only one.
+function choose({ leader, runs }) {
   const named = new URLSearchParams(location.hash.slice(1)).get("run");
-  const find = (id) => runs.find((run) => run.id === id);
-  return (find(named) ?? find(chosen) ?? runs.find((run) => run.phase === "running") ?? runs[0])?.id;
+  return named || (leader && chosen) || (runs.find((run) => run.phase === "running") ?? runs[0])?.id;
 }
 
-function showCluster({ leader, trouble, nodes, runs }) {
+async function getRun(id) {
+  try {
+    return await getJson(`runs/${encodeURIComponent(id)}`);
+  } catch (error) {
+    if (error instanceof Missing) return null;
+    throw error;
+  }
+}
+
+function showCluster({ leader, trouble, nodes, runs, unlisted }, shown) {
   const up = nodes.filter((node) => node.state === "up");
   const cores = up.reduce((sum, node) => sum + node.cores, 0);
   const busy = up.reduce((sum, node) => sum + node.cores * node.busy, 0) / (cores || 1);
@@ -22,8 +31,11 @@ function showCluster({ leader, trouble, nodes, runs }) {
   show($("trouble"), trouble && "No controller leads: these figures are old");
   $("trouble").title = trouble;
   $("shared").hidden = !leader;
-  show($("queue"), ...runs.map(queueRow));
-  showNodes(nodes, chosen);
+  const extra = shown && !runs.some((run) => run.id === shown.id) ? [shown] : [];
+  show($("queue"), ...[...runs, ...extra].map(queueRow));
+  $("unlisted").hidden = unlisted <= extra.length;
+  show($("older"), count(unlisted - extra.length, "older run"));
+  showNodes(nodes, shown?.id ?? null);
 }
 
 function queueRow(run) {
@@ -40,14 +52,17 @@ function queueRow(run) {
 
 async function refresh() {
   const cluster = await getJson("cluster");
-  chosen = choose(cluster.runs);
-  const run = chosen && (await getJson(`runs/${chosen}`));
+  chosen = choose(cluster);
+  const run = chosen && (await getRun(chosen));
   document.querySelector("main").hidden = false;
   $("login").hidden = true;
   $("run").hidden = !run;
-  $("empty").hidden = Boolean(run);
-  showCluster(cluster);
+  $("empty").hidden = Boolean(chosen);
+  $("unknown").hidden = !chosen || Boolean(run);
+  show($("unknown"), `There is no run “${chosen}” here. It may have been deleted.`);
+  showCluster(cluster, run);
   if (run) showRun(run);
+  else document.title = "Lockstep";
 }
 
 function showDenial(why) {

@@ -4,7 +4,7 @@ import { draw, drawAll } from "./charts.js";
 import { $, count, duration, html, number, percent, show } from "./dom.js";
 import { Viewer, isCurve } from "./viewer.js";
 
-const LAG_STEPS_MAX = 3, RECENT_STEPS = 8, CURVES_MAX = 12, CURVE_POINTS_MAX = 2000;
+const LAG_STEPS_MAX = 3, RECENT_STEPS = 8, CURVES_MAX = 12, CURVE_POINTS_MAX = 2000, ARRIVING_STEPS_MAX = 100;
 
 let current = null;
 const viewer = new Viewer(() => showPlots(current));
@@ -68,15 +68,27 @@ function showPlots(run) {
   };
   drawAll($("delays"), [delay("lag, in steps", "lag"), delay("computed to published, s", "latency_s")]);
 
-  const values = new Map(Object.entries(viewer.values));
-  const plots = run.series.map(([name, ys]) => ({ ...byStep, name, value: number(values.get(name)), xs: run.sampled, ys }));
-  plots.push(...curves([...values].filter(([, value]) => isCurve(value))));
+  const plots = run.series.map(({ name, xs, ys, nulls }) => {
+    const warning = nulls && `NaN in ${count(nulls, "step")}`, value = viewer.values.get(name);
+    return { ...byStep, name, warning, value: (value === null ? "NaN" : number(value)) + viewer.age(name), xs, ys };
+  });
+  plots.push(...curves([...viewer.values].filter(([, value]) => isCurve(value))));
+  showCoverage(run);
   // Without images, the plots take their place.
   const home = $("frames").hidden ? $("stage") : $("measurements");
   if ($("plots").parentNode !== home) home.append($("plots"));
   $("stage").hidden = home !== $("stage");
   $("measurements").hidden = !plots.length || home !== $("measurements");
   drawAll($("plots"), plots);
+}
+
+// The last few steps of a running run are always on their way, which is not worth a note.
+function showCoverage({ first, published, phase, newest, read, spent }) {
+  const arriving = phase === "running" && published - newest < ARRIVING_STEPS_MAX;
+  const steps = (arriving ? (newest ?? first - 1) : published) + 1 - first;
+  const rest = spent ? "A folder from “lockstep fetch” shows them all." : "";
+  $("partial").hidden = read >= steps;
+  show($("partial"), `The plots cover ${number(read)} of ${count(steps, "step")}. ${rest}`);
 }
 
 // A list named like "rdf_r" is the x axis of "rdf".
@@ -88,7 +100,8 @@ function curves(lists) {
     const [xs, ys] = Array.isArray(list[0])
       ? [0, 1].map((at) => list.toSorted(([a], [b]) => a - b).map((point) => point[at]))
       : [lists.find((other) => isAxis(other, [name, list]))?.[1] ?? [...list.keys()], list];
-    const thin = (all) => all.filter((_, i) => i % Math.ceil(ys.length / CURVE_POINTS_MAX) === 0);
-    return { name, value: `at step ${number(viewer.step)}`, xs: thin(xs), ys: thin(ys), label: (x) => number(x, 3) };
+    const edge = (i) => ys[i] === null && (ys[i - 1] !== null || ys[i + 1] !== null);
+    const thin = (all) => all.filter((_, i) => i % Math.ceil(ys.length / CURVE_POINTS_MAX) === 0 || edge(i));
+    return { name, value: `at step ${number(viewer.stepOf(name))}`, xs: thin(xs), ys: thin(ys), label: (x) => number(x, 3) };
   });
 }

@@ -1,0 +1,58 @@
+"""What an output folder says of its run while no controller answers for it."""
+
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from lockstep.client import folder
+from lockstep.client.folder import Provenance
+from lockstep.cluster import daemon
+from lockstep.errors import LockstepError
+from lockstep.protocol.client import RunStatus
+from lockstep.protocol.policy import Policy
+from lockstep.protocol.record import Phase, RunRecord, RunSpec, Totals
+
+_STOPPED = (Phase.PAUSED, Phase.CANCELLED, Phase.FAILED)
+
+
+class Offline(RunStatus, frozen=True):
+    phase: str = ""  # In place of the record's, which has no word for not knowing.
+
+
+def read_status(path: Path) -> Offline:
+    if (made := folder.read_provenance(path)) is None:
+        raise LockstepError(f"{path} is not a Lockstep output folder")
+    summary, last = folder.read_summary(path), folder.last_step(path)
+    policy = Policy.parse(summary.get("policy", "auto"))
+    if (summary.get("run"), summary.get("steps")) != (made.run, max(last + 1, made.first_step)):
+        summary = {}  # The run has gone on since.
+    phase, reason = _phase(path, made, summary, last)
+    record = RunRecord(
+        id=made.run,
+        user="",
+        submitted_at=0.0,
+        spec=RunSpec(
+            name=made.name, bundle=b"", partitions=made.partitions, steps=made.steps, policy=policy
+        ),
+        phase=Phase.PAUSED,
+        error=summary.get("error", "") if phase == Phase.FAILED else "",
+        saved=last,
+        published=last,
+        first_result=made.first_step,
+        totals=Totals(**{n: summary[n] for n in Totals.__struct_fields__ if n in summary}),
+    )
+    return Offline(record, last, 0, (0, 0), reason, [], phase=phase)
+
+
+def _phase(path: Path, made: Provenance, summary: dict[str, Any], last: int) -> tuple[str, str]:
+    ended = summary["phase"] if summary.get("phase") in _STOPPED else ""
+    if last + 1 == made.steps:
+        return Phase.FINISHED, ""
+    if made.local:
+        with suppress(LockstepError):  # It runs on another host.
+            if daemon.holder(path / folder.CLUSTER) is None:
+                return ended or "stopped", ""
+        return "unknown", "its cluster has been started, but no controller answers"
+    if ended:
+        return ended, "as of the last fetch: no controller answers for this run"
+    return "unknown", "no controller answers for this run: name its access file with --cluster"

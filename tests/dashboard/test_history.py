@@ -1,0 +1,35 @@
+"""However long the run, its plots show every extreme, every NaN and every sparse value."""
+
+import pytest
+
+from lockstep.dashboard.history import POINTS_MAX, History
+
+
+def values_of(step):
+    values = {"step": step, "energy": None if step == 77 else 50 if step == 333 else step % 7}
+    return values | ({"sparse": step, "frame": "frames/a.png"} if step % 10 == 9 else {})
+
+
+@pytest.mark.parametrize(("first", "steps"), [(0, 400), (0, 401), (13, 1024), (0, 30_000)])
+def test_nothing_is_missed_and_the_plots_stay_small(first, steps):
+    history = History(first)
+    for last in (first, 100, steps - 1):
+        for step in history.lacking(last):
+            history.add(step, values_of(step))
+    assert (history.count, history.newest) == (steps - first, steps - 1)
+    assert not list(history.lacking(steps - 1))
+    energy, sparse = history.plots()
+    points = dict(zip(energy.xs, energy.ys, strict=True))
+    assert (points[77], points[333], energy.nulls) == (None, 50, 1)
+    assert all(values_of(step)["energy"] == value for step, value in points.items())
+    assert len(points) <= POINTS_MAX + 3 and (steps > POINTS_MAX or len(points) == steps)
+    assert (sparse.xs[0], sparse.xs[-1]) == (19 if first else 9, steps // 10 * 10 - 1)
+    assert len(sparse.xs) >= min(steps // 10 - 1, POINTS_MAX / 2) and not sparse.nulls
+    assert [history.earlier(step) for step in (first, 358, 359)] == [[], [349], []]
+
+
+@pytest.mark.parametrize("steps", [1000, 4096, 100_000])
+def test_the_first_steps_read_are_spread_over_the_run_and_over_a_period(steps):
+    order = History(0).lacking(steps - 1)
+    early = [next(order) for _ in range(100)]
+    assert {step % 10 for step in early} == {step * 10 // steps for step in early} == {*range(10)}
