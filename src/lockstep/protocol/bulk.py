@@ -75,7 +75,7 @@ class Manifest(Struct, frozen=True, array_like=True):
 def describe(key: Key) -> str:
     if key.kind is Kind.RESULT:
         return f"the result of step {key.step}"
-    what = "the piece" if key.kind is Kind.PIECE else "the carried state"
+    what = "the carried state" if key.kind is Kind.CARRY else "the piece"
     return f"{what} of step {key.step}, partition {key.partition}"
 
 

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.record import Copy, Key, Mark, Member, RunRecord, Term
 from lockstep.protocol.result import Kept, Receipt
 
@@ -33,6 +34,7 @@ class Hello(Message, frozen=True):
     disk_bytes: int  # Free.
     marks: dict[str, Mark]  # Of every record on its disk.
     revoked: list[str] = []  # So that a lost ledger lets nobody back in.
+    deletions: Deletions = Deletions()  # And revives no run.
 
 
 class Outranked(Message, frozen=True):
@@ -87,6 +89,9 @@ class Disk(Struct, frozen=True):
     archived: dict[str, int] = {}  # By run that it keeps: it has every result up to this step.
     unrecorded: tuple[str, ...] = ()  # Runs of which it has files, but no record.
     missing: dict[str, int] = {}  # By run that it keeps: a result that it sought in vain.
+    # By run whose homes are filling: their serial, and up to which step it has its share.
+    filled: dict[str, tuple[int, int]] = {}
+    volume: str = ""  # The same for nodes that share a file system on one host.
 
 
 class Report(Message, frozen=True):
@@ -233,4 +238,10 @@ class Revoked(Command, frozen=True):
     serials: list[str]
 
 
-ToNode = Leading | Grant | Order | Recall | Duplicate | Probe | Revoked
+class Forget(Command, frozen=True):
+    """The node removes these runs, and then their tombstones too."""
+
+    deletions: Deletions
+
+
+ToNode = Leading | Grant | Order | Recall | Duplicate | Probe | Revoked | Forget

@@ -6,12 +6,13 @@ from collections.abc import Iterable, Sequence
 from enum import IntEnum, StrEnum
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
+from lockstep.protocol.deletions import Serial
 from lockstep.protocol.policy import Policy
 
-RECORD_FORMAT = 2
-"""Format 1 is the same without the fields about adopted steps, whose defaults are right for it."""
+RECORD_FORMAT = 3
+"""Earlier formats are the same with fewer fields, whose defaults are right for them."""
 
 PARTITIONS_MAX = 65_536
 
@@ -42,6 +43,7 @@ class Kind(IntEnum):
     PIECE = 0  # One partition's part of a snapshot.
     CARRY = 1  # The state that one partition's analysis hands to the next step.
     RESULT = 2  # Always of partition 0, with one blob named "result".
+    KEPT = 3  # A piece that stays until the run is deleted. The analysis of its step stores it.
 
 
 class Key(Struct, frozen=True, array_like=True, order=True, gc=False):
@@ -70,6 +72,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     policy: Policy = Policy()
     identity: dict[str, str] = {}
     snapshot_bytes: int = 0
+    keep_every: int = 0
     sleeping: bool = False
     trace: bool = False
     nodes_min: int = 1  # The run waits for this many before it starts or resumes.
@@ -152,6 +155,20 @@ class Restore(Struct, frozen=True):
         return self.nodes[unpack_indices(self.sources)[partition]]
 
 
+class Homes(Struct, frozen=True, dict=True):
+    """The nodes that hold results and kept snapshots for good. `protocol.homes` says which."""
+
+    serial: int = 0  # It changes with the pairs, and with the keepers.
+    pairs: tuple[tuple[str, str], ...] = ()
+    stripe: int = 1  # So many consecutive results have the same pair.
+    former: tuple[str, ...] = ()  # They were homes once, and may still have copies.
+    filling: int | None = None  # After a change: until the homes have all up to this step.
+
+    @functools.cached_property
+    def nodes(self) -> tuple[str, ...]:
+        return tuple(dict.fromkeys(name for pair in self.pairs for name in pair))
+
+
 class Plan(Struct, frozen=True, dict=True):
     """The large part of a record. It travels only when its serial changes."""
 
@@ -161,6 +178,7 @@ class Plan(Struct, frozen=True, dict=True):
     layouts: tuple[Layout, ...] = ()  # Oldest first.
     restores: tuple[Restore, ...] = ()
     away: tuple[str, ...] = ()  # Faults took them from the crew, and their seats are kept.
+    homes: Homes = Homes()
 
     @functools.cached_property
     def member(self) -> dict[str, Member]:
@@ -240,6 +258,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     id: str
     user: str
     submitted_at: float
+    admitted_as: Serial | None = None  # Before format 3, runs had no serial.
     spec: RunSpec
     phase: Phase
     error: str = ""
@@ -263,7 +282,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     fallback: Fallback | None = None  # Kept until a second machine has what came after it.
     held: SavedStep | None = None  # A client is copying this step to a checkpoint.
     pledged: dict[int, bytes] = {}  # By step: the hashes of the results that came after it.
-    keepers: tuple[str, ...] = ()  # The nodes that keep every result, and the program.
+    keeping: tuple[tuple[int, int], ...] = ()  # From which step on each `keep_every` has held.
+    keepers: tuple[str, ...] = ()  # The nodes that keep the latest results, and the program.
     archives: tuple[str, ...] = ()  # Every node that ever did.
     totals: Totals = Totals()
     open_core_s: float = 0.0  # Work of this generation that a recovery would throw away.
@@ -281,6 +301,10 @@ class RunRecord(Struct, frozen=True, kw_only=True):
             self.generation,
             self.revision,
         )
+
+    @property
+    def serial(self) -> Serial:
+        return self.admitted_as or (self.id, 0)
 
     @property
     def last_step(self) -> int:
@@ -301,6 +325,22 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     def degraded(self) -> bool:
         """Only one machine is left, so nothing new can be saved."""
         return bool(self.plan.layouts) and "" in self.plan.layouts[-1].partners
+
+    @property
+    def writes_to(self) -> tuple[str, ...]:
+        """The nodes to which a running run sends results and kept pieces."""
+        homes = self.plan.homes.nodes if self.spec.keep_every and not self.degraded else ()
+        return (*self.keepers, *homes)
+
+    def tombstone(self) -> "RunRecord":
+        """The record of the run once it is deleted."""
+        plan = Plan(self.revision + 1)
+        return structs.replace(self, phase=Phase.DELETED, plan=plan, error="", eras=())
+
+    def keeps(self, step: int) -> bool:
+        """Whether a step's snapshot stays until the run is deleted."""
+        every = next((each for first, each in reversed(self.keeping) if first <= step), 0)
+        return every > 0 and step % every == 0
 
     def may_start(self, step: int) -> bool:
         return step <= min(self.published + LAG_STEPS_MAX + 1, self.last_step)

@@ -8,6 +8,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from lockstep.protocol.control import Disk, Fatal
+from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Copy, Key, Member, RunRecord, Term
 from lockstep.protocol.result import Kept
@@ -97,7 +98,25 @@ class Revoke(Message):
     serials: list[str]
 
 
-Request = KeepTerm | KeepRecord | Write | Send | Load | Survey | Unpack | Check | Append | Revoke
+class KeepDeletions(Message):
+    """Done once they are on disk. Soon nothing else is left of those runs, not even a record."""
+
+    deletions: Deletions
+
+
+Request = (
+    KeepTerm
+    | KeepRecord
+    | KeepDeletions
+    | Write
+    | Send
+    | Load
+    | Survey
+    | Unpack
+    | Check
+    | Append
+    | Revoke
+)
 
 
 class Done(Message):
@@ -153,6 +172,7 @@ class Opened(Message):
     records: list[RunRecord]
     disk: Disk
     revoked: list[str] = []
+    deletions: Deletions = Deletions()  # None of `records` is among them.
 
 
 class Arrived(Message):

@@ -1,0 +1,64 @@
+"""Where a run's results and kept snapshots stay for good, as a function of its record.
+
+Each has two homes, on distinct machines. A result reaches them through the keepers, which hold
+only the latest ones. A kept piece goes straight there, before its step is published.
+"""
+
+from collections.abc import Iterator
+
+from lockstep.protocol.record import Key, Kind, RunRecord
+
+
+def spread_through(record: RunRecord) -> int:
+    """The last step whose result is for its homes to hold, and no longer for the keepers."""
+    homes = record.plan.homes
+    if not homes.pairs:
+        return -1
+    # `released` stands still for as long as the run may have to publish a step again.
+    return max((record.released + 1) // homes.stripe - 1, 0) * homes.stripe - 1
+
+
+def due_through(record: RunRecord, kind: Kind) -> int:
+    """The last step of which the homes must have their copies."""
+    if kind is Kind.RESULT:
+        return spread_through(record)
+    return record.published if record.plan.homes.pairs else -1
+
+
+def homes_of(record: RunRecord, key: Key) -> tuple[str, ...]:
+    homes = record.plan.homes
+    if not homes.pairs:
+        return record.keepers
+    if key.kind is Kind.RESULT:
+        return homes.pairs[key.step // homes.stripe % len(homes.pairs)]
+    return homes.pairs[key.partition * len(homes.pairs) // record.spec.partitions]
+
+
+def first_holders(record: RunRecord, key: Key) -> tuple[str, ...]:
+    """Where a new result or kept piece goes. On a lone machine, most homes are out of reach."""
+    return record.keepers if key.kind is Kind.RESULT or record.degraded else homes_of(record, key)
+
+
+def sources(record: RunRecord, key: Key) -> list[str]:
+    """Every node that may have a copy, the likeliest first."""
+    homes = record.plan.homes
+    former = (*reversed(record.archives), *reversed(homes.former))
+    return list(dict.fromkeys((*homes_of(record, key), *record.keepers, *former, *homes.nodes)))
+
+
+def due(record: RunRecord, node: str, kind: Kind, first: int, last: int) -> Iterator[Key]:
+    """The copies of a stretch of steps that have `node` for a home."""
+    homes, partitions = record.plan.homes, record.spec.partitions
+    mine = [index for index, pair in enumerate(homes.pairs) if node in pair]
+    for step in range(max(first, record.first_result), last + 1) if mine else ():
+        if kind is Kind.RESULT and step // homes.stripe % len(homes.pairs) in mine:
+            yield record.key(kind, step, 0)
+        elif kind is Kind.KEPT and record.keeps(step):
+            for index in mine:
+                start, end = (-(-at * partitions // len(homes.pairs)) for at in (index, index + 1))
+                yield from (record.key(kind, step, partition) for partition in range(start, end))
+
+
+def is_surplus(record: RunRecord, node: str, key: Key) -> bool:
+    """Whether `node` may delete its copy, once both homes have vouched for theirs."""
+    return key.step <= due_through(record, key.kind) and node not in homes_of(record, key)
