@@ -15,10 +15,12 @@ from lockstep.errors import LockstepError
 from lockstep.net.authority import NAME, Authority
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import Address, format_address
+from lockstep.node.cpus import block_memory_bytes, free_cpus, usable_cpus
 
 LOOPBACK = "127.0.0.1"
 NODES_MAX = 4096
 _CROWD_PER_CPU = 8
+_NODE_BYTES_MIN = 64 << 20  # Room for a few workers' slabs, among hundreds of virtual nodes.
 _CPU_WAIT_S = 3.0
 """The workers of a cluster that was just killed take a moment to let go of their cores."""
 
@@ -122,6 +124,7 @@ class LocalCluster:
         # What an earlier, larger cluster saved must stay within reach.
         earlier = sorted({folder.name for folder in self.folders.glob("node-*/")} - set(working))
         services = []
+        memory_bytes = max(block_memory_bytes() // self.nodes, _NODE_BYTES_MIN)
         for name in [*working, *earlier]:
             options: dict[str, object] = {
                 "name": name,
@@ -131,6 +134,7 @@ class LocalCluster:
                 "controllers": ",".join(format_address(*each) for each in self.controllers),
                 "virtual-cores": self.virtual,
                 "cores": self.cores if name in working else 0,
+                "memory-bytes": memory_bytes,
             }
             if (number := working.get(name)) is not None:
                 own = cpus[number * self.cores : (number + 1) * self.cores]
@@ -166,8 +170,6 @@ def reserve_port(held: contextlib.ExitStack, preferred: int = 0) -> Address:
 
 def _reserve_cpus(nodes: int, cores: int, held: contextlib.ExitStack) -> list[int]:
     """Nodes lock their cores only once they run, so launchers also tell each other."""
-    from lockstep.node.cpus import free_cpus, usable_cpus
-
     wanted, usable = nodes * cores, len(usable_cpus())
     need = f"{nodes} nodes of {cores} {'core' if cores == 1 else 'cores'} need {wanted} cores"
     if wanted > usable:

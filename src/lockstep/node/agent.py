@@ -30,7 +30,6 @@ from lockstep.node.vault_link import VaultLink
 from lockstep.protocol import control, vault
 from lockstep.protocol.record import Member
 
-MEMORY_SHARE = 0.8
 _PRESENT_EVERY_S = 1.0
 _CONNECT_S = 1.0
 _REDIAL_S, _REDIAL_AT_EASE_S = (0.05, 0.4), (0.5, 1.5)
@@ -66,7 +65,7 @@ class Agent:
         self._config = config
         self._rows = rows
         self._core_locks = core_locks
-        self._memory_bytes = config.memory_bytes or int(cpus.memory_bytes() * MEMORY_SHARE)
+        self._memory_bytes = config.memory_bytes or cpus.block_memory_bytes()
         self._credential = Credential(config.credential)
         self._loop = asyncio.get_running_loop()
         self._wake = service.waker(self._settle)

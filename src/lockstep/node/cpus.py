@@ -64,6 +64,11 @@ def memory_bytes() -> int:
     return min([physical, *(int(text) for text in limits if text.isdecimal())])
 
 
+def block_memory_bytes() -> int:
+    """What the blocks of all nodes on this machine may take."""
+    return int(memory_bytes() * 0.8)
+
+
 def processor_type() -> str:
     """Such as "AMD EPYC 9654 96-Core Processor (x86_64, avx512f)".
 

@@ -196,6 +196,7 @@ class Service:
             {run.id: run.archive.complete for run in self._disk.runs() if run.is_in_place},
             tuple(run.id for run in self._disk.runs() if run.latest is None),
             self._fetcher.missing.copy(),
+            volume=space.volume,
         )
 
     def _stir(self) -> None:

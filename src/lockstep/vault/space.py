@@ -4,6 +4,7 @@ import contextlib
 import errno
 import math
 import os
+import socket
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -32,6 +33,7 @@ class Space:
         self._promised = 0
         self._refused_at = -math.inf
         self._starved_at: dict[str, float] = {}
+        self.volume = f"{socket.gethostname()} {folder.stat().st_dev}"
         stat = os.statvfs(folder)
         self._floor = min(_FLOOR_BYTES_MAX, stat.f_blocks * stat.f_frsize // 16)
 

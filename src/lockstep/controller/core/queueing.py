@@ -35,7 +35,8 @@ def refusal(record: RunRecord, nodes: Sequence[NodeState]) -> str:
     """Why a run can never fit on these nodes, if so."""
     size = record.spec.snapshot_bytes
     memory = sum(node.hello.memory_bytes for node in nodes if node.cores)
-    disk = sum(node.report.disk.free_bytes for node in nodes)
+    volumes = {node.report.disk.volume or node.member.name: node.report.disk for node in nodes}
+    disk = sum(each.free_bytes for each in volumes.values())
     limits = [("memory", SNAPSHOTS_IN_MEMORY, memory)]
     if not record.attempt:  # Later, its own copies take up some of the disk.
         limits.append(("free disk", SNAPSHOTS_ON_DISK_MIN, disk))
