@@ -72,23 +72,28 @@ class VaultClient:
         self._send(bulk.Follow(run, step))
         while True:
             reply = self._channel.receive()
-            yield (
-                reply if isinstance(reply, Alive) else self._whole(self._expect(bulk.Found, reply))
-            )
+            if isinstance(reply, Alive):
+                yield reply
+            else:
+                yield self._whole(self._expect(bulk.Found, reply).manifest)
 
     def result(self, run: str, step: int) -> bytes:
         """One published result, packed."""
         self._send(bulk.GetResult(run, step))
-        return self._whole(self._expect(bulk.Found))
+        return self._whole(self._expect(bulk.Found).manifest)
 
     def copies(self, keys: list[Key]) -> Iterator[tuple[Manifest, bytes]]:
         """Those of `keys` that this vault has, each whole in memory."""
+        return ((manifest, self._whole(manifest)) for manifest, _ in self.open_copies(keys))
+
+    def open_copies(self, keys: list[Key]) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
+        """Those of `keys` that this vault has. Read all chunks of each, and check them."""
         self._send(bulk.GetCopies(keys))
         for _ in keys:
             reply = self._channel.receive()
             if not isinstance(reply, bulk.Lacking):
-                found = self._expect(bulk.Found, reply)
-                yield found.manifest, self._whole(found)
+                manifest = self._expect(bulk.Found, reply).manifest
+                yield manifest, self._chunks(manifest.nbytes)
 
     def read_log(self, run: str, log: str, offset: int = 0) -> LogPart:
         """Up to 1 MiB of "output", "costs" or "trace". Go on from its `end` until it is empty."""
@@ -150,9 +155,9 @@ class VaultClient:
             self._channel.receive_into(chunk)
             yield chunk
 
-    def _whole(self, found: bulk.Found) -> bytes:
+    def _whole(self, manifest: Manifest) -> bytes:
         try:
-            return b"".join(found.manifest.checked(self._chunks(found.manifest.nbytes)))
+            return b"".join(manifest.checked(self._chunks(manifest.nbytes)))
         except Damaged as error:
             raise Unavailable(f"from node {self.member.name}, {error}") from None
 

@@ -1,15 +1,14 @@
-"""One run's results, in SQLite: opening it and finding a step cost the same at any length."""
+"""Copies that stay until their run is deleted. Finding one costs the same at any length.
+
+A database lists them all and holds the small ones. Each large one is a file beside it.
+"""
 
 import contextlib
-import errno
-import itertools
 import logging
 import sqlite3
-import threading
-import time
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -17,42 +16,24 @@ import msgspec
 import xxhash
 
 from lockstep import durable
-from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest
+from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest, describe
 from lockstep.protocol.record import Key, Kind, RunRecord
 from lockstep.protocol.result import Kept, receipt_of
 from lockstep.vault import rules
-from lockstep.vault.files import DISK_FORMAT, check_format, uncache
+from lockstep.vault.database import JOURNAL_BYTES, WHERE_KEY, Database, row_id
+from lockstep.vault.large_files import Draft, LargeFiles
 from lockstep.vault.rules import Urgency
 from lockstep.vault.space import Space
 from lockstep.vault.store import Missing, Store
 
-_JOURNAL_BYTES = 8 << 20
-_SETTINGS = f"""
-PRAGMA locking_mode = EXCLUSIVE;  -- No shared memory file, so network file systems work.
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = FULL;
-PRAGMA journal_size_limit = {_JOURNAL_BYTES};
-PRAGMA cache_size = -512;
-"""
-_SCHEMA = f"""
-BEGIN;
-CREATE TABLE results (step INTEGER, generation INTEGER, checksum BLOB, manifest BLOB, data BLOB);
-CREATE UNIQUE INDEX by_step ON results (step, generation);
-CREATE TABLE progress (complete INTEGER);
-INSERT INTO progress VALUES (-1);
-PRAGMA user_version = {DISK_FORMAT};
-COMMIT;
-"""
-_SELECT = "SELECT checksum, manifest, data FROM results WHERE step = ? AND generation = ?"
-_DELETE = "DELETE FROM results WHERE step = ? AND generation = ?"
+ROW_BYTES_MAX = CHUNK_BYTES
 _SCAN_STEPS = 256
-_IDLE_S = 30.0
 
 log = logging.getLogger(__name__)
 
 
 class Row:
-    """A result in memory: a slot on its way in, or shared by its readers on the way out."""
+    """A small copy in memory: a slot on its way in, or shared by its readers on the way out."""
 
     data_offset = 0
 
@@ -67,7 +48,9 @@ class Row:
         pass
 
 
-class Archive(Store[Row]):
+class Archive(Store[Row | Draft]):
+    """One run's copies of one kind."""
+
     def __init__(
         self,
         folder: Path,
@@ -75,99 +58,114 @@ class Archive(Store[Row]):
         space: Space,
         on_loss: Callable[[], None],
     ) -> None:
-        self.complete = -1  # It has every published result up to here, as of `advance`.
-        self._path = folder / "results.db"
-        self._make_folder = make_folder
+        self.complete = -1  # A keeper has every result that it must up to here, as of `advance`.
         self._space = space
         self._on_loss = on_loss
-        self._lock = threading.RLock()
-        self._connection: sqlite3.Connection | None = None
+        path = folder / f"{folder.name}.db"
+        self._database = Database(path, make_folder, self._on_open, lambda: self._lose(0))
+        self._files = LargeFiles(folder, make_folder)
+        self._file_bytes = 0
+        self._lock = self._database.lock
         self._progress_read = False
         self._eras: tuple[tuple[int, int], ...] = ()  # For which `complete` is known to hold.
-        self._used_at = 0.0
         self._shared: weakref.WeakValueDictionary[Key, Row] = weakref.WeakValueDictionary()
         self._recent: deque[Row] = deque(maxlen=8)  # Viewers all ask for the newest steps.
 
-    def reserve(self, manifest: Manifest, urgency: Urgency) -> Row:
-        """Results only grow, so a large archive stops its own run before it starves the others."""
+    def reserve(self, manifest: Manifest, urgency: Urgency) -> Row | Draft:
+        """Archives only grow, so a large one stops its own run before it starves the others."""
+        spare = 0
         with contextlib.suppress(FileNotFoundError):
-            share = self._path.stat().st_size // 8
-            jump = min(share, _JOURNAL_BYTES)  # A checkpoint grows the file by this much at once.
-            self._space.demand(manifest.nbytes + share + jump, urgency)
-        return Row(manifest, bytearray())
+            share = (self._database.path.stat().st_size + self._file_bytes) // 8
+            spare = share + min(share, JOURNAL_BYTES)  # A checkpoint adds that much at once.
+            self._space.demand(manifest.nbytes + spare, urgency)
+        if manifest.nbytes <= ROW_BYTES_MAX:
+            return Row(manifest, bytearray())
+        with self._space.taking(manifest.nbytes + spare, urgency):
+            return self._files.draft(manifest)
 
     def holds(self, manifest: Manifest) -> bool:
         return False  # Writing it again is as cheap as checking.
 
-    def commit(self, slots: Sequence[Row]) -> None:
-        with self._database() as database, database:
-            for row in slots:
-                key, packed = row.manifest.key, msgspec.msgpack.encode(row.manifest)
+    def commit(self, slots: Sequence[Row | Draft]) -> None:
+        drafts = [slot for slot in slots if isinstance(slot, Draft)]
+        for draft in drafts:
+            durable.sync(draft.path)
+        with self._database.transaction() as database:
+            keys = [draft.manifest.key for draft in drafts]
+            replaced = sum(map(self._files.nbytes, keys))
+            self._files.commit(drafts)
+            self._file_bytes += sum(map(self._files.nbytes, keys)) - replaced
+            for slot in slots:
+                key, packed = slot.manifest.key, msgspec.msgpack.encode(slot.manifest)
+                head = key.step, key.generation, xxhash.xxh3_64_digest(packed), packed
+                data = slot.data if isinstance(slot, Row) else None
                 database.execute(
-                    "REPLACE INTO results VALUES (?, ?, ?, ?, ?)",
-                    (key.step, key.generation, xxhash.xxh3_64_digest(packed), packed, row.data),
+                    "REPLACE INTO results VALUES (?, ?, ?, ?, ?, ?)", (*head, data, key.partition)
                 )
-            database.execute("UPDATE progress SET complete = ?", (self.complete,))
-        for row in slots:
-            self._share(row)
+            self._save_progress(database)
+        for slot in slots:
+            if isinstance(slot, Row):
+                self._share(slot)
 
     @contextlib.contextmanager
     def read(self, key: Key) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
-        row = self.get(key)
-        yield row.manifest, iter([row.data] if row.data else [])
+        # A shared row needs no lock, which a commit holds for its fsync.
+        if row := self._shared.get(key) or self._find_row(key):
+            yield row.manifest, iter([row.data] if row.data else [])
+            return
+        try:
+            with self._files.read(key) as found:
+                yield found
+        except Damaged:
+            self._drop(key)
+            raise
 
-    def get(self, key: Key) -> Row:
-        """A checked result. Raises `Damaged` if there is none."""
-        if row := self._shared.get(key):  # Without the lock, which a commit holds for its fsync.
-            return row
+    def read_back(self, key: Key) -> Iterator[int]:
+        """Checks a copy on disk, even if readers share it in memory. Yields each read's size."""
         with self._lock:
-            if not (row := self._shared.get(key) or self._select(key) or self.salvage(key)):
-                raise Missing(key)
-            self._share(row)
-            return row
+            self._shared.pop(key, None)
+        self._files.uncache(key)
+        with contextlib.suppress(Damaged), self.read(key) as (_, chunks):
+            yield from map(len, chunks)
 
-    def read_back(self, key: Key) -> int:
-        """Checks a result on disk, even if readers share it in memory. Returns its size."""
-        with self._lock:
-            row = self._select(key)
-        return len(row.data) if row else 0
+    def listed(self, run: str, kind: Kind, first: int, last: int) -> list[Key]:
+        """What it has of a stretch of steps, in order and unchecked."""
+        if not self._database.path.exists():
+            return []
+        with self._database.transaction() as database:
+            query = "SELECT step, generation, partition FROM results WHERE step BETWEEN ? AND ?"
+            rows = database.execute(query, (first, last)).fetchall()
+        return sorted(Key(run, step, kind, partition, made) for step, made, partition in rows)
+
+    def remove(self, keys: Iterable[Key]) -> None:
+        """A crash may leave a row without its file, which the next read or removal drops."""
+        if not (keys := list(keys)):
+            return
+        with self._database.transaction() as database:
+            for key in keys:
+                self._shared.pop(key, None)
+                self._file_bytes = max(self._file_bytes - self._files.nbytes(key), 0)
+                self._files.remove(key)
+                database.execute(f"DELETE FROM results {WHERE_KEY}", row_id(key))
+            self._save_progress(database)
 
     def unpublished(self, kept: RunRecord) -> list[Kept]:
         """The results beyond the record that its attempt, or a later one, made. Each is checked."""
-        rows, found = [], []
-        if self._path.exists():
-            with contextlib.suppress(OSError), self._database() as database:
-                query = "SELECT step, generation FROM results WHERE step > ? AND generation >= ?"
-                rows = database.execute(query, (kept.published, kept.attempt)).fetchall()
-        for step, generation in rows:
-            with self._lock, contextlib.suppress(msgspec.DecodeError):
-                if row := self._select(Key(kept.id, step, Kind.RESULT, 0, generation)):
-                    found.append(Kept(generation, receipt_of(memoryview(row.data))))
+        keys, found = [], []
+        with contextlib.suppress(OSError):
+            keys = self.listed(kept.id, Kind.RESULT, kept.published + 1, 1 << 62)
+        for key in (key for key in keys if key.generation >= kept.attempt):
+            with self._lock, contextlib.suppress(Damaged, OSError, msgspec.DecodeError):
+                row = self._select(key)
+                data = memoryview(row.data) if row else self._files.mapped(self.verify(key))
+                found.append(Kept(key.generation, receipt_of(data)))
         return found
-
-    def uncache(self) -> None:
-        with self._lock:
-            self.close()  # Closing any other descriptor of the file would drop SQLite's lock.
-            uncache(self._path)
-
-    def salvage(self, key: Key) -> Row | None:
-        """Looks in the files that were set aside. Most of a damaged one is usually readable."""
-        for path in self._path.parent.glob("damaged-*.db"):
-            with (
-                self._lock,
-                contextlib.suppress(sqlite3.Error),
-                contextlib.closing(sqlite3.connect(path)) as database,
-            ):
-                database.execute("PRAGMA writable_schema = ON")  # Reads a truncated file too.
-                if row := _checked(key, database.execute(_SELECT, _row_id(key)).fetchone()):
-                    return row
-        return None
 
     def advance(self, kept: RunRecord) -> bool:
         """Moves `complete` on, and returns whether it has reached the published step."""
         with self._lock:
-            if not self._progress_read and self._path.exists():
-                with self._database():
+            if not self._progress_read and self._database.path.exists():
+                with self._database.transaction():
                     pass
             self.complete = min(self.complete, kept.published)
             if kept.eras != self._eras:
@@ -184,109 +182,86 @@ class Archive(Store[Row]):
     def gaps(self, kept: RunRecord, first: int) -> tuple[list[Key], int]:
         """The results that it lacks in a stretch of steps, and the last step of the stretch."""
         last = min(first + _SCAN_STEPS - 1, kept.published)
-        held: set[Key] = set()
-        if self._path.exists():
-            with self._database() as database, database:
-                query = "SELECT step, generation FROM results WHERE step BETWEEN ? AND ?"
-                rows = database.execute(query, (first, last))
-                held = {Key(kept.id, step, Kind.RESULT, 0, made) for step, made in rows}
-                for key in held:
-                    if rules.may_delete(kept, key):
-                        database.execute(_DELETE, _row_id(key))
+        held = set(self.listed(kept.id, Kind.RESULT, first, last))
+        self.remove(key for key in held if rules.may_delete(kept, key))
         wanted = (rules.result_key(kept, step) for step in range(first, last + 1))
         return [key for key in wanted if key and key not in held], last
 
-    def rest(self) -> None:
-        """Closes the file if nobody has used it for a while."""
-        if self._connection is not None and time.monotonic() - self._used_at > _IDLE_S:
+    def uncache(self) -> None:
+        self._database.uncache()
+
+    def rest(self, idle_s: float) -> None:
+        """Closes the file if nobody has used it for so long."""
+        if self._database.is_idle(idle_s):
             with contextlib.suppress(OSError):
                 self.commit([])
             self.close()
+        elif not idle_s:
+            self._recent.clear()
 
     def close(self) -> None:
         with self._lock:
             self._recent.clear()
-            if self._connection is not None:
-                self._connection.close()
-                self._connection = None
+            self._database.close()
+
+    def _on_open(self, database: sqlite3.Connection) -> None:
+        query = "SELECT complete, file_bytes FROM progress"
+        self.complete, self._file_bytes = database.execute(query).fetchone()
+        self._progress_read = True
+
+    def _save_progress(self, database: sqlite3.Connection) -> None:
+        query = "UPDATE progress SET complete = ?, file_bytes = ?"
+        database.execute(query, (self.complete, self._file_bytes))
 
     def _share(self, row: Row) -> None:
         self._shared[row.manifest.key] = row
-        if len(row.data) <= CHUNK_BYTES:
+        if len(row.data) <= ROW_BYTES_MAX:  # Format 1 had rows of any size.
             self._recent.append(row)
 
     def _has_row(self, key: Key) -> bool:
-        with self._database() as database:
-            query = "SELECT 1 FROM results WHERE step = ? AND generation = ?"
-            return database.execute(query, _row_id(key)).fetchone() is not None
+        with self._database.transaction() as database:
+            query = f"SELECT 1 FROM results {WHERE_KEY}"
+            return database.execute(query, row_id(key)).fetchone() is not None
+
+    def _find_row(self, key: Key) -> Row | None:
+        """None for a large copy."""
+        if self._files.nbytes(key):
+            return None
+        with self._lock:
+            row = self._shared.get(key)
+            with contextlib.suppress(OSError):  # It says nothing about this row, so the row stays.
+                if not (row := row or self._select(key)):
+                    if self._files.nbytes(key):
+                        return None
+                    self._drop(key)
+            if not (row := row or self._salvage(key)):
+                raise Missing(key)
+            self._share(row)
+            return row
 
     def _select(self, key: Key) -> Row | None:
-        row = None
-        if self._path.exists():
-            with contextlib.suppress(OSError), self._database() as database, database:
-                found = database.execute(_SELECT, _row_id(key)).fetchone()
-                if found and not (row := _checked(key, found)):
-                    log.warning("dropped the damaged result of step %d in %s", key.step, self._path)
-                    database.execute(_DELETE, _row_id(key))
-                    database.execute("UPDATE progress SET complete = ?", (self._lose(key.step),))
-        if row is None and key.step <= self.complete:
-            self._lose(key.step)
-        return row
+        if not self._database.path.exists():
+            return None
+        with self._database.transaction() as database:
+            query = f"SELECT checksum, manifest, data FROM results {WHERE_KEY}"
+            return _checked(key, database.execute(query, row_id(key)).fetchone())
 
-    def _lose(self, step: int) -> int:
+    def _salvage(self, key: Key) -> Row | None:
+        return next(filter(None, (_checked(key, row) for row in self._database.salvage(key))), None)
+
+    def _drop(self, key: Key) -> None:
+        """For a copy that cannot be read, whether it is listed or not."""
+        with self._lock, contextlib.suppress(OSError):
+            listed = self._database.path.exists() and self._has_row(key)
+            if listed or key.step <= self.complete:
+                self._lose(key.step)
+            if listed or self._files.nbytes(key):
+                log.warning("dropped %s in %s: it is damaged", describe(key), self._database.path)
+                self.remove([key])
+
+    def _lose(self, step: int) -> None:
         self.complete = min(self.complete, step - 1)
         self._on_loss()
-        return self.complete
-
-    @contextlib.contextmanager
-    def _database(self) -> Iterator[sqlite3.Connection]:
-        """Turns SQLite's errors into `OSError`."""
-        with self._lock:
-            self._used_at = time.monotonic()
-            try:
-                yield self._connection or self._connect()
-            except sqlite3.Error as error:
-                code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-                if code == sqlite3.SQLITE_FULL:
-                    raise OSError(errno.ENOSPC, str(error)) from None
-                self.close()
-                if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
-                    self._set_aside(error)
-                    raise OSError(errno.EAGAIN, f"{self._path}: {error}") from None
-                raise OSError(errno.EIO, f"{self._path}: {error}") from None
-
-    def _connect(self) -> sqlite3.Connection:
-        self._make_folder(self._path.parent)
-        self._connection = database = sqlite3.connect(self._path, check_same_thread=False)
-        try:
-            database.executescript(_SETTINGS)
-            if version := database.execute("PRAGMA user_version").fetchone()[0]:
-                check_format(version, self._path)
-            else:
-                database.executescript(_SCHEMA)
-                if self._progress_read:  # The file that `complete` describes is gone.
-                    self._lose(0)
-            durable.sync(self._path.parent)
-            if not self._progress_read:
-                self.complete = database.execute("SELECT complete FROM progress").fetchone()[0]
-                self._progress_read = True
-        except BaseException:
-            self.close()
-            raise
-        return database
-
-    def _set_aside(self, error: sqlite3.Error) -> None:
-        names = (self._path.with_name(f"damaged-{number}.db") for number in itertools.count())
-        aside = next(path for path in names if not path.exists())
-        log.warning("%s is damaged (%s), and is now %s", self._path, error, aside.name)
-        for suffix in ("-wal", ""):
-            with contextlib.suppress(FileNotFoundError):
-                Path(f"{self._path}{suffix}").rename(f"{aside}{suffix}")
-        self._lose(0)
-
-
-def _row_id(key: Key) -> tuple[int, int]:
-    return key.step, key.generation
 
 
 def _checked(key: Key, found: tuple[Any, Any, Any] | None) -> Row | None:

@@ -53,11 +53,13 @@ class Dispatcher:
         self._gatherer.end(is_over)
         with self._lock:
             for queue in [each for each in self._writers if each[0] is run]:
-                if rules.is_fenced(latest, queue[1]):
+                if rules.is_fenced(latest, queue[1]) or (latest and latest.phase.stopped):
                     del self._writers[queue]
             for route in [each for each in self._senders if each[0] is run]:
                 if rules.is_fenced(latest, route[1]):
                     self._senders.pop(route).fail(FENCED)
+                elif latest and latest.phase.stopped:
+                    self._senders[route].watch()  # It closes its idle links.
 
     def tick(self) -> bool:
         """Returns whether anything depends on the next tick."""

@@ -5,15 +5,17 @@ import logging
 import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from lockstep.errors import LockstepError
 from lockstep.net.credentials import Credential, WrongPeer
+from lockstep.net.frames import ProtocolError
 from lockstep.net.vault_client import VaultClient
-from lockstep.protocol.bulk import Damaged, Manifest
+from lockstep.protocol.bulk import Chunk, Damaged, Manifest, Verdict, describe
 from lockstep.protocol.record import Key, Member, Phase, RunRecord
 from lockstep.protocol.vault import Cause, Failed, Reply, Unpacked
 from lockstep.vault import rules
+from lockstep.vault.archive import ROW_BYTES_MAX
 from lockstep.vault.bundles import BadBundle
 from lockstep.vault.files import is_failing, is_full
 from lockstep.vault.intake import Intake
@@ -26,6 +28,8 @@ _TIMEOUT_S_MAX = 60.0
 _PAUSE_S_MAX = 5.0
 _OTHERS_MAX = 4
 _BATCH_BYTES = 16 << 20
+
+Found = tuple[Manifest, Iterable[Chunk]]
 
 log = logging.getLogger(__name__)
 
@@ -155,32 +159,15 @@ class Fetcher:
     ) -> None:
         """Removes from `sources` those that fail, so each costs one timeout a pass."""
         lacking = dict.fromkeys(gaps)
-        salvaged = (row for key in gaps if (row := run.archive.salvage(key)))
-        self._store(run, lacking, ((row.manifest, bytes(row.data)) for row in salvaged))
+        _store(run, lacking, _salvaged(run, gaps))
         for member in list(sources):
             if not lacking:
                 return
             try:
                 with self._connect(member, timeout_s) as client:
-                    self._store(run, lacking, client.copies(list(lacking)))
+                    _store(run, lacking, client.open_copies(list(lacking)))
             except (OSError, LockstepError):
                 sources.remove(member)
-
-    def _store(
-        self, run: Run, lacking: dict[Key, None], found: Iterator[tuple[Manifest, bytes]]
-    ) -> None:
-        batch: list[tuple[Manifest, bytes]] = []
-        nbytes = 0
-        with contextlib.ExitStack() as stack:
-            stack.callback(_commit, run, batch)  # Also what came before a link failed.
-            for manifest, data in found:
-                if manifest.key in lacking:
-                    del lacking[manifest.key]
-                    batch.append((manifest, data))
-                    nbytes += len(data)
-                if nbytes >= _BATCH_BYTES:
-                    _commit(run, batch)
-                    nbytes = 0
 
     def _connect(self, member: Member, timeout_s: float) -> VaultClient:
         client = VaultClient(self._credential, member, timeout_s)
@@ -197,10 +184,39 @@ class Fetcher:
         return [members[name] for name in names if name in members and name != self._node]
 
 
-def _commit(run: Run, batch: list[tuple[Manifest, bytes]]) -> None:
-    if batch and run.latest:
-        with Intake(run, run.latest.generation, [manifest for manifest, _ in batch]) as intake:
-            for index, (_, data) in enumerate(batch):
-                intake.fill(index, [data])
+def _salvaged(run: Run, keys: list[Key]) -> Iterator[Found]:
+    """What can still be read here, although the archive no longer lists it."""
+    for key in keys:
+        with contextlib.suppress(Damaged, OSError):
+            run.stores[key.kind].verify(key)
+            with run.stores[key.kind].read(key) as found:
+                yield found
+
+
+def _store(run: Run, lacking: dict[Key, None], found: Iterator[Found]) -> None:
+    """Small copies share an fsync, and large ones are never whole in memory."""
+    batch: list[Found] = []
+    nbytes = 0
+    with contextlib.ExitStack() as stack:
+        stack.callback(_commit, run, lacking, batch)  # Also what came before a link failed.
+        for manifest, chunks in found:
+            if manifest.key not in lacking:
+                raise ProtocolError(f"{describe(manifest.key)} was not asked for")
+            small = manifest.nbytes <= ROW_BYTES_MAX
+            batch.append((manifest, list(chunks) if small else chunks))
+            nbytes += manifest.nbytes
+            if not small or nbytes >= _BATCH_BYTES:
+                _commit(run, lacking, batch)
+                nbytes = 0
+
+
+def _commit(run: Run, lacking: dict[Key, None], batch: list[Found]) -> None:
+    copies, batch[:] = batch[:], []
+    if copies and run.latest:
+        with Intake(run, run.latest.generation, [manifest for manifest, _ in copies]) as intake:
+            for index, (_, chunks) in enumerate(copies):
+                intake.fill(index, chunks)
             intake.commit()
-    batch.clear()
+        for (manifest, _), verdict in zip(copies, intake.verdicts, strict=True):
+            if verdict is not Verdict.CORRUPT:  # Or else another node may have a good one.
+                lacking.pop(manifest.key, None)

@@ -14,7 +14,9 @@ RETRY_S = 0.1
 BULK_LANES = min(max(len(os.sched_getaffinity(0)) // 4, 2), 8)
 """Beside a running task, a thread gets half a core at best. These start only for a backlog."""
 
-_LINGER_S = 20.0
+_LINGER_S = 1.0
+"""A new thread costs 0.1 ms, and idle ones would pile up behind many short runs."""
+
 _BATCH_BYTES = 16 << 20
 _LANE_BYTES = 8 << 20
 _BATCH_ITEMS = 256

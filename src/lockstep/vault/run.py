@@ -27,6 +27,8 @@ Respond = Callable[[Reply], None]
 
 FENCED = Failed(Cause.FENCED, "the run has moved on to a later generation")
 
+_IDLE_S = 30.0
+
 log = logging.getLogger(__name__)
 
 
@@ -111,7 +113,7 @@ class Run:
 
     def look_after(self, short_of_space: bool) -> None:
         """For a timer."""
-        self.archive.rest()
+        self.archive.rest(_IDLE_S if self.id in self.space.claims else 0)
         if self.id in self.space.claims:
             with contextlib.suppress(OSError):
                 self.logs.rotate("output")
@@ -212,6 +214,8 @@ class Run:
                 complete = self.archive.advance(kept)
                 if not complete or not self.bundles.known(kept.spec.bundle):
                     self._on_gap(self)
+            if kept.phase.stopped:
+                self.archive.rest(0)
         except OSError as error:
             log.warning("could not tidy run %s: %s", self.id, error)
             return []

@@ -69,5 +69,5 @@ def _read_back(run: Run) -> Iterator[int]:
         run.archive.uncache()
         for index in range(start - len(steps), start):
             if key := rules.result_key(run.kept, steps[index]):
-                yield run.archive.read_back(key)
+                yield from run.archive.read_back(key)
     run.tidy()

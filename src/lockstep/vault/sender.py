@@ -91,7 +91,8 @@ class Sender:
         elif self._serial in self._outlet.revoked:
             self._serial = ""
             self.fail(self._unreachable("its credential has been revoked"))
-        self._close_idle(_IDLE_S)
+        latest = self.run.latest
+        self._close_idle(0 if latest and latest.phase.stopped else _IDLE_S)
 
     def _close_idle(self, idle_s: float) -> None:
         with self._lock:

@@ -156,8 +156,7 @@ class Visit:
             try:
                 if not rules.may_serve(run.kept, key):
                     raise _Lacks(f"knows of no published result for step {key.step}")
-                if key.kind is not Kind.RESULT:  # An archive checks before it yields.
-                    store.verify(key)
+                store.verify(key)  # No refusal fits in the middle of a copy.
                 manifest, chunks = stack.enter_context(store.read(key))
             except Damaged:
                 raise _Lacks(f"has no good copy of {describe(key)}") from None
