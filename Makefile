@@ -12,13 +12,13 @@ setup-dev:
 	@scripts/setup.sh $(VENV) requirements-dev.txt
 
 etcd: setup
-	@scripts/fetch-etcd.sh $(BIN)
+	@$(BIN)/lockstep install-etcd
 
 demo: setup
 	$(BIN)/lockstep demo
 
 test: lint
-	@scripts/fetch-etcd.sh $(BIN)
+	@$(BIN)/lockstep install-etcd
 	$(BIN)/pytest --numprocesses $(JOBS) --dist loadgroup $(TESTS)
 
 lint: setup-dev

@@ -38,6 +38,7 @@ _SECTIONS = {
     "For operators": {
         "cluster": ("cluster", "Start or stop a cluster."),
         "doctor": ("doctor", "Check this machine, and say how to mend what is wrong."),
+        "install-etcd": ("doctor", "Get the etcd that a cluster of several hosts needs."),
         "drain": ("cluster", "Move all work off a node."),
         "user": ("users", "Give and revoke access."),
         "node": ("serve", "Run one node."),

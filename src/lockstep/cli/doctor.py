@@ -1,4 +1,4 @@
-"""`lockstep doctor`."""
+"""`lockstep doctor` and `lockstep install-etcd`."""
 
 import os
 import tempfile
@@ -9,10 +9,13 @@ import msgspec
 
 from lockstep.cli.options import cluster_option, json_option
 from lockstep.client import access
+from lockstep.cluster import etcd_install
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.doctor import examine_cluster, examine_hosts, examine_machine
+from lockstep.cluster.etcd_program import checked_version, find_etcd
 from lockstep.cluster.hosts import divide, read_cluster_file
 from lockstep.cluster.launch import state_folder
+from lockstep.errors import LockstepError
 from lockstep.net.authority import Authority
 
 _COLOURS = {"ok": "green", "warning": "yellow", "problem": "red"}
@@ -55,3 +58,18 @@ def doctor(
             if each.mend:
                 click.echo(f"{'':{width + 11}}{each.mend}.")
     context.exit(any(each.level == "problem" for each in findings))
+
+
+@click.command()
+@click.argument("archive", required=False)
+def install_etcd(archive: str | None) -> None:
+    """Get the etcd that a cluster of several hosts needs, unless this host has a good one.
+
+    It needs no root, and checks the download's checksum and version. Without internet access,
+    give the path or URL of a copy of etcd's release ARCHIVE.
+    """
+    try:
+        program = find_etcd()
+    except LockstepError:
+        program = etcd_install.install(archive)
+    click.echo(f"{program} is etcd {'.'.join(map(str, checked_version(program)))}.")

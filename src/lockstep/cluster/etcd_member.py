@@ -28,6 +28,7 @@ from pathlib import Path
 
 import msgspec
 
+from lockstep.cluster.etcd_program import Version, checked_version
 from lockstep.durable import write_private
 from lockstep.errors import LockstepError
 from lockstep.ledger.gateway import Gateway
@@ -152,7 +153,7 @@ class EtcdMember:
         process = await asyncio.create_subprocess_exec(
             self._program,
             *(f"--{name}={value}" for name, value in self._flags(state).items()),
-            env=_environment(),
+            env=_environment(checked_version(self._program)),
             preexec_fn=functools.partial(die_with_parent, os.getpid()),
         )
         strikes = 0
@@ -239,13 +240,13 @@ def _url(host: str, port: int) -> str:
     return f"https://{format_address(host, port)}"
 
 
-def _environment() -> dict[str, str]:
+def _environment(version: Version) -> dict[str, str]:
+    # etcd 3.5 knows only the longer name, 3.7 only the shorter, and 3.6 refuses both together.
+    prefix = "ETCD_EXPERIMENTAL" if version < (3, 6) else "ETCD"
     return {
         **{name: value for name, value in os.environ.items() if not name.startswith("ETCD_")},
         "NO_PROXY": "*",
         "GOGC": "25",  # By default, Go lets the heap grow to twice what is in use.
         # A host with two networks calls from an address that its certificate does not name.
-        # These are variables because the flag has two names, and an unknown flag is fatal.
-        "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
-        "ETCD_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+        f"{prefix}_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
     }
