@@ -25,7 +25,7 @@ def own_folders() -> tuple[Path, Path]:
 
 def find_etcd(named: Path | None = None) -> Path:
     """The named program, or else the first good one in Lockstep's own folders or on the PATH."""
-    places = (*own_folders(), *os.get_exec_path())
+    places = [*map(str, own_folders()), *os.get_exec_path()]
     found = (shutil.which(named or "etcd", path=place) for place in places)
     troubles = []
     for program in map(Path, dict.fromkeys(filter(None, found))):
