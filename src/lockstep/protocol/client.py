@@ -54,6 +54,13 @@ class Cancel(Message, frozen=True):
     run: str
 
 
+class Hold(Message, frozen=True):
+    """Leaves the last saved step on the disks while the run goes on, in place of any other."""
+
+    run: str
+    holding: bool = True
+
+
 class Delete(Message, frozen=True):
     run: str
 
@@ -96,7 +103,17 @@ class Revoke(Message, frozen=True):
 
 Administration = Drain | Forget | Revoke
 Request = (
-    Submit | Prepare | Resume | Pause | Cancel | Delete | Inspect | Watch | Survey | Administration
+    Submit
+    | Prepare
+    | Resume
+    | Pause
+    | Cancel
+    | Hold
+    | Delete
+    | Inspect
+    | Watch
+    | Survey
+    | Administration
 )
 
 
