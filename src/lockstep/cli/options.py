@@ -21,6 +21,11 @@ policy_option = click.option(
     shell_complete=lambda ctx, param, typed: [name for name in _POLICIES if name.startswith(typed)],
     help="How the two programs share cores: auto, static:K, turns, lend or grants.",
 )
+changed_inputs_option = click.option(
+    "--accept-changed-inputs",
+    is_flag=True,
+    help="Go on from the saved steps although an input file has changed.",
+)
 trace_option = click.option("--trace", is_flag=True, help="Record tasks for `lockstep trace`.")
 
 

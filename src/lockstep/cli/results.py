@@ -14,7 +14,7 @@ from lockstep.client.logs import saved_logs
 from lockstep.client.remote import Run, connect
 from lockstep.client.verify import verify
 from lockstep.errors import LockstepError
-from lockstep.words import count
+from lockstep.words import count, span
 
 _FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
 _FILE = click.Path(dir_okay=False, path_type=Path)
@@ -31,10 +31,15 @@ def verify_command(out: Path, as_json: bool) -> None:
     elif verdict.problems:
         click.echo("\n".join(verdict.problems))
     else:
-        notes = [f"from step {verdict.first_step} on"] * bool(verdict.first_step)
-        if missing := verdict.steps_planned - verdict.first_step - verdict.steps:
-            notes.append(f"with {missing:,} still to come")
-        click.echo(f"{out} is sound: {', '.join([count(verdict.steps, 'step'), *notes])}.")
+        first, holds = verdict.first_step, count(verdict.steps, "step")
+        if to_come := verdict.steps_planned - first - verdict.steps:
+            holds += f", with {to_come:,} still to come"
+        if first:
+            click.echo(
+                f"{out} lacks {span(range(first))}. From step {first} on it is sound: {holds}."
+            )
+        else:
+            click.echo(f"{out} is sound: {holds}.")
     if verdict.problems:
         raise LockstepError(
             f"{out} is damaged: if the nodes' disks still hold the run, remove the lines of "

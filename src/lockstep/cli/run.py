@@ -13,7 +13,13 @@ import click
 from lockstep import linux
 from lockstep.cli import INTERRUPTED
 from lockstep.cli.live import LiveLine, sum_up
-from lockstep.cli.options import json_option, policy_option, print_json, trace_option
+from lockstep.cli.options import (
+    changed_inputs_option,
+    json_option,
+    policy_option,
+    print_json,
+    trace_option,
+)
 from lockstep.client import folder
 from lockstep.client.collect import Progress
 from lockstep.cluster.run import Options, run_local
@@ -54,6 +60,7 @@ def _parse_slow(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -
 @click.option("--data", type=_FOLDER, help="Where the nodes save.  [default: in the output folder]")
 @click.option("--ledger", metavar="URL", help="A ledger to use in place of the cluster's own.")
 @trace_option
+@changed_inputs_option
 @_virtual_option
 @click.option(
     "--slow",

@@ -9,6 +9,7 @@ from lockstep.cli import views
 from lockstep.cli.completion import complete_run, run_argument
 from lockstep.cli.live import LiveLine, sum_up
 from lockstep.cli.options import (
+    changed_inputs_option,
     cluster_option,
     json_option,
     policy_option,
@@ -39,6 +40,7 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
 @click.option("--nodes-min", type=int, default=1, help="Wait for this many nodes.")
 @click.option("--nodes-max", type=int, default=0, help="Use no more nodes than this.")
 @trace_option
+@changed_inputs_option
 @cluster_option
 @json_option
 def submit(
@@ -107,6 +109,7 @@ def provenance_of(run: str) -> Provenance | None:
 @click.argument("folder", type=_FOLDER, required=False)
 @click.option("--out", type=_FOLDER, help="The same as FOLDER.")
 @click.option("--follow", "-f", is_flag=True, help="Go on until the run stops.")
+@click.option("--from-step", "start", type=int, metavar="N", help="Begin a new FOLDER at step N.")
 @cluster_option
 @json_option
 def fetch(
@@ -114,11 +117,12 @@ def fetch(
     folder: Path | None,
     out: Path | None,
     follow: bool,
+    start: int | None,
     cluster: Path | None,
     as_json: bool,
 ) -> None:
     """Write RUN's results to FOLDER (by default out/RUN), or add those that it lacks."""
-    _fetch(connect(cluster).run(run), folder or out or Path("out") / run, follow, as_json)
+    _fetch(connect(cluster).run(run), folder or out or Path("out") / run, follow, as_json, start)
 
 
 @click.command()
@@ -134,13 +138,14 @@ def pause(run: str, cluster: Path | None, as_json: bool) -> None:
 @run_argument
 @click.argument("file", type=_FILE, required=False)
 @click.option("--policy", metavar="NAME", help="Change the policy.")
+@changed_inputs_option
 @cluster_option
 @json_option
 def resume(
-    run: str, file: Path | None, policy: str | None, cluster: Path | None, as_json: bool
+    run: str, file: Path | None, cluster: Path | None, as_json: bool, **choices: Any
 ) -> None:
     """Queue a stopped RUN again. FILE is a corrected program, or one with more steps."""
-    _show(connect(cluster).run(run).resume(file, policy=policy), as_json)
+    _show(connect(cluster).run(run).resume(file, **choices), as_json)
 
 
 @click.command()
@@ -203,21 +208,24 @@ def _show(status: RunStatus, as_json: bool) -> None:
         click.echo(views.run_text(status))
 
 
-def _fetch(run: Run, out: Path, follow: bool, as_json: bool) -> None:
+def _fetch(run: Run, out: Path, follow: bool, as_json: bool, start: int | None = None) -> None:
     stopped = None
     with LiveLine() as live:
         while True:
-            summary = run.fetch(out, follow, live)
+            summary = run.fetch(out, follow, live, start)
             if not follow or summary["phase"] in (Phase.FINISHED, Phase.PAUSED):
                 break
             if (record := run.status().record).phase == summary["phase"]:  # Or it was resumed.
                 stopped = record
                 break
+    first = provenance.first_step if (provenance := read_provenance(out)) else 0
+    since = f" from step {first} on" if first else ""
     if as_json:
         print_json(summary)
     elif summary["phase"] == Phase.FINISHED:
-        click.echo(f"{sum_up(summary)}\nThe results are in {out}")
+        click.echo(f"{sum_up(summary)}\nThe results{since} are in {out}")
     else:
-        click.echo(f"{out} has {count(summary['steps'], 'step')}. The run is {summary['phase']}.")
+        steps = count(summary["steps"] - first, "step")
+        click.echo(f"{out} has {steps}{since}. The run is {summary['phase']}.")
     if stopped:
         require_finished(stopped)

@@ -17,6 +17,7 @@ from lockstep.errors import LockstepError, RunFailed
 from lockstep.model.manifest import Manifest
 from lockstep.protocol.client import RunStatus
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
+from lockstep.words import span
 
 
 @dataclass(frozen=True)
@@ -97,14 +98,18 @@ def describe(
     )
 
 
-def adopt(output: Output, record: RunRecord, manifest: Manifest | None) -> None:
+def adopt(
+    output: Output, record: RunRecord, manifest: Manifest | None, start: int | None = None
+) -> None:
     """Gives the folder to a run on a shared cluster, unless that would mix or skip results."""
     before, first = output.provenance, record.first_result
     if before and before.local:
         raise LockstepError(f"{output.path} belongs to `lockstep run`: choose another folder")
     if before is None or output.last is None:
-        provenance = describe(output, record.id, record.spec, manifest, first_step=first)
-        versions = (Version(first, record.spec.bundle.hex(), manifest),)
+        if start is None:
+            start = before.first_step if before and before.run == record.id else first
+        provenance = describe(output, record.id, record.spec, manifest, first_step=start)
+        versions = (Version(start, record.spec.bundle.hex(), manifest),)
         return output.claim(msgspec.structs.replace(provenance, versions=versions))
     continues = first > 0 and before.identity == record.spec.identity
     differs = output.last.step == record.published and output.chain != record.chain
@@ -112,6 +117,11 @@ def adopt(output: Output, record: RunRecord, manifest: Manifest | None) -> None:
         raise LockstepError(
             f"{output.path} holds the results of run {before.run}, not of {record.id}: "
             "choose another folder"
+        )
+    if start is not None and not before.first_step <= start <= output.next_step:
+        raise LockstepError(
+            f"{output.path} holds {span(range(before.first_step, output.next_step))}, and a folder "
+            f"has no gaps: choose a new one to start from step {start}"
         )
     if output.next_step < first:
         raise LockstepError(

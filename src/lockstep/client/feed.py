@@ -1,5 +1,6 @@
 """A run's statuses and results, in order, through the loss of any leader or store."""
 
+import math
 import threading
 import time
 from collections import deque
@@ -8,23 +9,30 @@ from typing import Self
 
 import msgspec
 
+from lockstep.client import gaps
 from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
 from lockstep.errors import LockstepError
 from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol import result
 from lockstep.protocol.bulk import ALIVE_EVERY_S, Alive
 from lockstep.protocol.client import RunStatus
-from lockstep.protocol.record import Member
+from lockstep.protocol.record import Member, Phase
 from lockstep.protocol.result import RESULT_FORMAT, Result
 
 TICK_S = 0.1
 _STORE_SILENCE_S = 1.75 * ALIVE_EVERY_S
 _RETRY_S = (0.02, 0.5)
+_SEARCH_AFTER_S = 3.0
+"""For how long no store gives a result before, and between, searches for the next that one has."""
 _BATCH_STEPS_MAX = 256
 _BATCH_BYTES_MAX = 64 << 20
 
 Batch = list[tuple[Result, bytes]]
 """Consecutive results, each with its hash."""
+
+
+class _Behind(Unavailable):
+    """A store has not heard that the step is published, so it may well have the result."""
 
 
 class Feed:
@@ -52,6 +60,8 @@ class Feed:
         self._retry_s = _RETRY_S[0]
         self._strangers: set[str] = set()
         self._last_store: Member | None = None
+        self._gap: gaps.Gap | None = None
+        self._search_at = math.inf
 
     def __enter__(self) -> Self:
         for work in (self._listen, self._read):
@@ -116,7 +126,7 @@ class Feed:
 
     def _read(self) -> None:
         """Tries each store until one gives results, with more patience for the silent ones."""
-        troubles, step = [], self._step
+        troubles, step, behind = [], self._step, False
         stores = sorted(self.status.stores, key=lambda each: each == self._last_store)
         waiting = deque((each, _STORE_SILENCE_S) for each in stores)
         while waiting and step == self._step and not self._closed.is_set():
@@ -128,6 +138,7 @@ class Feed:
                 self._read_from(store, timeout_s)
             except Unavailable as error:
                 troubles.append(str(error))
+                behind |= isinstance(error, _Behind)
             except OSError as error:
                 troubles.append(f"node {store.name}: {error.strerror or error}")
                 if isinstance(error, TimeoutError) and timeout_s == _STORE_SILENCE_S:
@@ -139,9 +150,25 @@ class Feed:
             )
         if step == self._step <= self.status.record.published:
             why = "; ".join(troubles[:4]) or "no node that keeps its results is up"
-            self._store_trouble = f"cannot get the result of step {step} ({why})"
+            self._search(in_flux=behind)
+            self._store_trouble = str(self._gap or f"cannot get the result of step {step} ({why})")
+        else:
+            self._gap, self._search_at = None, math.inf
         self._retry_s = min(self._retry_s * 1.3, _RETRY_S[1]) if step == self._step else _RETRY_S[0]
         self._closed.wait(self._retry_s)
+
+    def _search(self, in_flux: bool) -> None:
+        """Gives up on results that all nodes which ever kept any have twice said that they lack."""
+        status, before, now = self.status, self._gap, time.monotonic()
+        if in_flux or self._leader_trouble or status.record.phase is Phase.RECOVERING:
+            self._gap, self._search_at = None, math.inf
+        elif now < self._search_at:
+            self._search_at = min(self._search_at, now + _SEARCH_AFTER_S)
+        else:
+            self._gap = gap = gaps.find(self._leader.access.credential, status, self._step)
+            self._search_at = time.monotonic() + _SEARCH_AFTER_S
+            if gap and before and not (gap.silent or before.silent):
+                raise LockstepError(str(gap))
 
     def _read_from(self, store: Member, timeout_s: float) -> None:
         with VaultClient(self._leader.access.credential, store, timeout_s) as vault:
@@ -151,7 +178,7 @@ class Feed:
                 if not isinstance(item, Alive):
                     self._accept(store, item)
                 elif self._step <= self.status.record.published:
-                    raise Unavailable(f"node {store.name} is behind the leader")
+                    raise _Behind(f"node {store.name} is behind the leader")
 
     def _accept(self, store: Member, packed: bytes) -> None:
         try:

@@ -11,7 +11,7 @@ from typing import Any
 
 from msgspec import structs
 
-from lockstep.client import access, checkpoint, collect, exports, folder, stores
+from lockstep.client import access, checkpoint, collect, continuing, exports, folder, stores
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import Collector, Observer
 from lockstep.client.feed import TICK_S, Feed
@@ -25,6 +25,7 @@ from lockstep.protocol import client as ask
 from lockstep.protocol.client import ClusterStatus, RunStatus
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
+from lockstep.words import count, span
 
 Place = str | os.PathLike[str]
 
@@ -62,6 +63,7 @@ class Cluster:
         nodes_min: int = 1,
         nodes_max: int = 0,
         checkpoint: Place | None = None,
+        accept_changed_inputs: bool = False,
     ) -> "Run":
         """Returns once the run is queued. It then needs no client.
 
@@ -81,6 +83,8 @@ class Cluster:
         spec = structs.replace(spec, name=name or spec.name)
         if origin:
             _check_continues(spec, origin.head.spec, origin.head.origin.step)
+            if not accept_changed_inputs and spec.bundle != origin.head.spec.bundle:
+                continuing.require_same_inputs(origin.program().manifest, packed.manifest)
         run = self.run(stores.new_run_id(spec.name))
         try:
             run.begin(packed, spec, origin)
@@ -125,10 +129,19 @@ class Run:
         return status
 
     def fetch(
-        self, out: Place, follow: bool = False, observe: Observer = lambda progress: None
+        self,
+        out: Place,
+        follow: bool = False,
+        observe: Observer = lambda progress: None,
+        start: int | None = None,
     ) -> dict[str, Any]:
-        """Adds the steps that the folder lacks, and returns its summary."""
+        """Adds the steps that the folder lacks, and returns its summary.
+
+        A new folder begins at the step `start`, if that is given.
+        """
         status = self.status()
+        if start is not None:
+            _check_start(start, status.record, follow)
         with Output(Path(out)) as output:
             versions = output.provenance.versions if output.provenance else ()
             manifest = versions[-1].manifest if versions else None
@@ -136,7 +149,7 @@ class Run:
                 manifest = None
                 with suppress(Unavailable):
                     manifest = stores.download_bundle(self._leader, self.id).manifest
-            collect.adopt(output, status.record, manifest)
+            collect.adopt(output, status.record, manifest, start)
             collector = Collector(self._leader, status, output)
             collector.collect(follow, observe, stop=lambda: False)
             return collector.summarise()
@@ -150,7 +163,13 @@ class Run:
         """Stops the run at once. What it saved is kept, so it can be resumed."""
         return self._leader.ask(ask.Cancel(self.id))
 
-    def resume(self, program: "Source | None" = None, *, policy: str | None = None) -> RunStatus:
+    def resume(
+        self,
+        program: "Source | None" = None,
+        *,
+        policy: str | None = None,
+        accept_changed_inputs: bool = False,
+    ) -> RunStatus:
         """Queues a stopped run, if you like with a corrected program or one with more steps."""
         if program is None and policy is None:
             return self._leader.ask(ask.Resume(self.id))
@@ -163,6 +182,8 @@ class Run:
             spec = packed.spec(**{name: getattr(spec, name) for name in kept})
             spec = structs.replace(spec, name=old.name)
             _check_continues(spec, old, record.published)
+            if not accept_changed_inputs:
+                self._check_inputs(record, packed)
         return self.restart(packed, spec)
 
     def delete(self) -> None:
@@ -228,6 +249,20 @@ class Run:
             stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
         return self._leader.ask(ask.Resume(self.id, spec))
 
+    def _check_inputs(self, record: RunRecord, packed: Packed) -> None:
+        nothing_saved = record.reach < 0 and record.phase.stopped and record.settled
+        all_free = all(each.may_change for each in packed.manifest.inputs.values())
+        if nothing_saved or all_free or packed.digest == record.spec.bundle:
+            return
+        try:
+            before = stores.download_bundle(self._leader, self.id).manifest
+        except Unavailable as error:
+            raise LockstepError(
+                f"{error}. So its input files cannot be compared with these: "
+                f"to go on regardless, use {continuing.HOW_TO_ACCEPT}"
+            ) from None
+        continuing.require_same_inputs(before, packed.manifest)
+
     def _halt(self) -> RunRecord:
         """Pauses. A run that had been cut short may have saved steps that only its disks know."""
         status, hindered_at = self.pause(), math.inf
@@ -251,6 +286,17 @@ class Run:
         with tempfile.TemporaryDirectory() as logs:
             LogReader(self._leader, self.id, log).save(Path(logs))
             yield Path(logs)
+
+
+def _check_start(start: int, record: RunRecord, follow: bool) -> None:
+    steps = range(record.first_result, record.spec.steps)
+    if start not in steps:
+        raise LockstepError(f"run {record.id} has {span(steps)}, and no step {start}")
+    if start > record.published + 1 and (record.phase.stopped or not follow):
+        raise LockstepError(
+            f"run {record.id} has published {count(record.published + 1, 'step')}, "
+            f"so a folder cannot begin at step {start} yet"
+        )
 
 
 def _check_continues(spec: RunSpec, before: RunSpec, published: int) -> None:

@@ -13,12 +13,13 @@ from lockstep.client.folder import Seal
 from lockstep.errors import LockstepError
 from lockstep.protocol import result
 from lockstep.protocol.result import Result
+from lockstep.words import span
 
 PROBLEMS_MAX = 100
 
 
 class Verdict(Struct, frozen=True):
-    first_step: int
+    first_step: int  # The folder lacks the steps before it, and was made to.
     steps: int  # Lines in results.jsonl.
     steps_planned: int
     problems: list[str]  # The first hundred. Without any, the folder is sound.
@@ -69,11 +70,7 @@ def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
 
 
 def _missing(first: int, end: int) -> str:
-    return (
-        f"step {first} is missing"
-        if end == first + 1
-        else f"steps {first} to {end - 1} are missing"
-    )
+    return f"{span(range(first, end))} {'is' if end == first + 1 else 'are'} missing"
 
 
 def _seals(out: Path) -> Iterator[Seal]:

@@ -29,6 +29,7 @@ def run(
     data: Place | None = None,
     ledger: str | None = None,
     trace: bool = False,
+    accept_changed_inputs: bool = False,
 ) -> "LocalRun":
     """Does what `lockstep run` does, and returns as soon as the run is under way."""
     options = Options(
@@ -40,6 +41,7 @@ def run(
         data=None if data is None else Path(data).absolute(),
         ledger=ledger,
         trace=trace,
+        accept_changed_inputs=accept_changed_inputs,
     )
     return LocalRun(program, Path(out).absolute(), options)
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from lockstep.client import access, collect, data_link, folder, stores
+from lockstep.client import access, collect, continuing, data_link, folder, stores
 from lockstep.client.collect import Collector, Observer, Progress
 from lockstep.client.folder import LocalShape
 from lockstep.client.leader import Leader
@@ -25,6 +25,7 @@ from lockstep.protocol.bulk import LOGS
 from lockstep.protocol.client import Cancel, RunStatus
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase, RunSpec
+from lockstep.words import few
 
 _START_S = 120.0  # Hundreds of nodes can be starting on a few cores.
 _STOP_S = 2.0
@@ -40,6 +41,7 @@ class Options:
     ledger: str | None = None
     slow: Mapping[int, float] = field(default_factory=dict)
     trace: bool = False
+    accept_changed_inputs: bool = False
 
     def shape(self, usable: int) -> LocalShape:
         """Fills the machine. One with a single core can only pretend to have two."""
@@ -74,6 +76,8 @@ def run_local(
     with packing(source) as packed, Output(out) as output:
         if output.last:  # A refusal, or a run that is complete, needs no cluster.
             _check_continues(output, packed())
+            if not options.accept_changed_inputs:
+                continuing.refuse(_changed_inputs(output, packed()))
             if summary := _finished_summary(output, packed()):
                 return summary
         with LocalCluster(
@@ -139,11 +143,19 @@ def _check_continues(output: Output, packed: Packed) -> None:
         problem = f"the results of another program ({before.name})"
     elif output.next_step > spec.steps:
         problem = f"{output.next_step:,} steps, more than this program's {spec.steps:,}"
+    elif output.next_step == spec.steps and (inputs := _changed_inputs(output, packed)):
+        problem = f"all the steps, made with another version of {few(inputs)}"
     elif output.next_step == spec.steps and changed and packed.from_file:
         problem = "all the steps of another version of this program"
     else:
         return
     raise LockstepError(f"{output.path} holds {problem}: choose another output folder")
+
+
+def _changed_inputs(output: Output, packed: Packed) -> list[str]:
+    versions = output.provenance.versions if output.provenance else ()
+    before = versions[-1].manifest if versions else None
+    return continuing.changed_inputs(before, packed.manifest) if before else []
 
 
 def _finished_summary(output: Output, packed: Packed) -> dict[str, Any] | None:
@@ -181,7 +193,8 @@ def _admit(
         old = status.record.spec
         too_far = status.record.saved >= spec.steps
         rewritten = status.record.published >= 0 and old.bundle != spec.bundle
-        if too_far or rewritten or differences(spec, old.partitions, old.identity):
+        changed = _changed_inputs(output, packed) or differences(spec, old.partitions, old.identity)
+        if too_far or rewritten or changed:
             abandoned = Run(leader, status.record.id)  # None of its results is in the folder.
             abandoned.cancel()
             abandoned.delete()

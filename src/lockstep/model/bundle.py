@@ -63,7 +63,9 @@ def pack_file(path: Path) -> bytes:
     if path.suffix.lower() == ".toml":
         for name in set(_APP_PACKAGES).intersection(sys.modules):
             imports.add_module(name)
-    return _pack(program, path, path.read_bytes(), imports, loading.inputs())
+    return _pack(
+        program, path, path.read_bytes(), imports, loading.inputs(), loading.fixed_inputs()
+    )
 
 
 def pack_program(program: Program) -> bytes:
@@ -76,7 +78,8 @@ def pack_program(program: Program) -> bytes:
         pickler.dump(program)
     except Exception as error:
         raise ProgramError(f"the program holds something that cannot travel: {error}") from error
-    return _pack(program, Path.cwd() / _PICKLE_NAME, pickled.getvalue(), pickler.imports, inputs)
+    entry = Path.cwd() / _PICKLE_NAME
+    return _pack(program, entry, pickled.getvalue(), pickler.imports, inputs, loading.script_fixed)
 
 
 @contextmanager
@@ -113,7 +116,12 @@ class _Pickler(pickling.Pickler):
 
 
 def _pack(
-    program: Program, entry: Path, content: bytes, imports: Imports, inputs: dict[str, Path]
+    program: Program,
+    entry: Path,
+    content: bytes,
+    imports: Imports,
+    inputs: dict[str, Path],
+    fixed: set[Path],
 ) -> bytes:
     places = {
         name: Path(os.path.normpath(entry.parent / Path(name).expanduser())) for name in inputs
@@ -136,7 +144,10 @@ def _pack(
         lockstep=installed_version("lockstep") or "",
         packages=imports.packages(),
         modules=sorted(set(imports.files) - {entry.name}),
-        inputs={name: _describe(inputs[name], inside(places[name])) for name in sorted(inputs)},
+        inputs={
+            name: _describe(path, inside(places[name]), path not in fixed)
+            for name, path in sorted(inputs.items())
+        },
         partitions=program.partitions,
         steps=program.steps,
         identity={str(name): str(value) for name, value in sorted(program.identity.items())},
@@ -155,12 +166,12 @@ def _pack(
     return packed.getvalue()
 
 
-def _describe(path: Path, inside: str) -> Input:
+def _describe(path: Path, inside: str, may_change: bool) -> Input:
     digest = xxhash.xxh3_128()
     with path.open("rb") as file:
         while chunk := file.read(1 << 20):
             digest.update(chunk)
-    return Input(inside, path.stat().st_size, digest.hexdigest())
+    return Input(inside, path.stat().st_size, digest.hexdigest(), may_change)
 
 
 def _release(version: str) -> list[str]:

@@ -26,6 +26,7 @@ MODULE_NAME = "lockstep_program"
 class _Origin:
     folder: Path = field(default_factory=Path)
     inputs: dict[str, Path] = field(default_factory=dict)
+    fixed: set[Path] = field(default_factory=set)
 
 
 _origin = _Origin()
@@ -33,18 +34,25 @@ under_way = False
 """Whether a program's file is being loaded."""
 script_inputs: dict[str, Path] = {}
 """The input files of `Program` objects, which a script or notebook names outside any load."""
+script_fixed: set[Path] = set()
+"""Those of them that a resume must not change."""
 
 
-def input_file(path: str | os.PathLike[str]) -> Path:
+def input_file(path: str | os.PathLike[str], *, may_change: bool = False) -> Path:
     """Names a file that travels with the run, and returns where it is on this machine.
 
     Call this while the program loads. A relative path starts at the program's file, or, where a
     script or notebook makes a `Program` object, at the working directory.
+
+    A run refuses to resume with other contents, unless every call for the file says `may_change`.
+    That suits a file which only the analysis reads.
     """
     name = os.fspath(path)
     if under_way:
         if name not in _origin.inputs:
             _origin.inputs[name] = _find(_origin.folder, name)
+        if not may_change:
+            _origin.fixed.add(_origin.inputs[name])
         return _origin.inputs[name]
     if builder.active or context.current is not context.OUTSIDE:
         raise ProgramError(
@@ -55,6 +63,8 @@ def input_file(path: str | os.PathLike[str]) -> Path:
     if (earlier := script_inputs.get(name, found)) != found:
         script_inputs[str(earlier)] = earlier  # An earlier program may still refer to it.
     script_inputs[name] = found
+    if not may_change:
+        script_fixed.add(found)
     return found
 
 
@@ -69,6 +79,11 @@ def _find(folder: Path, name: str) -> Path:
 def inputs() -> dict[str, Path]:
     """Every `input_file` of the last `load`, by the name that the program used."""
     return dict(_origin.inputs)
+
+
+def fixed_inputs() -> set[Path]:
+    """Those of `inputs` that a resume must not change."""
+    return set(_origin.fixed)
 
 
 def load(path: Path, inputs: Mapping[str, Path] | None = None) -> Program:

@@ -9,10 +9,11 @@ BUNDLE_FORMAT = 1
 MANIFEST_NAME = "manifest.json"
 
 
-class Input(Struct, frozen=True):
+class Input(Struct, frozen=True, omit_defaults=True):
     path: str  # Within the bundle.
     bytes: int
     xxh3_128: str
+    may_change: bool = False  # A run resumes with other contents.
 
 
 class Manifest(Struct, frozen=True, kw_only=True):

@@ -51,7 +51,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
             raise lockstep.ProgramError(
                 "the run file has both a cost table and [sim], [analysis] or [piece]; keep one"
             )
-        return Table(lockstep.input_file(name), self.steps)
+        # The identity has what the table says about bytes. Its costs and its length are free.
+        return Table(lockstep.input_file(name, may_change=True), self.steps)
 
     def _schedules(self, cells: int | None) -> Schedules:
         partitions = self.partitions or cells

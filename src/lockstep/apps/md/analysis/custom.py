@@ -32,7 +32,7 @@ class UserFunction:
         if not file:
             raise ProgramError(f'analysis.{key} looks like "file.py:function", not {reference!r}')
         if file not in files:
-            files[file] = runpy.run_path(str(lockstep.input_file(file)))
+            files[file] = runpy.run_path(str(lockstep.input_file(file, may_change=True)))
         function = files[file].get(self.name)
         if not callable(function):
             raise ProgramError(f"analysis.{key}: {file} has no function {self.name!r}")
