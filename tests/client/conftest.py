@@ -4,6 +4,8 @@ import time
 
 import pytest
 
+from tests.signals import heed_signals
+
 
 @pytest.fixture
 def run_file(tmp_path):
@@ -27,7 +29,7 @@ class Command:
     def start(self, *words):
         command = [sys.executable, "-m", "lockstep", *map(str, words)]
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
-        self.started.append(subprocess.Popen(command, **pipes))
+        self.started.append(subprocess.Popen(command, **pipes, preexec_fn=heed_signals))
         return self.started[-1]
 
     def __call__(self, *words, code=0):

@@ -18,6 +18,7 @@ from tests.faults import loads, sandbox
 from tests.faults.lab import Lab, Shape, send
 from tests.faults.trial import Trial
 from tests.launch.rig import alive
+from tests.signals import heed_signals
 from tests.waiting import eventually
 
 FAILING = Path(__file__).parent / "programs" / "failing.py"
@@ -33,7 +34,8 @@ def misbehave(folder, how):
 def start(program, out):
     options = ["--nodes", "3", "--cores", "1", "--virtual-cores", "--out", out]
     command = [*lockstep_command(), "run", *map(str, (program, *options))]
-    return psutil.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+    pipes = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE, "text": True}
+    return psutil.Popen(command, **pipes, preexec_fn=heed_signals)
 
 
 def run(program, out):
