@@ -15,6 +15,7 @@ from lockstep.words import count
 
 _BAR_WIDTH = 16
 _REDRAW_S = 0.1
+_STALL_S = 3.0  # Beyond two steps. The old pace then says nothing of the time left.
 _PLAIN_S = (1.0, 60.0)
 
 
@@ -89,7 +90,9 @@ class LiveLine:
         if len(self._marks) < 3:  # The first mark includes the start.
             return ""
         (first_s, first), (last_s, last) = self._marks[1], self._marks[-1]
-        return duration(steps * (last_s - first_s) / (last - first))
+        step_s = (last_s - first_s) / (last - first)
+        stalled = time.monotonic() - last_s > _STALL_S + 2 * step_s
+        return "" if stalled else duration(steps * step_s)
 
 
 def plain(text: str) -> str:

@@ -3,9 +3,12 @@
 from msgspec import Struct
 
 from lockstep.protocol.deletions import Deletions
+from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Copy, Key, Mark, Member, RunRecord, Term
 from lockstep.protocol.result import Kept, Receipt
 
+LONG_TASK_S = 2.0
+_LATE_FACTOR = 4
 REPORT_EVERY_S = 0.5
 GRANT_VALID_S = 0.5
 """G: a node refuses a grant that comes later than this after the report that it answers."""
@@ -94,6 +97,27 @@ class Disk(Struct, frozen=True):
     volume: str = ""  # The same for nodes that share a file system on one host.
 
 
+class LongTask(Struct, frozen=True, array_like=True):
+    """A task that has run for `LONG_TASK_S` or more, and has not ended."""
+
+    run: str
+    side: Side
+    name: str
+    step: int
+    partition: int | None  # Not known of a task that was shipped here.
+    age_s: float
+    usual_s: float | None  # Not known of the first of its name.
+    cores: int  # Held by all such tasks of its run on the node.
+
+    @property
+    def late(self) -> bool:
+        return self.usual_s is not None and self.age_s > _LATE_FACTOR * self.usual_s
+
+    def rank(self) -> tuple[bool, bool, float]:
+        """The highest is the most worth naming."""
+        return self.late, self.partition is not None, self.age_s
+
+
 class Report(Message, frozen=True):
     nonce: int
     speed: float  # 1 for cores that give their tasks all their time.
@@ -102,6 +126,7 @@ class Report(Message, frozen=True):
     memory_bytes: int = 0  # Held by blocks.
     grants_refused: int = 0
     disk_failing: bool = False  # It cannot keep a record, or list its copies.
+    long_tasks: list[LongTask] = []  # One for each run that has any.
 
 
 class Work(Struct, frozen=True, array_like=True):

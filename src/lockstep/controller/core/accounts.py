@@ -26,6 +26,7 @@ class Accounts:
         self._metered_at: dict[str, float] = {}
         self.open_core_s = open_core_s  # Done in this generation, and not yet accepted.
         self._simulation_s: dict[int, float] = {}
+        self._moved_at: float | None = None
         self._inherited = True  # The generation began under another leader, who counted it.
 
     def cores(self) -> tuple[int, int]:
@@ -38,6 +39,10 @@ class Accounts:
             return None
         return (self.history[-1].published_s - self.history[-1 - span].published_s) / span
 
+    def waited_s(self, now: float) -> float:
+        """Since the last result, the run's admission, or this leader's first news of it."""
+        return 0.0 if self._moved_at is None else now - self._moved_at
+
     def add(self, name: str, amount: float) -> None:
         self._sums[name] += amount  # type: ignore[assignment]  # A Counter adds floats, too.
 
@@ -47,6 +52,7 @@ class Accounts:
         )
         self._sums.clear()
         self.history.clear()
+        self._moved_at = now
 
     def reset(self) -> None:
         self._base = Totals(processors=self._base.processors)
@@ -74,6 +80,8 @@ class Accounts:
         if meter.processor and meter.processor not in (known := self._base.processors):
             processors = tuple(sorted([*known, meter.processor]))
             self._base = structs.replace(self._base, processors=processors)
+        if self._moved_at is None:
+            self._moved_at = now
         new = meter.counters
         old = last.counters if last else new if self._inherited else Counters()
         if new.busy_s < old.busy_s:  # The node has restarted.
@@ -99,6 +107,7 @@ class Accounts:
         latency_s = 0.0 if computed_at is None else now - computed_at
         costs = (self._simulation_s.pop(step, 0.0), analysis_s)
         lag = record.saved - step + 1
+        self._moved_at = now
         self.history.append(
             StepStats(step, self._wall_s(now), latency_s, *costs, *self.cores(), lag)
         )

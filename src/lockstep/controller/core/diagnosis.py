@@ -4,12 +4,14 @@ import itertools
 import statistics
 from dataclasses import dataclass
 
+from lockstep.controller.core import delays
 from lockstep.controller.core.coordinator import Coordinator
 from lockstep.controller.core.roster import NodeState, Roster
 from lockstep.protocol.client import StepStats
 from lockstep.protocol.control import REPORT_EVERY_S
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
 
+_MEASURING = "measuring its first steps"
 _SATURATED = 0.5
 _WELL_USED = 0.8
 _HELD_USEFULLY = 0.6
@@ -46,7 +48,7 @@ def reason(run: Coordinator, roster: Roster, now: float) -> str:
             names = sorted(record.plan.holders.union(record.keepers, record.plan.crew))
             nodes = {name: roster.up[name] for name in names if name in roster.up}
             trouble = _halted(run, roster, nodes, now) or _lost_result(record, roster)
-            return trouble or _bottleneck(run, roster, nodes)
+            return trouble or _delay(run, nodes, now) or _bottleneck(run, roster, nodes)
     return record.error.partition("\n")[0].rstrip(":") or _lost_result(record, roster)
 
 
@@ -74,9 +76,18 @@ def _halted(run: Coordinator, roster: Roster, nodes: dict[str, NodeState], now: 
 
 def _is_overdue(run: Coordinator, now: float) -> bool:
     """A disk can be too full for one run, and still have room for another."""
-    accounts = run.accounts
-    last_s = accounts.history[-1].published_s if accounts.history else 0.0
-    return accounts.totals(now).wall_s - last_s > _QUIET_S + (accounts.step_s() or 0.0)
+    return run.accounts.waited_s(now) > _QUIET_S + (run.accounts.step_s() or 0.0)
+
+
+def _delay(run: Coordinator, nodes: dict[str, NodeState], now: float) -> str:
+    record, accounts = run.record, run.accounts
+    own = delays.long_task(record, accounts, nodes, now)
+    if named := own or delays.held_cores(record, accounts, nodes):
+        return named
+    if not (nodes and delays.is_overdue(accounts, now)):
+        return ""
+    waiting = delays.no_result(record, accounts, _transfers(nodes), now)
+    return waiting if accounts.step_s() else f"{_MEASURING}; {waiting}"
 
 
 def _bottleneck(run: Coordinator, roster: Roster, nodes: dict[str, NodeState]) -> str:
@@ -86,7 +97,7 @@ def _bottleneck(run: Coordinator, roster: Roster, nodes: dict[str, NodeState]) -
         return "publishing its last steps"
     recent = _recent(run)
     if recent is None or not workers:
-        return "measuring its first steps"
+        return _MEASURING
     if slow := _slow_node(workers):
         return slow
     held = sum(run.accounts.busy.get(name, 0.0) for name in workers) / max(

@@ -58,7 +58,8 @@ def _of_node(
     here = [run for run in active if name in run.accounts.splits]
     splits = [run.accounts.splits[name] for run in here]
     simulation = sum(split.simulation for split in splits)
-    busy = sum(run.accounts.busy.get(name, 0.0) for run in here) / (node.cores or 1)
+    held = sum(task.cores for task in report.long_tasks)  # Accounts see a task only as it ends.
+    busy = max(held, sum(run.accounts.busy.get(name, 0.0) for run in here)) / (node.cores or 1)
     lags = [meter.gauges[0].position - meter.gauges[1].position for meter in report.meters]
     return NodeStatus(
         node.member,

@@ -4,7 +4,7 @@ import { draw, drawAll } from "./charts.js";
 import { $, count, duration, html, number, percent, show } from "./dom.js";
 import { Viewer, isCurve } from "./viewer.js";
 
-const LAG_STEPS_MAX = 3, RECENT_STEPS = 8, CURVES_MAX = 12, CURVE_POINTS_MAX = 2000, ARRIVING_STEPS_MAX = 100;
+const LAG_STEPS_MAX = 3, RECENT_STEPS = 8, STALL_S = 3, CURVES_MAX = 12, CURVE_POINTS_MAX = 2000, ARRIVING_STEPS_MAX = 100;
 
 let current = null;
 const viewer = new Viewer(() => showPlots(current));
@@ -35,12 +35,13 @@ function showProgress(run) {
     return [html("span", { class: "dim" }, name), html("div", { class: "bar" }, bar), html("span", { id: name }, done)];
   });
   show($("progress"), ...rows);
-  const { totals } = run, pace = stepSeconds(run.stats), running = run.phase === "running";
+  const { totals } = run, pace = stepSeconds(run.stats);
+  const moving = run.phase === "running" && pace && totals.wall_s - run.stats.at(-1).published_s < STALL_S + 2 * pace;
   const figures = [
     [`${run.saved - run.published} of ${LAG_STEPS_MAX}`, "lag"],
     [totals.core_s ? percent(Math.min(1, totals.useful_core_s / totals.core_s)) : "–", "mean efficiency"],
     [pace ? duration(pace) : "–", "a step"],
-    running && pace ? [duration(pace * (run.steps - run.published - 1)), "left"] : [duration(totals.wall_s), "taken"],
+    moving ? [duration(pace * (run.steps - run.published - 1)), "left"] : [duration(totals.wall_s), "taken"],
     [number(totals.recoveries), "recoveries"],
   ];
   show($("figures"), ...figures.map(([value, name]) => html("div", {}, html("b", {}, value), html("span", {}, name))));
