@@ -1,4 +1,4 @@
-"""A checkpoint: a run's last published step, in a folder that any cluster can go on from.
+"""A checkpoint: one published step of a run, in a folder that any cluster can go on from.
 
     DIR/step-000041/checkpoint.json, bundle.zip, piece-00000 ..., carry-00000 ...
 
@@ -6,33 +6,41 @@ A step's folder appears whole or not at all, and never replaces an earlier one.
 """
 
 import errno
+import fcntl
+import os
 import re
 import shutil
 import tempfile
+import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from lockstep import durable
 from lockstep.client import stores
+from lockstep.client.feed import TICK_S, Feed
 from lockstep.client.leader import Leader
 from lockstep.client.packing import Packed
 from lockstep.errors import LockstepError, check_format
 from lockstep.net.checked_files import read_manifest
 from lockstep.net.credentials import Credential
 from lockstep.net.vault_client import Unavailable, VaultClient
-from lockstep.protocol.client import Origin
+from lockstep.protocol.bulk import Damaged
+from lockstep.protocol.client import Hold, Inspect, Origin
 from lockstep.protocol.graph import add_digests
 from lockstep.protocol.record import Key, Kind, Member, RunRecord, RunSpec
 
 CHECKPOINT_FORMAT = 1
 _HEAD = "checkpoint.json"
 _BUNDLE = "bundle.zip"
+_STEP = re.compile(r"step-(\d+)")
+_DRAFT = ".draft-"
 _STREAMS = 8
 _LOCAL_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
 
@@ -52,22 +60,21 @@ class Checkpoint:
     @classmethod
     def find(cls, folder: Path) -> "Checkpoint":
         """The newest one in a folder, or the folder itself."""
-        numbered = (re.fullmatch(r"step-(\d+)", each.name) for each in folder.glob("step-*"))
-        newest = max(filter(None, numbered), key=lambda name: int(name[1]), default=None)
-        path = folder / newest[0] if newest else folder
+        path = next(iter(saved_in(folder)), folder)
         if not (path / _HEAD).is_file():
-            raise LockstepError(f"{folder} holds no checkpoint")
+            is_one = _STEP.fullmatch(path.name) and path.is_dir()
+            raise Damaged(f"{path} lacks {_HEAD}" if is_one else f"{folder} holds no checkpoint")
         try:
             head = msgspec.json.decode((path / _HEAD).read_bytes(), type=Head)
         except msgspec.DecodeError as error:
-            raise LockstepError(f"{path / _HEAD} is damaged: {error}") from None
+            raise Damaged(f"{path / _HEAD} is damaged: {error}") from None
         check_format(head.format, CHECKPOINT_FORMAT, path)
         return cls(path, head)
 
     def program(self) -> Packed:
         packed = Packed(self.head.spec.name, (self.path / _BUNDLE).read_bytes())
         if packed.digest != self.head.spec.bundle:
-            raise LockstepError(f"{self.path / _BUNDLE} is damaged")
+            raise Damaged(f"{self.path / _BUNDLE} is damaged")
         return packed
 
     def copies(self) -> list[Path]:
@@ -76,51 +83,116 @@ class Checkpoint:
         for kind, partition in _parts(self.head.spec):
             paths.append(path := self.path / _name(kind, partition))
             if not path.is_file():
-                raise LockstepError(f"the checkpoint lacks {path}")
+                raise Damaged(f"the checkpoint lacks {path}")
             with path.open("rb") as file:
                 copy = read_manifest(file).copy
             key = copy.key
             if (key.kind, key.partition, key.step) != (kind, partition, self.head.origin.step):
-                raise LockstepError(f"{path} does not belong to this checkpoint")
+                raise Damaged(f"{path} does not belong to this checkpoint")
             if kind is Kind.PIECE:
                 digests.append(copy.digest)
         if add_digests(*digests) != self.head.origin.digest:
-            raise LockstepError(f"the pieces in {self.path} are not those of its step")
+            raise Damaged(f"the pieces in {self.path} are not those of its step")
         return paths
 
 
+def saved_in(folder: Path) -> list[Path]:
+    """Its checkpoints, newest first."""
+    names = filter(None, (_STEP.fullmatch(each.name) for each in folder.glob("step-*")))
+    return [folder / name[0] for name in sorted(names, key=lambda name: -int(name[1]))]
+
+
+def keep_newest(folder: Path, number: int) -> None:
+    with _writing(folder):
+        for path in saved_in(folder)[number:]:
+            shutil.rmtree(path.rename(folder / f"{_DRAFT}{path.name}"))
+
+
+Ready = Callable[[int], None]
+"""Is given the step, just before its checkpoint appears."""
+
+
 def write(leader: Leader, record: RunRecord, folder: Path, ready: Callable[[], None]) -> Checkpoint:
-    """Takes the whole record of a stopped run. `ready` runs just before the checkpoint appears."""
+    """Takes the whole record of a stopped run."""
     step = record.published
     digest = next(each.digest for each in record.live if each.step == step)
-    head = Head(run=record.id, spec=record.spec, origin=Origin(step, digest, record.chain))
-    target = folder / f"step-{step:06d}"
-    folder.mkdir(parents=True, exist_ok=True)
-    if any(folder.glob("step-*")):
-        newest = Checkpoint.find(folder)
-        if newest.head.origin == head.origin:
-            ready()
-            return newest
-        if newest.head.origin.step >= step or newest.head.spec.identity != head.spec.identity:
-            raise LockstepError(f"{newest.path} is from another run: choose another folder")
-    prefix = f".draft-{record.id}-"
-    for abandoned in folder.glob(f"{prefix}*"):  # By a checkpoint that was killed.
-        shutil.rmtree(abandoned, ignore_errors=True)
-    draft = Path(tempfile.mkdtemp(prefix=prefix, dir=folder))
+    return _write(leader, record, Origin(step, digest, record.chain), folder, lambda _: ready())
+
+
+def write_running(leader: Leader, run: str, folder: Path, ready: Ready) -> Checkpoint:
+    """Copies the last saved step, which the nodes hold while the run goes on."""
+    held = leader.ask(Hold(run)).record.held
     try:
-        shutil.copymode(folder, draft)
-        durable.write_file(draft / _BUNDLE, stores.download_bundle(leader, record.id).data)
-        _download(leader, record, draft)
-        Checkpoint(draft, head).copies()
-        durable.write_file(draft / _HEAD, msgspec.json.format(msgspec.json.encode(head)))
-        durable.sync(draft)
-        ready()
-        draft.rename(target)
+        status = leader.ask(Inspect(run))
+        plan = status.record.plan  # A later one may no longer say who has that step.
+        if held is None or held.step < status.record.first_result:
+            raise LockstepError(f"run {run} has not saved a step yet")
+        while status.record.published < held.step:  # Its carried state comes with its result.
+            if status.record.phase.stopped:
+                raise LockstepError(f"run {run} stopped before step {held.step} was published")
+            time.sleep(TICK_S)
+            status = next(leader.watch(run))
+        with Feed(leader, status, held.step, None) as feed:
+            _, chain = next(filter(None, feed.batches(follow=False)))[0]
+        record = structs.replace(status.record, live=(held,), plan=plan)
+        return _write(leader, record, Origin(held.step, held.digest, chain), folder, ready)
     finally:
-        shutil.rmtree(draft, ignore_errors=True)
-    durable.sync(folder)
-    durable.sync(folder.absolute().parent)
+        with suppress(LockstepError):  # The next hold replaces this one anyway.
+            leader.call(Hold(run, holding=False))
+
+
+def _write(
+    leader: Leader, record: RunRecord, origin: Origin, folder: Path, ready: Ready
+) -> Checkpoint:
+    head = Head(run=record.id, spec=record.spec, origin=origin)
+    target = folder / f"step-{origin.step:06d}"
+    with _writing(folder):
+        if saved_in(folder):
+            newest = Checkpoint.find(folder)
+            later = newest.head.origin.step >= origin.step
+            overtaken = newest.head.run == record.id and newest.head.origin.step > origin.step
+            if newest.head.origin == origin or overtaken:
+                ready(newest.head.origin.step)
+                return newest
+            if later or newest.head.spec.identity != head.spec.identity:
+                raise LockstepError(f"{newest.path} is from another run: choose another folder")
+        draft = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=folder))
+        try:
+            shutil.copymode(folder, draft)
+            durable.write_file(draft / _BUNDLE, stores.download_bundle(leader, record.id).data)
+            _download(leader, record, origin.step, draft)
+            Checkpoint(draft, head).copies()
+            durable.write_file(draft / _HEAD, msgspec.json.format(msgspec.json.encode(head)))
+            durable.sync(draft)
+            ready(origin.step)
+            draft.rename(target)
+        finally:
+            shutil.rmtree(draft, ignore_errors=True)
+        durable.sync(folder)
+        durable.sync(folder.absolute().parent)
     return Checkpoint(target, head)
+
+
+@contextmanager
+def _writing(folder: Path) -> Iterator[None]:
+    """Waits for any other writer. So a draft that is left is that of one who was killed."""
+    folder.mkdir(parents=True, exist_ok=True)
+    path = folder / ".lock"
+    while True:
+        with path.open("ab") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            try:
+                if not os.path.samestat(os.fstat(lock.fileno()), path.stat()):
+                    continue
+            except FileNotFoundError:
+                continue  # The writer before has removed it.
+            try:
+                for abandoned in folder.glob(f"{_DRAFT}*"):
+                    shutil.rmtree(abandoned, ignore_errors=True)
+                yield
+                return
+            finally:
+                path.unlink()
 
 
 def _parts(spec: RunSpec) -> Iterable[tuple[Kind, int]]:
@@ -131,10 +203,10 @@ def _name(kind: Kind, partition: int) -> str:
     return f"{kind.name.lower()}-{partition:05d}"
 
 
-def _download(leader: Leader, record: RunRecord, draft: Path) -> None:
+def _download(leader: Leader, record: RunRecord, step: int, draft: Path) -> None:
     """Asks each copy's planned holders first. After a recovery, any node may have it."""
     members = {n.member.name: n.member for n in leader.survey().nodes if n.member.host}
-    step, credential = record.published, leader.access.credential
+    credential = leader.access.credential
     wanted = {record.key(kind, step, partition) for kind, partition in _parts(record.spec)}
     for choice in range(2 if record.plan.layouts else 0):
         shares = defaultdict(list)

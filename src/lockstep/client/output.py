@@ -113,6 +113,9 @@ class Output:
         moved = aside.finish(self.path)
         self._find_cursor()
         self.table = Table(self.path)
+        versions = tuple(each for each in self.provenance.versions if each.from_step < step)
+        if versions:
+            self.claim(msgspec.structs.replace(self.provenance, versions=versions))
         return moved
 
     def hash_at(self, step: int) -> bytes | None:

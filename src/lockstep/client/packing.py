@@ -73,7 +73,9 @@ def differences(spec: RunSpec, partitions: int, identity: Mapping[str, str]) -> 
     return few(changed, 5)
 
 
-def pack(source: Source) -> Packed:
+def pack(source: "Source | Packed") -> Packed:
+    if isinstance(source, Packed):
+        return source
     with packing(source) as wait:
         return wait()
 
