@@ -7,6 +7,7 @@ In reading order:
     Submitting                 packing, stores
     A result's way to disk     feed, collect, output, folder
     What is written beside it  table, meter, timeline, data_link
+    Kept snapshots             kept, snapshots
     Using a folder             verify, movie
     Other things to fetch      checkpoint, logs, exports
     Without a cluster          inline

@@ -1,14 +1,16 @@
 """Brings a run's results from the cluster into an output folder."""
 
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
 import msgspec
 
 from lockstep.client import folder
-from lockstep.client.feed import Feed
+from lockstep.client.feed import Batch, Feed
 from lockstep.client.folder import Provenance, Version
+from lockstep.client.kept import Downloader, Stopped
 from lockstep.client.leader import Leader
 from lockstep.client.meter import Meter
 from lockstep.client.output import Output
@@ -42,15 +44,29 @@ class Collector:
         access_path = self._leader.access.credential.path.resolve()
         replace_file(output.path / folder.ACCESS_PATH, bytes(access_path))
         meter.heard(self.status)
-        with Feed(self._leader, self.status, output.next_step, output.chain, meter.heard) as feed:
+        feed = Feed(self._leader, self.status, output.next_step, output.chain, meter.heard)
+
+        def go_on(trouble: str) -> bool:
+            self.status = feed.status
+            observe(Progress(self.status, output.next_step, trouble or feed.trouble))
+            return not stop()
+
+        downloader = Downloader(self._leader, output.path, go_on)
+        with feed, suppress(Stopped):
             for batch in feed.batches(follow):
-                if batch:
-                    output.append(batch)
-                meter.saw(each.step for each, _ in batch)
-                self.status = feed.status
-                observe(Progress(self.status, output.next_step, feed.trouble))
-                if stop():
+                record, start = feed.status.record, 0
+                for index in downloader.kept_among(record, [each.step for each, _ in batch]):
+                    self._append(batch[start:index])
+                    downloader.download(record.id, batch[index][0], follow)
+                    start = index
+                self._append(batch[start:])
+                if not go_on(""):
                     return
+
+    def _append(self, batch: Batch) -> None:
+        if batch:
+            self._output.append(batch)
+        self._meter.saw(each.step for each, _ in batch)
 
     def summarise(self, cores: float | None = None, **more: object) -> dict[str, Any]:
         """Writes summary.json and the timeline, unless they already describe this very state."""

@@ -24,7 +24,8 @@ VALUES = "values.csv"
 SUMMARY = "summary.json"
 TIMELINE = "timeline.png"
 PROVENANCE = "run.json"
-FILE_FOLDERS = ("frames", "files")
+SNAPSHOTS = "snapshots"
+FILE_FOLDERS = ("frames", "files", SNAPSHOTS)
 
 HIDDEN = ".lockstep"
 SEALS = f"{HIDDEN}/seals.jsonl"

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from lockstep.client import folder
+from lockstep.client import folder, snapshots
 from lockstep.client.folder import Seal
 from lockstep.errors import LockstepError
 from lockstep.protocol import result
@@ -41,7 +41,7 @@ def verify(path: str | os.PathLike[str]) -> Verdict:
 
 
 def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
-    seals = _seals(out)
+    seals, kept = _seals(out), set(snapshots.kept_steps(out))
     before: Seal | None = None
     seal: Seal | None = None
     for number, line in enumerate(folder.whole_lines(out / folder.RESULTS), 1):
@@ -65,6 +65,8 @@ def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
         if seal.previous != (previous if step else ""):
             yield f"step {step} does not follow from the step before it"
         yield from _damage(out, line, seal)
+        if step in kept:
+            yield from _snapshot_damage(out, seal)
     if promised > expected:
         yield _missing(expected, promised)
 
@@ -81,6 +83,18 @@ def _seals(out: Path) -> Iterator[Seal]:
         except ValueError:
             continue  # Its step is reported as having none.
         yield seal
+
+
+def _snapshot_damage(out: Path, seal: Seal) -> Iterator[str]:
+    """People delete snapshots to make room, so only those that are there are checked."""
+    try:
+        snapshot = snapshots.read_snapshot(out, seal.step)
+        snapshot.check()
+    except LockstepError as error:
+        yield str(error)
+    else:
+        if snapshot.digest != seal.snapshot:
+            yield f"{snapshot.path} is not the snapshot that step {seal.step} was analysed from"
 
 
 def _damage(out: Path, line: bytes, seal: Seal) -> Iterator[str]:

@@ -85,6 +85,8 @@ class Program:
     """What defines the trajectory, such as inputs and seeds. A resume must not change it."""
     snapshot_bytes: int = 0
     """The largest snapshot expected, over all partitions. A run that cannot fit is refused."""
+    keep_every: int = 0
+    """Keeps the snapshots of step 0 and of every multiple of this. 0 keeps none."""
     sleeping: bool = False
     """Its tasks spend their time in `lockstep.sleep`, so virtual cores can share a process."""
 
@@ -95,10 +97,13 @@ class Program:
                 raise ProgramError(f"{name} must be a function, not {function!r}")
             if isinstance(function, Task) and name in ("start", "simulate", "analyse"):
                 raise ProgramError(f"{name} declares tasks and is not one: remove @lockstep.task")
-        for name, limit in (("partitions", PARTITIONS_MAX), ("steps", 2**40)):
+        ranges = ("partitions", 1, PARTITIONS_MAX), ("steps", 1, 2**40), ("keep_every", 0, 2**40)
+        for name, least, limit in ranges:
             value = getattr(self, name)
-            if not isinstance(value, Integral) or not 1 <= int(value) <= limit:
-                raise ProgramError(f"{name} must be an integer from 1 to {limit:,}, not {value!r}")
+            if not isinstance(value, Integral) or not least <= int(value) <= limit:
+                raise ProgramError(
+                    f"{name} must be an integer from {least} to {limit:,}, not {value!r}"
+                )
             object.__setattr__(self, name, int(value))
 
     def neighbours_of(self, partition: int) -> list[int]:
