@@ -16,6 +16,7 @@ _SATURATED = 0.5
 _WELL_USED = 0.8
 _HELD_USEFULLY = 0.6
 _SLOW = 0.7
+_IN_TASKS = 0.5  # Unless its tasks, end to end, fill this much of a step, they are not the cause.
 _HOT = 2.0
 _LOPSIDED = 0.6
 _SHORT_STEP_S = 0.03
@@ -28,6 +29,7 @@ class _Recent:
     """The last few published steps. Whole steps hide the phases within each."""
 
     step_s: float
+    work_s: float  # Core-seconds in a step's tasks.
     used: float  # Of the cores that it was granted.
     analysis: float  # Its part of the work.
     unpublished: float  # Computed steps that waited to be published, by Little's law.
@@ -98,7 +100,7 @@ def _bottleneck(run: Coordinator, roster: Roster, nodes: dict[str, NodeState]) -
     recent = _recent(run)
     if recent is None or not workers:
         return _MEASURING
-    if slow := _slow_node(workers):
+    if slow := _slow_node(workers, recent):
         return slow
     held = sum(run.accounts.busy.get(name, 0.0) for name in workers) / max(
         1, sum(run.accounts.cores())
@@ -132,15 +134,20 @@ def _recent(run: Coordinator) -> _Recent | None:
     cores = statistics.fmean(each.simulation_cores + each.analysis_cores for each in window)
     return _Recent(
         span_s / len(window),
+        work_s / len(window),
         min(1.0, work_s / (cores * span_s or 1)),
         analysis_s / (work_s or 1),
         sum(each.latency_s for each in window) / span_s,
     )
 
 
-def _slow_node(workers: dict[str, NodeState]) -> str:
+def _slow_node(workers: dict[str, NodeState], recent: _Recent) -> str:
     typical = statistics.median_high(node.report.speed for node in workers.values())
     name = min(workers, key=lambda each: workers[each].report.speed)
+    # Near-empty tasks lose their cores to the node's own agent, and that costs the run nothing.
+    longest_s = recent.work_s / workers[name].report.speed
+    if recent.step_s < _SHORT_STEP_S or longest_s < _IN_TASKS * recent.step_s:
+        return ""
     if (speed := workers[name].report.speed / typical) < _SLOW:
         return f"slow node: {name} runs at {speed:.0%} of the others' speed"
     return f"slow nodes: tasks get only {typical:.0%} of their cores' time" * (typical < _SLOW)
@@ -168,6 +175,11 @@ def _idleness(run: Coordinator, nodes: dict[str, NodeState], recent: _Recent) ->
     )
     if recent.unpublished > LAG_STEPS_MAX - 0.5:
         return _transfers(nodes) or f"analysis-bound: the simulation waits at the lag limit; {hint}"
+    if recent.work_s < _IN_TASKS * recent.step_s:
+        return _transfers(nodes) or (
+            f"overhead-bound: a step takes {recent.step_s * 1000:,.0f} ms, "
+            f"and all its tasks only {recent.work_s * 1000:,.0f} ms"
+        )
     return hint if policy.lends else f"simulation-bound; {hint}"
 
 
