@@ -20,6 +20,7 @@ class Disk:
     records: dict = field(default_factory=dict)
     files: dict = field(default_factory=dict)  # Pieces and carried state, by key.
     results: dict = field(default_factory=dict)
+    drains: dict = field(default_factory=dict)
     bundles: set = field(default_factory=set)
     unreadable: bool = False  # It has files so ruined that nothing says what they held.
 

@@ -50,7 +50,8 @@ class Vault(Process):
 
     def opened(self):
         disk = self.disk
-        return messages.Opened(0, disk.term, list(disk.records.values()), self._told)
+        records = list(disk.records.values())
+        return messages.Opened(0, disk.term, records, self._told, drains=disk.drains)
 
     def ask(self, request):
         match request:
@@ -70,6 +71,9 @@ class Vault(Process):
                 self._answer(request, _DAMAGED if self._host.drive.failing else Done())
             case messages.KeepTerm():
                 self.spawn(self._keep_term(request))
+            case messages.KeepDrains(drains):
+                self.disk.drains = drains
+                self._answer(request, Done())
             case _:
                 self._answer(request, Done())
 

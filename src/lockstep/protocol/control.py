@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from lockstep.protocol.deletions import Deletions
+from lockstep.protocol.drains import Drains
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Copy, Key, Mark, Member, RunRecord, Term
 from lockstep.protocol.result import Kept, Receipt
@@ -38,6 +39,7 @@ class Hello(Message, frozen=True):
     marks: dict[str, Mark]  # Of every record on its disk.
     revoked: list[str] = []  # So that a lost ledger lets nobody back in.
     deletions: Deletions = Deletions()  # And revives no run.
+    drains: Drains = {}
 
 
 class Outranked(Message, frozen=True):
@@ -47,7 +49,7 @@ class Outranked(Message, frozen=True):
 
 
 class Recalled(Message, frozen=True):
-    """A record that is ahead of the leader's."""
+    """A record that is ahead of the leader's, or belongs to another history."""
 
     record: RunRecord
 
@@ -188,6 +190,7 @@ class Duplicated(Message, frozen=True):
     generation: int
     complete: bool
     through: int = -1  # The holder has all its pieces up to this step.
+    unreachable: str = ""  # The node that a copy could not be sent to.
 
 
 class Reached(Message, frozen=True):
@@ -263,10 +266,14 @@ class Revoked(Command, frozen=True):
     serials: list[str]
 
 
+class Drained(Command, frozen=True):
+    drains: Drains
+
+
 class Forget(Command, frozen=True):
     """The node removes these runs, and then their tombstones too."""
 
     deletions: Deletions
 
 
-ToNode = Leading | Grant | Order | Recall | Duplicate | Probe | Revoked | Forget
+ToNode = Leading | Grant | Order | Recall | Duplicate | Probe | Revoked | Drained | Forget

@@ -26,6 +26,7 @@ class Term(Struct, frozen=True):
     ledger: str = ""  # The ledger's random id. Another one means that the ledger was lost.
     epoch: int = 0
     holder: str = ""  # Random, so that a restored ledger cannot repeat a term.
+    rebuilt_in: int = 0  # The last epoch that began because a node knew of a forgotten one.
 
 
 class Member(Struct, frozen=True, array_like=True, gc=False):
@@ -169,6 +170,14 @@ class Homes(Struct, frozen=True, dict=True):
         return tuple(dict.fromkeys(name for pair in self.pairs for name in pair))
 
 
+class Extent(Struct, frozen=True, array_like=True):
+    """The last snapshot and the last result of an attempt that the run knows of, or -1."""
+
+    generation: int
+    saved: int
+    published: int
+
+
 class Plan(Struct, frozen=True, dict=True):
     """The large part of a record. It travels only when its serial changes."""
 
@@ -179,6 +188,7 @@ class Plan(Struct, frozen=True, dict=True):
     restores: tuple[Restore, ...] = ()
     away: tuple[str, ...] = ()  # Faults took them from the crew, and their seats are kept.
     homes: Homes = Homes()
+    past: tuple[Extent, ...] = ()  # The attempts that have ended. See `protocol.lineage`.
 
     @functools.cached_property
     def member(self) -> dict[str, Member]:
@@ -265,6 +275,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     revision: int = 0
     generation: int = 0  # Every recovery raises it.
     attempt: int = 0  # The last generation that got to run.
+    confirmed_in: int = 0  # The last epoch whose leader knew this to be the latest record, or -1.
     saved: int = -1
     published: int = -1
     released: int = -1  # Snapshots up to this step may be deleted.
@@ -273,6 +284,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     # a recovery found one copy of them, and they count as saved once they have two.
     live: tuple[SavedStep, ...] = ()
     saving: bool = True  # New steps may get second copies. Not before the old ones have theirs.
+    quiescent: bool = False  # The attempt had stopped with no step under way, before a resume.
     supersedes: int = -1  # No earlier attempt got beyond this step, whatever a ledger forgot.
     restarts: dict[str, int] = {}  # By node: its process saw no generation before this one.
     chain: bytes = b""  # The hash of the last published result.
@@ -282,6 +294,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     fallback: Fallback | None = None  # Kept until a second machine has what came after it.
     held: SavedStep | None = None  # A client is copying this step to a checkpoint.
     pledged: dict[int, bytes] = {}  # By step: the hashes of the results that came after it.
+    replaced: tuple[tuple[int, bytes], ...] = ()  # The step and hash of each result given up.
+    rivals: tuple[int, ...] = ()  # The attempts of another history, if one has turned up.
     keeping: tuple[tuple[int, int], ...] = ()  # From which step on each `keep_every` has held.
     keepers: tuple[str, ...] = ()  # The nodes that keep the latest results, and the program.
     archives: tuple[str, ...] = ()  # Every node that ever did.
@@ -319,7 +333,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     def settled(self) -> bool:
         """For a stopped run: whether no step beyond `reach` can be on two machines."""
         drained = self.published >= self.last_step and not self.error
-        return drained or not (self.attempt and self.saving)
+        return drained or self.quiescent or not (self.attempt and self.saving)
 
     @property
     def degraded(self) -> bool:

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from lockstep.protocol.control import Disk, Fatal
 from lockstep.protocol.deletions import Deletions
+from lockstep.protocol.drains import Drains
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Copy, Key, Member, RunRecord, Term
 from lockstep.protocol.result import Kept
@@ -104,8 +105,15 @@ class KeepDeletions(Message):
     deletions: Deletions
 
 
+class KeepDrains(Message):
+    """Done once they are on disk."""
+
+    drains: Drains
+
+
 Request = (
     KeepTerm
+    | KeepDrains
     | KeepRecord
     | KeepDeletions
     | Write
@@ -173,6 +181,7 @@ class Opened(Message):
     disk: Disk
     revoked: list[str] = []
     deletions: Deletions = Deletions()  # None of `records` is among them.
+    drains: Drains = {}
 
 
 class Arrived(Message):

@@ -1,4 +1,4 @@
-"""A node's data folder: its lock, its term, the revoked credentials and its runs."""
+"""A node's data folder: its lock, its term, the cluster's settings and its runs."""
 
 import fcntl
 import os
@@ -11,6 +11,7 @@ from pathlib import Path
 from lockstep import durable
 from lockstep.errors import LockstepError
 from lockstep.protocol.bulk import RUN_ID
+from lockstep.protocol.drains import Drains
 from lockstep.protocol.record import Term
 from lockstep.vault.files import Register, is_full, make_folder
 from lockstep.vault.run import Run
@@ -34,6 +35,7 @@ class DataFolder:
         self.space = Space(root)
         self.term: Register[Term] = Register(root / "term", Term)
         self.revoked: Register[frozenset[str]] = Register(root / "revoked", frozenset[str])
+        self.drains: Register[Drains] = Register(root / "drains", Drains)
         self._runs: dict[str, Run] = {}
         self._added = threading.Condition()
         for path in (*(root / "records").iterdir(), *(root / "runs").iterdir()):

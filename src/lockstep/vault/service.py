@@ -85,7 +85,8 @@ class Service:
         records = [run.kept for run in disk.runs() if run.kept]
         state = self._state()
         term = disk.term.load() or Term()
-        self._tell(messages.Opened(self._server.port, term, records, state, sorted(self._revoked)))
+        opened = messages.Opened(self._server.port, term, records, state, sorted(self._revoked))
+        self._tell(structs.replace(opened, drains=disk.drains.load() or {}))
         spawn(self._outbox.serve)
         spawn(self._server.serve)
         spawn(self._watch, state)
@@ -123,6 +124,9 @@ class Service:
                 self._logging.put((lambda: _append(run(name), log_name, data), respond))
             case messages.KeepTerm(term):
                 save = functools.partial(self._disk.term.save, term, twice=True)
+                self._registering.put((lambda: self._register(save), respond))
+            case messages.KeepDrains(drains):
+                save = functools.partial(self._disk.drains.save, drains, twice=True)
                 self._registering.put((lambda: self._register(save), respond))
             case messages.Revoke(serials):
                 # A union, since a ledger that was lost comes back with an empty list.

@@ -13,7 +13,7 @@ from lockstep.node.core.precedence import arrange
 from lockstep.node.core.retries import Retries
 from lockstep.node.core.run import Run
 from lockstep.node.core.table import CoreTable
-from lockstep.protocol import control, vault
+from lockstep.protocol import control, drains, lineage, vault
 from lockstep.protocol.control import REPORT_EVERY_S, Counters, Gauge, Meter
 from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage
@@ -33,6 +33,7 @@ class Node:
         self._hardware = hardware
         self._disk = opened.disk
         self._revoked = set(opened.revoked)
+        self._drains = opened.drains
         self._out: list[Effect] = []
         self._live: list[Run] = []
         self._speedometer = Speedometer()
@@ -194,9 +195,8 @@ class Node:
         hardware = self._hardware
         marks = {name: run.record.mark for name, run in self.runs.items()}
         sizes = (len(hardware.cpus), hardware.memory_bytes, self._disk.free_bytes)
-        self._tell_leader(
-            control.Hello(self.me, hardware.version, *sizes, marks, sorted(self._revoked))
-        )
+        hello = control.Hello(self.me, hardware.version, *sizes, marks, sorted(self._revoked))
+        self._tell_leader(structs.replace(hello, drains=self._drains))
         for run in self._live:
             run.repeat_news(now)
         self._report_at = 0.0
@@ -216,13 +216,17 @@ class Node:
                 self.runs[run].duplicate(command)
             case control.Probe(peer=peer):
                 self._out.append(ProbePeer(peer))
+            case control.Drained():
+                if (merged := drains.merge(self._drains, command.drains)) != self._drains:
+                    self._drains = merged
+                    self._out.append(AskVault(vault.KeepDrains(merged)))
             case control.Revoked(serials=serials):
                 self._revoked.update(serials)
                 self._out.append(AskVault(vault.Revoke(serials)))
 
     def _take(self, record: RunRecord, now: float) -> None:
         run = self.runs.get(record.id) or self._add_run(record)
-        if record.mark < run.record.mark:
+        if record.mark < run.record.mark or lineage.contradictions(record, run.record):
             self._tell_leader(control.Recalled(run.record))
             return
         if record.phase is not run.record.phase:

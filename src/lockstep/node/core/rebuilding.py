@@ -6,7 +6,7 @@ from collections.abc import Container
 from lockstep.node.core.effects import AskVault, Effect
 from lockstep.protocol.control import Duplicate, Duplicated
 from lockstep.protocol.record import Key, Kind, RunRecord
-from lockstep.protocol.vault import Failed, Reply, Send
+from lockstep.protocol.vault import Cause, Failed, Reply, Request, Send
 
 
 class Rebuild:
@@ -54,12 +54,16 @@ class Duplication:
         self._under_way = 0
         self._send_next()
 
-    def answered(self, reply: Reply) -> Duplicated | None:
+    def answered(self, request: Request, reply: Reply) -> Duplicated | None:
         """Returns the answer to the order, once there is one."""
         self._under_way -= 1
-        failed = isinstance(reply, Failed)
-        if failed or not (self._under_way or self._steps):
-            return Duplicated(self._order.run, self._order.generation, not failed)
+        run, generation = self._order.run, self._order.generation
+        if isinstance(reply, Failed):
+            away = reply.cause is Cause.UNREACHABLE
+            peer = request.target.name if isinstance(request, Send) and away else ""
+            return Duplicated(run, generation, False, unreachable=peer)
+        if not (self._under_way or self._steps):
+            return Duplicated(run, generation, True)
         if not self._under_way:
             self._send_next()
         return None

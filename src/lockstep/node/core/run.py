@@ -139,7 +139,7 @@ class Run:
         generation = (request.key if isinstance(request, vault.Write) else request).generation
         if generation != self.record.generation:
             return
-        if self._duplication and (outcome := self._duplication.answered(reply)):
+        if self._duplication and (outcome := self._duplication.answered(request, reply)):
             self._duplication = None
             self._tell_leader(outcome)
         if not self.attempt:

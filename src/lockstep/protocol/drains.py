@@ -1,0 +1,28 @@
+"""Which nodes an administrator has taken out of service. The ledger and every node keep it."""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+
+class Service(IntEnum):
+    IN_SERVICE = 0
+    DRAINING = 1
+    GIVEN_UP = 2  # It was drained while it was silent, so no run waits for what it may hold.
+
+
+class Decision(Struct, frozen=True, array_like=True, order=True):
+    """A later one has a higher epoch, or the same epoch and a higher revision of the settings."""
+
+    epoch: int
+    revision: int
+    service: Service
+
+
+Drains = dict[str, Decision]
+"""By node."""
+
+
+def merge(ours: Drains, theirs: Drains) -> Drains:
+    """The later decision about each node."""
+    return ours | {name: max(each, ours.get(name, each)) for name, each in theirs.items()}
