@@ -6,7 +6,7 @@ from msgspec import msgpack, structs
 from lockstep.controller.core.coordinator import RUNS_PREFIX
 from lockstep.errors import LockstepError
 from lockstep.protocol import client
-from lockstep.protocol.record import Phase
+from lockstep.protocol.record import RECORD_FORMAT, Phase
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
 from tests.simulation.users import Client
@@ -136,9 +136,9 @@ def test_a_record_of_the_first_format_goes_on_and_a_newer_one_is_refused():
 
     story = Story().reach(3)
     restart_with(1)
-    assert story.record.format == 2
-    with pytest.raises(LockstepError, match="has format 3"):
-        restart_with(3)
+    assert story.record.format == RECORD_FORMAT
+    with pytest.raises(LockstepError, match=f"has format {RECORD_FORMAT + 1}"):
+        restart_with(RECORD_FORMAT + 1)
 
 
 def test_revocations_come_back_from_the_nodes():

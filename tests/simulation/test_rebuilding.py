@@ -4,7 +4,6 @@ import dataclasses
 
 import pytest
 
-from lockstep.controller.core.inquiry import SECOND_OPINION_S
 from lockstep.protocol import client
 from lockstep.protocol.control import Broken
 from lockstep.protocol.record import Kind, Phase
@@ -47,6 +46,10 @@ def test_the_only_copy_of_an_adopted_step_is_lost_and_the_run_falls_back(loss):
     story.begin(loss, 1, first)
     story.wait(15)
     assert story.reason.startswith("waiting for")
+    if loss is faults.destroy_machine:  # Its partner has restarted, and so is no witness.
+        story.wait(100)
+        assert story.reason.startswith(f"waiting for {first.name}")
+        story.spawn(story.request(client.Drain(first.name)))
     story.finish()
 
 
@@ -235,7 +238,7 @@ def test_files_that_were_ruined_before_a_process_began_do_not_discredit_it():
     witness.drive.room = Urgency.LATER
     began_at = story.clock.now
     story.recover()
-    assert story.clock.now - began_at < SECOND_OPINION_S
+    assert story.clock.now - began_at < 5
     story.reach(29)
 
 

@@ -10,7 +10,6 @@ import pytest
 from msgspec import structs
 
 from lockstep.controller.core.election import LEASE_S
-from lockstep.controller.core.inquiry import SECOND_OPINION_S
 from lockstep.errors import LockstepError
 from lockstep.node import cpus
 from lockstep.node.core.follower import Follower
@@ -241,7 +240,7 @@ def test_rule_12_an_adopted_step_that_a_lone_machine_has_not_published_is_not_wa
     saved = story.record.saved
     for host in story.hosts:
         if host is not alone:
-            story.begin(faults.lose_power, 4, host)
+            story.begin(faults.cut_from_all, 4, host, "both")
     partner.drive.room = Urgency.LATER
     story.run_until(lambda: story.record.degraded)
     assert story.record.live[-1].step == saved + 1
@@ -283,7 +282,7 @@ def test_rule_14_a_step_that_provably_had_one_copy_is_not_adopted():
 
 
 @pytest.mark.parametrize("silent_s", [12, 1000])
-def test_rule_14_a_restarted_holder_is_believed_only_after_a_wait_for_the_other(silent_s):
+def test_rule_14_a_restarted_holder_is_not_believed_however_long_the_other_is_silent(silent_s):
     """Its disk may have been put back to just before the piece came."""
     story = Story(nodes=2, costs_s=(0.4, 0.1)).reach(3)
     first, second = story.hosts
@@ -294,14 +293,9 @@ def test_rule_14_a_restarted_holder_is_believed_only_after_a_wait_for_the_other(
     assert last_on_two_machines(story) > story.record.saved
     story.begin(faults.old_disk, 0, first, image)
     story.begin(faults.lose_power, silent_s, second)
-    story.wait(11)
-    assert story.reason.startswith("waiting for node-1")
-    if silent_s < SECOND_OPINION_S:
-        story.finish()
-    else:
-        story.wait(SECOND_OPINION_S)
-        assert story.record.phase is Phase.RUNNING
-        assert any("as unsaved, without node-1" in line for line in story.story)
+    story.wait(silent_s - 1)
+    assert story.record.phase is Phase.RECOVERING and "node-1" in story.reason
+    story.finish()
 
 
 def test_rule_15_lost_copies_are_rebuilt_at_once_and_no_saved_step_is_simulated_again():

@@ -6,7 +6,8 @@ In reading order:
     Nodes                        roster, grants, settings
     A step, saved and published  coordinator, steps, entry, audience, keeping
     Who works and who holds      planner, placement, holders
-    After a loss                 inquiry, recovery, alone, mending, stalls
+    After a loss                 inquiry, inventories, freshness, recovery, unheard, alone
+                                 forks, mending, stalls
     Several runs                 docket, queueing, shares, crews
     Users                        desk, edits, statuses, accounts, diagnosis
 """

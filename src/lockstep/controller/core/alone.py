@@ -1,10 +1,11 @@
 """A run with one machine left still publishes, and each such result has only one copy.
 
 If that disk is lost too, the silent machine still has the snapshots. The run then goes back to
-where it stood, and must compute the very same results again.
+where it stood, and computes those results again. If one comes out differently, the run stops,
+and only `resume` lets it take the place of what readers may have seen.
 """
 
-from collections.abc import Set
+from collections.abc import Collection
 
 from msgspec import structs
 
@@ -20,7 +21,7 @@ def begin(record: RunRecord) -> RunRecord:
     return with_saved(structs.replace(record, fallback=fallback), record.reach)
 
 
-def may_undo(record: RunRecord, awaited: Set[str]) -> bool:
+def may_undo(record: RunRecord, awaited: Collection[str]) -> bool:
     """A result may come out differently, so a silent machine that has one is waited for."""
     fallback = record.fallback
     return fallback is not None and (fallback.published == record.published or not awaited)

@@ -11,18 +11,20 @@ from dataclasses import dataclass, field
 
 from msgspec import structs
 
-from lockstep.controller.core import alone, edits, keeping, queueing, recovery
+from lockstep.controller.core import alone, edits, forks, freshness, keeping, queueing, recovery
 from lockstep.controller.core.accounts import Accounts
 from lockstep.controller.core.audience import Audience
 from lockstep.controller.core.effects import Note
-from lockstep.controller.core.election import EPOCH_LEAP
+from lockstep.controller.core.election import first_generation
 from lockstep.controller.core.entry import Entry, Office
+from lockstep.controller.core.freshness import Freshness
 from lockstep.controller.core.inquiry import Inquiry, describe
 from lockstep.controller.core.mending import Mender
 from lockstep.controller.core.planner import Planner
 from lockstep.controller.core.roster import Roster, machines
 from lockstep.controller.core.stalls import StallWatch
 from lockstep.controller.core.steps import Mismatch, Steps
+from lockstep.protocol import lineage
 from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
@@ -32,8 +34,6 @@ RUNS_PREFIX = "runs/"
 
 Edit = Callable[[RunRecord], RunRecord | str]
 """A change that a user or a node asks for. It returns the new record, or why not."""
-
-_GENERATIONS_PER_EPOCH = 1000
 
 
 @dataclass
@@ -68,11 +68,10 @@ class Coordinator:
         self._stalls = StallWatch()
         self._mender: Mender | None = None
         self._checked = -1  # The roster's changes, when the run's members were last found well.
-        self._recalled = -1  # The attempt of the last record that came from a node.
         self._generation = self._new_generation(now)
         if record.phase.active:
             self._generation.inherited = record.mark
-            if self._generation.inquiry.rebuilt:  # A forgotten leader may have used its number.
+            if freshness.of(record, office.term) is Freshness.STALE:
                 self._generation.trouble = "the ledger has forgotten a leader"
 
     @property
@@ -97,6 +96,7 @@ class Coordinator:
             # The ledger was put back, so this generation now has two histories.
             self._generation.trouble = f"{node} was ahead of the ledger"
             audience.strays.add(node)
+            self.edit(forks.doubt)
         if theirs == record.mark and not record.phase.active:
             audience.nodes.setdefault(node, record.spec.steps)
         else:
@@ -117,7 +117,7 @@ class Coordinator:
             case Inventory():
                 self._generation.inquiry.add(node, message)
             case Duplicated() if self._mender is not None:
-                self._mender.on_duplicated(node, message)
+                self._mender.on_duplicated(node, message, now)
             case Duplicated() if record.phase is Phase.RUNNING:
                 self._generation.steps.add_rebuilt(record, node, message)
             case Progress() if record.phase.active:
@@ -154,29 +154,21 @@ class Coordinator:
             if record is not self.record:
                 self._commit(record, now)
 
-    def adopt(self, theirs: RunRecord, ours: RunRecord) -> RunRecord:
-        """An edit: takes a record from a node that is ahead of the ledger."""
+    def recall(self, node: str, theirs: RunRecord, ours: RunRecord) -> RunRecord:
+        """An edit: takes in a record that a node will not exchange for the ledger's."""
+        if lineage.contradictions(theirs, ours):
+            return forks.stop(node, theirs, ours)
         if theirs.mark <= ours.mark and self.exists:
             return ours
         self._office.out.append(Note(f"run {ours.id} is rebuilt from a node's record"))
-        record = structs.replace(
-            theirs,
-            revision=max(theirs.revision, ours.revision) + _GENERATIONS_PER_EPOCH,
-            generation=max(theirs.generation, ours.generation),
-        )
+        record, self._mender = forks.recalled(theirs, ours), None
         self.accounts = Accounts(record.totals, self._office.unix_offset_s, record.open_core_s)
-        self._mender, self._recalled = None, record.attempt
-        plan = structs.replace(record.plan, serial=record.revision + 1)
-        record = structs.replace(record, plan=plan)
         if record.phase.active:
             return recovery.with_restarts(theirs, self._recovering(record))
         return record
 
     def _new_generation(self, now: float) -> _Generation:
-        # The epoch leaps when a node knows of a term that the ledger does not.
-        epochs = self._office.term.epoch - self.record.attempt // _GENERATIONS_PER_EPOCH
-        recalled = self._recalled == self.record.attempt
-        return _Generation(Inquiry(self._roster, epochs >= EPOCH_LEAP, recalled, now))
+        return _Generation(Inquiry(self._roster, self._office.term, now))
 
     def _is_ahead(self, theirs: Mark) -> bool:
         """Whether an earlier leader gave a node a record that the ledger has since lost."""
@@ -206,7 +198,8 @@ class Coordinator:
                 return self._run(self.record, now)
             case Phase.UPLOADING | Phase.DELETED:
                 return self.record
-        return self._preserve(self.record, now)
+        # Mending a run with two histories would copy one of them over the other.
+        return self.record if self.record.rivals else self._preserve(self.record, now)
 
     def _preserve(self, record: RunRecord, now: float) -> RunRecord:
         if self._mender is None:
@@ -228,8 +221,7 @@ class Coordinator:
         return self._recovering(record)
 
     def _next_generation(self, record: RunRecord) -> RunRecord:
-        # Tying generations to epochs keeps them unique, even if the ledger forgets some.
-        generation = max(record.generation + 1, self._office.term.epoch * _GENERATIONS_PER_EPOCH)
+        generation = max(record.generation + 1, first_generation(self._office.term))
         return structs.replace(record, generation=generation)
 
     def _recovering(self, record: RunRecord) -> RunRecord:
@@ -267,9 +259,6 @@ class Coordinator:
             return record
         if not self.accounts.admitted:
             self.accounts.admit(record, now)
-        if found.doubt:
-            text = f"takes step {found.doubt.step} as unsaved, without {few(found.doubt.silent)}"
-            self._office.out.append(Note(f"run {record.id} {text}"))
         if found.lost:
             error = describe(record, found.lost)
             record = edits.fail(Fatal(record.id, record.generation, found.lost.step, error), record)
@@ -311,7 +300,7 @@ class Coordinator:
         return self._end_if_done(record) or record
 
     def _loss(self, record: RunRecord, now: float) -> str:
-        for name in sorted(record.plan.holders.union(record.keepers)):
+        for name in sorted(record.plan.holders.union(record.writes_to)):
             if self._roster.is_lost(record.plan.member[name], now):
                 return f"{name} is gone or has restarted"
         if record.degraded and machines(self._roster.stores().values()) > 1:
@@ -334,7 +323,11 @@ class Coordinator:
             for work in works:
                 self.planner.costs.learn(Side.ANALYSIS, work)
             record = self._place(record)
-        return record if record is before else keeping.release(record, self._roster)
+        if record is before:
+            return record
+        # Every owner has just reported from this attempt, so no later one has fenced them.
+        record = structs.replace(record, confirmed_in=self._office.term.epoch)
+        return keeping.release(record, self._roster)
 
     def _place(self, record: RunRecord) -> RunRecord:
         up, plan = self._roster.up, record.plan

@@ -2,13 +2,12 @@
 
 from msgspec import structs
 
-from lockstep.protocol import client
+from lockstep.protocol import client, lineage
 from lockstep.protocol.control import Fatal
 from lockstep.protocol.record import (
     LAG_STEPS_MAX,
     PARTITIONS_MAX,
     Phase,
-    Plan,
     RunRecord,
     RunSpec,
     SavedStep,
@@ -67,11 +66,13 @@ def steer(request: client.Request, record: RunRecord) -> RunRecord | str:
             return structs.replace(record, phase=Phase.PAUSED)
         case client.Cancel() if not phase.stopped:
             return structs.replace(record, phase=Phase.CANCELLED)
+        case client.Hold():
+            saved = next((each for each in record.live if each.step == record.saved), None)
+            return structs.replace(record, held=saved if request.holding else None)
         case client.Delete() if phase.active or phase is Phase.QUEUED:
             return f"run {record.id} is {phase}: cancel it first"
         case client.Delete():
-            plan = Plan(record.revision + 1)
-            return structs.replace(record, phase=Phase.DELETED, plan=plan, error="", eras=())
+            return record.tombstone()
     return record
 
 
@@ -104,4 +105,19 @@ def _resume(record: RunRecord, spec: RunSpec) -> RunRecord | str:
         return f"the run has saved {record.reach + 1} steps, and cannot be cut to {spec.steps}"
     done = record.published == spec.steps - 1
     phase = Phase.FINISHED if done else Phase.QUEUED
+    record = structs.replace(
+        lineage.without_rivals(_without_pledges(record)), quiescent=record.settled, held=None
+    )
     return structs.replace(record, spec=spec, phase=phase, error="", stop_after=None)
+
+
+def _without_pledges(record: RunRecord) -> RunRecord:
+    """To resume a run that could not repeat a lost result is to accept another in its place."""
+    step = record.published + 1
+    if record.phase is not Phase.FAILED or step not in record.pledged:
+        return record
+    return structs.replace(
+        record,
+        pledged={earlier: each for earlier, each in record.pledged.items() if earlier < step},
+        replaced=(*record.replaced, (step, record.pledged[step])),
+    )

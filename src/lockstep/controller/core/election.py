@@ -6,6 +6,7 @@ So no grant can land once a successor may exist.
 """
 
 import functools
+import zlib
 from collections import deque
 from collections.abc import Callable
 
@@ -41,6 +42,14 @@ class _Beat(Struct, frozen=True):
 
 
 _encode = msgspec.msgpack.encode
+
+
+def first_generation(term: Term) -> int:
+    """Above those of every earlier epoch, even if the ledger has forgotten them.
+
+    A restored ledger can repeat an epoch. Its holder is random, so its generations still differ.
+    """
+    return term.epoch * 10**9 + zlib.crc32(term.holder.encode()) % 10**5 * 10**3
 
 
 class Election:
@@ -81,7 +90,8 @@ class Election:
     def outranked(self, theirs: Term, now: float) -> None:
         """A node knows a later term. If the ledger does not, the ledger has lost it."""
         if self.term is not None and theirs.epoch >= self.term.epoch and not self._swapping:
-            raised = Term(self.term.ledger, theirs.epoch + EPOCH_LEAP, self._token())
+            epoch = theirs.epoch + EPOCH_LEAP
+            raised = Term(self.term.ledger, epoch, self._token(), rebuilt_in=epoch)
             self._campaign({TERM_KEY: _encode(self.term)}, raised, now, quiet_s=LEASE_S)
 
     def deposed(self, term: Term) -> None:
@@ -138,7 +148,8 @@ class Election:
         patience = max(1, sum(now - at < _OUSTED_MEMORY_S for at in self._ousted_at))
         wait_s = GRANT_VALID_S if lease.released else patience * (LEASE_S + MARGIN_S)
         if now - self._seen[_LEASE_KEY][1] >= wait_s and now >= self._abstain_until:
-            self._campaign(expect, Term(term.ledger, term.epoch + 1, self._token()), now)
+            following = Term(term.ledger, term.epoch + 1, self._token(), term.rebuilt_in)
+            self._campaign(expect, following, now)
         elif self.reach > lease.reach:
             self._out.append(Swap({}, {_REACH_PREFIX + self._name: self._beat()}, _ignore))
 

@@ -67,7 +67,7 @@ class Leader:
                 run = self.docket.runs.get(record.id) or self.docket.add(record, None, now)
                 run.audience.nodes.setdefault(node.member.name, record.spec.steps)
                 node.plans.pop(record.id, None)
-                run.edit(functools.partial(run.adopt, record))
+                run.edit(functools.partial(run.recall, node.member.name, record))
                 self.docket.touch(run)
             case control.Reached(peer=peer):
                 self.roster.reached(node, peer)
@@ -86,7 +86,7 @@ class Leader:
         self.desk.tick(now)
 
     def settle(self, now: float) -> None:
-        self._settings.settle()
+        self._settings.settle(now)
         self.roster.settle()
         self.docket.settle(now)
 
@@ -96,8 +96,7 @@ class Leader:
             self.office.out.append(Close(link))
             return
         self._names[link] = name
-        self._settings.brief(name)
-        self._settings.recall(hello.revoked)
+        self._settings.greet(hello)
         for run_id, theirs in hello.marks.items():
             if run_id not in self.docket.runs or theirs > self.docket.runs[run_id].record.mark:
                 self.roster.tell(name, control.Recall(epoch, run_id))

@@ -84,9 +84,11 @@ class Mender:
         if self._round is not None:
             self._round = (self._round[0], -1)
 
-    def on_duplicated(self, node: str, message: Duplicated) -> None:
+    def on_duplicated(self, node: str, message: Duplicated, now: float) -> None:
         if self._round is not None and self._copying and message.generation == self._round[0]:
             self._copying.discard(node)
+            if message.unreachable:  # Or the next round would try the same link again.
+                self._roster.blame_link(node, message.unreachable, now)
             if not message.complete:
                 self._round = None  # The restores are still in the record, so it is due again.
 

@@ -47,6 +47,7 @@ class Roster:
         self.nodes: dict[str, NodeState] = {}
         self.up: dict[str, NodeState] = {}  # The nodes that runs may use, in order of name.
         self.draining: frozenset[str] = frozenset()
+        self.given_up: frozenset[str] = frozenset()  # Those of `draining` that are gone for good.
         self.changes = 0  # Counts changes of `up` and `draining`.
         self.expected = 0  # The most nodes that any record names.
         self.late_s = 0.0  # Of the median node.
@@ -81,6 +82,9 @@ class Roster:
 
     def is_silent(self, name: str) -> bool:
         return name not in self.nodes or self.nodes[name].silent
+
+    def is_linked(self, name: str) -> bool:
+        return not self.is_silent(name) and self.nodes[name].link is not None
 
     def absent_s(self, name: str, now: float) -> float:
         return now - (self.nodes[name].heard_at if name in self.nodes else self._began_at)
@@ -128,8 +132,8 @@ class Roster:
             state = "fails" if report.disk_failing else "works again"
             self._changed(f"the disk of {node.member.name} {state}")
 
-    def drain(self, names: Iterable[str]) -> None:
-        self.draining, self._stale = frozenset(names), True
+    def drain(self, names: Iterable[str], given_up: Iterable[str] = ()) -> None:
+        self.draining, self.given_up, self._stale = frozenset(names), frozenset(given_up), True
 
     def blame_link(self, accuser: str, accused: str, now: float) -> None:
         """Sets aside one end of a link between two nodes that reach the leader.
