@@ -10,6 +10,9 @@ if TYPE_CHECKING:
     from lockstep.client.remote import Cluster as Cluster
     from lockstep.client.remote import Run as Run
     from lockstep.client.remote import connect as connect
+    from lockstep.client.snapshots import Snapshot as Snapshot
+    from lockstep.client.snapshots import kept_steps as kept_steps
+    from lockstep.client.snapshots import read_snapshot as read_snapshot
     from lockstep.client.verify import verify as verify
     from lockstep.cluster.background import LocalRun as LocalRun
     from lockstep.cluster.background import run as run
@@ -22,6 +25,9 @@ if TYPE_CHECKING:
     from lockstep.model.context import progress as progress
     from lockstep.model.context import sleep as sleep
     from lockstep.model.loading import input_file as input_file
+    from lockstep.model.parallel import parallel_map as parallel_map
+    from lockstep.model.parallel import show_progress as show_progress
+    from lockstep.model.prepared import prepared_input as prepared_input
     from lockstep.model.program import Grid as Grid
     from lockstep.model.program import Program as Program
     from lockstep.model.program import ring as ring
@@ -37,12 +43,15 @@ if TYPE_CHECKING:
 _MODULES = {
     "client.inline": ["run_inline"],
     "client.remote": ["Cluster", "Run", "connect"],
+    "client.snapshots": ["Snapshot", "kept_steps", "read_snapshot"],
     "client.verify": ["verify"],
     "cluster.background": ["LocalRun", "run"],
     "errors": ["LockstepError", "ProgramError", "RunFailed"],
     "model.builder": ["Block"],
     "model.context": ["cores", "empty", "progress", "sleep"],
     "model.loading": ["input_file"],
+    "model.parallel": ["parallel_map", "show_progress"],
+    "model.prepared": ["prepared_input"],
     "model.program": ["Grid", "Program", "ring"],
     "model.publishing": ["File"],
     "model.settings": ["read_settings"],

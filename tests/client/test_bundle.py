@@ -39,7 +39,7 @@ program = lockstep.Program(simulate=lambda step: None, analyse=analyse, partitio
 if __name__ == "__main__":
     import matplotlib
     from lockstep.client.packing import pack
-    Path("../script.zip").write_bytes(pack(program).data)
+    Path("../script.zip").write_bytes(b"".join(pack(program).chunks()))
 """
 FILES = {
     "code/main.py": PROGRAM,
@@ -86,11 +86,11 @@ def test_a_file_travels_with_its_modules_and_inputs(project, tmp_path):
     packed = pack(project / "code/main.py")
     for path in project.rglob("*.*"):
         os.utime(path, (1e9, 1e9))
-    assert pack(project / "code/main.py").data == packed.data
+    assert pack(project / "code/main.py").digest == packed.digest
     shutil.rmtree(project)
     assert "unrelated.py" not in packed.manifest.modules
     assert {name.lower() for name in packed.manifest.packages} == {"numpy", "pillow"}
-    [result] = run_elsewhere(packed.data, tmp_path / "node")
+    [result] = run_elsewhere(b"".join(packed.chunks()), tmp_path / "node")
     assert result["found"] == [1, 2, 3, 4, 5, "table", "beside"]
 
 
@@ -112,7 +112,9 @@ def test_a_scripts_program_object_travels_too(project, tmp_path):
     ],
 )
 def test_a_node_names_what_it_lacks(project, tmp_path, changes, words):
-    assert words in run_elsewhere(pack(project / "code/main.py").data, tmp_path / "n", **changes)
+    assert words in run_elsewhere(
+        b"".join(pack(project / "code/main.py").chunks()), tmp_path / "n", **changes
+    )
 
 
 @pytest.mark.parametrize("text", ["def f():\n    1 / 0\nf()\n", "\ndef f(:\n"])

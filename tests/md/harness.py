@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 
 import lockstep
+from lockstep.apps.md import inputs
 from lockstep.model import loading
 
 BLOCKS = ("ids", "types", "positions", "velocities", "images", "energies")
@@ -39,6 +40,14 @@ def run_file(folder, **keys):
 
 def load(folder, **keys):
     return loading.load(run_file(folder, **keys))
+
+
+def read_configuration(path, **options):
+    """With all its atoms, in the order of their ids."""
+    target = path.with_name("prepared")
+    found = inputs.Configuration(inputs.prepare(path.name, path, target, **options), target)
+    found.atoms = found.atoms_within(np.array([found.origin, np.add(found.origin, found.lengths)]))
+    return found
 
 
 @lockstep.task

@@ -10,9 +10,8 @@ import numpy as np
 import pytest
 
 from lockstep import ProgramError
-from lockstep.apps.md.inputs import read_configuration
-from lockstep.apps.md.inputs.text import InputError
-from tests.md.harness import INSTANT, lmp, load, potential_file, run
+from lockstep.apps.md.inputs.table import InputError
+from tests.md.harness import INSTANT, lmp, load, potential_file, read_configuration, run
 
 DATA = """\
 Three atoms

@@ -41,7 +41,9 @@ def test_a_scripts_input_files_do_not_depend_on_what_was_loaded_before(tmp_path,
     def analyse(step):
         step.publish("texts", [path.read_text() for path in paths])
 
-    data = pack(lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)).data
+    data = b"".join(
+        pack(lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)).chunks()
+    )
     for path in paths:
         path.unlink()
     zipfile.ZipFile(io.BytesIO(data)).extractall(tmp_path / "node")

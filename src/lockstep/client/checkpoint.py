@@ -35,6 +35,7 @@ from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.client import Hold, Inspect, Origin
 from lockstep.protocol.graph import add_digests
 from lockstep.protocol.record import Key, Kind, Member, RunRecord, RunSpec
+from lockstep.scratch import OpenFile
 
 CHECKPOINT_FORMAT = 1
 _HEAD = "checkpoint.json"
@@ -72,7 +73,7 @@ class Checkpoint:
         return cls(path, head)
 
     def program(self) -> Packed:
-        packed = Packed(self.head.spec.name, (self.path / _BUNDLE).read_bytes())
+        packed = Packed(self.head.spec.name, OpenFile(self.path / _BUNDLE))
         if packed.digest != self.head.spec.bundle:
             raise Damaged(f"{self.path / _BUNDLE} is damaged")
         return packed
@@ -112,11 +113,11 @@ Ready = Callable[[int], None]
 """Is given the step, just before its checkpoint appears."""
 
 
-def write(leader: Leader, record: RunRecord, folder: Path, ready: Callable[[], None]) -> Checkpoint:
+def write(leader: Leader, record: RunRecord, folder: Path, ready: Ready) -> Checkpoint:
     """Takes the whole record of a stopped run."""
     step = record.published
     digest = next(each.digest for each in record.live if each.step == step)
-    return _write(leader, record, Origin(step, digest, record.chain), folder, lambda _: ready())
+    return _write(leader, record, Origin(step, digest, record.chain), folder, ready)
 
 
 def write_running(leader: Leader, run: str, folder: Path, ready: Ready) -> Checkpoint:
@@ -159,7 +160,7 @@ def _write(
         draft = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=folder))
         try:
             shutil.copymode(folder, draft)
-            durable.write_file(draft / _BUNDLE, stores.download_bundle(leader, record.id).data)
+            durable.write_file(draft / _BUNDLE, stores.download_bundle(leader, record.id).chunks())
             _download(leader, record, origin.step, draft)
             Checkpoint(draft, head).copies()
             durable.write_file(draft / _HEAD, msgspec.json.format(msgspec.json.encode(head)))

@@ -1,10 +1,19 @@
 """Keeps a run from going on with other input files than those that made its saved steps."""
 
+from pathlib import Path
+
+from lockstep.client import folder
 from lockstep.errors import LockstepError
 from lockstep.model.manifest import Manifest
 from lockstep.words import few
 
 HOW_TO_ACCEPT = "--accept-changed-inputs (in Python, accept_changed_inputs=True)"
+
+
+def manifest_of(out: Path) -> Manifest | None:
+    """Of the program that last wrote to an output folder, if that holds a step."""
+    before = folder.read_provenance(out) if folder.last_step(out) >= 0 else None
+    return before.versions[-1].manifest if before and before.versions else None
 
 
 def changed_inputs(before: Manifest, after: Manifest) -> list[str]:

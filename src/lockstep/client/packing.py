@@ -5,7 +5,6 @@ another program, a corrected module is read afresh, and the caller can start a c
 """
 
 import functools
-import io
 import os
 import subprocess
 import sys
@@ -17,11 +16,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias
 
-import xxhash
+import msgspec
 
 from lockstep.errors import LockstepError, ProgramError
-from lockstep.model.manifest import MANIFEST_NAME, Manifest, read_manifest
+from lockstep.model.manifest import MANIFEST_NAME, Input, Manifest, read_manifest
+from lockstep.net.checked_files import file_digest
 from lockstep.protocol.record import RunSpec
+from lockstep.scratch import OpenFile
 from lockstep.words import few
 
 if TYPE_CHECKING:
@@ -35,21 +36,30 @@ _REFUSED = 65
 @dataclass(frozen=True)
 class Packed:
     name: str
-    data: bytes
+    file: OpenFile  # It may be far larger than memory.
+
+    def chunks(self) -> Iterator[bytes]:
+        with Path(self.file).open("rb") as file:
+            yield from iter(lambda: file.read(1 << 20), b"")
 
     @functools.cached_property
     def digest(self) -> bytes:
-        return xxhash.xxh3_128_digest(self.data)
+        return file_digest(Path(self.file))
 
     @functools.cached_property
     def manifest(self) -> Manifest:
-        with zipfile.ZipFile(io.BytesIO(self.data)) as archive:
+        with zipfile.ZipFile(self.file) as archive:
             return read_manifest(archive.read(MANIFEST_NAME))
 
     @property
     def from_file(self) -> bool:
         """Only then do equal programs give equal bytes: a pickle can differ from time to time."""
         return not self.manifest.entry.endswith(".pickle")
+
+    def is_same_program(self, bundle: str, manifest: Manifest | None) -> bool:
+        """A bundle for a resume lacks the prepared inputs, so its own digest cannot tell."""
+        same_manifest = bool(self.manifest.other_files) and manifest == self.manifest
+        return same_manifest or bundle == self.digest.hex()
 
     def spec(self, **choices: Any) -> RunSpec:
         return RunSpec(
@@ -60,6 +70,7 @@ class Packed:
             identity=self.manifest.identity,
             snapshot_bytes=self.manifest.snapshot_bytes,
             sleeping=self.manifest.sleeping,
+            keep_every=self.manifest.keep_every,
             **choices,
         )
 
@@ -73,16 +84,19 @@ def differences(spec: RunSpec, partitions: int, identity: Mapping[str, str]) -> 
     return few(changed, 5)
 
 
-def pack(source: "Source | Packed") -> Packed:
+def pack(source: "Source | Packed", earlier: Manifest | None = None) -> Packed:
     if isinstance(source, Packed):
         return source
-    with packing(source) as wait:
+    with packing(source, earlier) as wait:
         return wait()
 
 
 @contextmanager
-def packing(source: Source) -> Iterator[Callable[[], Packed]]:
-    """Begins to pack, and gives a function that waits for the bundle."""
+def packing(source: Source, earlier: Manifest | None = None) -> Iterator[Callable[[], Packed]]:
+    """Begins to pack, and gives a function that waits for the bundle.
+
+    `earlier` is the manifest of the run to continue, if that has published a step.
+    """
     if getattr(sys.modules.get("lockstep.model.loading"), "under_way", False):
         raise ProgramError(
             "every node loads the program's file, so it must not start a run by itself: "
@@ -93,27 +107,28 @@ def packing(source: Source) -> Iterator[Callable[[], Packed]]:
 
         if not isinstance(source, program.Program):
             raise ProgramError(f"a program is a lockstep.Program or a path, not {source!r}")
-        packed = Packed("program", bundle.pack_program(source))
+        packed = Packed("program", OpenFile())
+        with Path(packed.file).open("wb") as output:
+            bundle.pack_program(source, output)
         yield lambda: packed
         return
     path = Path(source)
     if not path.is_file():
         raise ProgramError(f"{path} {'is not a file' if path.exists() else 'does not exist'}")
     command = [sys.executable, "-P", "-m", __name__, str(path)]
-    with (
-        tempfile.TemporaryFile() as output,
-        subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output) as child,
-    ):
+    packed = Packed(path.stem, OpenFile())
+    with tempfile.TemporaryFile() as given, Path(packed.file).open("wb") as output:
+        given.write(msgspec.json.encode(earlier.inputs if earlier else {}))
+        given.seek(0)
+        child = subprocess.Popen(command, stdin=given, stdout=output)
+    with child:
 
-        @functools.cache
         def wait() -> Packed:
-            code = child.wait()
-            output.seek(0)
-            if code == _REFUSED:
-                raise ProgramError(output.read().decode(errors="replace"))
-            if code != 0 or not (data := output.read()):
+            if (code := child.wait()) == _REFUSED:
+                raise ProgramError(Path(packed.file).read_text("utf-8", errors="replace"))
+            if code != 0 or not Path(packed.file).stat().st_size:
                 raise ProgramError(f"loading {path} ended its process, with status {code}")
-            return Packed(path.stem, data)
+            return packed
 
         try:
             yield wait
@@ -126,9 +141,11 @@ def _child(path: Path) -> int:
         os.dup2(2, 1)  # What the program prints must not mix with the bundle.
         from lockstep.model.bundle import pack_file
 
+        earlier = msgspec.json.decode(sys.stdin.buffer.read(), type=dict[str, Input])
         try:
-            output.write(pack_file(path))
+            pack_file(path, output, earlier)
         except LockstepError as error:
+            output.truncate(output.seek(0))
             output.write(str(error).encode(errors="replace"))
             return _REFUSED
     return 0

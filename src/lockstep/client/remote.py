@@ -20,6 +20,7 @@ from lockstep.client.logs import LogReader
 from lockstep.client.output import InUse, Output
 from lockstep.client.packing import Packed, Source, differences, pack
 from lockstep.errors import LockstepError
+from lockstep.model.manifest import Manifest
 from lockstep.net.vault_client import Unavailable
 from lockstep.protocol import client as ask
 from lockstep.protocol.client import ClusterStatus, RunStatus
@@ -55,7 +56,7 @@ class Cluster:
 
     def submit(
         self,
-        program: "Source | None" = None,
+        program: "Source | Packed | None" = None,
         *,
         name: str | None = None,
         policy: str = "auto",
@@ -74,7 +75,7 @@ class Cluster:
         chosen = Policy.parse(policy)
         origin = None if checkpoint is None else Checkpoint.find(Path(checkpoint))
         if program is not None:
-            packed = pack(program)
+            packed = pack(program, origin.program().manifest if origin else None)
         elif origin:
             packed = origin.program()
         else:
@@ -146,9 +147,7 @@ class Run:
             versions = output.provenance.versions if output.provenance else ()
             manifest = versions[-1].manifest if versions else None
             if not (manifest and versions[-1].bundle == status.record.spec.bundle.hex()):
-                manifest = None
-                with suppress(Unavailable):
-                    manifest = stores.download_bundle(self._leader, self.id).manifest
+                manifest = self._manifest()
             collect.adopt(output, status.record, manifest, start)
             collector = Collector(self._leader, status, output)
             collector.collect(follow, observe, stop=lambda: False)
@@ -176,14 +175,16 @@ class Run:
         record = self.status().record
         old = record.spec
         spec = structs.replace(old, policy=Policy.parse(policy) if policy else old.policy)
-        packed = None if program is None else pack(program)
-        if packed:
+        packed = None
+        if program is not None:
+            before = self._manifest() if record.published >= 0 else None
+            packed = pack(program, before)
             kept = ("policy", "trace", "nodes_min", "nodes_max")
             spec = packed.spec(**{name: getattr(spec, name) for name in kept})
             spec = structs.replace(spec, name=old.name)
             _check_continues(spec, old, record.published)
             if not accept_changed_inputs:
-                self._check_inputs(record, packed)
+                self._check_inputs(record, packed, before)
         return self.restart(packed, spec)
 
     def delete(self) -> None:
@@ -205,15 +206,28 @@ class Run:
         with self._saved("costs") as logs:
             return exports.write_costs(logs, self.status().record.spec.partitions, Path(path))
 
-    def checkpoint(self, path: Place, out: Place | None = None) -> Path:
+    def checkpoint(self, path: Place, out: Place | None = None, *, pause: bool = True) -> Path:
         """Pauses the run, and writes its state to a new folder in `path`, which it returns.
 
         The cluster may be gone afterwards, so the results up to that step are fetched first:
-        into `out`, or else into `path`/results.
+        into `out`, or else into `path`/results. Without `pause`, the run goes on meanwhile.
         """
         results = Path(path) / "results" if out is None else Path(out)
         with suppress(InUse):
             self.fetch(results)  # Refuses a wrong folder while the run still runs.
+
+        def complete_results(step: int) -> None:
+            while folder.last_step(results) < step:
+                try:
+                    self.fetch(results)
+                    return
+                except InUse:  # By a follower, which is about to get there.
+                    time.sleep(TICK_S)
+
+        if not pause and self.status().record.phase.active:
+            return checkpoint.write_running(
+                self._leader, self.id, Path(path), complete_results
+            ).path
         record = self._halt()
         while record.reach > record.published and record.phase is not Phase.FAILED:
             self.resume()  # A saved step is never simulated again, so it is published first.
@@ -223,14 +237,6 @@ class Run:
             raise LockstepError(f"run {self.id} has failed: mend and resume it first")
         if record.published < 0:
             raise LockstepError(f"run {self.id} is stopped, but has saved no step to go on from")
-
-        def complete_results() -> None:
-            while folder.last_step(results) < record.published:
-                try:
-                    self.fetch(results)
-                    return
-                except InUse:  # By a follower, which is about to get there.
-                    time.sleep(TICK_S)
 
         return checkpoint.write(self._leader, record, Path(path), complete_results).path
 
@@ -249,13 +255,18 @@ class Run:
             stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
         return self._leader.ask(ask.Resume(self.id, spec))
 
-    def _check_inputs(self, record: RunRecord, packed: Packed) -> None:
+    def _manifest(self) -> Manifest | None:
+        with suppress(Unavailable):
+            return stores.download_bundle(self._leader, self.id).manifest
+        return None
+
+    def _check_inputs(self, record: RunRecord, packed: Packed, before: Manifest | None) -> None:
         nothing_saved = record.reach < 0 and record.phase.stopped and record.settled
         all_free = all(each.may_change for each in packed.manifest.inputs.values())
         if nothing_saved or all_free or packed.digest == record.spec.bundle:
             return
         try:
-            before = stores.download_bundle(self._leader, self.id).manifest
+            before = before or stores.download_bundle(self._leader, self.id).manifest
         except Unavailable as error:
             raise LockstepError(
                 f"{error}. So its input files cannot be compared with these: "

@@ -13,6 +13,7 @@ from lockstep.errors import LockstepError
 from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol.client import Inspect, Prepare, RunStatus
 from lockstep.protocol.record import Member
+from lockstep.scratch import OpenFile
 
 _RETRY_S = 0.05
 
@@ -27,28 +28,29 @@ def upload(leader: Leader, status: RunStatus, packed: Packed, copies: Sequence[P
     run = status.record.id
     served: set[Member] = set()
     deadline = None
-    with tempfile.NamedTemporaryFile(suffix=".zip") as bundle:
-        bundle.write(packed.data)
-        bundle.flush()
-        while True:
-            keepers = [each for each in status.stores if each.name in status.record.keepers]
-            trouble = "fewer than two machines are up"
-            for keeper in (each for each in keepers if each not in served):
-                try:
-                    with VaultClient(leader.access.credential, keeper) as vault:
-                        vault.upload_bundle(run, Path(bundle.name))
-                        for path in copies:
-                            vault.upload_copy(run, path)
-                    served.add(keeper)
-                except (OSError, Unavailable) as error:
-                    trouble = f"node {keeper.name}: {error}"
-            if len(served.intersection(keepers)) >= 2:
-                return
-            deadline = deadline or time.monotonic() + PATIENCE_S
-            if time.monotonic() > deadline:
-                raise LockstepError(f"the program could not be stored on two machines ({trouble})")
-            time.sleep(_RETRY_S)
-            status = leader.ask(Prepare(run))
+
+    def serve(keeper: Member) -> None:
+        with VaultClient(leader.access.credential, keeper) as vault:
+            vault.upload_bundle(run, Path(packed.file))
+            for path in copies:
+                vault.upload_copy(run, path)
+
+    while True:
+        keepers = [each for each in status.stores if each.name in status.record.keepers]
+        trouble = "fewer than two machines are up"
+        for keeper in (each for each in keepers if each not in served):
+            try:
+                serve(keeper)
+                served.add(keeper)
+            except (OSError, Unavailable) as error:
+                trouble = f"node {keeper.name}: {error}"
+        if len(served.intersection(keepers)) >= 2:
+            return
+        deadline = deadline or time.monotonic() + PATIENCE_S
+        if time.monotonic() > deadline:
+            raise LockstepError(f"the program could not be stored on two machines ({trouble})")
+        time.sleep(_RETRY_S)
+        status = leader.ask(Prepare(run))
 
 
 def download_bundle(leader: Leader, run: str) -> Packed:
@@ -60,7 +62,7 @@ def download_bundle(leader: Leader, run: str) -> Packed:
             try:
                 with VaultClient(leader.access.credential, store) as vault:
                     vault.download_bundle(run, spec.bundle, path)
-                return Packed(spec.name, path.read_bytes())
+                return Packed(spec.name, OpenFile(path))
             except (OSError, Unavailable) as error:
                 trouble = str(error)
     raise Unavailable(f"cannot get the program of run {run}: {trouble}")

@@ -73,7 +73,7 @@ def run_local(
 ) -> dict[str, Any]:
     """Returns the summary once every step is in the folder, or once `stop` has ended the run."""
     shape = options.shape(len(usable_cpus()))
-    with packing(source) as packed, Output(out) as output:
+    with packing(source, continuing.manifest_of(out)) as packed, Output(out) as output:
         if output.last:  # A refusal, or a run that is complete, needs no cluster.
             _check_continues(output, packed())
             if not options.accept_changed_inputs:
@@ -134,7 +134,7 @@ def _check_continues(output: Output, packed: Packed) -> None:
     before, spec = output.provenance, packed.spec()
     assert before is not None
     failed = folder.read_summary(output.path).get("phase") == Phase.FAILED
-    changed = any(last.bundle != spec.bundle.hex() for last in before.versions[-1:])
+    changed = not all(packed.is_same_program(v.bundle, v.manifest) for v in before.versions[-1:])
     if before.local is None:
         problem = f"the results of run {before.run}, which no local cluster made"
     elif different := differences(spec, before.partitions, before.identity):

@@ -9,20 +9,28 @@ import platform
 import shutil
 import sys
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from types import FunctionType, ModuleType
-from typing import Any
+from typing import IO, Any
 
 import msgspec
 import xxhash
 
 from lockstep.errors import LockstepError, ProgramError
-from lockstep.model import loading, pickling, tracebacks
+from lockstep.model import loading, parallel, pickling, tracebacks
 from lockstep.model.imports import Imports, installed_version
-from lockstep.model.manifest import MANIFEST_NAME, Input, Manifest, read_manifest
+from lockstep.model.manifest import (
+    BUNDLE_FORMAT,
+    MANIFEST_NAME,
+    Input,
+    Manifest,
+    digest_of,
+    read_manifest,
+)
 from lockstep.model.program import Program
+from lockstep.scratch import OpenFile
 
 BUNDLE_BYTES_MAX = 4 << 30
 _APP_PACKAGES = ("lammps", "numba", "numpy")
@@ -44,16 +52,17 @@ def load(folder: Path) -> Program:
             raise ProgramError(
                 f"the program was submitted with {name} {wanted}, but this node has {found}"
             )
+    parallel.processes_max = 1
     with users_errors():
         inputs = {name: (folder / each.path).resolve() for name, each in manifest.inputs.items()}
-        return loading.load(folder / manifest.entry, inputs)
+        return loading.load(folder / manifest.entry, inputs, manifest.inputs)
 
 
-def pack_file(path: Path) -> bytes:
+def pack_file(path: Path, output: IO[bytes], earlier: Mapping[str, Input]) -> None:
     """Runs the file in this process, which should not have loaded another program."""
     before = set(sys.modules)
     with users_errors():
-        program = loading.load(path)
+        program = loading.load(path, earlier=earlier)
         program.check()
     path = path.resolve()
     imports = Imports()
@@ -63,12 +72,11 @@ def pack_file(path: Path) -> bytes:
     if path.suffix.lower() == ".toml":
         for name in set(_APP_PACKAGES).intersection(sys.modules):
             imports.add_module(name)
-    return _pack(
-        program, path, path.read_bytes(), imports, loading.inputs(), loading.fixed_inputs()
-    )
+    inputs, fixed = loading.inputs(), loading.fixed_inputs()
+    _pack(output, program, path, path.read_bytes(), imports, inputs, fixed, loading.origin.prepared)
 
 
-def pack_program(program: Program) -> bytes:
+def pack_program(program: Program, output: IO[bytes]) -> None:
     """What a script or notebook defines goes in by value, and its modules as files."""
     program.check()
     inputs = {name: path for name, path in loading.script_inputs.items() if path.is_file()}
@@ -79,7 +87,8 @@ def pack_program(program: Program) -> bytes:
     except Exception as error:
         raise ProgramError(f"the program holds something that cannot travel: {error}") from error
     entry = Path.cwd() / _PICKLE_NAME
-    return _pack(program, entry, pickled.getvalue(), pickler.imports, inputs, loading.script_fixed)
+    content, fixed = pickled.getvalue(), loading.script_fixed
+    _pack(output, program, entry, content, pickler.imports, inputs, fixed, {})
 
 
 @contextmanager
@@ -116,13 +125,17 @@ class _Pickler(pickling.Pickler):
 
 
 def _pack(
+    output: IO[bytes],
     program: Program,
     entry: Path,
     content: bytes,
     imports: Imports,
     inputs: dict[str, Path],
     fixed: set[Path],
-) -> bytes:
+    prepared: Mapping[str, tuple[Input, OpenFile | None]],
+) -> None:
+    if both := inputs.keys() & prepared.keys():
+        raise ProgramError(f"{both.pop()} cannot be both an input_file and a prepared_input")
     places = {
         name: Path(os.path.normpath(entry.parent / Path(name).expanduser())) for name in inputs
     }
@@ -139,6 +152,7 @@ def _pack(
             f"a program and its input files have at most {BUNDLE_BYTES_MAX:,} bytes, not {size:,}"
         )
     manifest = Manifest(
+        format=BUNDLE_FORMAT,
         entry=inside(entry),
         python=platform.python_version(),
         lockstep=installed_version("lockstep") or "",
@@ -147,31 +161,32 @@ def _pack(
         inputs={
             name: _describe(path, inside(places[name]), path not in fixed)
             for name, path in sorted(inputs.items())
-        },
+        }
+        | {name: described for name, (described, _) in prepared.items()},
         partitions=program.partitions,
         steps=program.steps,
         identity={str(name): str(value) for name, value in sorted(program.identity.items())},
         snapshot_bytes=int(program.snapshot_bytes),
         sleeping=bool(program.sleeping),
+        keep_every=program.keep_every,
     )
-    packed = io.BytesIO()
-    with zipfile.ZipFile(packed, "w") as archive:  # A bare ZipInfo has a fixed date.
+    if prepared:
+        others = [content, *((name, digest_of(path)) for name, path in sorted(files.items()))]
+        digest = xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(others))
+        manifest = msgspec.structs.replace(manifest, other_files=digest)
+        files |= {each.path: Path(file) for each, file in prepared.values() if file}
+    with zipfile.ZipFile(output, "w") as archive:  # A bare ZipInfo has a fixed date.
         archive.writestr(zipfile.ZipInfo(MANIFEST_NAME), msgspec.json.encode(manifest))
         archive.writestr(zipfile.ZipInfo(manifest.entry), content)
         for name, path in sorted(files.items()):
             entry_info = zipfile.ZipInfo(name)
             entry_info.file_size = path.stat().st_size  # Says whether it needs ZIP64.
             with path.open("rb") as source, archive.open(entry_info, "w") as target:
-                shutil.copyfileobj(source, target)
-    return packed.getvalue()
+                shutil.copyfileobj(source, target, 1 << 20)
 
 
 def _describe(path: Path, inside: str, may_change: bool) -> Input:
-    digest = xxhash.xxh3_128()
-    with path.open("rb") as file:
-        while chunk := file.read(1 << 20):
-            digest.update(chunk)
-    return Input(inside, path.stat().st_size, digest.hexdigest(), may_change)
+    return Input(inside, path.stat().st_size, digest_of(path), may_change)
 
 
 def _release(version: str) -> list[str]:

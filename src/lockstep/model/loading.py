@@ -14,9 +14,11 @@ from types import ModuleType
 
 from lockstep.errors import ProgramError
 from lockstep.model import builder, context
+from lockstep.model.manifest import Input
 from lockstep.model.program import Program
 from lockstep.model.settings import read_toml
 from lockstep.model.task import registering
+from lockstep.scratch import OpenFile
 
 APPS = ("synthetic", "md", "lammps")
 MODULE_NAME = "lockstep_program"
@@ -27,9 +29,11 @@ class _Origin:
     folder: Path = field(default_factory=Path)
     inputs: dict[str, Path] = field(default_factory=dict)
     fixed: set[Path] = field(default_factory=set)
+    earlier: Mapping[str, Input] = field(default_factory=dict)
+    prepared: dict[str, tuple[Input, OpenFile | None]] = field(default_factory=dict)
 
 
-_origin = _Origin()
+origin = _Origin()
 under_way = False
 """Whether a program's file is being loaded."""
 script_inputs: dict[str, Path] = {}
@@ -49,17 +53,17 @@ def input_file(path: str | os.PathLike[str], *, may_change: bool = False) -> Pat
     """
     name = os.fspath(path)
     if under_way:
-        if name not in _origin.inputs:
-            _origin.inputs[name] = _find(_origin.folder, name)
+        if name not in origin.inputs:
+            origin.inputs[name] = find(origin.folder, name)
         if not may_change:
-            _origin.fixed.add(_origin.inputs[name])
-        return _origin.inputs[name]
+            origin.fixed.add(origin.inputs[name])
+        return origin.inputs[name]
     if builder.active or context.current is not context.OUTSIDE:
         raise ProgramError(
             f"input_file({name!r}) is called too late for the file to travel: "
             "call it at the top of the program, and keep the path that it returns"
         )
-    found = _find(Path.cwd(), name)
+    found = find(Path.cwd(), name)
     if (earlier := script_inputs.get(name, found)) != found:
         script_inputs[str(earlier)] = earlier  # An earlier program may still refer to it.
     script_inputs[name] = found
@@ -68,7 +72,7 @@ def input_file(path: str | os.PathLike[str], *, may_change: bool = False) -> Pat
     return found
 
 
-def _find(folder: Path, name: str) -> Path:
+def find(folder: Path, name: str) -> Path:
     found = (folder / Path(name).expanduser()).resolve()
     if not found.is_file():
         problem = "is not a file" if found.exists() else "does not exist"
@@ -78,22 +82,27 @@ def _find(folder: Path, name: str) -> Path:
 
 def inputs() -> dict[str, Path]:
     """Every `input_file` of the last `load`, by the name that the program used."""
-    return dict(_origin.inputs)
+    return dict(origin.inputs)
 
 
 def fixed_inputs() -> set[Path]:
     """Those of `inputs` that a resume must not change."""
-    return set(_origin.fixed)
+    return set(origin.fixed)
 
 
-def load(path: Path, inputs: Mapping[str, Path] | None = None) -> Program:
-    """Runs user code. On a node, `inputs` says where the travelling copies of input files are."""
-    global _origin
+def load(
+    path: Path, inputs: Mapping[str, Path] | None = None, earlier: Mapping[str, Input] = {}
+) -> Program:
+    """Runs user code. On a node, `inputs` says where the travelling copies of input files are.
+
+    There and on a resume, `earlier` has the inputs that the run was submitted with.
+    """
+    global origin
     if not path.is_file():
         raise ProgramError(f"{path} does not exist")
-    _origin = _Origin(path.resolve().parent, dict(inputs or {}))
-    if str(_origin.folder) not in sys.path:
-        sys.path.insert(0, str(_origin.folder))
+    origin = _Origin(path.resolve().parent, dict(inputs or {}), earlier=earlier)
+    if str(origin.folder) not in sys.path:
+        sys.path.insert(0, str(origin.folder))
     with _loading(), registering():
         match path.suffix.lower():
             case ".py":

@@ -1,6 +1,11 @@
 """What a bundle holds and needs. Reading it runs no user code."""
 
+import hashlib
+from pathlib import Path
+from typing import Any
+
 import msgspec
+import xxhash
 from msgspec import Struct
 
 from lockstep.errors import ProgramError
@@ -9,15 +14,22 @@ BUNDLE_FORMAT = 1
 MANIFEST_NAME = "manifest.json"
 
 
+class Preparation(Struct, frozen=True):
+    options: dict[str, Any]
+    summary: Any
+
+
 class Input(Struct, frozen=True, omit_defaults=True):
     path: str  # Within the bundle.
     bytes: int
     xxh3_128: str
     may_change: bool = False  # A run resumes with other contents.
+    # Then `path` is the converted file, which a resume's bundle lacks. The rest is the source's.
+    prepared: Preparation | None = None
 
 
-class Manifest(Struct, frozen=True, kw_only=True):
-    format: int = BUNDLE_FORMAT
+class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    format: int
     entry: str  # The .py, .toml or .pickle file, within the bundle.
     python: str
     lockstep: str
@@ -29,6 +41,14 @@ class Manifest(Struct, frozen=True, kw_only=True):
     identity: dict[str, str]
     snapshot_bytes: int
     sleeping: bool
+    keep_every: int = 0
+    # With prepared inputs: a digest of all other files, which tells versions of a program apart.
+    other_files: str = ""
+
+
+def digest_of(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, xxhash.xxh3_128).hexdigest()
 
 
 def read_manifest(text: bytes) -> Manifest:

@@ -46,7 +46,6 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         dt=settings.dt or UNITS[units].dt,
         timesteps_per_step=settings.timesteps_per_step,
     )
-    source.divide(system)
     temperature = settings.initial_temperature
     if temperature is None and settings.thermostat and not source.has_velocities:
         temperature = settings.thermostat.temperature_at(0)
@@ -71,7 +70,7 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         steps=settings.steps,
         neighbours=system.grid,
         warm_up=warm_up,
-        identity=_identity(settings, system, choice.files),
+        identity=_identity(settings, system, source, choice.files),
         snapshot_bytes=system.atoms * snapshot.BYTES_PER_ATOM,
     )
 
@@ -82,9 +81,7 @@ def _source(settings: Settings) -> Source:
         source = Lattice(settings.lattice, settings.seed)
     else:
         assert settings.input is not None
-        source = read_configuration(
-            lockstep.input_file(settings.input), settings.frame, settings.input, settings.atom_style
-        )
+        source = read_configuration(settings.input, settings.frame, settings.atom_style)
     if settings.type_names is not None:
         source.name_types(settings.type_names)
     return source
@@ -119,7 +116,9 @@ def _masses(
     return tuple(known.get(kind, 1.0) for kind in range(1, types + 1))
 
 
-def _identity(settings: Settings, system: System, potential_files: list[str]) -> dict[str, str]:
+def _identity(
+    settings: Settings, system: System, source: Source, potential_files: list[str]
+) -> dict[str, str]:
     """Files count by their content, and neither `steps` nor the analysis counts at all."""
     values = msgspec.structs.asdict(settings)
     values |= {"units": system.units, "dt": system.dt, "cutoff": system.cutoff}
@@ -129,7 +128,7 @@ def _identity(settings: Settings, system: System, potential_files: list[str]) ->
         del values["velocity_units"]
     identity = {k: msgspec.json.encode(v).decode() for k, v in values.items() if v is not None}
     if settings.input is not None:
-        identity["input"] = _digest(settings.input)
+        identity["input"] = source.digest
     if potential_files:
         identity.pop("eam", None)
         identity["potential files"] = " ".join(map(_digest, potential_files))

@@ -1,20 +1,57 @@
-"""Where the first atoms come from: a lattice, a LAMMPS data file or dump, or extended XYZ."""
+"""Where the first atoms come from: a lattice, a LAMMPS data file or dump, or extended XYZ.
 
+In reading order:
+
+    What a run starts from      source, lattice, configuration, bins
+    Finding a file's tables     lines, text, table, frame, and the formats: data, dump, xyz
+    Parsing them on all cores   conversion, shuffle
+"""
+
+import functools
+import hashlib
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
+import msgspec
+
+import lockstep
 from lockstep.apps.md.inputs.configuration import Configuration
+from lockstep.apps.md.inputs.conversion import convert
 from lockstep.apps.md.inputs.data import read_data
 from lockstep.apps.md.inputs.dump import read_dump
-from lockstep.apps.md.inputs.text import InputError, Text, reading
+from lockstep.apps.md.inputs.frame import Frame
+from lockstep.apps.md.inputs.table import InputError
+from lockstep.apps.md.inputs.text import Text, reading
 from lockstep.apps.md.inputs.xyz import read_xyz
 
 _BINARY = re.compile(r"[\x00-\x08]")
 
 
-def read_configuration(
-    path: Path, frame: int = -1, name: str | None = None, atom_style: str | None = None
-) -> Configuration:
+def read_configuration(name: str, frame: int, atom_style: str | None) -> Configuration:
+    """Only the machine that submits a new run parses the file."""
+    prepared = lockstep.prepared_input(
+        name, functools.partial(prepare, name), frame=frame, atom_style=atom_style
+    )
+    return Configuration(prepared.summary, prepared.file)
+
+
+def prepare(
+    name: str, source: Path, target: Path, frame: int = -1, atom_style: str | None = None
+) -> Any:
+    with ThreadPoolExecutor(1) as thread, source.open("rb") as file:
+        digest = thread.submit(hashlib.file_digest, file, "sha256")
+        try:
+            summary = convert(_find_frame(source, name, frame, atom_style), target)
+        except BaseException:
+            file.close()  # That ends the thread.
+            raise
+        summary.digest = f"sha256:{digest.result().hexdigest()}"
+    return msgspec.to_builtins(summary, str_keys=True)
+
+
+def _find_frame(path: Path, name: str, frame: int, atom_style: str | None) -> Frame:
     """Tells the format by content, because `data.x`, `x.lmp` and `dump.x` are all customary."""
     with reading(path, name) as text:
         first, second = _opening(text)

@@ -1,133 +1,100 @@
-"""Atoms from a file, checked and wrapped into their box."""
+"""Atoms from a file, as `conversion` left them: a summary, and records sorted by place."""
 
-from collections.abc import Mapping, Sequence
+import os
+from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
+from msgspec import Struct, field
 
-from lockstep.apps.md.inputs.source import TYPES_MAX, Atoms, Source
-from lockstep.apps.md.inputs.text import InputError, Rows, Text
+from lockstep.apps.md.inputs.bins import Bins
+from lockstep.apps.md.inputs.shuffle import read_ranges
+from lockstep.apps.md.inputs.source import Atoms, Source
+from lockstep.apps.md.inputs.table import InputError
 from lockstep.apps.md.kernel import Reals
-from lockstep.apps.md.layout import ID_MAX
 from lockstep.apps.md.snapshot import System
 
-Columns = Mapping[str, Reals]
-"""By name: `position`, and any of `id`, `type`, `velocity`, `image`, `mass` and `charge`."""
+FORMAT = 1
+INDEX = np.dtype("<i8")
 
-_IMAGE_MAX = 2**30
+
+class Summary(Struct, kw_only=True):
+    """Besides these, the fields of `Source`. docs/formats.md describes the file."""
+
+    format: int = FORMAT
+    bins: Bins
+    has_images: bool
+
+    digest: str = ""
+    count: int
+    types: int
+    has_velocities: bool
+    momenta: bool = False
+    velocity_units_vary: bool = False
+    units: str | None = None
+    masses: dict[int, float] = field(default_factory=dict)
+    type_names: dict[int, str] = field(default_factory=dict)
+    numbered: bool = True
+    pair_style: str | None = None
+    pairs: list[tuple[tuple[int, int], list[float]]] = field(default_factory=list)
+
+    @property
+    def record(self) -> np.dtype[Any]:
+        return record(self.has_velocities, self.has_images)
+
+
+def record(has_velocities: bool, has_images: bool, *more: tuple[Any, ...]) -> np.dtype[Any]:
+    fields: list[Any] = [("id", "<i8"), ("position", "<f8", 3), *more]
+    fields += [("velocity", "<f8", 3)] * has_velocities + [("image", "<i4", 3)] * has_images
+    return np.dtype([*fields, ("type", "<i4")])
 
 
 class Configuration(Source):
-    """Its atoms are in the order of their ids, so the order of the lines changes nothing."""
+    """A partition's atoms are in the order of their ids, so that of the lines changes nothing."""
 
-    def __init__(self, rows: Rows, columns: Columns, box: Reals, **known: Any) -> None:
-        """`box` is the low and the high corner. `known` are fields of `Source`."""
-        count, origin, lengths = len(rows.lines), box[0], box[1] - box[0]
-        if not (lengths > 0).all():
-            raise InputError(f"{rows.text.name}: the box must have a positive length on each axis")
-        ids = columns.get("id", np.arange(1.0, count + 1))
-        types = columns.get("type", np.ones(count))
-        kinds = known.pop("types", None)
-        _require_whole(rows, ids, 0, ID_MAX, "an atom's id")
-        _require_whole(rows, types, 1, kinds or TYPES_MAX, "an atom's type")
-        if "charge" in columns:
-            rows.require(
-                columns["charge"] == 0, "this atom has a charge; charges are not supported"
-            )
-        order, repeated = np.argsort(ids, kind="stable"), np.zeros(count, bool)
-        repeated[order[1:]] = np.diff(ids[order]) == 0
-        rows.require(~repeated, "an earlier atom has the same id")
-
-        positions, images = _wrap(columns["position"], origin, lengths)
-        images += columns.get("image", 0)
-        for axis in images.T:
-            _require_whole(rows, axis, -_IMAGE_MAX, _IMAGE_MAX, "an atom's periodic image")
-        if "mass" in columns:
-            known["masses"] = _masses(rows, types.astype(int), columns["mass"])
-        self.atoms = Atoms(
-            ids[order].astype(np.int64),
-            types[order].astype(np.int32),
-            positions[order],
-            columns.get("velocity", np.zeros((count, 3)))[order],
-            images[order].astype(np.int32),
-        )
-        super().__init__(
-            origin=tuple(origin.tolist()),
-            lengths=tuple(lengths.tolist()),
-            count=count,
-            types=kinds or int(types.max()),
-            has_velocities=bool(self.atoms.velocities.any()),
-            **known,
-        )
+    def __init__(self, described: Any, path: "os.PathLike[str] | None") -> None:
+        """`path` is None once the run has a saved step."""
+        summary = msgspec.convert(described, Summary, str_keys=True)
+        if summary.format != FORMAT:
+            raise InputError(f"the run's input has format {summary.format}, not {FORMAT}")
+        self._summary, self._path = summary, path
+        self._numbers = np.arange(summary.types + 1, dtype=np.int32)
+        known = msgspec.structs.asdict(summary)
+        del known["format"], known["bins"], known["has_images"]
+        known["pair_coefficients"] = dict(known.pop("pairs"))
+        super().__init__(origin=summary.bins.origin, lengths=summary.bins.lengths, **known)
 
     def name_types(self, names: Sequence[str]) -> None:
         if not self.numbered:
             if missing := sorted({*self.type_names.values()} - {*names}):
                 raise InputError(f"the input has {missing[0]}, which is not in type_names")
             new = {old: names.index(name) + 1 for old, name in self.type_names.items()}
-            numbers = np.array([0, *(new[old] for old in sorted(new))], np.int32)
-            self.atoms = self.atoms._replace(types=numbers[self.atoms.types])
+            self._numbers[[*new]] = [*new.values()]
             self.masses = {new[old]: mass for old, mass in self.masses.items()}
         super().name_types(names)
 
-    def divide(self, system: System) -> None:
-        cells = [
-            np.searchsorted(system.edges(axis), self.atoms.positions[:, axis], side="right") - 1
-            for axis in range(3)
-        ]
-        owners = np.ravel_multi_index(cells, system.grid.shape)
-        self._order = np.argsort(owners, kind="stable")
-        self._starts = np.searchsorted(owners[self._order], np.arange(system.grid.size + 1))
-
     def atoms_of(self, system: System, partition: int) -> Atoms:
-        rows = self._order[self._starts[partition] : self._starts[partition + 1]]
-        atoms = Atoms._make(each[rows] for each in self.atoms)
-        atoms.velocities[...] *= self.velocity_scale
+        atoms = self.atoms_within(system.bounds(partition))
         if self.momenta:
             atoms.velocities[...] /= np.array(system.masses)[atoms.types - 1, None]
         return atoms
 
-
-class Names:
-    """Reads a column of names, such as elements, as numbers in the order of first sight."""
-
-    def __init__(self) -> None:
-        self._seen: dict[str, int] = {}
-
-    def __call__(self, word: str) -> float:
-        return self._seen.setdefault(word, len(self._seen))
-
-    def describe(self, named: Reals, columns: dict[str, Reals]) -> dict[str, Any]:
-        """Names the types. Where `columns` has none, it gets them in alphabetical order."""
-        names, numbered = list(self._seen), "type" in columns
-        if not numbered:
-            ranks = np.array([sorted(names).index(name) + 1.0 for name in names])
-            columns["type"] = ranks[named.astype(int)]
-        kinds, rows = np.unique(columns["type"], return_index=True)
-        found = {int(kind): names[int(named[row])] for kind, row in zip(kinds, rows, strict=True)}
-        return {"type_names": found, "numbered": numbered}
-
-
-def refuse_tilt(text: Text, tilts: Any, line: int | None = None) -> None:
-    if np.any(tilts):
-        raise text.error("the box is tilted (triclinic); only orthogonal boxes are supported", line)
-
-
-def _require_whole(rows: Rows, values: Reals, low: int, high: int, what: str) -> None:
-    good = (values == np.floor(values)) & (low <= values) & (values <= high)
-    rows.require(good, f"{what} must be a whole number from {low} to {high}")
-
-
-def _wrap(positions: Reals, origin: Reals, lengths: Reals) -> tuple[Reals, Reals]:
-    inside = (origin <= positions) & (positions < origin + lengths)
-    laps = np.where(inside, 0, np.floor((positions - origin) / lengths))
-    wrapped = positions - laps * lengths
-    on_far_face = wrapped >= origin + lengths
-    return np.where(on_far_face, origin, np.maximum(wrapped, origin)), laps + on_far_face
-
-
-def _masses(rows: Rows, types: Any, masses: Reals) -> dict[int, float]:
-    kinds, firsts, back = np.unique(types, return_index=True, return_inverse=True)
-    rows.require(masses > 0, "a mass must be positive")
-    rows.require(masses == masses[firsts][back], "atoms of one type must have the same mass")
-    return dict(zip(kinds.tolist(), masses[firsts].tolist(), strict=True))
+    def atoms_within(self, bounds: Reals) -> Atoms:
+        assert self._path is not None, "a run with a saved step never starts again"
+        summary = self._summary
+        with Path(self._path).open("rb") as file:
+            index = np.memmap(file, INDEX, "r", summary.count * summary.record.itemsize)
+            found = read_ranges(file.fileno(), summary.record, index[summary.bins.covering(bounds)])
+        inside = ((bounds[0] <= found["position"]) & (found["position"] < bounds[1])).all(axis=1)
+        rows = np.flatnonzero(inside)
+        found = found.take(rows[np.argsort(found["id"][rows])])
+        rest = np.zeros((len(found), 3))
+        return Atoms(
+            found["id"].copy(),
+            self._numbers[found["type"]],
+            found["position"].copy(),
+            found["velocity"] * self.velocity_scale if summary.has_velocities else rest,
+            (found["image"] if summary.has_images else rest).astype(np.int32),
+        )

@@ -5,10 +5,10 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md.inputs.configuration import Configuration, refuse_tilt
+from lockstep.apps.md.inputs.frame import Batch, Columns, Frame, batches, refuse_tilt
 from lockstep.apps.md.inputs.source import TYPES_MAX
-from lockstep.apps.md.inputs.text import Rows, Text
-from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.inputs.table import Rows, Table
+from lockstep.apps.md.inputs.text import Text
 
 _STYLES = {
     "atomic": ["id", "type"],
@@ -36,7 +36,7 @@ _ROWS_SAMPLED = 1000
 _SECTIONS = ("Atoms", "Velocities", "Masses", "Pair Coeffs", "PairIJ Coeffs", "Atom Type Labels")
 
 
-def read_data(text: Text, atom_style: str | None) -> Configuration:
+def read_data(text: Text, atom_style: str | None) -> Frame:
     return _Reader(text, atom_style).read()
 
 
@@ -49,15 +49,20 @@ def _starts_section(line: str) -> bool:
     return _split(line)[0] in _SECTIONS
 
 
+def _velocities(rows: Rows) -> Columns:
+    values = rows.table(4)
+    return {"id": values[:, 0], "velocity": values[:, 1:]}
+
+
 class _Reader:
     def __init__(self, text: Text, atom_style: str | None) -> None:
         self._text, self._atom_style = text, atom_style
         self._counts: dict[str, int] = {}
         self._box = np.full((2, 3), np.nan)
-        self._sections: dict[str, tuple[Rows, str]] = {}
+        self._sections: dict[str, tuple[Table, str]] = {}
         self._labels: dict[str, int] = {}
 
-    def read(self) -> Configuration:
+    def read(self) -> Frame:
         title = self._text.raw()
         for line in self._text:
             content, comment = _split(line)
@@ -72,22 +77,18 @@ class _Reader:
         if "Atoms" not in self._sections:
             raise self._text.error("the file is cut off: it ends before its Atoms section")
         if "Atom Type Labels" in self._sections:
-            rows = self._sections["Atom Type Labels"][0]
+            rows = self._sections["Atom Type Labels"][0].rows()
             self._labels = {rows.words(row)[-1]: kind for row, (kind,) in self._by_type(rows, 1)}
-        rows, columns = self._atoms()
+        for table, _ in self._sections.values():
+            table.require_ending(always_ends_lines=False)
+        velocities = []
         if "Velocities" in self._sections:
-            columns["velocity"] = self._velocities(columns["id"])
-        for each, _ in self._sections.values():
-            each.require_ending(always_ends_lines=False)
+            velocities = batches(self._sections["Velocities"][0], _velocities)
         units = re.search(r"\bunits = (\w+)", title)
-        return Configuration(
-            rows,
-            columns,
-            self._box,
-            types=self._counts["atom types"],
-            units=units[1] if units else None,
-            **self._masses(),
-            **self._pairs(),
+        known = {"types": self._counts["atom types"], "units": units[1] if units else None}
+        atoms = self._atoms()
+        return Frame(
+            self._text.name, self._box, atoms, velocities, known | self._masses() | self._pairs()
         )
 
     def _header(self, content: str) -> None:
@@ -123,7 +124,7 @@ class _Reader:
         count = self._counts["atoms" if name in ("Atoms", "Velocities") else "atom types"]
         if name == "PairIJ Coeffs":
             count = count * (count + 1) // 2
-        self._sections[name] = text.rows(count, f"lines of {name}", _starts_section), comment
+        self._sections[name] = text.table(count, f"lines of {name}", _starts_section), comment
 
     def _type(self, word: str) -> float:
         return self._labels.get(word) or float(word)
@@ -140,16 +141,21 @@ class _Reader:
             seen[kinds] = row
         return [(row, kinds) for kinds, row in seen.items()]
 
-    def _atoms(self) -> tuple[Rows, dict[str, Reals]]:
-        rows, comment = self._sections["Atoms"]
-        names, width = _STYLES[self._style(rows, comment)], len(rows.words(0))
+    def _atoms(self) -> list[Batch]:
+        table, comment = self._sections["Atoms"]
+        head = table.head()
+        names, width = _STYLES[self._style(head, comment)], len(head.words(0))
         first = len(names)
-        table = rows.table(width, {names.index("type"): self._type} if self._labels else {})
-        columns = dict(zip(names, table.T, strict=False))
-        columns["position"] = table[:, first : first + 3]
-        if width > first + 3:
-            columns["image"] = table[:, first + 3 :]
-        return rows, columns
+
+        def parse(rows: Rows) -> Columns:
+            values = rows.table(width, {names.index("type"): self._type} if self._labels else {})
+            columns = dict(zip(names, values.T, strict=False))
+            columns["position"] = values[:, first : first + 3]
+            if width > first + 3:
+                columns["image"] = values[:, first + 3 :]
+            return columns
+
+        return batches(table, parse)
 
     def _style(self, rows: Rows, comment: str) -> str:
         named = self._atom_style or (comment.split()[0].partition("/")[0] if comment else "")
@@ -178,19 +184,10 @@ class _Reader:
         sample = range(min(len(rows.lines), _ROWS_SAMPLED))
         return all(valid.issuperset(rows.words(row)[at : at + 1]) for row in sample)
 
-    def _velocities(self, ids: Reals) -> Reals:
-        rows = self._sections["Velocities"][0]
-        table = rows.table(4)
-        rows.require(np.isin(table[:, 0], ids), "no atom has this id")
-        order = np.argsort(table[:, 0])
-        found = order[np.searchsorted(table[order, 0], ids).clip(max=len(ids) - 1)]
-        self._sections["Atoms"][0].require(table[found, 0] == ids, "this atom has no velocity")
-        return table[found, 1:]
-
     def _masses(self) -> dict[str, Any]:
         masses, names = {}, {}
         if "Masses" in self._sections:
-            rows = self._sections["Masses"][0]
+            rows = self._sections["Masses"][0].rows()
             values = rows.table(2, {0: self._type})[:, 1]
             rows.require(values > 0, "a mass must be positive")
             for row, (kind,) in self._by_type(rows, 1):
@@ -204,15 +201,16 @@ class _Reader:
         style, coefficients = None, {}
         for keys, name in ((1, "Pair Coeffs"), (2, "PairIJ Coeffs")):
             if name in self._sections:
-                rows, comment = self._sections[name]
+                table, comment = self._sections[name]
+                rows = table.rows()
                 style = comment.split()[0] if comment else "lj/cut"
                 if not re.fullmatch(r"lj/cut(/(opt|omp|gpu|intel|kk))?", style):
                     continue
                 style = "lj/cut"
                 for row, kinds in self._by_type(rows, keys):
                     width = keys + (3 if len(rows.words(row)) > keys + 2 else 2)
-                    one = Rows(self._text, rows.lines[row : row + 1], rows.numbers[row : row + 1])
+                    one = Rows(rows.name, rows.numbers[row : row + 1], rows.lines[row : row + 1])
                     values = one.table(width, dict.fromkeys(range(keys), self._type))[:, keys:]
                     one.require((values >= 0).all(axis=1), "a coefficient cannot be negative")
                     coefficients[kinds[0], kinds[-1]] = values[0].tolist()
-        return {"pair_style": style, "pair_coefficients": coefficients}
+        return {"pair_style": style, "pairs": [*coefficients.items()]}

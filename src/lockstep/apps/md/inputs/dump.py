@@ -5,8 +5,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from lockstep.apps.md.inputs.configuration import Configuration, Names, refuse_tilt
-from lockstep.apps.md.inputs.text import Rows, Text
+from lockstep.apps.md.inputs.frame import Columns, Frame, Names, batches, refuse_tilt
+from lockstep.apps.md.inputs.table import Rows, Table
+from lockstep.apps.md.inputs.text import Text
 from lockstep.apps.md.kernel import Reals
 
 _SCALARS = {"id": "id", "type": "type", "mass": "mass", "q": "charge"}
@@ -18,49 +19,52 @@ class _Frame(NamedTuple):
     units: str | None
     names: list[str]
     line: int
-    rows: Rows
+    table: Table
 
 
-def read_dump(text: Text, frame: int) -> Configuration:
-    box, units, names, line, rows = text.pick(_frames(text), frame)
-    elements = Names()
+def read_dump(text: Text, frame: int) -> Frame:
+    box, units, names, line, table = text.pick(_frames(text), frame)
     label = next((names.index(key) for key in ("element", "typelabel") if key in names), None)
-    first = dict(zip(names, rows.words(0), strict=False))
+    first = dict(zip(names, table.head().words(0), strict=False))
     if label is None and first.get("type", "1")[0].isalpha():  # From `dump_modify types labels`.
         label = names.index("type")
         names[label] = "typelabel"
     wanted = {*_SCALARS, *(form.format(axis) for form in _FORMS for axis in "xyz")}
-    # Columns that are not used may hold anything, such as nan.
-    readers: dict[int, Any] = {at: len for at, name in enumerate(names) if name not in wanted}
-    table = rows.table(len(names), readers | ({} if label is None else {label: elements}))
-    if label == len(names) - 1 or names[-1] in wanted:
-        rows.require_ending(always_ends_lines=True)
+    if label == len(names) - 1 or wanted.intersection(names[-1:]):
+        table.require_ending(always_ends_lines=True)
 
-    def vector(form: str) -> Reals | None:
+    def vector(form: str) -> list[int] | None:
         keys = [form.format(axis) for axis in "xyz"]
         if not any(key in names for key in keys):
             return None
         if missing := [key for key in keys if key not in names]:
             raise text.error(f"the dump has no column {missing[0]!r}", line)
-        return table[:, [names.index(key) for key in keys]]
+        return [names.index(key) for key in keys]
 
-    columns = {to: table[:, names.index(key)] for key, to in _SCALARS.items() if key in names}
-    images, velocities = vector("i{}"), vector("v{}")
+    places: dict[str, Any] = {to: names.index(key) for key, to in _SCALARS.items() if key in names}
+    places |= {"name": label, "image": vector("i{}"), "velocity": vector("v{}")}
     wrapped, unwrapped = ["{}", "{}s"], ["{}u", "{}su"]
-    for form in unwrapped + wrapped if images is None else wrapped + unwrapped:
-        if (found := vector(form)) is not None:
-            columns["position"] = box[0] + found * (box[1] - box[0]) if "s" in form else found
-            if images is not None and form in wrapped:
-                columns["image"] = images
-            break
-    else:
+    forms = wrapped + unwrapped if places["image"] else unwrapped + wrapped
+    if (form := next((each for each in forms if vector(each)), None)) is None:
         raise text.error(
             "the dump has no positions: x y z, xs ys zs, xu yu zu or xsu ysu zsu", line
         )
-    if velocities is not None:
-        columns["velocity"] = velocities
-    known = {} if label is None else elements.describe(table[:, label], columns)
-    return Configuration(rows, columns, box, units=units, **known)
+    places |= {"position": vector(form), "image": places["image"] if form in wrapped else None}
+
+    def parse(rows: Rows) -> Columns:
+        elements = Names()
+        # Columns that are not used may hold anything, such as nan.
+        readers: dict[int, Any] = {at: len for at, name in enumerate(names) if name not in wanted}
+        if label is not None:
+            readers[label] = elements.__getitem__
+        values = rows.table(len(names), readers)
+        columns = {key: values[:, at] for key, at in places.items() if at is not None}
+        if "s" in form:
+            columns["position"] = box[0] + columns["position"] * (box[1] - box[0])
+        return columns | {"names": elements}
+
+    known = {"units": units, "numbered": label is None or "type" in names}
+    return Frame(text.name, box, batches(table, parse), known=known)
 
 
 def _frames(text: Text) -> Iterator[_Frame]:
@@ -80,8 +84,8 @@ def _frames(text: Text) -> Iterator[_Frame]:
                 if not count or box is None:
                     raise text.error("this frame has no atoms, or no box")
                 at = text.line
-                rows = text.rows(count, "atoms", lambda line: line.startswith("ITEM:"))
-                yield _Frame(box, units, names, at, rows)
+                table = text.table(count, "atoms", lambda line: line.startswith("ITEM:"))
+                yield _Frame(box, units, names, at, table)
                 count, box, started = None, None, False
             case _:
                 raise text.error(f"expected an ITEM of a dump of atoms, not {line[:80]!r}")

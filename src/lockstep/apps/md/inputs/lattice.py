@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import UNSET
 
 from lockstep import ProgramError
-from lockstep.apps.md import noise, settings
+from lockstep.apps.md import elementary, noise, settings
 from lockstep.apps.md.inputs.source import TYPES_MAX, Atoms, Source
 from lockstep.apps.md.snapshot import System
 
@@ -31,7 +31,7 @@ class Lattice(Source):
         if table.kind == "hcp":
             shape = (1.0, math.sqrt(3), table.c_over_a or math.sqrt(8 / 3))
         volume = len(self._basis) / (table.density or 1) / math.prod(shape)
-        self._sides = np.multiply(shape, table.constant or volume ** (1 / 3))
+        self._sides = np.multiply(shape, table.constant or float(elementary.cbrt(volume)))
         self._site_types = None if table.basis_types is UNSET else self._checked(table.basis_types)
         self._shares = np.cumsum(table.fractions)[:-1] / sum(table.fractions)
         x, y, z = (self._sides * self._cells).tolist()

@@ -37,6 +37,8 @@ class Source:
     lengths: Vector
     count: int
     types: int
+    digest: str = ""
+    """Of the file."""
     has_velocities: bool = False
     momenta: bool = False
     """The velocities are still to be divided by the masses, which the input may not know."""
@@ -69,9 +71,6 @@ class Source:
                 'the run file: "angstrom/fs" for GPUMD and QUIP, "angstrom/ps" for LAMMPS in metal '
                 'units, or "ase"'
             )
-
-    def divide(self, system: System) -> None:
-        """Prepares for `atoms_of`."""
 
     def atoms_of(self, system: System, partition: int) -> Atoms:
         raise NotImplementedError

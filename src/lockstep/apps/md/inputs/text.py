@@ -1,71 +1,54 @@
-"""Lines and tables of a text file, with errors that name the line."""
+"""Goes through a text file's lines, with errors that name the line."""
 
 import bz2
+import functools
 import gzip
 import lzma
-import math
-import re
+import os
 import zlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, TextIO, TypeVar
-
-import numpy as np
+from typing import Any, TypeVar
 
 import lockstep
-from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.inputs.lines import read_blocks, scan
+from lockstep.apps.md.inputs.shuffle import Scratch
+from lockstep.apps.md.inputs.table import InputError, Span, Table, is_number
 
 T = TypeVar("T")
 
-_OPENERS: dict[str, Any] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
-_DECIMALS = re.compile(r"[-+]?\d*\.(\d+(?:[eE][-+]?\d*)?)")
-_ROWS_COMPARED = 100
-
-
-class InputError(lockstep.ProgramError):
-    """An input file is damaged, or holds something that is not supported."""
+CODECS: dict[str, Any] = {".gz": gzip, ".bz2": bz2, ".xz": lzma}
+_ROWS_IN_MEMORY_MAX = 10_000
 
 
 @contextmanager
 def reading(path: Path, name: str | None = None) -> Iterator["Text"]:
     """`name` is what the user calls the file."""
-    name = name or path.name
-    opener = _OPENERS.get(Path(name).suffix.lower(), open)
-    with opener(path, "rt", encoding="utf-8-sig", errors="replace") as stream:
-        text = Text(stream, name)
-        try:
-            yield text
-        except EOFError:
-            raise text.error("the compressed file is cut off after this line") from None
-        except (OSError, lzma.LZMAError, zlib.error) as error:
-            state = "cannot be read" if opener is open else "is damaged, or not compressed that way"
-            raise text.error(f"the file {state} ({error})") from None
+    with path.open("rb") as file:
+        yield Text(path, file, name or path.name)
 
 
 class Text:
     """Iterating gives the lines that are neither blank nor comments."""
 
-    def __init__(self, stream: TextIO, name: str) -> None:
-        self._stream = stream
-        self.name = name
+    def __init__(self, path: Path, file: Any, name: str) -> None:
+        self._path, self._file, self.name = path, file, name
+        self._codec = CODECS.get(Path(name).suffix.lower())
+        self._blocks = read_blocks(self._codec.open(file) if self._codec else file)
+        self._block, self._at = scan(b"", 0), 0
         self.line = 0
-        self.open_line = 0
-        """The last line, if the file ends right after a word of it."""
 
     def __iter__(self) -> Iterator[str]:
-        for line in self._stream:
-            self.line += 1
-            if not line[-1].isspace():
-                self.open_line = self.line
-            if (line := line.strip()) and line[0] != "#":
+        while self._has_more():
+            if (line := self.raw()) and line[0] != "#":
                 yield line
 
     def raw(self) -> str:
-        line = self._stream.readline()
-        self.line += bool(line)
-        return line.strip()
+        if not self._has_more():
+            return ""
+        self._skip_to(self._at + 1)
+        return self._block.line(self._at - 1).strip()
 
     def expect(self, what: str) -> str:
         for line in self:
@@ -85,18 +68,29 @@ class Text:
             raise self.error(f"expected a count, not {word[:80]!r}")
         return int(word)
 
-    def rows(self, count: int, what: str, ends: Callable[[str], bool] | None = None) -> "Rows":
-        """The next `count` lines. `ends` knows a line that starts something else."""
-        rows, lines = Rows(self), iter(self)
-        for done in range(count):
-            line = next(lines, None)
-            if line is None:
+    def table(self, count: int, what: str, ends: Callable[[str], bool] | None = None) -> Table:
+        """Passes over the next `count` lines. `ends` knows a line that starts something else."""
+        table, done = Table(self.name), 0
+        spool = Scratch() if self._codec and count > _ROWS_IN_MEMORY_MAX else None
+        while done < count:
+            if not self._has_more():
                 raise self.error(f"the file is cut off after {done} of {count} {what}")
-            if ends is not None and line[0].isalpha() and ends(line):
-                raise self.error(f"{line[:80]!r} comes after only {done} of {count} {what}")
-            rows.lines.append(line)
-            rows.numbers.append(self.line)
-        return rows
+            block, first = self._block, self._at
+            rows = block.content[block.content.searchsorted(first) :][: count - done]
+            end = int(rows[-1]) + 1 if len(rows) else block.lines
+            for at in block.worded[slice(*block.worded.searchsorted([first, end]))]:
+                if ends is not None and ends(line := block.line(at).strip()):
+                    self._skip_to(int(at) + 1)
+                    done += int(rows.searchsorted(at))
+                    raise self.error(f"{line[:80]!r} comes after only {done} of {count} {what}")
+            if len(rows):
+                read = self._keep(int(block.starts[first]), int(block.starts[end]), spool)
+                table.spans.append(Span(read, self.line + 1, len(rows)))
+                table.is_open = block.data[block.starts[end] - 1] > ord(" ")
+            self._skip_to(end)
+            done += len(rows)
+        table.final_line = self.line if self._at == self._block.lines else 0
+        return table
 
     def error(self, problem: str, line: int | None = None) -> InputError:
         return InputError(f"{self.name}, line {line or max(self.line, 1)}: {problem}")
@@ -113,67 +107,37 @@ class Text:
             raise InputError(f"{self.name} has {count} frames, so there is no frame {frame}")
         return kept[0]
 
+    def _skip_to(self, at: int) -> None:
+        self.line += at - self._at
+        self._at = at
 
-@dataclass
-class Rows:
-    text: Text
-    lines: list[str] = field(default_factory=list)
-    numbers: list[int] = field(default_factory=list)
+    def _has_more(self) -> bool:
+        while self._at == self._block.lines:
+            try:
+                block = next(self._blocks, None)
+            except EOFError:
+                raise self.error("the compressed file is cut off after this line") from None
+            except (OSError, lzma.LZMAError, zlib.error) as error:
+                state = "is damaged, or not compressed that way" if self._codec else "is unreadable"
+                raise self.error(f"the file {state} ({error})") from None
+            if block is None:
+                return False
+            self._block, self._at = block, 0
+            if block.offset > len(block.data):
+                size = os.fstat(self._file.fileno()).st_size
+                lockstep.show_progress(f"Reading {self.name}", self._file.tell() / size)
+        return True
 
-    def words(self, row: int) -> list[str]:
-        return self.lines[row].partition("#")[0].split()
-
-    def table(self, width: int, readers: Mapping[Any, Callable[[str], float]] = {}) -> Reals:
-        """`readers` turn the words of some columns into numbers, or raise ValueError."""
-        try:
-            table: Reals = np.loadtxt(self.lines, ndmin=2, converters=dict(readers) or None)
-            if table.shape[1] == width and np.isfinite(table).all():
-                return table
-        except (ValueError, IndexError):
-            pass
-        for row in range(len(self.lines)):
-            words = self.words(row)
-            if len(words) != width:
-                cut = len(words) < width and self.numbers[row] == self.text.line
-                hint = "; is the file cut off?" if cut else ""
-                raise self.error(row, f"expected {width} values, not {len(words)}{hint}")
-            for column, word in enumerate(words):
-                if not is_number(word, readers.get(column, float)):
-                    raise self.error(row, f"{word[:80]!r} is not a finite number")
-        raise self.error(0, "the table that starts here has a number in a strange form")
-
-    def require_ending(self, always_ends_lines: bool) -> None:
-        """Refuses a last value that may have lost digits, where the file has no final line end.
-
-        People save whole files that way too, so the other rows' decimals are the evidence.
-        """
-        if self.numbers[-1] != self.text.open_line or "#" in self.lines[-1]:
-            return
-        *others, last = (
-            len(found[1]) if (found := _DECIMALS.fullmatch(self.words(row)[-1])) else 0
-            for row in range(len(self.lines))[-_ROWS_COMPARED:]
-        )
-        if always_ends_lines:
-            doubtful = last == 0 or {*others} != {last}
-        else:
-            doubtful = len(others) > 2 and min(others) > max(last, 1)
-        if doubtful:
-            raise self.error(
-                -1,
-                f"the file has no line end after {self.words(-1)[-1][:80]!r}, so it may be cut off "
-                "inside that value; if it is whole, add a line end",
-            )
-
-    def require(self, good: Any, problem: str) -> None:
-        if not good.all():
-            raise self.error(int(good.argmin()), problem)
-
-    def error(self, row: int, problem: str) -> InputError:
-        return self.text.error(problem, self.numbers[row])
+    def _keep(self, start: int, end: int, spool: Scratch | None) -> Callable[[], bytes]:
+        """How to read a part of this block again. A compressed file cannot be entered midway."""
+        if not self._codec:
+            return functools.partial(_read, self._path, self._block.offset + start, end - start)
+        data = self._block.data[start:end]
+        if spool is None:
+            return lambda: data
+        return functools.partial(spool.read, spool.append(data), len(data))
 
 
-def is_number(word: str, reader: Callable[[str], float] = float) -> bool:
-    try:
-        return math.isfinite(reader(word)) and ("_" not in word or reader is not float)
-    except ValueError:
-        return False
+def _read(path: Path, offset: int, nbytes: int) -> bytes:
+    with path.open("rb") as file:
+        return os.pread(file.fileno(), nbytes, offset)

@@ -7,8 +7,9 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md.inputs.configuration import Configuration, Names, refuse_tilt
-from lockstep.apps.md.inputs.text import Rows, Text, is_number
+from lockstep.apps.md.inputs.frame import Columns, Frame, Names, batches, refuse_tilt
+from lockstep.apps.md.inputs.table import Rows, Table, is_number
+from lockstep.apps.md.inputs.text import Text
 from lockstep.apps.md.units import UNITS
 
 _ENTRY = re.compile(
@@ -23,12 +24,12 @@ _MEANINGS = {
     "charge": (1, "initial_charges", "charges", "charge"),
     "id": (1, "id"),
     "type": (1, "type"),
-    "species": (1, "species", "element"),
+    "name": (1, "species", "element"),
 }
 
 
-def read_xyz(text: Text, frame: int) -> Configuration:
-    comment, line, rows = text.pick(_frames(text), frame)
+def read_xyz(text: Text, frame: int) -> Frame:
+    comment, line, table = text.pick(_frames(text), frame)
     found = {key: "".join(value) for key, *value in _ENTRY.findall(comment)}
     # ASE writes the user's own keys here too, such as lattice=fcc beside Lattice="...".
     entries = {key.lower(): found[key] for key in [*found, *_KEYS] if key in found}
@@ -37,27 +38,33 @@ def read_xyz(text: Text, frame: int) -> Configuration:
     places, width = _places(text, entries.get("properties", "species:S:1:pos:R:3"))
     text.line = last
 
-    names, used = Names(), {at for place in places.values() for at in place}
-    readers: dict[int, Any] = {at: len for at in range(width) if at not in used}
-    table = rows.table(width, readers | dict.fromkeys(places.get("species", ()), names))
+    used = {at for place in places.values() for at in place}
     if width - 1 in used:
-        rows.require_ending(always_ends_lines=False)
-    columns = {key: table[:, at if len(at) > 1 else at[0]] for key, at in places.items()}
-    known = names.describe(columns["species"], columns) if "species" in columns else {}
-    if "momentum" in columns and "velocity" not in columns:
-        # ASE's unit of time makes an atomic mass unit times a squared velocity an electronvolt.
-        columns["velocity"] = columns["momentum"] / math.sqrt(UNITS["metal"].kinetic)
-        known |= {"units": "metal", "momenta": True}
-    else:
-        known["velocity_units_vary"] = True
-    return Configuration(rows, columns, box, **known)
+        table.require_ending(always_ends_lines=False)
+    momenta = "momentum" in places and "velocity" not in places
+
+    def parse(rows: Rows) -> Columns:
+        names = Names()
+        readers: dict[int, Any] = {at: len for at in range(width) if at not in used}
+        values = rows.table(
+            width, readers | dict.fromkeys(places.get("name", ()), names.__getitem__)
+        )
+        columns = {key: values[:, at if len(at) > 1 else at[0]] for key, at in places.items()}
+        if momenta:
+            # ASE's unit of time makes an atomic mass unit times a squared velocity an electronvolt.
+            columns["velocity"] = columns["momentum"] / math.sqrt(UNITS["metal"].kinetic)
+        return columns | {"names": names}
+
+    known: dict[str, Any] = {"numbered": "type" in places or "name" not in places}
+    known |= {"units": "metal", "momenta": True} if momenta else {"velocity_units_vary": True}
+    return Frame(text.name, box, batches(table, parse), known=known)
 
 
-def _frames(text: Text) -> Iterator[tuple[str, int, Rows]]:
+def _frames(text: Text) -> Iterator[tuple[str, int, Table]]:
     for line in text:
         if not (count := text.count(line)):
             raise text.error("this frame has no atoms")
-        yield text.raw(), text.line, text.rows(count, "atoms")
+        yield text.raw(), text.line, text.table(count, "atoms")
 
 
 def _box(text: Text, entries: dict[str, str]) -> Any:
@@ -91,7 +98,7 @@ def _places(text: Text, properties: str) -> tuple[dict[str, list[int]], int]:
                 if size != columns:
                     raise text.error(f"the property {name} needs {columns} columns, not {size}")
                 named = meaning == "type" and kind == "S"
-                places["species" if named else meaning] = list(range(width, width + size))
+                places["name" if named else meaning] = list(range(width, width + size))
         width += size
     if "position" not in places:
         raise text.error("Properties has no pos")

@@ -1,0 +1,55 @@
+"""Input files that are converted once, where a run is submitted, and travel in that form."""
+
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from lockstep.errors import ProgramError
+from lockstep.model import loading
+from lockstep.model.manifest import Input, Preparation, digest_of
+from lockstep.scratch import OpenFile
+
+
+class Prepared(NamedTuple):
+    summary: Any
+    """What `prepare` returned, after a trip through JSON."""
+    file: "os.PathLike[str] | None"
+    """What it wrote. None once the run has published a step, because only `start` may read it."""
+
+
+def prepared_input(
+    path: str | os.PathLike[str], prepare: Callable[..., Any], **options: Any
+) -> Prepared:
+    """Like `input_file`, for an initial state that is costly to read.
+
+    `prepare(source, target, **options)` writes a file that travels in place of the source, and
+    returns a small summary. Nodes and resumes get that summary without a call, so a run that has
+    published a step no longer needs the file.
+    """
+    name, origin, options = os.fspath(path), loading.origin, _through_json(options)
+    if not loading.under_way or name in origin.prepared:
+        raise ProgramError(f"call prepared_input({name!r}) once, while the program's file loads")
+    known, copy = origin.earlier.get(name), origin.inputs.get(name)
+    if known and known.prepared and known.prepared.options == options:
+        source = origin.folder / Path(name).expanduser()
+        if copy or not source.exists() or digest_of(source) == known.xxh3_128:
+            origin.prepared[name] = known, None
+            return Prepared(known.prepared.summary, copy if copy and copy.exists() else None)
+
+    source = copy or loading.find(origin.folder, name)
+    scratch = OpenFile()
+    with ThreadPoolExecutor(1) as thread:
+        digest = thread.submit(digest_of, source)
+        summary = _through_json(prepare(source, Path(scratch), **options))
+    inside, size = f"prepared/{len(origin.prepared)}", source.stat().st_size
+    described = Input(inside, size, digest.result(), prepared=Preparation(options, summary))
+    origin.prepared[name] = described, scratch
+    return Prepared(summary, scratch)
+
+
+def _through_json(value: Any) -> Any:
+    return msgspec.json.decode(msgspec.json.encode(value))
