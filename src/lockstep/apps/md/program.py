@@ -12,7 +12,7 @@ from lockstep import ProgramError
 from lockstep.apps.md import potentials, snapshot
 from lockstep.apps.md.analysis import Analysis
 from lockstep.apps.md.decomposition import choose_grid
-from lockstep.apps.md.inputs import read_configuration
+from lockstep.apps.md.inputs import kept, read_configuration
 from lockstep.apps.md.inputs.lattice import Lattice
 from lockstep.apps.md.inputs.source import Source
 from lockstep.apps.md.integrator import Integrator
@@ -53,6 +53,11 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     simulation = Simulation(system, choice.potential, integrator)
     analysis = Analysis(system, settings.analysis)
 
+    def simulate(step: lockstep.SimulationStep) -> None:
+        simulation.declare(step)
+        if step.partition == 0:
+            step.save(kept.HEADER, kept.header_of(system, source, step.number))
+
     def analyse(step: lockstep.AnalysisStep) -> None:
         sums = step.reduce(np.add, step.snapshot(snapshot.SUMS))
         step.publish_all(thermo(system, step.number, sums))
@@ -64,10 +69,11 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
 
     return lockstep.Program(
         start=Start(system, source, temperature, settings.seed, simulation.balancer).declare,
-        simulate=simulation.declare,
+        simulate=simulate,
         analyse=analyse,
         partitions=system.grid.size,
         steps=settings.steps,
+        keep_every=settings.keep_every,
         neighbours=system.grid,
         warm_up=warm_up,
         identity=_identity(settings, system, source, choice.files),
@@ -119,11 +125,11 @@ def _masses(
 def _identity(
     settings: Settings, system: System, source: Source, potential_files: list[str]
 ) -> dict[str, str]:
-    """Files count by their content, and neither `steps` nor the analysis counts at all."""
+    """Files count by their content, and `steps`, `keep_every` and the analysis not at all."""
     values = msgspec.structs.asdict(settings)
     values |= {"units": system.units, "dt": system.dt, "cutoff": system.cutoff}
     values |= {"grid": system.grid.shape, "masses": system.masses}
-    del values["steps"], values["analysis"]
+    del values["steps"], values["keep_every"], values["analysis"]
     if settings.velocity_units == "angstrom/ps":  # The run's own units, so it changes nothing.
         del values["velocity_units"]
     identity = {k: msgspec.json.encode(v).decode() for k, v in values.items() if v is not None}

@@ -15,6 +15,7 @@ from lockstep.apps.md.analysis.render.colours import Colouring
 from lockstep.apps.md.analysis.render.frame import Renderer
 from lockstep.apps.md.analysis.settings import AnalysisSettings, Distances, is_due
 from lockstep.apps.md.analysis.surroundings import Region
+from lockstep.apps.md.exact_numpy import exact_numpy
 from lockstep.apps.md.snapshot import System, Vector
 
 _CLUSTER_ARRAYS = ("cluster", "cluster_size")
@@ -40,6 +41,8 @@ class Analysis:
             self._colouring = Colouring(system, settings, files)
             self._renderer = Renderer(system, settings, distances)
             self._needs.update(self._colouring.needs)
+
+        self._has_own_code = bool(files)
 
         if self._measures and system.atoms > custom.GATHERED_ATOMS_MAX:
             raise ProgramError(
@@ -105,6 +108,9 @@ class Analysis:
             positions, [border], where, self.system.lengths, self._rule, (ids, rows)
         )
         clusters.resolve_clusters(clusters.take_census(components, ghosts, [labels]))
+        if self._has_own_code:
+            with exact_numpy():
+                pass
         if self._settings.frame_every:
             self._renderer.warm_up(self.system, positions, types, ghosts)
 

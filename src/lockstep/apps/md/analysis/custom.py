@@ -14,6 +14,7 @@ from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis import surroundings
 from lockstep.apps.md.analysis.kernels import Array
 from lockstep.apps.md.analysis.surroundings import Region
+from lockstep.apps.md.exact_numpy import exact_numpy
 
 PER_ATOM = (
     *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.IMAGES),
@@ -45,6 +46,7 @@ class UserFunction:
                     f"{reference} has the parameter {name!r}; "
                     f"it can ask for {', '.join(PER_ATOM + CONSTANTS)}"
                 )
+        function = _with_exact_numpy(function)
         self._run = lockstep.task(function)
         self._run_on_all = lockstep.task(_on_all_atoms(function))
         self._paint = _task_around(surroundings.per_atom, function, reference)
@@ -75,6 +77,15 @@ class UserFunction:
     def _arguments(self, values: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
         arrays = {name: values[name] for name in PER_ATOM if name in self.parameters}
         return arrays, {name: values[name] for name in CONSTANTS if name in self.parameters}
+
+
+def _with_exact_numpy(function: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(function)
+    def run(**arguments: Any) -> Any:
+        with exact_numpy():
+            return function(**arguments)
+
+    return run
 
 
 def _task_around(how: Callable[..., Any], function: Callable[..., Any], reference: str) -> Any:

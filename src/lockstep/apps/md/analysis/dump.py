@@ -1,13 +1,14 @@
 """Writes a snapshot as a LAMMPS text dump, with every digit. Each partition formats its atoms."""
 
 import msgspec
+import numpy as np
 
 import lockstep
 from lockstep import RESULT_BYTES_MAX
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.halo import Periodic
 from lockstep.apps.md.analysis.kernels import Array
-from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.snapshot import System, Vector
 
 ROW_BYTES_MAX = 200
 """An id of 19 digits, six floats of 24 characters, a type, an element, images and spaces."""
@@ -20,7 +21,8 @@ def check_fits(atoms: int, other_bytes: int) -> None:
     if atoms > limit:
         raise lockstep.ProgramError(
             f"a step's result holds at most {RESULT_BYTES_MAX >> 20} MiB, which is a dump of "
-            f"{limit:,} atoms, not {atoms:,}; remove analysis.dump_every"
+            f"{limit:,} atoms, not {atoms:,}; remove analysis.dump_every. "
+            "In an md run, keep_every and `lockstep export` work at any size."
         )
 
 
@@ -28,8 +30,7 @@ def declare_dump(
     step: lockstep.AnalysisStep, system: System, periodic: Periodic, timestep: int
 ) -> None:
     count = len(step.snapshot(snapshot.IDS).value) // _ROWS_PER_TASK + 1
-    # Readers take any `element` column for symbols, so "1" and "2" must not appear in one.
-    elements = system.type_names if all(name.isalpha() for name in system.type_names) else ()
+    elements = element_symbols(system.type_names)
     slices = zip(*(step.snapshot(name).split(count) for name in _BLOCKS), strict=True)
     rows = [format_rows(*blocks, elements) for blocks in slices]
     step.publish("dump", join_dump(step.gather(rows), system, periodic, timestep, bool(elements)))
@@ -44,12 +45,8 @@ def format_rows(
     images: Array,
     elements: tuple[str, ...],
 ) -> tuple[int, bytes]:
-    columns = [column.tolist() for column in (ids, types, *positions.T, *velocities.T, *images.T)]
-    if elements:
-        columns.append([elements[kind - 1] for kind in columns[1]])
-    # The JSON encoder finds the shortest exact digits ten times faster than `repr`.
-    lines = msgspec.json.Encoder().encode_lines(zip(*columns, strict=True))
-    return len(ids), lines.translate(bytes.maketrans(b",", b" "), b'[]"')
+    symbols = [np.take(elements, types - 1)] if elements else []
+    return len(ids), format_columns(ids, types, *positions.T, *velocities.T, *images.T, *symbols)
 
 
 @lockstep.task
@@ -61,12 +58,30 @@ def join_dump(
     has_elements: bool,
 ) -> lockstep.File:
     counts, rows = zip(*(part for parts in partitions for part in parts), strict=True)
-    bounds = zip(system.origin, system.lengths, strict=True)
-    header = [
+    more = ["element"] * has_elements
+    header = format_header(timestep, sum(counts), system.origin, system.lengths, periodic, more)
+    return lockstep.File(b"".join([header.encode(), *rows]), ".lammpstrj")
+
+
+def element_symbols(type_names: tuple[str, ...]) -> tuple[str, ...]:
+    """Readers take any `element` column for symbols, so "1" and "2" must not appear in one."""
+    return type_names if all(name.isalpha() for name in type_names) else ()
+
+
+def format_header(
+    timestep: int, atoms: int, origin: Vector, lengths: Vector, periodic: Periodic, more: list[str]
+) -> str:
+    lines = [
         f"ITEM: TIMESTEP\n{timestep}",
-        f"ITEM: NUMBER OF ATOMS\n{sum(counts)}",
+        f"ITEM: NUMBER OF ATOMS\n{atoms}",
         "ITEM: BOX BOUNDS " + " ".join("pp" if each else "ff" for each in periodic),
-        *(f"{low} {low + length}" for low, length in bounds),
-        "ITEM: ATOMS id type x y z vx vy vz ix iy iz" + " element" * has_elements + "\n",
+        *(f"{low} {low + length}" for low, length in zip(origin, lengths, strict=True)),
+        " ".join(["ITEM: ATOMS id type x y z vx vy vz ix iy iz", *more]),
     ]
-    return lockstep.File(b"".join(["\n".join(header).encode(), *rows]), ".lammpstrj")
+    return "\n".join(lines) + "\n"
+
+
+def format_columns(*columns: Array) -> bytes:
+    # The JSON encoder finds the shortest exact digits ten times faster than `repr`.
+    rows = zip(*(column.tolist() for column in columns), strict=True)
+    return msgspec.json.Encoder().encode_lines(rows).translate(bytes.maketrans(b",", b" "), b'[]"')

@@ -1,9 +1,10 @@
-"""Where the first atoms come from: a lattice, a LAMMPS data file or dump, or extended XYZ.
+"""Where the first atoms come from: a lattice, a data file, a dump, XYZ or a kept snapshot.
 
 In reading order:
 
     What a run starts from      source, lattice, configuration, bins
     Finding a file's tables     lines, text, table, frame, and the formats: data, dump, xyz
+    A kept snapshot             kept, branch
     Parsing them on all cores   conversion, shuffle
 """
 
@@ -17,6 +18,7 @@ from typing import Any
 import msgspec
 
 import lockstep
+from lockstep.apps.md.inputs.branch import read_kept
 from lockstep.apps.md.inputs.configuration import Configuration
 from lockstep.apps.md.inputs.conversion import convert
 from lockstep.apps.md.inputs.data import read_data
@@ -53,6 +55,8 @@ def prepare(
 
 def _find_frame(path: Path, name: str, frame: int, atom_style: str | None) -> Frame:
     """Tells the format by content, because `data.x`, `x.lmp` and `dump.x` are all customary."""
+    if name.lower().endswith(".snapshot"):
+        return read_kept(path, name)
     with reading(path, name) as text:
         first, second = _opening(text)
     with reading(path, name) as text:

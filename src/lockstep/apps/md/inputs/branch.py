@@ -1,0 +1,35 @@
+"""A kept snapshot as the start of a new run."""
+
+import functools
+from pathlib import Path
+
+import numpy as np
+
+import lockstep
+from lockstep.apps.md.inputs.frame import Batch, Columns, Frame
+from lockstep.apps.md.inputs.kept import Kept, Slice
+from lockstep.apps.md.inputs.table import Places
+
+
+def read_kept(path: Path, name: str) -> Frame:
+    kept = Kept(lockstep.read_snapshot(path), name)
+
+    def load(batch: list[Slice]) -> tuple[Places, Columns]:
+        atoms = kept.atoms(batch)
+        columns = dict(zip(("id", "type", "position", "velocity", "image"), atoms, strict=True))
+        return Places(name, np.zeros(len(atoms.ids), int)), columns
+
+    header = kept.header
+    return Frame(
+        name,
+        np.array([header.origin, np.add(header.origin, header.lengths)]),
+        [
+            Batch(sum(end - first for _, first, end in batch), functools.partial(load, batch))
+            for batch in kept.batches
+        ],
+        known={
+            "types": len(header.masses),
+            "masses": dict(enumerate(header.masses, 1)),
+            **{key: getattr(header, key) for key in ("units", "type_names", "pair_style", "pairs")},
+        },
+    )
