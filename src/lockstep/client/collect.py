@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from lockstep.client import folder
+from lockstep.client import folder, histories
 from lockstep.client.feed import Batch, Feed
 from lockstep.client.folder import Provenance, Version
 from lockstep.client.kept import Downloader, Stopped
@@ -43,6 +43,8 @@ class Collector:
         output, meter = self._output, self._meter
         access_path = self._leader.access.credential.path.resolve()
         replace_file(output.path / folder.ACCESS_PATH, bytes(access_path))
+        histories.reconcile(output, self.status.record)
+        began = output.next_step
         meter.heard(self.status)
         feed = Feed(self._leader, self.status, output.next_step, output.chain, meter.heard)
 
@@ -61,7 +63,8 @@ class Collector:
                     start = index
                 self._append(batch[start:])
                 if not go_on(""):
-                    return
+                    break
+        histories.note_fork(output, self.status.record, output.next_step > began)
 
     def _append(self, batch: Batch) -> None:
         if batch:
@@ -119,6 +122,8 @@ def adopt(
 ) -> None:
     """Gives the folder to a run on a shared cluster, unless that would mix or skip results."""
     before, first = output.provenance, record.first_result
+    if before and before.run == record.id:
+        histories.reconcile(output, record)
     if before and before.local:
         raise LockstepError(f"{output.path} belongs to `lockstep run`: choose another folder")
     if before is None or output.last is None:

@@ -33,6 +33,7 @@ TIMINGS = f"{HIDDEN}/timings.jsonl"
 LOGS = f"{HIDDEN}/logs"
 CLUSTER = f"{HIDDEN}/cluster"
 DATA_LINK = f"{HIDDEN}/data"
+FORKED = f"{HIDDEN}/forked"  # Says that another history of the run has turned up.
 ACCESS_PATH = f"{HIDDEN}/access-path"  # Not a link, through which a copy could take the key.
 
 FILE_NAME = re.compile(r"(frames|files)/\w[\w .-]*")

@@ -42,6 +42,8 @@ def verify(path: str | os.PathLike[str]) -> Verdict:
 
 def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
     seals, kept = _seals(out), set(snapshots.kept_steps(out))
+    if (out / folder.FORKED).exists():
+        yield (out / folder.FORKED).read_text()
     before: Seal | None = None
     seal: Seal | None = None
     for number, line in enumerate(folder.whole_lines(out / folder.RESULTS), 1):

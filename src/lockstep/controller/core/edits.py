@@ -119,5 +119,5 @@ def _without_pledges(record: RunRecord) -> RunRecord:
     return structs.replace(
         record,
         pledged={earlier: each for earlier, each in record.pledged.items() if earlier < step},
-        replaced=(*record.replaced, (step, record.pledged[step])),
+        replaced=(*record.replaced, *sorted(at for at in record.pledged.items() if at[0] >= step)),
     )

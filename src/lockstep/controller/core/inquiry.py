@@ -110,6 +110,9 @@ def _search(record: RunRecord, held: Inventories, fresh: Freshness) -> Found | M
             return dataclasses.replace(earlier, falls_back=True)
         if isinstance(earlier, Missing) and earlier.silent:
             return earlier
+    if gap and not gap.silent and (keepers := tuple(held.silent(record.keepers))):
+        # The result may be stored there, and would stand in for what is lost.
+        return Missing(Kind.RESULT, max(gap.step, record.published + 1), 0, keepers, keepers)
     return outcome
 
 
@@ -119,6 +122,8 @@ def describe(record: RunRecord, gap: Missing) -> str:
     where = few([f"{n} (machine {member[n].machine})" if n in member else n for n in names])
     what = "snapshot" if gap.kind is Kind.PIECE else "carried analysis state"
     piece = f"partition {gap.partition} of step {gap.step}'s {what}"
+    if gap.kind is Kind.RESULT:
+        piece = f"the result of step {gap.step}"
     if gap.silent:
         return f"waiting for {where}, which may hold {piece}: {_REMEDY}"
     return f"every copy of {piece} is lost: it was on {where}"

@@ -5,7 +5,6 @@ some piece of it has no copy left.** `inventories` says what counts as proof. So
 the ledger's last is adopted if it is whole, and otherwise waited for, until one is left out.
 """
 
-import itertools
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
@@ -106,12 +105,14 @@ def search(record: RunRecord, held: Inventories, stale: bool) -> Found | Missing
     if _is_past(outcome, stored):
         return outcome
     # A stored result can stand in for its lost snapshot, and for the carried state before it.
-    last = max((step for step, _ in _Search(record, held, credited).candidates()), default=-1)
-    usable = unheard.of_saved_steps(
-        record, held, stored[: max(last, record.saved) - record.published]
-    )
+    plain = _Search(record, held, credited)
+    usable = unheard.of_saved_steps(record, held, stored[: plain.last - record.published])
     longer = (going_on_after(usable[: at + 1]) for at in range(len(seen), len(usable)))
-    return max(itertools.chain([outcome], longer), key=_worth)
+    # A run that fails anyway publishes no step that may be unsaved, unless it may have been seen.
+    sure = max(plain.saved - record.published, len(pledged))
+    return max(
+        [outcome, *(o for o in longer if _worth(o)[0] or len(o.results) <= sure)], key=_worth
+    )
 
 
 def search_again(record: RunRecord, held: Inventories) -> Found | Missing:
@@ -163,12 +164,17 @@ class _Search:
         self._record = record
         self._held = held
         self._credited = credited
+        self._snapshots = [held.keys(Kind.PIECE, *each) for each in self._candidates()]
+        # Steps are saved in order, so one that has two copies vouches for all before it.
+        doubled = (keys[0].step for keys in self._snapshots if all(map(held.is_doubled, keys)))
+        self.saved = max(doubled, default=record.saved)
+        self.last = record.saved + len(self._snapshots)  # No later step can be saved.
 
     def run(self) -> Found | Missing:
         record, held = self._record, self._held
-        adopted, saved, awaited = self._adopt()
+        adopted, awaited = self._adopt()
         live = [self._sealed(each) for each in record.live if each.step <= record.saved] + adopted
-        live = [each for each in live if each.step > record.published or each.step == saved]
+        live = [each for each in live if each.step > record.published or each.step == self.saved]
         needed = self._needed(live)
         gaps = [gap for keys in needed for gap in _gaps(held, keys)] + awaited
         lost = min((gap for gap in gaps if not gap.silent), key=self._cost, default=None)
@@ -179,33 +185,25 @@ class _Search:
             gaps = [gap for gap in gaps if gap.step < lost.step]
         if gaps:
             return gaps[0]
-        return Found(saved, tuple(live), tuple(map(self._restore, needed)), lost)
+        return Found(self.saved, tuple(live), tuple(map(self._restore, needed)), lost)
 
     def _cost(self, gap: Missing) -> tuple[int, Kind]:
         """The first result that a gap prevents. A snapshot is named before carried state."""
         return max(gap.step, self._record.published + 1), gap.kind
 
-    def _adopt(self) -> tuple[list[SavedStep], int, list[Missing]]:
-        """Looks beyond the last step that the ledger calls saved.
-
-        Returns the steps that may be saved, the last that is, and the pieces that silent nodes
-        may hold of one more.
-        """
-        record, held = self._record, self._held
-        snapshots = [held.keys(Kind.PIECE, *each) for each in self.candidates()]
-        # Steps are saved in order, so one that has two copies vouches for all before it.
-        doubled = (keys[0].step for keys in snapshots if all(map(held.is_doubled, keys)))
-        adopted, saved = list[SavedStep](), max(doubled, default=record.saved)
-        for keys in snapshots:
+    def _adopt(self) -> tuple[list[SavedStep], list[Missing]]:
+        """The further steps that may be saved, and the awaited pieces of one more."""
+        held, adopted = self._held, list[SavedStep]()
+        for keys in self._snapshots:
             step, gaps = keys[0].step, _gaps(held, keys)
-            seen = step in record.pledged and not gaps  # Its result must come out again.
-            if step > saved and not seen and any(map(held.was_single, keys)):
+            seen = step in self._record.pledged and not gaps  # Its result must come out again.
+            if step > self.saved and not seen and any(map(held.was_single, keys)):
                 break
-            if step > saved and gaps:
+            if step > self.saved and gaps:
                 ruled_out = not all(gap.silent for gap in gaps) or held.pair_denies(keys)
-                return adopted, saved, [] if ruled_out else gaps
+                return adopted, [] if ruled_out else gaps
             adopted.append(SavedStep(step, keys[0].generation, held.digest(keys)))
-        return adopted, saved, []
+        return adopted, []
 
     def _sealed(self, saved: SavedStep) -> SavedStep:
         """A step that was found with a piece missing has no digest until that piece returns."""
@@ -214,7 +212,7 @@ class _Search:
         keys = self._held.keys(Kind.PIECE, saved.step, saved.generation)
         return structs.replace(saved, digest=self._held.digest(keys))
 
-    def candidates(self) -> Iterator[tuple[int, int]]:
+    def _candidates(self) -> Iterator[tuple[int, int]]:
         """The later steps that may have had a credit for second copies, with their generations."""
         record = self._record
         yield from (

@@ -93,6 +93,7 @@ class Steps:
             chain=receipt.hash,
             eras=eras,
             pledged=pledged,
+            replaced=tuple(each for each in record.replaced if each != (step, receipt.hash)),
             live=tuple(each for each in record.live if each.step >= min(step + 1, record.saved)),
             thin=step if record.degraded else record.thin,
         )
