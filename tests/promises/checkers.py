@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from tests.promises.history import (
     Begun,
     Cut,
+    Denied,
     Destroyed,
     Disturbed,
     Elected,
@@ -19,6 +20,7 @@ from tests.promises.history import (
     Frontier,
     Granted,
     Healed,
+    Retracted,
     Running,
     Seen,
     Stored,
@@ -30,12 +32,15 @@ LAG_MAX = 3
 RESUME_S = 30.0
 IN_FLIGHT_S = 0.5
 """A grant that was on its way when a cut began may still land for this long."""
+LINK_S = 5.0
+"""A link that is cut in one direction may deliver in the other for this long."""
 
 
 @dataclass
 class Snapshot:
     run: str
     step: int
+    generation: int
     saved_at: float | None = None
     digest: str | None = None
     destroyed: bool = False  # The test left some piece of it without a copy.
@@ -53,7 +58,7 @@ def _snapshots(history):
     for event in of(history, Stored, Destroyed):
         if isinstance(event, Stored):
             version = (event.run, event.step, event.generation)
-            snapshot = snapshots.setdefault(version, Snapshot(event.run, event.step))
+            snapshot = snapshots.setdefault(version, Snapshot(*version))
             piece = (event.run, event.step, event.partition, event.generation)
             holders[piece][event.node] = event.machine
             held[event.node].add(piece)
@@ -109,19 +114,45 @@ def p1_saved(history):
             yield f"step {step} of {run} was saved, but another version of it was published"
         elif ends[run].complete:
             yield f"step {step} of {run} was saved, but is not in the output"
+    yield from _simulated_again(snapshots)
+    retractions = of(history, Retracted)
     for seen in of(history, Seen):
-        line = lines.get((seen.run, seen.line.step))
-        if seen.run in ends and (line is None or line.content != seen.line.content):
-            yield f"{seen.reader} saw a step {seen.line.step} of {seen.run} that the output lacks"
+        run, step = seen.run, seen.line.step
+        if any(each.run == run and each.step <= step and each.at > seen.at for each in retractions):
+            continue
+        line = lines.get((run, step))
+        if run in ends and (line is None or line.content != seen.line.content):
+            yield f"{seen.reader} saw a step {step} of {run} that the output lacks"
+
+
+def _simulated_again(snapshots):
+    """The output of a deterministic program cannot show it. `snapshots` are in step order."""
+    latest = Counter()
+    for each in snapshots:
+        latest[each.run, each.step] = max(latest[each.run, each.step], each.generation)
+    broken_off = set()  # Generations whose trajectory leads through a destroyed snapshot.
+    for each in snapshots:
+        if each.destroyed:
+            broken_off.add((each.run, each.generation))
+        kept = each.saved_at is not None and (each.run, each.generation) not in broken_off
+        if kept and latest[each.run, each.step] > each.generation:
+            yield f"step {each.step} of {each.run} was saved, and was simulated again"
 
 
 def p2_ordered(history):
     """Each reader gets each result after the one before, and none before it is published."""
     first = {each.run: each.first_step for each in of(history, Begun)}
     expected, newest = {}, {}
-    for event in of(history, Seen, Frontier):
+    for event in of(history, Seen, Frontier, Denied):
+        seen = newest.get(event.run)
+        if isinstance(event, Denied):
+            if seen and seen.at < event.at and seen.line.step >= event.step:
+                yield (
+                    f"{event.reader} was denied step {event.step} of {event.run} "
+                    f"after {seen.reader} had seen step {seen.line.step}"
+                )
+            continue
         if isinstance(event, Frontier):
-            seen = newest.get(event.run)
             if seen and seen.at < event.at and seen.line.step > event.published:
                 yield f"{seen.reader} saw step {seen.line.step} of {seen.run} before its time"
             continue
@@ -139,17 +170,30 @@ def p2_ordered(history):
 
 def p3_bounded_lag(history):
     """At no instant is a step saved that is more than three ahead of the last published."""
+    published_by = _bounds(history)
+    for snapshot in saved_snapshots(history):
+        published = published_by(snapshot.run, snapshot.saved_at)
+        if snapshot.step - published > LAG_MAX:
+            yield (
+                f"step {snapshot.step} of {snapshot.run} was saved at {snapshot.saved_at:.3f} s, "
+                f"with only step {published} published"
+            )
+
+
+def _bounds(history):
+    """Gives the most that a run can have published at a time, by the first look after it.
+
+    A look that began earlier, or a status that may be old, could miss a result and blame the run.
+    """
     frontiers = defaultdict(list)
     for frontier in of(history, Frontier):
         frontiers[frontier.run].append(frontier)
-    for snapshot in saved_snapshots(history):
-        known = frontiers[snapshot.run]
-        index = bisect.bisect_right(known, snapshot.saved_at, key=lambda each: each.at)
-        if index < len(known) and snapshot.step - known[index].published > LAG_MAX:
-            yield (
-                f"step {snapshot.step} of {snapshot.run} was saved at {snapshot.saved_at:.3f} s, "
-                f"with only step {known[index].published} published"
-            )
+
+    def published_by(run, at):
+        index = bisect.bisect_right(frontiers[run], at, key=lambda each: each.at)
+        return frontiers[run][index].published if index < len(frontiers[run]) else math.inf
+
+    return published_by
 
 
 def p4_core_cap(history):
@@ -169,19 +213,29 @@ def p4_core_cap(history):
 
 
 def p5_cut_off(history):
-    """A node that is cut off takes no grant. Healed, it works for both programs within 30 s."""
-    cut_at = {}
-    for event in of(history, Cut, Healed, Granted):
+    """A node that is cut off takes no grant. Within 30 s of the heal, it works and results come."""
+    cut_at, published_by = {}, _bounds(history)
+    for event in of(history, Cut, Healed, Granted, Worked):
         if isinstance(event, Cut):
             cut_at.setdefault(event.node, event.at)
         elif isinstance(event, Healed):
             cut_at.pop(event.node, None)
-        elif event.at > cut_at.get(event.node, math.inf) + IN_FLIGHT_S:
-            yield f"{event.node} accepted a grant at {event.at:.3f} s, while it was cut off"
+        elif event.node not in cut_at:
+            continue
+        elif isinstance(event, Granted):
+            if event.at > cut_at[event.node] + IN_FLIGHT_S:
+                yield f"{event.node} accepted a grant at {event.at:.3f} s, while it was cut off"
+        elif event.step is not None:
+            credit = published_by(event.run, cut_at[event.node] + LINK_S) + LAG_MAX + 1
+            if event.step > credit:
+                yield f"{event.node} got step {event.step} of {event.run} while it was cut off"
     for healed, run, side, waited_s in resumptions(history):
         if waited_s > RESUME_S:
             program = ("simulation", "analysis")[side]
             yield f"the {program} of {run} did not resume on {healed.node} after {healed.at:.3f} s"
+    late = {(at, run) for at, run, waited_s in first_results(history) if waited_s > RESUME_S}
+    for at, run in sorted(late):
+        yield f"no new result of {run} came in time after {at:.3f} s"
 
 
 def resumptions(history):
@@ -200,11 +254,27 @@ def resumptions(history):
                 continue
             times = (w.at for w in worked[healed.node, side] if healed.shared or w.run in runs)
             done_at = min((at for at in times if at > healed.at), default=math.inf)
-            until = min(done_at, healed.at + RESUME_S)
-            met = [each for each in interruptions if healed.at <= each.at < until]
-            ended = {each.run for each in met if isinstance(each, Ended)}
-            if all(isinstance(each, Ended) for each in met) and not ended.issuperset(runs):
+            if _was_undisturbed(interruptions, runs, healed.at, done_at):
                 yield healed, " or ".join(runs), side, done_at - healed.at
+
+
+def first_results(history):
+    """For each heal and each run that has its nodes to itself: the seconds until a new result."""
+    first_seen = {(each.run, each.line.step): each.at for each in reversed(of(history, Seen))}
+    interruptions = of(history, Disturbed, Cut, Ended)
+    heals = {(each.at, run) for each in of(history, Healed) if not each.shared for run in each.runs}
+    for healed_at, run in heals:
+        times = (at for (its, _), at in first_seen.items() if its == run and at > healed_at)
+        seen_at = min(times, default=math.inf)
+        if _was_undisturbed(interruptions, [run], healed_at, seen_at):
+            yield healed_at, run, seen_at - healed_at
+
+
+def _was_undisturbed(interruptions, runs, healed_at, done_at):
+    until = min(done_at, healed_at + RESUME_S)
+    met = [each for each in interruptions if healed_at <= each.at < until]
+    ended = {each.run for each in met if isinstance(each, Ended)}
+    return all(isinstance(each, Ended) for each in met) and not ended.issuperset(runs)
 
 
 PROMISES = {

@@ -68,6 +68,24 @@ class Seen(Event, frozen=True):
     line: Line
 
 
+class Denied(Event, frozen=True):
+    """A reader asked for a result, and was told that it is not published. `at` is when it asked."""
+
+    reader: str
+    run: str
+    step: int
+
+
+class Retracted(Event, frozen=True):
+    """A run stopped and said that it cannot repeat its results from `step` on. Its user resumed it.
+
+    That excuses other results for those steps, but not other snapshots.
+    """
+
+    run: str
+    step: int
+
+
 class Ended(Event, frozen=True):
     """A run's final output. Unless it is `complete`, it was stopped, or its program failed.
 
@@ -126,6 +144,7 @@ class Worked(Event, frozen=True):
     node: str
     run: str
     side: int
+    step: int | None = None  # For a task of its own partitions, if the observer can tell.
 
 
 AnyEvent = (
@@ -134,6 +153,8 @@ AnyEvent = (
     | Destroyed
     | Frontier
     | Seen
+    | Denied
+    | Retracted
     | Ended
     | Running
     | Elected

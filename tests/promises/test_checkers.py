@@ -10,8 +10,9 @@ def line(step, snapshot=7):
     return h.Line(step, f"result {step}", f"{snapshot:032x}", f"state {step}", f"state {step - 1}")
 
 
-def saved(at, step, machines="ab"):
-    return [h.Stored(at, "r", step, 0, 1, each, f"n{n}", "7") for n, each in enumerate(machines)]
+def saved(at, step, machines="ab", generation=1):
+    piece = ("r", step, 0, generation)
+    return [h.Stored(at, *piece, each, f"n{n}", "7") for n, each in enumerate(machines)]
 
 
 def ended(*lines):
@@ -21,13 +22,25 @@ def ended(*lines):
 HEALED = [h.Cut(1, "n0"), h.Healed(5, "n0", ["r"]), h.Worked(6, "n0", "r", 0)]
 SHARED = [h.Cut(1, "n0"), h.Healed(5, "n0", ["r", "q"], True), h.Worked(6, "n0", "r", 0)]
 ANALYSED = h.Worked(6, "n0", "r", 1)
+SEEN = h.Seen(34, "ann", "r", line(0))
+REDONE = ended(h.Line(0, "another result", line(0).snapshot))
+CUT = [h.Cut(1, "n0"), h.Frontier(7, "r", 10)]
 
 GOOD = {
     "a whole run": [*saved(1, 0), h.Seen(2, "ann", "r", line(0)), ended(line(0))],
     "two copies on one machine save nothing": [*saved(1, 0, "aa"), ended()],
     "both copies destroyed": [*saved(1, 0), h.Destroyed(2, "n0"), h.Destroyed(2, "n1"), ended()],
     "a lag of three": [*saved(1, 2), h.Frontier(2, "r", -1)],
-    "resumed in time": [*HEALED, h.Worked(34, "n0", "r", 1)],
+    "resumed in time": [*HEALED, h.Worked(34, "n0", "r", 1), SEEN],
+    "a result came just after a look": [
+        h.Frontier(0.99, "r", -1),
+        *saved(1, 3),
+        h.Frontier(2, "r", 0),
+    ],
+    "a step with one copy is simulated again": [*saved(1, 0, "a"), *saved(2, 0, generation=2)],
+    "the user let a result be replaced": [*saved(1, 0), SEEN, h.Retracted(40, "r", 0), REDONE],
+    "a reader asked too early": [h.Denied(33, "bob", "r", 0), SEEN],
+    "a node that is cut off uses up its credit": [*CUT, h.Worked(9, "n0", "r", 0, 14)],
     "it works for another run": [*SHARED, h.Worked(7, "n0", "q", 1), ended()],
     "only analysis is left": [h.Healed(5, "n0", ["r"], True, ["r"]), ANALYSED],
     "another fault came between": [*HEALED, h.Disturbed(20)],
@@ -38,6 +51,16 @@ BAD = {
     "another run still simulates": ("P5", [h.Healed(5, "n0", ["r", "q"], True, ["r"]), ANALYSED]),
     "a saved step is missing": ("P1", [*saved(1, 0), h.Destroyed(2, "n0"), ended()]),
     "a saved step was simulated again": ("P1", [*saved(1, 0), ended(line(0, snapshot=8))]),
+    "it gave the same bytes": ("P1", [*saved(1, 0), *saved(2, 0, "a", 2), ended(line(0))]),
+    "an earlier result was replaced too": ("P1", [SEEN, h.Retracted(40, "r", 1), REDONE]),
+    "a result was replaced once more": ("P1", [h.Retracted(30, "r", 0), SEEN, REDONE]),
+    "a snapshot was replaced with its result": (
+        "P1",
+        [*saved(1, 0), h.Retracted(2, "r", 0), ended(line(0, snapshot=8))],
+    ),
+    "a reader is denied a result": ("P2", [SEEN, h.Denied(35, "bob", "r", 0)]),
+    "new work while cut off": ("P5", [*CUT, h.Worked(9, "n0", "r", 0, 15)]),
+    "both programs work, and no result comes": ("P5", [*HEALED, ANALYSED]),
     "a step is there twice": ("P1", [ended(line(0), line(0))]),
     "a broken trajectory": ("P1", [ended(line(0), h.Line(1, "", None, "x", "y"))]),
     "a wrong answer": ("P1", [h.Ended(9, "r", [line(0)], expected=["right"])]),
@@ -49,7 +72,7 @@ BAD = {
     "too large a grant": ("P4", [h.Granted(1, "n0", 32, 33)]),
     "a stale grant": ("P4", [h.Elected(1, 2), h.Granted(2, "n0", 32, 32, 1)]),
     "a grant while cut off": ("P5", [h.Cut(1, "n0"), h.Granted(2, "n0", 32, 32)]),
-    "resumed late": ("P5", [*HEALED, h.Worked(36, "n0", "r", 1)]),
+    "resumed late": ("P5", [*HEALED, h.Worked(36, "n0", "r", 1), SEEN]),
     "one of two runs ended": ("P5", [*SHARED, ended()]),
 }
 
