@@ -1,20 +1,19 @@
 """Real Slurm: three slurmd, in a network namespace that has nothing but loopback."""
 
 import contextlib
-import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
-from itertools import pairwise
 from pathlib import Path
 
 import pytest
 
-import lockstep as api
 from lockstep.node.cpus import usable_cpus
-from tests.launch.rig import alive, lockstep, processes_in, synthetic
+from tests.launch.batch import Batch
+from tests.launch.rig import alive, processes_in
 from tests.waiting import eventually
 
 CONFIGURATION = """\
@@ -29,17 +28,23 @@ SlurmdPidFile={folder}/%n.pid
 ProctrackType=proctrack/linuxproc
 TaskPlugin=task/none
 SelectType=select/cons_tres
+SelectTypeParameters=CR_Core_Memory
+DefMemPerCPU=4000
+PrivateData=nodes
+PreemptType=preempt/partition_prio
+PreemptMode=REQUEUE
 SlurmdParameters=config_overrides
 SchedulerParameters=batch_sched_delay=0
 MailProg=/bin/true
 ReturnToService=2
-NodeName=n[1-3] NodeHostname={host} NodeAddr=127.0.0.1 Port=[7001-7003] CPUs=1
+NodeName=n[1-3] NodeHostname={host} NodeAddr=127.0.0.1 Port=[7001-7003] CPUs=1 RealMemory=4000
 PartitionName=all Nodes=ALL Default=YES State=UP
+PartitionName=urgent Nodes=ALL PriorityTier=2 State=UP
 """
 
 
 def is_possible():
-    tools = ("slurmctld", "slurmd", "sbatch", "munged", "unshare", "nsenter", "ip")
+    tools = ("slurmctld", "slurmd", "sbatch", "munged", "unshare", "nsenter", "ip", "setpriv")
     if os.geteuid() != 0 or not all(map(shutil.which, tools)):
         return False
     return subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode == 0
@@ -61,7 +66,15 @@ def slurm(etcd_program):
         (folder / "slurm.conf").write_text(CONFIGURATION.format(host=host, folder=folder))
         (folder / "key").write_bytes(os.urandom(64))
         (folder / "key").chmod(0o600)
-        options = {"env": {**os.environ, "SLURM_CONF": str(folder / "slurm.conf")}, "text": True}
+        # PrivateData hides nothing from root, so jobs get the `sinfo` that a user would.
+        folder.chmod(0o755)
+        (folder / "bin").mkdir()
+        sinfo = shutil.which("sinfo")
+        (folder / "bin/sinfo").write_text(f'#!/bin/sh\nexec setpriv --reuid=65534 {sinfo} "$@"\n')
+        (folder / "bin/sinfo").chmod(0o755)
+        path = f"{folder}/bin:{os.environ['PATH']}"
+        environment = {**os.environ, "SLURM_CONF": str(folder / "slurm.conf"), "PATH": path}
+        options = {"env": environment, "text": True}
 
         def start(*command, **more):
             process = held.enter_context(subprocess.Popen(command, **options, **more))
@@ -82,45 +95,55 @@ def slurm(etcd_program):
         start(*inside, "slurmctld", "-D")
         for name in ("n1", "n2", "n3"):
             start(*inside, "slurmd", "-D", "-N", name)
-        eventually(lambda: call("sinfo", "-h", "-o", "%D %t") == "3 idle")
+        eventually(lambda: call(sinfo, "-h", "-p", "all", "-o", "%D %t") == "3 idle")
+        assert "n1" not in call("sh", "-c", "sinfo --Node --all 2>&1; true")
         held.callback(eventually, lambda: not call("squeue", "-h"))
-        held.callback(call, "scancel", "--partition=all")
+        held.callback(call, "scancel", "--user=root")
         yield call
 
 
-def test_a_job_checkpoints_and_the_next_goes_on_elsewhere(slurm, tmp_path):
-    script, out, scratch = tmp_path / "job.sbatch", tmp_path / "my out", tmp_path / "scratch"
-    script.write_text(lockstep("cluster", "sbatch").stdout)
+def test_jobs_go_on_after_a_preemption_a_kill_and_the_time_limit(slurm, tmp_path):
+    batch = Batch(tmp_path)
 
-    def submit(nodes, steps):
-        program = synthetic(tmp_path / "job.toml", steps)
-        program.write_text("deterministic = false\n" + program.read_text())
+    def submit(nodes, steps, *more):
         place = [f"--nodelist={','.join(nodes)}", f"--nodes={len(nodes)}"]
-        arguments = [program, out, "--stand-in", "--data", scratch]
-        return slurm("sbatch", "--parsable", f"--output={tmp_path}/log", *place, script, *arguments)
+        command = batch.command(steps, "--stand-in", "--checkpoint-every=2", *more)
+        return slurm("sbatch", "--parsable", f"--output={batch.log}", *place, *command)
 
-    def lines():
-        path = out / "results.jsonl"
-        return path.read_text().splitlines() if path.exists() else []
+    def state(job):
+        return slurm("squeue", "-h", "--states=all", "-j", job, "-o", "%T")
 
-    def finish(job):
+    def await_steps_beyond_a_new_checkpoint(job):
+        batch.await_steps_beyond_a_new_checkpoint(lambda: state(job) in ("PENDING", "RUNNING"))
+
+    def finish(job, expected):
         eventually(lambda: not slurm("squeue", "-h"), 240)
-        log = (tmp_path / "log").read_text()
-        assert "JobState=COMPLETED" in slurm("scontrol", "show", "job", job), log
-        assert not alive(processes_in(scratch)) and not list(scratch.glob("*/*"))
-        return log
+        assert state(job) == expected and not alive(processes_in(batch.data)), batch.said()
 
     job = submit(["n1", "n2"], 100_000)
-    eventually(lambda: len(lines()) >= 5 or not slurm("squeue", "-h"), 240)
-    assert lines(), (tmp_path / "log").read_text()
-    slurm("scancel", "--batch", "--signal=USR1", job)  # What the time limit's warning does.
-    assert "Submit the same job again" in finish(job)
+    await_steps_beyond_a_new_checkpoint(job)
+    urgent = ["--partition=urgent", "--nodes=3", "--output=/dev/null", "--wrap=true"]
+    preemptor = slurm("sbatch", "--parsable", *urgent)
+    eventually(lambda: state(preemptor) == "COMPLETED", 240)
+    batch.note_the_end()
+    slurm("scontrol", "update", f"JobId={job}", "StartTime=now")  # Or Slurm waits two minutes.
+    await_steps_beyond_a_new_checkpoint(job)
+    batch.check_that_it_went_on()
+    assert [each.name for each in batch.data.iterdir()] == [f"lockstep-{job}.1"]
 
-    first = lines()
+    slurm("scancel", "--full", f"--signal={signal.SIGKILL}", job)
+    finish(job, "CANCELLED")
+    batch.note_the_end()
+    job = submit(["n1", "n2"], 100_000, "--interface=lo")
+    await_steps_beyond_a_new_checkpoint(job)
+    slurm("scancel", "--batch", "--signal=USR1", job)  # What the time limit's warning does.
+    finish(job, "COMPLETED")
+    batch.check_that_it_went_on()
+    assert "Submit the same job again" in batch.said() and not list(batch.data.glob("*/*"))
+
+    batch.note_the_end()
+    steps = len(batch.lines()) + 10
     nodes = ["n1", "n2", "n3"] if len(usable_cpus()) >= 3 else ["n2", "n3"]
-    assert f"{len(nodes)} nodes" in finish(submit(nodes, len(first) + 10))
-    assert lines()[: len(first)] == first
-    results = list(map(json.loads, lines()))
-    assert [each["step"] for each in results] == list(range(len(first) + 10))
-    assert all(after["parent"] == before["state"] for before, after in pairwise(results))
-    assert api.verify(out).problems == []
+    finish(submit(nodes, steps), "COMPLETED")
+    assert batch.check_that_it_went_on() == [] and len(batch.lines()) == steps
+    assert f"{len(nodes)} nodes" in batch.said()

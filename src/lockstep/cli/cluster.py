@@ -1,6 +1,9 @@
 """Starting, stopping and draining."""
 
+import functools
 import shlex
+import signal
+import sys
 from importlib import resources
 from pathlib import Path
 from typing import BinaryIO
@@ -8,11 +11,13 @@ from typing import BinaryIO
 import click
 import msgspec
 
-from lockstep.cli.options import cluster_option
+from lockstep.cli.live import LiveLine
+from lockstep.cli.options import changed_inputs_option, cluster_option
 from lockstep.client import access
-from lockstep.cluster import admin, host, launch
+from lockstep.cluster import admin, host, launch, probe
 from lockstep.cluster.hosts import read_cluster_file, read_share
 from lockstep.cluster.supervisor import lockstep_command
+from lockstep.protocol.client import ClusterStatus
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _state = click.option(
@@ -21,6 +26,16 @@ _state = click.option(
     help="The folder for its keys.  [default: beside FILE, or in ~/.local/state/lockstep]",
 )
 _slurm = click.option("--slurm", is_flag=True, help="The cluster of this Slurm allocation.")
+_data = click.option(
+    "--data", help="Under Slurm: a folder on each host's own disk.  [default: $TMPDIR]"
+)
+_interface = click.option(
+    "--interface", metavar="NAME", help="Under Slurm: the network to use, such as ib0."
+)
+_stand_in = click.option(
+    "--stand-in", is_flag=True, help="Under Slurm, for tests: nodes share a machine."
+)
+_warn = functools.partial(click.echo, err=True)
 
 
 @click.group()
@@ -36,8 +51,9 @@ def cluster() -> None:
 @click.option("--cores", type=int, help="On this machine: for each node.  [default: all, shared]")
 @click.option("--virtual-cores", "virtual", is_flag=True, help="On this machine: for tests.")
 @click.option("--foreground", is_flag=True, help="On this machine: stay until Ctrl-C.")
-@click.option("--data", help="Under Slurm: a folder on each host's own disk.  [default: $TMPDIR]")
-@click.option("--stand-in", is_flag=True, help="Under Slurm, for tests: nodes share a machine.")
+@_data
+@_interface
+@_stand_in
 def start(
     file: Path | None,
     slurm: bool,
@@ -47,6 +63,7 @@ def start(
     virtual: bool,
     foreground: bool,
     data: str | None,
+    interface: str | None,
     stand_in: bool,
 ) -> None:
     """Start a cluster, and wait until its nodes have joined.
@@ -54,13 +71,15 @@ def start(
     With a FILE, hosts that run already are left alone, so this also brings back or adds hosts.
     """
     is_local = nodes is not None or cores is not None or virtual or foreground
-    if sum((file is not None, slurm, is_local)) > 1 or (not slurm and (data or stand_in)):
+    if sum((file is not None, slurm, is_local)) > 1 or (
+        not slurm and (data or interface or stand_in)
+    ):
         raise click.UsageError("these options are for different kinds of cluster")
     state = (state or launch.state_folder(file, slurm)).absolute()
     if file is not None:
-        status = launch.start_hosts(file, state)
+        status = launch.start_hosts(file, state, _warn)
     elif slurm:
-        status = launch.start_slurm(state, data, stand_in)
+        status = launch.start_slurm(state, data, stand_in, interface, warn=_warn)
     else:
         from lockstep.node.cpus import free_cpus
 
@@ -70,7 +89,12 @@ def start(
             launch.run_local(state, nodes, cores, virtual)
             return
         status = launch.start_local(state, nodes, cores, virtual)
+    _announce(status, state, virtual, is_default=not slurm and launch.make_default(state))
 
+
+def _announce(
+    status: ClusterStatus, state: Path, virtual: bool = False, is_default: bool = False
+) -> None:
     total = sum(node.cores for node in status.nodes)
     kind = "virtual cores" if virtual else "cores"
     click.echo(f"The cluster is up: {len(status.nodes)} nodes with {total} {kind}.")
@@ -79,7 +103,7 @@ def start(
         click.echo("Its nodes stand in for machines, so both copies of a step are on this one.")
     elif len(machines) < 2:
         click.echo("All its nodes are on one machine, so runs will wait for a second one.")
-    if slurm or not launch.make_default(state):
+    if not is_default:
         path = shlex.quote(str(state / admin.ACCESS_FILE))
         click.echo(f"To use it: export {access.VARIABLE}={path}")
 
@@ -92,7 +116,7 @@ def start(
 def stop(file: Path | None, slurm: bool, state: Path | None, erase: bool) -> None:
     """Stop a cluster. Its runs go on from their last saved step when it starts again."""
     state = state or launch.state_folder(file, slurm)
-    stopped = launch.stop(state, erase)
+    stopped = launch.stop(state, erase, _warn)
     click.echo(
         "The cluster is stopped." if stopped else f"No running cluster was started from {state}."
     )
@@ -121,13 +145,64 @@ def forget(node: str, cluster: Path | None) -> None:
 
 @cluster.command()
 def sbatch() -> None:
-    """Print a Slurm job script that runs a program, checkpoints it in time, and resumes it."""
+    """Print a Slurm job script for `lockstep cluster job`."""
     script = resources.files("lockstep.cluster").joinpath("job.sbatch").read_text()
     click.echo(script.replace("@LOCKSTEP@", shlex.join(lockstep_command())), nl=False)
 
 
+@cluster.command()
+@click.argument("file", type=_FILE)
+@click.argument("out", type=click.Path(file_okay=False, resolve_path=True, path_type=Path))
+@click.option(
+    "--checkpoint-every",
+    type=click.FloatRange(0, 1e9, min_open=True),
+    metavar="SECONDS",
+    help="[default: from 60 to 600, by how long one takes]",
+)
+@changed_inputs_option
+@_data
+@_interface
+@_stand_in
+def job(
+    file: Path,
+    out: Path,
+    checkpoint_every: float | None,
+    accept_changed_inputs: bool,
+    data: str | None,
+    interface: str | None,
+    stand_in: bool,
+) -> None:
+    """Run FILE on this Slurm allocation, with results in OUT and checkpoints in OUT.checkpoints.
+
+    It goes on from the newest checkpoint. On SIGUSR1 it writes a last one, and ends.
+    """
+    warnings: list[int] = []
+    signal.signal(signal.SIGUSR1, lambda number, _: warnings.append(number))
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    from lockstep.cluster.job import Job
+
+    def start(state: Path, earlier: list[str]) -> ClusterStatus:
+        status = launch.start_slurm(state, data, stand_in, interface, earlier, _warn)
+        _announce(status, state)
+        return status
+
+    with LiveLine() as live:
+        Job(
+            file=file,
+            out=out,
+            start=start,
+            say=click.echo,
+            observe=live,
+            is_ending=lambda: bool(warnings),
+            checkpoint_every_s=checkpoint_every,
+            accept_changed_inputs=accept_changed_inputs,
+        ).run()
+
+
 @cluster.command("host")
-@click.argument("action", type=click.Choice(["start", "run", "check", "examine", "stop", "erase"]))
+@click.argument(
+    "action", type=click.Choice(["start", "run", "check", "examine", "probe", "stop", "erase"])
+)
 @click.argument("share", type=click.File("rb"))
 def one_host(action: str, share: BinaryIO) -> None:
     """Act on this host's SHARE of a cluster, a file from `cluster prepare`.
@@ -137,9 +212,13 @@ def one_host(action: str, share: BinaryIO) -> None:
     run      The same in the foreground, as systemd wants it.
     check    Fail, with the reason, unless they run.
     examine  Print what `lockstep doctor` finds here, as JSON.
+    probe    Answer `cluster start`, whose question takes the place of SHARE.
     stop     End them.
     erase    End them, and delete all that they stored.
     """
+    if action == "probe":
+        click.echo(msgspec.json.encode(probe.answer(probe.read(share.read()))))
+        return
     own = read_share(share.read())
     if action == "examine":
         from lockstep.cluster.doctor import examine_share

@@ -16,6 +16,7 @@ from lockstep.cli.options import (
     print_json,
     trace_option,
 )
+from lockstep.client import rewind
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import require_finished
 from lockstep.client.folder import CLUSTER, Provenance, last_step, read_access, read_provenance
@@ -50,7 +51,13 @@ def submit(
 
     The run needs no client. With --from, FILE may be left out: the checkpoint has the program.
     """
+    origin = Checkpoint.find(choices["checkpoint"]) if out and choices["checkpoint"] else None
+    if out and origin:
+        rewind.check(out, origin)
+        choices["checkpoint"] = origin.path
     run = connect(cluster).submit(file, **choices)
+    if out and origin and (moved := rewind.rewind(out, origin)):
+        click.echo(moved, err=True)
     if as_json and not out:
         print_json(views.run_fields(run.status()))
     else:
@@ -174,16 +181,17 @@ def delete(run: str, cluster: Path | None, as_json: bool) -> None:
 @run_argument
 @click.argument("folder", type=_FOLDER)
 @click.option("--out", type=_FOLDER, help="The run's output folder.  [default: FOLDER/results]")
+@click.option("--no-pause", is_flag=True, help="Copy its last saved step while it goes on.")
 @cluster_option
 @json_option
 def checkpoint(
-    run: str, folder: Path, out: Path | None, cluster: Path | None, as_json: bool
+    run: str, folder: Path, out: Path | None, no_pause: bool, cluster: Path | None, as_json: bool
 ) -> None:
     """Pause RUN, fetch its results, and write its state to a new folder within FOLDER.
 
     `lockstep submit --from FOLDER` goes on from there, on any cluster.
     """
-    path = connect(cluster).run(run).checkpoint(folder, out)
+    path = connect(cluster).run(run).checkpoint(folder, out, pause=not no_pause)
     step = Checkpoint.find(path).head.origin.step
     if as_json:
         print_json({"id": run, "step": step, "path": str(path)})

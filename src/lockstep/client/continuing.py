@@ -1,10 +1,13 @@
-"""Keeps a run from going on with other input files than those that made its saved steps."""
+"""Keeps a run from going on with another program, or other input files, than it began with."""
 
 from pathlib import Path
 
 from lockstep.client import folder
+from lockstep.client.folder import Provenance
+from lockstep.client.packing import Packed, differences
 from lockstep.errors import LockstepError
 from lockstep.model.manifest import Manifest
+from lockstep.protocol.record import Phase
 from lockstep.words import few
 
 HOW_TO_ACCEPT = "--accept-changed-inputs (in Python, accept_changed_inputs=True)"
@@ -14,6 +17,28 @@ def manifest_of(out: Path) -> Manifest | None:
     """Of the program that last wrote to an output folder, if that holds a step."""
     before = folder.read_provenance(out) if folder.last_step(out) >= 0 else None
     return before.versions[-1].manifest if before and before.versions else None
+
+
+def require_same_run(out: Path, before: Provenance, packed: Packed, any_name: bool = False) -> None:
+    """Refuses a program whose steps would not belong with those in the output folder."""
+    spec, written, earlier = packed.spec(), folder.last_step(out) + 1, manifest_of(out)
+    failed = folder.read_summary(out).get("phase") == Phase.FAILED
+    changed = not all(packed.is_same_program(v.bundle, v.manifest) for v in before.versions[-1:])
+    if different := differences(spec, before.partitions, before.identity):
+        problem = f"the results of a program with other settings ({different})"
+    elif before.name != spec.name and not (before.identity or failed or any_name):
+        problem = f"the results of another program ({before.name})"
+    elif written > spec.steps:
+        problem = f"{written:,} steps, more than this program's {spec.steps:,}"
+    elif written < spec.steps:
+        return
+    elif earlier and (inputs := changed_inputs(earlier, packed.manifest)):
+        problem = f"all the steps, made with another version of {few(inputs)}"
+    elif changed and packed.from_file:
+        problem = "all the steps of another version of this program"
+    else:
+        return
+    raise LockstepError(f"{out} holds {problem}: choose another output folder")
 
 
 def changed_inputs(before: Manifest, after: Manifest) -> list[str]:

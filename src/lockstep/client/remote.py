@@ -11,6 +11,7 @@ from typing import Any
 
 from msgspec import structs
 
+from lockstep import durable
 from lockstep.client import access, checkpoint, collect, continuing, exports, folder, stores
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import Collector, Observer
@@ -223,6 +224,7 @@ class Run:
                     return
                 except InUse:  # By a follower, which is about to get there.
                     time.sleep(TICK_S)
+            durable.sync(results / folder.RESULTS)  # The follower may not have done so yet.
 
         if not pause and self.status().record.phase.active:
             return checkpoint.write_running(

@@ -16,11 +16,15 @@ from lockstep.net.credentials import Role
 from lockstep.net.tls import format_address
 
 
-def folder_of(share: Share) -> Path:
-    data = Path(os.path.expandvars(share.data)).expanduser()
+def data_folder(setting: str) -> Path:
+    data = Path(os.path.expandvars(setting)).expanduser()
     if not data.is_absolute():
-        raise LockstepError(f"`data` is {share.data!r}, which is not an absolute path on this host")
-    return data / share.name
+        raise LockstepError(f"`data` is {setting!r}, which is not an absolute path on this host")
+    return data
+
+
+def folder_of(share: Share) -> Path:
+    return data_folder(share.data) / share.name
 
 
 def run(share: Share) -> None:

@@ -9,17 +9,18 @@ Each has a state folder on the operator's machine:
 """
 
 import contextlib
+import logging
 import os
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
 
 from lockstep.client import access
 from lockstep.client.leader import Leader, Unreachable
-from lockstep.cluster import daemon, remote
+from lockstep.cluster import allocation, daemon, probe, remote
 from lockstep.cluster.admin import ACCESS_FILE, forget_others, send_revocations
 from lockstep.cluster.hosts import ClusterFile, Share, divide, read_cluster_file
 from lockstep.cluster.local import LocalCluster, account_name
@@ -35,6 +36,10 @@ from lockstep.words import few
 START_S = 120.0
 _INQUIRE_EVERY_S = 5.0
 LAUNCH_FORMAT = 1
+
+Warn = Callable[[str], None]
+
+log = logging.getLogger(__name__)
 
 
 class _Launch(msgspec.Struct):
@@ -55,7 +60,8 @@ def state_folder(file: Path | None = None, slurm: bool = False) -> Path:
     if file is not None:
         return file.absolute().with_name(f"{file.stem}.state")
     home = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
-    return home / "lockstep" / (f"slurm-{remote.slurm_job()}" if slurm else "local")
+    name = f"slurm-{remote.slurm_start().removesuffix('.0')}" if slurm else "local"
+    return home / "lockstep" / name
 
 
 def prepare(cluster: ClusterFile, state: Path) -> list[Share]:
@@ -72,10 +78,14 @@ def prepare(cluster: ClusterFile, state: Path) -> list[Share]:
     return shares
 
 
-def start_hosts(file: Path, state: Path) -> ClusterStatus:
+def start_hosts(file: Path, state: Path, warn: Warn = log.warning) -> ClusterStatus:
     """Starts those hosts of a cluster file that do not run yet, and waits for their nodes."""
     cluster = read_cluster_file(file)
     launch = _Launch(cluster, prepare(cluster, state))
+    found = probe.examine(cluster, remote.over_ssh)  # A host that fails here also fails to start.
+    found.require_own_disks()
+    for warning in found.warnings:
+        warn(warning)
     _remember(launch, state)
     if failed := launch.act(launch.shares, "start"):
         rest = "; the other hosts run" if len(failed) < len(launch.shares) else ""
@@ -86,12 +96,21 @@ def start_hosts(file: Path, state: Path) -> ClusterStatus:
     return _await_hosts(launch, state)
 
 
-def start_slurm(state: Path, data: str | None = None, stand_in: bool = False) -> ClusterStatus:
-    """Starts a cluster on this job's allocation, all of whose hosts must see `state`."""
-    cluster = remote.read_allocation(data)
-    cluster.stand_in = stand_in
+def start_slurm(
+    state: Path,
+    data: str | None = None,
+    stand_in: bool = False,
+    interface: str | None = None,
+    earlier: Sequence[str] = (),
+    warn: Warn = log.warning,
+) -> ClusterStatus:
+    """Starts a cluster on this job's allocation, all of whose hosts must see `state`.
+
+    What the `earlier` starts of jobs left on these hosts is deleted.
+    """
     if (state / "launch.json").exists():
         raise LockstepError(f"a cluster was started in {state} already: stop it first")
+    cluster = allocation.describe(data, stand_in, interface, earlier, warn)
     launch = _Launch(cluster, prepare(cluster, state), slurm=True)
     _remember(launch, state)
     step = remote.begin_slurm_step(cluster, state.absolute() / "hosts", state / "srun.log")
@@ -130,7 +149,7 @@ def run_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> Non
         daemon.watch(state, cluster.check)
 
 
-def stop(state: Path, erase: bool = False) -> bool:
+def stop(state: Path, erase: bool = False, warn: Warn = log.warning) -> bool:
     """False if no cluster was started there. Its runs go on at the next start, unless erased."""
     launch = _recall(state)
     if launch is None:
@@ -141,7 +160,9 @@ def stop(state: Path, erase: bool = False) -> bool:
                 path.unlink()
         return was_running
     if failed := launch.act(launch.shares, "erase" if erase else "stop"):
-        raise LockstepError(f"could not stop {_list(failed)}")
+        if not launch.slurm or len(failed) == len(launch.shares):
+            raise LockstepError(f"could not stop {_list(failed)}")
+        warn(f"Slurm did not reach {_list(failed)}. It ends what runs there with the job.")
     if launch.slurm:
         (state / "launch.json").unlink()
     return True

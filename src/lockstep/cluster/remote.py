@@ -4,14 +4,15 @@ import os
 import shlex
 import socket
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Protocol
 
 import msgspec
 
 from lockstep.cluster import daemon
-from lockstep.cluster.hosts import ClusterFile, Host, Share, is_loopback
+from lockstep.cluster.hosts import ClusterFile, Host, is_loopback
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.errors import LockstepError
 
@@ -22,26 +23,42 @@ Outcome = tuple[bool, str]
 """Whether an action worked, and then its output, or else one line about why not."""
 
 
-def over_ssh(cluster: ClusterFile, shares: list[Share], action: str) -> dict[str, Outcome]:
+class Request(Protocol):
+    """A host's share, or another structure for its standard input."""
+
+    @property
+    def name(self) -> str: ...
+    @property
+    def address(self) -> str: ...
+
+
+def over_ssh(cluster: ClusterFile, requests: Sequence[Request], action: str) -> dict[str, Outcome]:
     """A share goes through standard input, so its keys are on no command line."""
 
-    def act(share: Share) -> Outcome:
+    def act(request: Request) -> Outcome:
         command = [*lockstep_command(cluster.python), "cluster", "host", action, "-"]
-        is_here = is_loopback(share.address) or share.address == socket.gethostname()
+        is_here = is_loopback(request.address) or request.address == socket.gethostname()
         if cluster.ssh or not is_here:
             options = ["-o", "BatchMode=yes", "-o", "ConnectTimeout=10"]
-            command = [*(cluster.ssh or ["ssh"]), *options, share.address, shlex.join(command)]
-        return _call(command, msgspec.json.encode(share))
+            command = [*(cluster.ssh or ["ssh"]), *options, request.address, shlex.join(command)]
+        return _call(command, msgspec.json.encode(request))
 
-    return _on_each(shares, act)
+    return _on_each(requests, act)
 
 
-def through_slurm(cluster: ClusterFile, shares: list[Share], action: str) -> dict[str, Outcome]:
-    def act(share: Share) -> Outcome:
+def through_slurm(
+    cluster: ClusterFile, requests: Sequence[Request], action: str
+) -> dict[str, Outcome]:
+    """One step for each host, as Slurm refuses a whole step if one of its hosts is down."""
+
+    def act(request: Request) -> Outcome:
         command = [*lockstep_command(cluster.python), "cluster", "host", action, "-"]
-        return _call([*_srun([share.name]), *command], msgspec.json.encode(share))
+        srun = _srun([request.name])
+        if "SLURM_JOB_GPUS" in os.environ:  # Before 22.05, it would wait for the long step's GPUs.
+            srun.append("--gres=none")
+        return _call([*srun, *command], msgspec.json.encode(request))
 
-    return _on_each(shares, act)
+    return _on_each(requests, act)
 
 
 def begin_slurm_step(cluster: ClusterFile, shares: Path, log: Path) -> subprocess.Popen[bytes]:
@@ -49,7 +66,11 @@ def begin_slurm_step(cluster: ClusterFile, shares: Path, log: Path) -> subproces
     command = [*lockstep_command(cluster.python), "cluster", "host", "run"]
     script = f'exec {shlex.join(command)} {shlex.quote(str(shares))}/"$SLURMD_NODENAME".json'
     outlast_a_host = ["--no-kill", "--kill-on-bad-exit=0", "--wait=0"]
-    return daemon.spawn([*_srun(cluster.hosts), *outlast_a_host, "sh", "-c", script], log)
+    # Under OOMKillStep, one worker's death would end every host. Only a new srun has the option.
+    if "--oom-kill-step" in _call(["srun", "--help"])[1]:
+        outlast_a_host.append("--oom-kill-step=0")
+    srun = ["env", "SLURM_OOM_KILL_STEP=0", *_srun(cluster.hosts), *outlast_a_host]
+    return daemon.spawn([*srun, "sh", "-c", script], log)
 
 
 def slurm_job() -> int:
@@ -58,17 +79,33 @@ def slurm_job() -> int:
     return int(job)
 
 
+def slurm_start() -> str:
+    """Names this start of the job, such as `4242.0`. A requeued job keeps its id."""
+    return f"{slurm_job()}.{os.environ.get('SLURM_RESTART_COUNT') or 0}"
+
+
+def slurm_data(data: str | None, start: str) -> str:
+    """Each start has its own, so that a requeued job does not revive its earlier run."""
+    scratch = os.environ.get("SLURM_TMPDIR") or os.environ.get("TMPDIR") or "/tmp"
+    return f"{data or scratch}/lockstep-{start}"
+
+
 def read_allocation(data: str | None) -> ClusterFile:
+    """The hosts have no addresses where `PrivateData=nodes` hides them."""
     job, nodes = slurm_job(), os.environ["SLURM_JOB_NODELIST"]
     worked, output = _call(["sinfo", "--noheader", "--Node", "--all", "-n", nodes, "-o", "%N %o"])
-    if not worked:
-        raise LockstepError(f"cannot read the allocation: {output}")
-    addresses = dict(line.split() for line in output.splitlines())
-    scratch = os.environ.get("SLURM_TMPDIR") or os.environ.get("TMPDIR") or "/tmp"
+    if worked and output.strip():
+        lines = map(str.split, output.splitlines())
+        hosts = {name: Host(address=address) for name, address in lines}
+    else:
+        worked, output = _call(["scontrol", "show", "hostnames", nodes])  # It only expands them.
+        if not worked:
+            raise LockstepError(f"cannot read the allocation: {output}")
+        hosts = {name: Host() for name in output.split()}
     return ClusterFile(
-        hosts=list(addresses),
-        host={name: Host(address=address) for name, address in addresses.items()},
-        data=f"{data or scratch}/lockstep-{job}",
+        hosts=list(hosts),
+        host=hosts,
+        data=slurm_data(data, slurm_start()),
         port=10_000 + job % 400 * 50,  # Jobs may share a host. All are below the kernel's own.
     )
 
@@ -82,6 +119,7 @@ def _srun(names: list[str]) -> list[str]:
         "--ntasks-per-node=1",
         "--whole",
         "--overlap",
+        "--mem=0",  # All of the job's memory, and other steps may have it too, also before 22.05.
         "--cpu-bind=none",  # The mask is then all that the job has on the host.
         "--mpi=none",
         "--export=ALL",
@@ -89,9 +127,9 @@ def _srun(names: list[str]) -> list[str]:
     ]
 
 
-def _on_each(shares: list[Share], act: Callable[[Share], Outcome]) -> dict[str, Outcome]:
+def _on_each(requests: Sequence[Request], act: Callable[[Request], Outcome]) -> dict[str, Outcome]:
     with ThreadPoolExecutor(_AT_ONCE) as pool:
-        return dict(zip((share.name for share in shares), pool.map(act, shares), strict=True))
+        return dict(zip((each.name for each in requests), pool.map(act, requests), strict=True))
 
 
 def _call(command: list[str], given: bytes = b"") -> Outcome:

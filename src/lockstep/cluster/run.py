@@ -25,7 +25,6 @@ from lockstep.protocol.bulk import LOGS
 from lockstep.protocol.client import Cancel, RunStatus
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase, RunSpec
-from lockstep.words import few
 
 _START_S = 120.0  # Hundreds of nodes can be starting on a few cores.
 _STOP_S = 2.0
@@ -131,25 +130,14 @@ def labels(shape: LocalShape, sleeping: bool) -> list[str]:
 
 
 def _check_continues(output: Output, packed: Packed) -> None:
-    before, spec = output.provenance, packed.spec()
+    before = output.provenance
     assert before is not None
-    failed = folder.read_summary(output.path).get("phase") == Phase.FAILED
-    changed = not all(packed.is_same_program(v.bundle, v.manifest) for v in before.versions[-1:])
     if before.local is None:
-        problem = f"the results of run {before.run}, which no local cluster made"
-    elif different := differences(spec, before.partitions, before.identity):
-        problem = f"the results of a program with other settings ({different})"
-    elif before.name != spec.name and not (before.identity or failed):
-        problem = f"the results of another program ({before.name})"
-    elif output.next_step > spec.steps:
-        problem = f"{output.next_step:,} steps, more than this program's {spec.steps:,}"
-    elif output.next_step == spec.steps and (inputs := _changed_inputs(output, packed)):
-        problem = f"all the steps, made with another version of {few(inputs)}"
-    elif output.next_step == spec.steps and changed and packed.from_file:
-        problem = "all the steps of another version of this program"
-    else:
-        return
-    raise LockstepError(f"{output.path} holds {problem}: choose another output folder")
+        raise LockstepError(
+            f"{output.path} holds the results of run {before.run}, which no local cluster made: "
+            "choose another output folder"
+        )
+    continuing.require_same_run(output.path, before, packed)
 
 
 def _changed_inputs(output: Output, packed: Packed) -> list[str]:

@@ -1,0 +1,43 @@
+"""Turns a Slurm allocation into a cluster file, by asking its hosts."""
+
+from collections.abc import Callable, Sequence
+
+from lockstep.cluster import probe, remote
+from lockstep.cluster.hosts import ClusterFile, Host, is_loopback
+from lockstep.errors import LockstepError
+from lockstep.words import few
+
+_FAILED_SHARE_MAX = 0.05
+"""One host may always fail. If many do, the cause is likelier in the job than in the hosts."""
+
+
+def describe(
+    data: str | None,
+    stand_in: bool,
+    interface: str | None,
+    earlier: Sequence[str],
+    warn: Callable[[str], None],
+) -> ClusterFile:
+    """Also deletes what the `earlier` starts of jobs left on these hosts."""
+    cluster = remote.read_allocation(data)
+    cluster.stand_in = stand_in
+    leftovers = [remote.slurm_data(data, start) for start in earlier]
+    found = probe.examine(cluster, remote.through_slurm, interface, leftovers)
+    found.require_own_disks()
+    if failed := few([f"{name} ({why})" for name, why in found.failures.items()]):
+        spare = max(1, _FAILED_SHARE_MAX * len(cluster.hosts))
+        if len(found.answers) < 2 or len(found.failures) > spare:
+            raise LockstepError(f"could not start {failed}")
+        warn(f"The cluster starts without {failed}.")
+    for warning in found.warnings:
+        warn(warning)
+    one_machine = len({answer.machine for answer in found.answers.values()}) == 1
+    hosts = {}
+    for name, answer in found.answers.items():
+        address = None if interface else cluster.host[name].address
+        # The host of `srun` may well reach itself by loopback.
+        if address is None and answer.address and (one_machine or not is_loopback(answer.address)):
+            address = answer.address
+        hosts[name] = Host(address=address or answer.hostname)
+    cluster.hosts, cluster.host = list(hosts), hosts
+    return cluster

@@ -1,0 +1,226 @@
+"""A batch job: one run on a cluster of its own, which the next job goes on with.
+
+    OUT/              the results
+    OUT.checkpoints/  the newest two checkpoints
+    OUT.jobs/         a lock, and a state folder for each start of a job
+
+The hosts' disks go with the job. So it may be killed at any moment, and the next one relies only
+on those three folders.
+"""
+
+import fcntl
+import shutil
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from lockstep.client import checkpoint, continuing, folder, rewind
+from lockstep.client.checkpoint import Checkpoint
+from lockstep.client.collect import Observer, Progress, require_finished
+from lockstep.client.feed import TICK_S
+from lockstep.client.packing import Packed, pack
+from lockstep.client.remote import Cluster, Run, connect
+from lockstep.cluster import launch, remote
+from lockstep.cluster.admin import ACCESS_FILE
+from lockstep.errors import LockstepError, RunFailed
+from lockstep.protocol.bulk import Damaged
+from lockstep.protocol.client import ClusterStatus
+from lockstep.protocol.record import Phase
+from lockstep.words import count
+
+KEPT = 2
+LOSS_S_MAX = 900.0
+_PERIOD_S = (60.0, 600.0)
+_DUTY = 0.01
+_STUCK_S = 600.0
+"""Slurm gives a job no new hosts, so a run that waits this long for one only wastes the others."""
+
+
+def period_s(took_s: float) -> float:
+    """From the start of one checkpoint to the next. Cheap ones are written more often."""
+    shortest_s, longest_s = _PERIOD_S
+    return min(max(took_s / _DUTY, shortest_s), longest_s)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Job:
+    file: Path
+    out: Path
+    start: Callable[[Path, list[str]], ClusterStatus]  # Takes the state folder, and earlier starts.
+    say: Callable[[str], None]
+    observe: Observer
+    is_ending: Callable[[], bool]  # Whether the time limit is near.
+    checkpoint_every_s: float | None = None
+    accept_changed_inputs: bool = False
+
+    @property
+    def checkpoints(self) -> Path:
+        return Path(f"{self.out}.checkpoints")
+
+    def run(self) -> None:
+        """Returns if the run has finished, or has a checkpoint of its last published step."""
+        state = Path(f"{self.out}.jobs") / remote.slurm_start()
+        with self._alone(state.parent):
+            packed = pack(self.file, continuing.manifest_of(self.out))
+            if self._is_complete(packed):
+                return self.say(f"{self.out} has all {count(packed.manifest.steps, 'step')}.")
+            earlier = [each.name for each in state.parent.iterdir() if each.is_dir()]
+            shutil.rmtree(state, ignore_errors=True)  # Slurm uses its ids again.
+            erase = True
+            try:
+                if len({node.member.machine for node in self.start(state, earlier).nodes}) < 2:
+                    raise LockstepError("the job needs two machines, as each step is saved on two")
+                run = self._submit(connect(state / ACCESS_FILE), packed)
+                erase = False  # Until the last checkpoint, only the hosts have the last steps.
+                follower = self._accompany(run)
+                self._checkpoint_last(run)
+                erase = True
+                follower.finish()
+                record = run.status().record
+            finally:
+                self._stop(state, erase)
+        if record.phase is Phase.PAUSED:
+            return self.say("The run is not finished. Submit the same job again to go on.")
+        require_finished(record)
+        return self.say(f"All {count(record.spec.steps, 'step')} are in {self.out}")
+
+    @contextmanager
+    def _alone(self, jobs: Path) -> Iterator[None]:
+        """A second job would go on from the same checkpoint."""
+        jobs.mkdir(parents=True, exist_ok=True)
+        with (jobs / "lock").open("ab") as lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise LockstepError(
+                    f"another job writes to {self.out}: chain jobs with --dependency=singleton"
+                ) from None
+            yield
+
+    def _is_complete(self, packed: Packed) -> bool:
+        """Refuses another program's folder before any host is started."""
+        before, written = folder.read_provenance(self.out), folder.last_step(self.out) + 1
+        if before is None or not written:
+            return False
+        if before.local:
+            raise LockstepError(f"{self.out} belongs to `lockstep run`: choose another folder")
+        any_name = bool(checkpoint.saved_in(self.checkpoints))
+        continuing.require_same_run(self.out, before, packed, any_name)
+        return written == packed.manifest.steps
+
+    def _submit(self, cluster: Cluster, packed: Packed) -> Run:
+        """From the newest checkpoint that is sound, or from the start if none was written."""
+        saved, origin, run = checkpoint.saved_in(self.checkpoints), None, None
+        for path in saved:
+            try:
+                rewind.check(self.out, origin := Checkpoint.find(path))
+                accept = self.accept_changed_inputs
+                run = cluster.submit(packed, checkpoint=path, accept_changed_inputs=accept)
+            except Damaged as error:
+                if path == saved[-1]:
+                    raise
+                self.say(f"{error}, so the checkpoint before it is used.")
+            else:
+                for damaged in saved[: saved.index(path)]:
+                    damaged.rename(damaged.with_name(f"damaged-{damaged.name}-{run.id}"))
+                break
+        # What was packed for a folder with results lacks the inputs that only step 0 reads.
+        run = run or cluster.submit(self.file if continuing.manifest_of(self.out) else packed)
+        if origin:
+            self.say(f"Run {run.id} goes on from {origin.path}")
+        else:
+            self.say(f"Run {run.id} begins at step 0, as there is no checkpoint.")
+        if moved := rewind.rewind(self.out, origin):
+            self.say(str(moved))
+        return run
+
+    def _accompany(self, run: Run) -> "_Follower":
+        """Fetches results and writes checkpoints, until it is time for the last checkpoint."""
+        follower, over = _Follower(run, self.out, self.observe), threading.Event()
+        follower.start()
+        while follower.is_alive() and follower.progress is None:
+            time.sleep(TICK_S)  # It must have the output folder before any checkpoint takes it.
+        threading.Thread(target=self._checkpoint_often, args=(run, over), daemon=True).start()
+        well_at = time.monotonic()
+        try:
+            while follower.is_alive() and (progress := follower.progress) and not self.is_ending():
+                record = progress.status.record
+                waits = progress.trouble or (record.phase is Phase.RECOVERING and record.attempt)
+                if not (waits or record.degraded):
+                    well_at = time.monotonic()
+                elif time.monotonic() - well_at > _STUCK_S:
+                    why = (
+                        f"the run cannot go on here ({progress.trouble or progress.status.reason})"
+                    )
+                    if waits:
+                        raise LockstepError(f"{why}: submit the same job again")
+                    self.say(f"The job ends early, as {why}.")
+                    break
+                time.sleep(TICK_S)
+        finally:
+            over.set()
+        return follower
+
+    def _checkpoint_often(self, run: Run, over: threading.Event) -> None:
+        began, took_s, last = time.monotonic(), 0.0, None
+        while not over.wait(
+            began + (self.checkpoint_every_s or period_s(took_s)) - time.monotonic()
+        ):
+            began, took_s = time.monotonic(), 0.0
+            try:
+                record = run.status().record
+                if record.saved < record.first_result or not record.phase.active:
+                    continue
+                path = run.checkpoint(self.checkpoints, self.out, pause=False)
+                checkpoint.keep_newest(self.checkpoints, KEPT)
+            except (LockstepError, OSError) as error:
+                if not over.is_set():
+                    self.say(f"A checkpoint failed, and is tried again later: {error}")
+                continue
+            took_s = time.monotonic() - began
+            if path != last:
+                self.say(f"Wrote {(last := path)} in {took_s:.1f} s.")
+            if (loss_s := max(period_s(took_s), took_s) + took_s) > LOSS_S_MAX:
+                self.say(f"At that speed, a killed job loses up to {loss_s / 60:.0f} minutes.")
+
+    def _checkpoint_last(self, run: Run) -> None:
+        try:
+            self.say(f"Wrote {run.checkpoint(self.checkpoints, self.out)}")
+        except LockstepError:
+            if error := run.status().record.error:  # It is the cause.
+                raise RunFailed(error) from None
+            raise
+        checkpoint.keep_newest(self.checkpoints, KEPT)
+
+    def _stop(self, state: Path, erase: bool) -> None:
+        try:
+            launch.stop(state, erase, warn=self.say)
+        except LockstepError as error:
+            self.say(f"Slurm will end the hosts' processes, as Lockstep {error}.")
+
+
+class _Follower(threading.Thread):
+    def __init__(self, run: Run, out: Path, observe: Observer) -> None:
+        super().__init__(daemon=True)
+        self.progress: Progress | None = None
+        self._run, self._out, self._observe = run, out, observe
+        self._error: Exception | None = None
+
+    def run(self) -> None:
+        try:
+            self._run.fetch(self._out, follow=True, observe=self._note)
+        except Exception as error:
+            self._error = error
+
+    def finish(self) -> None:
+        """For a run that has stopped."""
+        self.join()
+        if self._error:
+            raise self._error
+
+    def _note(self, progress: Progress) -> None:
+        self.progress = progress
+        self._observe(progress)

@@ -1,0 +1,98 @@
+import itertools
+import json
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import lockstep
+from lockstep.client import checkpoint
+from tests.client.test_shared_cluster import running
+from tests.waiting import eventually
+
+
+@lockstep.task
+def mix(*values):
+    time.sleep(0.01)
+    return sum(value or 1 for value in values) * 7 % 1_000_003
+
+
+def analyse(step):
+    total = mix(step.snapshot("x"), step.carried("total"))
+    step.carry("total", total)
+    step.publish("total", step.reduce(max, total))
+
+
+PROGRAM = lockstep.Program(
+    start=lambda step: step.save("x", step.partition),
+    simulate=lambda step: step.save("x", mix(step.previous("x"))),
+    analyse=analyse,
+    partitions=4,
+    steps=100_000,
+)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with running(tmp_path_factory.mktemp("state"), 3):
+        yield lockstep.connect()
+
+
+def test_a_slow_checkpoint_does_not_pause_the_run(cluster, tmp_path, monkeypatch):
+    def download_late(leader, record, step, draft):
+        eventually(lambda: run.status().record.published > step + 20)
+        download(leader, record, step, draft)
+
+    download = checkpoint._download
+    monkeypatch.setattr(checkpoint, "_download", download_late)
+    run = cluster.submit(PROGRAM)
+    next(iter(run))
+    path = run.checkpoint(tmp_path, pause=False)
+    record = run.cancel().record
+    assert record.held is None and record.totals.recoveries == 0
+
+    first = checkpoint.Checkpoint.find(path).head.origin.step + 1
+    assert lockstep.verify(tmp_path / "results").steps >= first
+    branch = cluster.submit(checkpoint=path)
+    assert list(itertools.islice(branch, 5)) == list(itertools.islice(run.results(first), 5))
+    branch.cancel()
+
+
+def test_checkpoints_at_the_same_time_do_not_damage_each_other(cluster, tmp_path, monkeypatch):
+    def download_and_linger(*arguments):
+        download(*arguments)
+        copied.set()
+        time.sleep(0.5)
+
+    download, copied = checkpoint._download, threading.Event()
+    monkeypatch.setattr(checkpoint, "_download", download_and_linger)
+    run, saved = cluster.submit(PROGRAM), tmp_path / "saved"
+    next(iter(run))
+    (saved / ".draft-killed").mkdir(parents=True)
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(run.checkpoint, saved, tmp_path / "out")
+        assert copied.wait(120)
+        second = run.checkpoint(saved, tmp_path / "out")
+    assert [first.result()] == [second] == list(saved.iterdir())
+    assert len(checkpoint.Checkpoint.find(saved).copies()) == 8
+
+
+def test_submit_moves_the_steps_after_its_checkpoint_aside(cluster, cli, run_file, tmp_path):
+    saved, out, inexact = tmp_path / "saved", tmp_path / "out", "deterministic = false"
+    run, other = (cluster.submit(run_file(100_000, more=inexact)) for _ in range(2))
+    next(iter(run))
+    step = json.loads(cli("checkpoint", run.id, saved, "--out", out, "--no-pause", "--json"))[
+        "step"
+    ]
+    for each, folder in ((run, out), (other, tmp_path / "other")):
+        next(each.results(step + 3))
+        each.pause()
+        each.fetch(folder)
+    shorter = run_file(step + 3, more=inexact)
+    refused = cli("submit", shorter, "--from", saved, "--out", tmp_path / "other", code=1)
+    assert "are not those that led to" in refused
+    process = cli.start("submit", shorter, "--from", saved, "--out", out)
+    assert f"Steps {step + 1} to " in process.communicate(timeout=180)[1]
+    verdict = lockstep.verify(out)
+    assert (process.returncode, verdict.steps, verdict.problems) == (0, step + 3, [])

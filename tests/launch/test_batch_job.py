@@ -1,0 +1,160 @@
+"""The batch job under a stand-in for Slurm, which needs no root and fails on request."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+from pathlib import Path
+
+import psutil
+import pytest
+
+from lockstep.cluster import job, probe
+from lockstep.node.cpus import usable_cpus
+from tests.launch.batch import Batch
+from tests.launch.rig import alive, lockstep, processes_in, refusal
+from tests.waiting import eventually
+
+pytestmark = [
+    pytest.mark.skipif(len(usable_cpus()) < 2, reason="needs two cores"),
+    pytest.mark.xdist_group("real-cores"),
+]
+
+SINFO = 'echo "$SLURM_JOB_NODELIST" | tr , "\\n" | sed -E "s/n(.)/& 127.0.0.\\1/"'
+SRUN = """
+[ "$1" = --help ] && exec echo "  --oom-kill-step[=0|1]"
+echo "$*" >>"$SITE/steps"
+while [ "${1#--}" != "$1" ]; do
+    case $1 in --nodelist=*) hosts=$(echo "${1#*=}" | tr , ' ') ;; esac
+    shift
+done
+export SLURM_CPUS_ON_NODE=1
+case $hosts in
+*\\ *) for host in $hosts; do SLURMD_NODENAME=$host "$@" & done; wait ;;
+*) [ -e "$SITE/$hosts-is-down" ] && echo "Required node not available" >&2 && exit 1; exec "$@" ;;
+esac
+"""
+
+
+def free_job_id():
+    """A job's ports follow from its id."""
+    for number in range(os.getpid(), os.getpid() + 400):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
+            for port in range(30):
+                address = ("127.0.0.1", 10_000 + number % 400 * 50 + port)
+                held.enter_context(socket.socket()).bind(address)
+            return str(number)
+    raise AssertionError("no ports are free")
+
+
+def kill(processes):
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
+    eventually(lambda: not alive(processes))
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch, etcd_program):
+    (tools := tmp_path / "bin").mkdir()
+    for name, script in (("sinfo", SINFO), ("srun", SRUN)):
+        (tools / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tools / name).chmod(0o755)
+    monkeypatch.setenv("PATH", str(tools), prepend=":")
+    monkeypatch.setenv("SITE", str(tmp_path))
+    monkeypatch.setenv("SLURM_JOB_ID", free_job_id())
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2")
+    yield tmp_path
+    kill(processes_in(tmp_path))
+
+
+def begin(batch, steps, *options, restarts=0):
+    with batch.log.open("a") as log:
+        return subprocess.Popen(
+            ["bash", *batch.command(steps, "--stand-in", *options)],
+            stdout=log,
+            stderr=log,
+            env={**os.environ, "SLURM_RESTART_COUNT": str(restarts)},
+        )
+
+
+def test_a_job_that_is_killed_again_and_again_makes_one_trajectory(site):
+    batch = Batch(site)
+    process = begin(batch, 100_000)
+    eventually(lambda: len(batch.lines()) >= 3 or process.poll() is not None, 240)
+    assert "another job writes" in refusal("cluster", "job", batch.program, batch.out)
+    kill(processes_in(site))
+    batch.note_the_end(origin=-1)
+    shutil.rmtree(batch.checkpoints, ignore_errors=True)  # A slow machine has written one.
+
+    process = begin(batch, 100_000, "--checkpoint-every=0.3", restarts=1)
+    eventually(lambda: batch.said().count("Wrote") >= 4 or process.poll() is not None, 240)
+    access = site / f"my out.jobs/{os.environ['SLURM_JOB_ID']}.1/access.pem"
+    [run] = json.loads(lockstep("list", "--json", "--cluster", access).stdout)
+    assert run["phase"] == "running" and len(list(batch.data.iterdir())) == 1
+    kill(processes_in(site))
+    assert batch.check_that_it_went_on() and "begins at step 0" in batch.said()
+
+    newest, older, *_ = batch.checkpointed()
+    piece = batch.checkpoints / f"step-{newest:06d}/piece-00002"
+    piece.write_bytes(piece.read_bytes()[:-1])
+    batch.note_the_end(origin=older)
+    steps = len(batch.lines()) + 5
+    assert begin(batch, steps, restarts=2).wait(240) == 0, batch.said()
+    assert batch.check_that_it_went_on() and "the checkpoint before it is used" in batch.said()
+    assert batch.checkpointed() == [steps - 1, older]
+
+    (site / "steps").unlink()
+    assert begin(batch, steps).wait(240) == 0 and f"has all {steps} steps" in batch.said()
+    batch.program.write_text("seed = 5\n" + batch.program.read_text())
+    assert "other settings (seed)" in refusal("cluster", "job", batch.program, batch.out)
+    assert not (site / "steps").exists()
+
+
+def test_failed_hosts_do_not_fail_the_job(site, monkeypatch):
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
+    (site / "n3-is-down").touch()
+    batch = Batch(site)
+    process = begin(batch, 100_000)
+    eventually(lambda: len(batch.lines()) >= 3 or process.poll() is not None, 240)
+    (site / "n2-is-down").touch()
+    [share] = site.glob("my out.jobs/*/hosts/n2.json")
+    [host] = [each for each in processes_in(site) if str(share) in each.cmdline()]
+    kill([host, *host.children(recursive=True)])
+    process.send_signal(signal.SIGUSR1)
+    assert process.wait(240) == 0, batch.said()
+    assert batch.checkpointed()[0] == len(batch.lines()) - 1
+    assert "starts without n3" in batch.said() and "did not reach n2" in batch.said()
+    steps = (site / "steps").read_text().splitlines()
+    [long_step] = [step for step in steps if "--no-kill" in step]
+    assert "--oom-kill-step=0" in long_step and all("--mem=0" in step for step in steps)
+
+
+def test_hosts_that_see_each_others_data_are_refused(site):
+    batch = Batch(site)
+    said = refusal("cluster", "job", *batch.command(5)[1:])
+    assert "sees the files of" in said and "one shared file system" in said
+    assert "--no-kill" not in (site / "steps").read_text()
+
+
+def test_an_interface_that_the_hosts_lack_is_named(site):
+    said = refusal("cluster", "start", "--slurm", "--state", site / "state", "--interface=nix0")
+    assert "no interface nix0 with an IPv4 address: its interfaces are lo" in said
+
+
+@pytest.mark.skipif(probe.file_system(Path("/dev/shm")) != "tmpfs", reason="needs a tmpfs")
+def test_a_job_says_when_its_data_is_only_in_memory(site):
+    batch = Batch(site)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as batch.data:
+        assert begin(batch, 2, "--interface=lo").wait(240) == 0, batch.said()
+    assert f"On n1, n2, {batch.data}" in batch.said() and "is only in memory" in batch.said()
+
+
+@pytest.mark.parametrize("took_s", [0, 0.5, 3, 6, 60, 300])
+def test_the_default_period_loses_at_most_15_minutes(took_s):
+    assert job.period_s(took_s) + took_s <= 15 * 60
+    assert took_s > 6 or took_s / job.period_s(took_s) <= 0.01
