@@ -19,6 +19,9 @@ Reading every step of a cluster's run also fetches its images: 100,000 steps wit
 disk. So the reader stops after 2 GiB, and the page says how many steps it covers. It visits steps in jumps of 0.618 of the run, coprime
 with its length. The first 100 steps then reach every tenth of the run and every residue of a period of ten, and the order needs no memory.
 
+A folder's lines were first found by bisecting the file for each step. With 100,000 lines of 1 KB, that took 106 s (54 s of CPU) until the
+plots were whole. An index of line offsets takes 23 s (12 s of CPU), and has 11,500 evenly spread steps on the page after 3 s. Each is one run on a busy machine.
+
 To show the latest image of each name, the reader keeps one byte for each step: the number of that step's set of names.
 
 ## Dead nodes

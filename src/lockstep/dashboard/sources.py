@@ -1,8 +1,7 @@
 """Where the figures come from: a running cluster, or an output folder with or without one."""
 
-import bisect
-import mmap
 import threading
+from array import array
 from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import suppress
@@ -128,11 +127,46 @@ class _Stores:
         raise Unavailable(f"cannot get step {step}: {trouble}")
 
 
+class _Files:
+    """Finds a step's line by an index, which grows with the file."""
+
+    spent = False
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        self._offsets = array("q", [0])  # Of each line, and of the end of the last whole one.
+
+    def last_step(self, status: RunStatus) -> int:
+        return min(status.record.published, folder.last_step(self._path))
+
+    def line(self, status: RunStatus, step: int) -> bytes:
+        index, offsets = step - status.record.first_result, self._offsets
+        with self._lock, (self._path / folder.RESULTS).open("rb") as file:
+            file.seek(offsets[-1])
+            while len(offsets) <= index + 1:
+                if not (line := file.readline()).endswith(b"\n"):
+                    raise Unavailable(f"step {step} is not in the folder yet")
+                offsets.append(offsets[-1] + len(line))
+            file.seek(offsets[index])
+            if folder.step_of(line := file.readline()) != step:
+                del offsets[1:]  # The file may have been cut and written again.
+                raise Unavailable(f"the folder lacks step {step}")
+        return line.rstrip()
+
+    def file(self, status: RunStatus, step: int, path: str) -> bytes:
+        if not (folder.FILE_NAME.fullmatch(path) and (self._path / path).is_file()):
+            raise Unavailable(f"the folder lacks that file of step {step}")
+        return (self._path / path).read_bytes()
+
+    def close(self) -> None:
+        pass
+
+
 class FolderSource:
     """Results always come from the folder, so they outlast the cluster of a `lockstep run`."""
 
     credential: Credential | None = None
-    spent = False
 
     def __init__(self, path: Path, cluster: Path | None = None) -> None:
         self._path = path
@@ -145,49 +179,26 @@ class FolderSource:
         with suppress(LockstepError, OSError):
             found = self._leader().survey()
             if own := [run for run in found.runs if run.record.id == stored.record.id]:
-                return structs.replace(found, runs=own)
+                return structs.replace(found, runs=[self._from_first_line(own[0])])
         return ClusterStatus("", 0, [], [stored], [])
 
     def watch(self, run: str) -> Iterator[RunStatus]:
         steps = [each.stats for each in meter.read_timings(self._path) if each.stats]
         try:
             for status in self._leader().watch(run):
-                yield structs.replace(status, steps=steps + status.steps)
+                yield structs.replace(self._from_first_line(status), steps=steps + status.steps)
                 steps = []
         except (LockstepError, OSError):
             yield structs.replace(offline.read_status(self._path), steps=steps)
 
     def results(self) -> Results:
-        return self
+        return _Files(self._path)
 
-    def last_step(self, status: RunStatus) -> int:
-        return min(status.record.published, folder.last_step(self._path))
-
-    def line(self, status: RunStatus, step: int) -> bytes:
-        if step > folder.last_step(self._path):
-            raise Unavailable(f"step {step} is not in the folder yet")
-        with (
-            (self._path / folder.RESULTS).open("rb") as file,
-            mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as text,
-        ):
-
-            def around(offset: int) -> bytes:
-                return text[text.rfind(b"\n", 0, offset) + 1 : text.find(b"\n", offset)]
-
-            offsets = range(text.rfind(b"\n"))
-            at = bisect.bisect_left(offsets, step, key=lambda o: folder.step_of(around(o)) or 0)
-            line = around(at)
-        if folder.step_of(line) != step:
-            raise Unavailable(f"the folder lacks step {step}")
-        return line
-
-    def file(self, status: RunStatus, step: int, path: str) -> bytes:
-        if not (folder.FILE_NAME.fullmatch(path) and (self._path / path).is_file()):
-            raise Unavailable(f"the folder lacks that file of step {step}")
-        return (self._path / path).read_bytes()
-
-    def close(self) -> None:
-        pass
+    def _from_first_line(self, status: RunStatus) -> RunStatus:
+        """A folder may begin before the run, with a checkpoint's steps, or later than it."""
+        made = folder.read_provenance(self._path)
+        record = structs.replace(status.record, first_result=made.first_step if made else 0)
+        return structs.replace(status, record=record)
 
     def _leader(self) -> Leader:
         """Each start of the run has new addresses."""
