@@ -12,6 +12,7 @@ import statistics
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import click
@@ -34,7 +35,7 @@ from lockstep.node.cpus import usable_cpus
 def main(gb: float, cores: int, step_s: float, window: int, pairs: int, data: Path | None) -> None:
     os.sched_setaffinity(0, list(usable_cpus())[: 2 * cores])
     partitions = 8 * cores
-    with tempfile.TemporaryDirectory(dir=data) as scratch, ThreadPoolExecutor(1) as writer:
+    with tempfile.TemporaryDirectory(dir=data) as scratch, ThreadPoolExecutor(2) as pool:
         folder = Path(scratch)
         (folder / "job.toml").write_text(
             f'app = "synthetic"\nsteps = 100000\npartitions = {partitions}\n'
@@ -42,13 +43,16 @@ def main(gb: float, cores: int, step_s: float, window: int, pairs: int, data: Pa
             f"[sim]\ncost = {step_s / 4 * 0.6}\ntask_s = 0.05\n"
             f"[analysis]\ncost = {step_s / 4 * 0.4}\ntask_s = 0.05\n"
         )
-        with LocalCluster(folder / "cluster", 2, cores) as local:
+        with LocalCluster(folder / "cluster", 2, cores) as local, ExitStack() as ending:
             run = Cluster(Leader(local.access)).submit(folder / "job.toml")
+            follower = pool.submit(run.fetch, folder / "out", follow=True)
+            ending.callback(follower.result)
+            ending.callback(run.cancel)
             arrivals = (time.monotonic() for _ in run)
 
             def write() -> tuple[float, float]:
                 began, cpu_s = time.monotonic(), time.process_time()
-                run.checkpoint(folder / "saved", pause=False)
+                run.checkpoint(folder / "saved", folder / "out", pause=False)
                 checkpoint.keep_newest(folder / "saved", KEPT)
                 return time.monotonic() - began, time.process_time() - cpu_s
 
@@ -58,7 +62,7 @@ def main(gb: float, cores: int, step_s: float, window: int, pairs: int, data: Pa
             window_end()
             began, delays, durations = window_end(), [], []
             for _ in range(pairs):
-                middle, writing = window_end(), writer.submit(write)
+                middle, writing = window_end(), pool.submit(write)
                 end = window_end()
                 if not writing.done():
                     raise click.ClickException("a checkpoint outlasted its window: raise --window")
