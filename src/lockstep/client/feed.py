@@ -15,7 +15,7 @@ from lockstep.errors import LockstepError
 from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol import result
 from lockstep.protocol.bulk import ALIVE_EVERY_S, Alive
-from lockstep.protocol.client import RunStatus
+from lockstep.protocol.client import Inspect, RunStatus
 from lockstep.protocol.record import Member, Phase
 from lockstep.protocol.result import RESULT_FORMAT, Result
 
@@ -165,6 +165,10 @@ class Feed:
         elif now < self._search_at:
             self._search_at = min(self._search_at, now + _SEARCH_AFTER_S)
         else:
+            try:
+                status = self._leader.ask(Inspect(status.record.id))
+            except Unreachable:
+                return
             self._gap = gap = gaps.find(self._leader.access.credential, status, self._step)
             self._search_at = time.monotonic() + _SEARCH_AFTER_S
             if gap and before and not (gap.silent or before.silent):

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from lockstep.net.credentials import Credential
 from lockstep.net.vault_client import VaultClient
+from lockstep.protocol import homes
 from lockstep.protocol.client import RunStatus
 from lockstep.protocol.record import Kind, RunRecord
 from lockstep.words import few, span
@@ -33,10 +34,16 @@ class Gap:
 
 
 def find(credential: Credential, status: RunStatus, first: int) -> Gap | None:
-    """The results from `first` on that no store has. `None` if one has that step after all."""
+    """The results from `first` on that no node has. `None` if one has that step after all.
+
+    `status` has the run's plan, which names the homes of its results.
+    """
     record = status.record
-    steps, silent = range(first, record.published + 1), set(record.archives)
-    for store in status.stores:
+    steps = range(first, record.published + 1)
+    names = homes.sources(record, record.key(Kind.RESULT, first, 0))
+    members = record.plan.member | {store.name: store for store in status.stores}
+    silent = set(names)
+    for store in (members[name] for name in names if name in members and steps):
         try:
             with VaultClient(credential, store) as vault:
                 steps = range(first, _first_held(vault, record, steps))

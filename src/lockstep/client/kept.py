@@ -22,10 +22,15 @@ from lockstep.words import few
 _RETRY_S = 0.25
 _TIMEOUT_S = 3.0  # It doubles with each round, to pass a frozen node and yet wait for a busy one.
 _KEYS_AT_ONCE = 256
+_DENIALS = 8  # A copy that is on its way to a new home may slip past a round.
 
 
 class Stopped(Exception):
     """The caller no longer wants the snapshot."""
+
+
+class _Gone(Exception):
+    """Every node that ever had a piece has said that it lacks it."""
 
 
 class _LinkFailed(Exception):
@@ -39,6 +44,7 @@ class Downloader:
         self._out = out
         self._go_on = go_on
         self._ask_at = 0.0
+        self._lost: list[str] = []
 
     def kept_among(self, known: RunRecord, steps: list[int]) -> list[int]:
         """The indices of the published `steps` that have a snapshot."""
@@ -48,44 +54,56 @@ class Downloader:
 
     def download(self, run: str, result: Result, follow: bool) -> None:
         """To `follow` is to wait for a silent home for as long as the run goes on."""
-        step, timeout_s, moved_at = result.step, _TIMEOUT_S, time.monotonic()
-        with snapshots.writing(self._out, step) as writer:
-            while True:
-                record, before = self._inspect(run), writer.pieces
-                self._round(record, step, writer, timeout_s)
-                if writer.pieces == record.spec.partitions:
-                    break
-                key = record.key(Kind.KEPT, step, writer.pieces)
-                trouble = (
-                    f"cannot get partition {key.partition} of the snapshot of step {step}, which "
-                    f"is kept on {few(homes.homes_of(record, key))}"
-                )
-                if writer.pieces > before or (follow and not record.phase.stopped):
-                    moved_at = time.monotonic()
-                elif time.monotonic() - moved_at > PATIENCE_S:
-                    raise LockstepError(
-                        f"{trouble}. To get the later steps, fetch into a new folder "
-                        f"with --from-step {step + 1} (in Python, start={step + 1})"
-                    )
-                self._ask(trouble)
-                time.sleep(_RETRY_S)
-                timeout_s = min(2 * timeout_s, PATIENCE_S)
-            writer.finish(step, result.snapshot, record.spec.name, record.spec.identity)
+        step = result.step
+        try:
+            with snapshots.writing(self._out, step) as writer:
+                spec = self._fill(run, step, writer, follow).spec
+                writer.finish(step, result.snapshot, spec.name, spec.identity)
+        except _Gone as gone:  # That is no reason to withhold the step's result, or later ones.
+            snapshots.note_lost(self._out, step, str(gone))
+            self._lost.append(str(gone))
 
-    def _round(self, record: RunRecord, step: int, writer: Writer, timeout_s: float) -> None:
-        """Goes on until a piece is on no node that answers. A silent one costs one timeout."""
-        members = dict(record.plan.member)
-        while writer.pieces < record.spec.partitions:
-            before = writer.pieces
-            for name in homes.sources(record, record.key(Kind.KEPT, step, before)):
-                if name in members and writer.pieces == before:
-                    keys = _neighbours(record, step, before)
+    def require_all(self) -> None:
+        if self._lost:
+            raise LockstepError(f"{few(self._lost, 2)}. Everything else is in {self._out}")
+
+    def _fill(self, run: str, step: int, writer: Writer, follow: bool) -> RunRecord:
+        timeout_s, moved_at, denials = _TIMEOUT_S, time.monotonic(), 0
+        while True:
+            record, before = self._inspect(run), writer.pieces
+            silent = self._round(record, step, writer, timeout_s)
+            if writer.pieces == record.spec.partitions:
+                return record
+            piece = f"partition {writer.pieces} of the kept snapshot of step {step}"
+            denials = 0 if silent or writer.pieces > before else denials + 1
+            if denials == _DENIALS:
+                raise _Gone(f"{piece} is gone: no node has a good copy")
+            trouble = f"{piece} is on no node that is up, but may be on {few(silent)}"
+            if writer.pieces > before or (follow and not record.phase.stopped):
+                moved_at = time.monotonic()
+            elif silent and time.monotonic() - moved_at > PATIENCE_S:
+                raise LockstepError(
+                    f"{trouble}. To get the later steps, fetch into a new folder "
+                    f"with --from-step {step + 1} (in Python, start={step + 1})"
+                )
+            self._ask(trouble if silent else f"looking for {piece}")
+            time.sleep(_RETRY_S)
+            timeout_s = min(2 * timeout_s, PATIENCE_S)
+
+    def _round(self, record: RunRecord, step: int, writer: Writer, timeout_s: float) -> list[str]:
+        """Goes on until a piece is on no node that answers. Returns those that did not."""
+        silent: list[str] = []
+        while (before := writer.pieces) < record.spec.partitions:
+            keys = _neighbours(record, step, before)
+            for name in homes.sources(record, keys[0]):
+                if writer.pieces == before and name in record.plan.member and name not in silent:
                     try:
-                        self._take(members[name], keys, writer, timeout_s)
+                        self._take(record.plan.member[name], keys, writer, timeout_s)
                     except _LinkFailed:
-                        del members[name]
+                        silent.append(name)
             if writer.pieces == before:
-                return
+                break
+        return silent
 
     def _take(self, member: Member, keys: list[Key], writer: Writer, timeout_s: float) -> None:
         """As many of `keys` as the node has without a gap."""

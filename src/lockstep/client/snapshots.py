@@ -25,6 +25,7 @@ from lockstep.words import few
 SNAPSHOT_FORMAT = 1
 _MAGIC = b"LSSNAPSH"
 _FOOT = struct.Struct("<Q16s8s")  # The length and the checksum of the index, and the magic.
+_LOST = ".lost"
 _NAME = re.compile(r"step-(\d+)\.snapshot")
 
 Place = str | os.PathLike[str]
@@ -60,6 +61,8 @@ def read_snapshot(path: Place, step: int | None = None) -> "Snapshot":
         return snapshot
     if step is not None and (file := path_of(Path(path), step)).is_file():
         return Snapshot(file)
+    if step is not None and (note := file.with_suffix(_LOST)).is_file():
+        raise LockstepError(note.read_text().strip())
     if not (steps := kept_steps(path)):
         raise LockstepError(f"{path} has no kept snapshot: the run needs `keep_every`")
     lack = "name a step" if step is None else f"step {step} was not kept"
@@ -192,6 +195,18 @@ def writing(out: Path, step: int) -> Iterator[Writer]:
         durable.sync(path.parent)
     finally:
         draft.unlink(missing_ok=True)
+
+
+def note_lost(out: Path, step: int, why: str) -> None:
+    """Leaves the reason where the snapshot would be."""
+    path = path_of(out, step).with_suffix(_LOST)
+    path.parent.mkdir(exist_ok=True)
+    durable.sync(out)
+    durable.replace_file(path, f"{why}\n".encode())
+
+
+def losses(out: Path) -> list[str]:
+    return [path.read_text().strip() for path in sorted((out / folder.SNAPSHOTS).glob(f"*{_LOST}"))]
 
 
 def _plain_key(step: int, partition: int) -> Key:

@@ -7,9 +7,10 @@ from dataclasses import dataclass
 from lockstep.controller.core import delays
 from lockstep.controller.core.coordinator import Coordinator
 from lockstep.controller.core.roster import NodeState, Roster
+from lockstep.protocol import homes
 from lockstep.protocol.client import StepStats
 from lockstep.protocol.control import REPORT_EVERY_S
-from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
+from lockstep.protocol.record import LAG_STEPS_MAX, Kind, Phase, RunRecord
 
 _MEASURING = "measuring its first steps"
 _SATURATED = 0.5
@@ -55,11 +56,16 @@ def reason(run: Coordinator, roster: Roster, now: float) -> str:
 
 
 def _lost_result(record: RunRecord, roster: Roster) -> str:
-    disks = (roster.up[name].report.disk for name in record.keepers if name in roster.up)
-    steps = {disk.missing.get(record.id) for disk in disks}
-    if len(steps) != 1 or None in steps:
-        return ""
-    return f"result {steps.pop()} has no good copy on any node that is up"
+    """A result that each of its keepers, or of its homes, has sought in vain if it is up."""
+    stores = (name for name in (*record.keepers, *record.plan.homes.nodes) if name in roster.up)
+    missing = {name: roster.up[name].report.disk.missing.get(record.id) for name in stores}
+    for step in sorted({step for step in missing.values() if step is not None}):
+        spread = step <= homes.spread_through(record)
+        key = record.key(Kind.RESULT, step, 0)
+        holders = homes.homes_of(record, key) if spread else record.keepers
+        if {missing[name] for name in holders if name in missing} == {step}:
+            return f"result {step} has no good copy on any node that is up"
+    return ""
 
 
 def _halted(run: Coordinator, roster: Roster, nodes: dict[str, NodeState], now: float) -> str:
