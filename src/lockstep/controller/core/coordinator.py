@@ -84,6 +84,11 @@ class Coordinator:
     ) -> None:
         self._edits.append((edit, done))
 
+    def erase(self, landed: Callable[[float], None]) -> None:
+        """Takes a deleted run's record out of the ledger, unless a change of it is under way."""
+        if not (self._edits or self._entry.busy):
+            self._entry.write(None, landed)
+
     def greet(self, node: str, theirs: Mark | None) -> None:
         """Brings a node up to date. `theirs` is the mark of the record that it has."""
         record, audience = self.record, self.audience

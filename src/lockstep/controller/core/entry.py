@@ -31,7 +31,7 @@ class Entry:
         self._key = key
         self._value = value
         self._fence = msgspec.msgpack.encode(office.term)
-        self._writing: tuple[bytes, Callable[[float], None]] | None = None
+        self._writing: tuple[bytes | None, Callable[[float], None]] | None = None
         self._retry_at: float | None = None
 
     @property
@@ -39,8 +39,9 @@ class Entry:
         return self._writing is not None
 
     def write(self, value: object, landed: Callable[[float], None]) -> None:
+        """None removes the key."""
         assert self._writing is None
-        self._writing = (msgspec.msgpack.encode(value), landed)
+        self._writing = (None if value is None else msgspec.msgpack.encode(value), landed)
         self._swap(doubtful=False)
 
     def tick(self, now: float) -> None:
