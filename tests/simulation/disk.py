@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field, replace
 
+from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.record import Copy, Term
 from lockstep.vault.rules import Urgency
 
@@ -19,7 +20,8 @@ class Disk:
     term: Term = field(default_factory=Term)
     records: dict = field(default_factory=dict)
     files: dict = field(default_factory=dict)  # Pieces and carried state, by key.
-    results: dict = field(default_factory=dict)
+    results: dict = field(default_factory=dict)  # And kept pieces.
+    deletions: Deletions = field(default_factory=Deletions)
     drains: dict = field(default_factory=dict)
     bundles: set = field(default_factory=set)
     unreadable: bool = False  # It has files so ruined that nothing says what they held.

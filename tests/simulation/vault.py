@@ -1,5 +1,6 @@
 """A simulated vault. It keeps the contract of `protocol.vault`, by the real `vault.rules`."""
 
+from lockstep.protocol import homes
 from lockstep.protocol import vault as messages
 from lockstep.protocol.control import Disk
 from lockstep.protocol.graph import digest_of
@@ -12,9 +13,11 @@ from lockstep.vault.sender import UNREACHABLE_AFTER_S
 from tests.simulation.clock import Process
 from tests.simulation.disk import File
 from tests.simulation.program import receipt_of
+from tests.simulation.spreader import Spreader
 
 _FENCED, _DAMAGED = Failed(Cause.FENCED), Failed(Cause.DAMAGED, "bad disk")
 _UNREACHABLE = Failed(Cause.UNREACHABLE)
+_ARCHIVED = (Kind.RESULT, Kind.KEPT)
 _RETRY_S, _TICK_S = 0.2, 0.5
 
 
@@ -44,6 +47,9 @@ class Vault(Process):
         self._damaged = set()
         self._transfers = {}
         self._complete = {}
+        self._forgotten = set()  # Stands for the serial that each offer carries.
+        self.spreader = Spreader(self, world.audit, host)
+        self._forget_deleted()
         self._told = self._state()
         self._network.listeners[host.machine, port] = self
         self.after(_TICK_S, self._tick)
@@ -51,7 +57,8 @@ class Vault(Process):
     def opened(self):
         disk = self.disk
         records = list(disk.records.values())
-        return messages.Opened(0, disk.term, records, self._told, drains=disk.drains)
+        settings = {"drains": disk.drains, "deletions": disk.deletions}
+        return messages.Opened(0, disk.term, records, self._told, **settings)
 
     def ask(self, request):
         match request:
@@ -71,6 +78,8 @@ class Vault(Process):
                 self._answer(request, _DAMAGED if self._host.drive.failing else Done())
             case messages.KeepTerm():
                 self.spawn(self._keep_term(request))
+            case messages.KeepDeletions():
+                self.spawn(self._keep_deletions(request))
             case messages.KeepDrains(drains):
                 self.disk.drains = drains
                 self._answer(request, Done())
@@ -79,8 +88,14 @@ class Vault(Process):
 
     def result(self, run, step):
         """What a reader gets."""
-        key = rules.result_key(self.disk.records.get(run), step)
-        return key and self._read(key)
+        kept = self.disk.records.get(run)
+        if (key := rules.result_key(kept, step)) is None:
+            return None
+        if (file := self.read(key)) or step > homes.spread_through(kept):
+            return file
+        sources = self.reach(kept, homes.sources(kept, key))
+        serving = (each for each in sources if rules.may_serve(each.disk.records.get(run), key))
+        return next(filter(None, (each.read(key) for each in serving)), None)
 
     def crash(self):
         """A commit that was under way may have reached the disk."""
@@ -89,9 +104,9 @@ class Vault(Process):
                 self._place(file)
 
     def receive(self, transfer, sender):
-        reply = yield from self._take(transfer.file, transfer.request.generation, second=True)
+        reply = yield from self.take(transfer.file, transfer.request.generation, second=True)
         key = transfer.file.copy.key
-        if isinstance(reply, Done) and key.kind is not Kind.RESULT and not self._obsolete(key):
+        if isinstance(reply, Done) and key.kind not in _ARCHIVED and not self._obsolete(key):
             self._agent.after(0.0001, self._agent.on_vault, messages.Arrived(transfer.file.copy))
         if self._network.passes(self, sender):
             reply = _UNREACHABLE if reply is _DAMAGED else reply
@@ -109,30 +124,31 @@ class Vault(Process):
         return self._host.drive.write_s * (0.1 + 3 * self.clock.random.random() ** 4)
 
     def _fenced(self, run, generation):
-        return rules.is_fenced(self.latest.get(run), generation)
+        return run in self._forgotten or rules.is_fenced(self.latest.get(run), generation)
 
     def _obsolete(self, key):
         return rules.may_delete(self.disk.records.get(key.run), key)
 
     def _shelf(self, key):
-        return self.disk.results if key.kind is Kind.RESULT else self.disk.files
+        return self.disk.results if key.kind in _ARCHIVED else self.disk.files
 
-    def _read(self, key):
+    def read(self, key):
         file = self._shelf(key).get(key)
         if file and file.corrupt:
             del self._shelf(key)[key]
             self._damaged.add(key)
             self._complete.pop(key.run, None)
+            self.spreader.doubt(key.run)
             return None
         return file
 
     def _write(self, request, file):
-        self._answer(request, (yield from self._take(file, request.key.generation)))
+        self._answer(request, (yield from self.take(file, request.key.generation)))
 
-    def _take(self, file, generation, second=False):
+    def take(self, file, generation, second=False):
         key, drive = file.copy.key, self._host.drive
         while not self._fenced(key.run, generation):
-            if self._obsolete(key) or self._read(key):
+            if self._obsolete(key) or self.read(key):
                 return Done()
             if drive.failing:
                 return _DAMAGED
@@ -155,7 +171,7 @@ class Vault(Process):
         key = request.key
         if self._fenced(key.run, request.generation):
             self._answer(request, _FENCED)
-        elif file := self._read(key) if request.blobs is None else _file(key, request.blobs):
+        elif file := self.read(key) if request.blobs is None else _file(key, request.blobs):
             transfer = Transfer(request, file)
             self._transfers[transfer] = None
             self._offer(transfer)
@@ -184,7 +200,7 @@ class Vault(Process):
 
     def _load(self, request):
         key = request.copy.key
-        file = self._read(key)
+        file = self.read(key)
         failure = _FENCED if self._obsolete(key) else _DAMAGED
         self._answer(request, messages.Read(dict(file.blobs)) if file else failure)
 
@@ -201,6 +217,21 @@ class Vault(Process):
             return
         self.disk.term = max(self.disk.term, request.term, key=lambda term: term.epoch)
         self._answer(request, Done())
+
+    def _keep_deletions(self, request):
+        if written := (yield from self._persist()):
+            self.disk.deletions |= request.deletions
+        self._answer(request, Done() if written else _DAMAGED)
+
+    def _forget_deleted(self):
+        for run, record in list(self.latest.items()):
+            busy = run in self._keeping or any(f.copy.key.run == run for f in self._committing)
+            if record.serial in self.disk.deletions and not busy:
+                self._tidy(record.tombstone())
+                self._forgotten.add(run)
+                self.disk.bundles.discard(run)
+                self.disk.records.pop(run, None)
+                del self.latest[run]
 
     def _keep(self, request, record):
         run = record.id
@@ -246,7 +277,7 @@ class Vault(Process):
             busy = any(file.copy.key.run == run for file in self._committing)
             if kept and kept.generation >= generation and not busy:
                 keys = [key for key in self.disk.files if key.run == run]
-                copies = [file.copy for key in keys if (file := self._read(key))]
+                copies = [file.copy for key in keys if (file := self.read(key))]
                 damaged = any(key.run == run and not self._obsolete(key) for key in self._damaged)
                 found = (copies, damaged, self._unpublished(kept), self.disk.unreadable)
                 self._answer(request, messages.Surveyed(*found))
@@ -255,31 +286,31 @@ class Vault(Process):
         self._answer(request, _FENCED)
 
     def _unpublished(self, kept):
-        keys = [key for key in self.disk.results if key.run == kept.id]
+        keys = [key for key in self.disk.results if (key.run, key.kind) == (kept.id, Kind.RESULT)]
         return [
             Kept(key.generation, receipt_of(file.blobs["result"]))
             for key in keys
             if key.step > kept.published and key.generation >= kept.attempt
-            if (file := self._read(key))
+            if (file := self.read(key))
         ]
 
     def _unpack(self, request):
         yield self._disk_s()
-        while not self._get_bundle(record := self.latest[request.run]):
-            if record.phase.stopped:
+        while not ((record := self.latest.get(request.run)) and self._get_bundle(record)):
+            if record is None or record.phase.stopped:
                 self._answer(request, _FENCED)
                 return
             yield _TICK_S
         self._answer(request, _DAMAGED if self._host.drive.failing else messages.Unpacked("", ""))
 
-    def _sources(self, record, names):
+    def reach(self, record, names):
         members = (record.plan.member.get(name) for name in names)
         found = (self._network.listener(self, (m.host, m.vault_port)) for m in members if m)
         return (vault for vault in found if vault and not vault.pauses)
 
     def _get_bundle(self, record):
         if record.id not in self.disk.bundles:
-            sources = self._sources(record, (*record.archives, *record.plan.member))
+            sources = self.reach(record, (*record.archives, *record.plan.member))
             if any(record.id in vault.disk.bundles for vault in sources):
                 self.disk.bundles.add(record.id)
         return record.id in self.disk.bundles
@@ -294,18 +325,17 @@ class Vault(Process):
         latest = self.latest[record.id]
         for step in range(self._archived(record) + 1, record.published + 1):
             key = rules.result_key(record, step)
-            if not self._read(key):
-                files = (
-                    each.result(record.id, step) for each in self._sources(latest, latest.archives)
-                )
+            if not self.read(key):
+                sources = self.reach(latest, (*latest.archives, *latest.plan.homes.nodes))
+                files = (each.result(record.id, step) for each in sources)
                 if file := next((file for file in files if file and file.copy.key == key), None):
-                    self.spawn(self._take(file, latest.generation))
+                    self.spawn(self.take(file, latest.generation))
 
     def _archived(self, record):
         step = min(self._complete.get(record.id, -1), record.published)
         step = rules.still_complete(record, step, self.disk.results.__contains__)
-        step = max(step, record.first_result - 1)
-        while step < record.published and self._read(rules.result_key(record, step + 1)):
+        step = max(step, record.first_result - 1, homes.spread_through(record))
+        while step < record.published and self.read(rules.result_key(record, step + 1)):
             step += 1
         self._complete[record.id] = step
         return step
@@ -316,9 +346,17 @@ class Vault(Process):
             for record in self._kept_here()
             if record.phase is not Phase.QUEUED or record.id in self.disk.bundles
         }
-        return Disk(1 << 50, self._host.drive.room < Urgency.LATER, archived=archived)
+        filling = (
+            each for each in self.disk.records.values() if each.plan.homes.filling is not None
+        )
+        filled = {record.id: self.spreader.filled(record) for record in filling}
+        full = self._host.drive.room < Urgency.LATER
+        return Disk(1 << 50, full, archived=archived, filled=filled)
 
     def _tick(self):
+        self._forget_deleted()
+        for record in self.disk.records.values():
+            self.spreader.tend(record)
         for record in self._kept_here():
             if record.phase is not Phase.UPLOADING:
                 self._heal(record)

@@ -3,7 +3,10 @@
 from collections.abc import Callable
 from enum import IntEnum
 
+from lockstep.protocol import homes
 from lockstep.protocol.record import Key, Kind, Phase, RunRecord
+
+_FAN_OUT = 4
 
 
 class Urgency(IntEnum):
@@ -45,6 +48,16 @@ def bundle_grace_s(kept: RunRecord) -> float:
     return 600.0 if kept.phase.active else 86_400.0
 
 
+def bundle_parent(record: RunRecord, node: str) -> str | None:
+    """The worker that passes the program on to `node`, so that few ask the keepers.
+
+    Its name always sorts first, so not even different records can make nodes wait in a circle.
+    """
+    workers = sorted(record.plan.workers)
+    rank = workers.index(node) if node in record.plan.workers else 0
+    return workers[rank // _FAN_OUT - 1] if rank >= _FAN_OUT else None
+
+
 def result_key(kept: RunRecord | None, step: int) -> Key | None:
     """The one result of `step` that readers may see."""
     if kept is None or is_deleted(kept) or not kept.first_result <= step <= kept.published:
@@ -67,6 +80,17 @@ def still_complete(kept: RunRecord, complete: int, holds: Callable[[Key], bool])
     return complete
 
 
+def is_home(record: RunRecord | None, node: str, key: Key) -> bool:
+    if record is None or not record.plan.homes.pairs or key.kind not in (Kind.RESULT, Kind.KEPT):
+        return False
+    return 0 <= key.partition < record.spec.partitions and node in homes.homes_of(record, key)
+
+
+def same_homes(one: RunRecord, other: RunRecord) -> bool:
+    ours, theirs = one.plan.homes, other.plan.homes
+    return (ours.serial, ours.pairs) == (theirs.serial, theirs.pairs)
+
+
 def may_serve(kept: RunRecord | None, key: Key) -> bool:
     return key.kind is not Kind.RESULT or key == result_key(kept, key.step)
 
@@ -75,6 +99,8 @@ def urgency(latest: RunRecord | None, key: Key) -> Urgency:
     oldest = latest is not None and key.step <= latest.published + 1
     if key.kind is Kind.PIECE:
         return Urgency.OLDEST if oldest else Urgency.LATER
+    if key.kind is Kind.KEPT:
+        return Urgency.OLDEST
     return Urgency.ESSENTIAL if oldest or key.kind is Kind.RESULT else Urgency.OLDEST
 
 
