@@ -18,7 +18,7 @@ from lockstep.errors import LockstepError
 def export(out: Path, file: Path, step: int | None) -> None:
     """Write a kept snapshot to FILE, with its velocities and masses.
 
-    A name that ends in .data gives a LAMMPS data file, and .dump a dump. Add .gz, .bz2 or .xz to
+    A name that ends in .data gives a LAMMPS data file, and .dump a dump. Add .gz to
     compress it. DIR is an output folder, or a snapshot's own file.
     """
     from lockstep.model.loading import APPS  # It imports NumPy.

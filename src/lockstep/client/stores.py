@@ -5,6 +5,7 @@ import secrets
 import tempfile
 import time
 from collections.abc import Sequence
+from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 from lockstep.client.leader import PATIENCE_S, Leader
@@ -29,21 +30,23 @@ def upload(leader: Leader, status: RunStatus, packed: Packed, copies: Sequence[P
     served: set[Member] = set()
     deadline = None
 
-    def serve(keeper: Member) -> None:
-        with VaultClient(leader.access.credential, keeper) as vault:
-            vault.upload_bundle(run, Path(packed.file))
-            for path in copies:
-                vault.upload_copy(run, path)
+    def serve(keeper: Member) -> str | None:
+        """Returns what went wrong."""
+        try:
+            with VaultClient(leader.access.credential, keeper) as vault:
+                vault.upload_bundle(run, Path(packed.file))
+                for path in copies:
+                    vault.upload_copy(run, path)
+        except (OSError, Unavailable) as error:
+            return f"node {keeper.name}: {error}"
+        served.add(keeper)
+        return None
 
     while True:
         keepers = [each for each in status.stores if each.name in status.record.keepers]
-        trouble = "fewer than two machines are up"
-        for keeper in (each for each in keepers if each not in served):
-            try:
-                serve(keeper)
-                served.add(keeper)
-            except (OSError, Unavailable) as error:
-                trouble = f"node {keeper.name}: {error}"
+        with ThreadPool(2) as threads:  # Unlike an executor, it does not hold up Ctrl-C.
+            troubles = threads.map(serve, [each for each in keepers if each not in served])
+        trouble = next(filter(None, troubles), "fewer than two machines are up")
         if len(served.intersection(keepers)) >= 2:
             return
         deadline = deadline or time.monotonic() + PATIENCE_S

@@ -6,7 +6,6 @@ The same program and inputs give the same bytes. Files keep their places relativ
 import io
 import os
 import platform
-import shutil
 import sys
 import zipfile
 from collections.abc import Iterator, Mapping
@@ -175,6 +174,7 @@ def _pack(
         digest = xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(others))
         manifest = msgspec.structs.replace(manifest, other_files=digest)
         files |= {each.path: Path(file) for each, file in prepared.values() if file}
+    done, total = 0, sum(path.stat().st_size for path in files.values())
     with zipfile.ZipFile(output, "w") as archive:  # A bare ZipInfo has a fixed date.
         archive.writestr(zipfile.ZipInfo(MANIFEST_NAME), msgspec.json.encode(manifest))
         archive.writestr(zipfile.ZipInfo(manifest.entry), content)
@@ -182,7 +182,9 @@ def _pack(
             entry_info = zipfile.ZipInfo(name)
             entry_info.file_size = path.stat().st_size  # Says whether it needs ZIP64.
             with path.open("rb") as source, archive.open(entry_info, "w") as target:
-                shutil.copyfileobj(source, target, 1 << 20)
+                while chunk := source.read(1 << 20):
+                    parallel.show_progress("Packing the program's files", done / total)
+                    done += target.write(chunk)
 
 
 def _describe(path: Path, inside: str, may_change: bool) -> Input:

@@ -38,10 +38,10 @@ def parallel_map(function: Callable[[T], R], items: Sequence[T], label: str) -> 
 
 
 def show_progress(label: str, fraction: float) -> None:
-    """Prints at most a line a second, and nothing for work that takes less."""
+    """Prints at most a line a second, and none for a fraction of 0, so short work is silent."""
     global _line_due_at
     now = time.monotonic()
-    if _line_due_at is not None and now < _line_due_at:
+    if fraction and _line_due_at is not None and now < _line_due_at:
         return
     if _line_due_at is not None and fraction:
         print(f"{label}: {fraction:.0%}", file=sys.stderr, flush=True)

@@ -1,5 +1,7 @@
 """Writes a kept snapshot as a LAMMPS data file or dump, with every digit, on all cores."""
 
+import struct
+import zlib
 from collections.abc import Callable, Iterator
 from pathlib import PurePath
 
@@ -9,7 +11,8 @@ import lockstep
 from lockstep.apps.md.analysis.dump import element_symbols, format_columns, format_header
 from lockstep.apps.md.inputs.kept import Kept
 from lockstep.apps.md.inputs.source import Atoms
-from lockstep.apps.md.inputs.text import CODECS
+
+_GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
 
 Section = tuple[str, Callable[[Atoms], bytes]]
 """A heading, and how to write the rows below it."""
@@ -17,25 +20,37 @@ Section = tuple[str, Callable[[Atoms], bytes]]
 
 def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
     """The contents of a file of that name, a part at a time."""
-    path = PurePath(name.lower())
-    codec = CODECS.get(path.suffix)
-    layout = _FORMATS.get(PurePath(path.stem).suffix if codec else path.suffix)
-    if layout is None:
+    plain = name.lower().removesuffix(".gz")
+    if (layout := _FORMATS.get(PurePath(plain).suffix)) is None:
         raise lockstep.LockstepError(
             f"cannot tell the format of {name}: end its name in {', '.join(_FORMATS)}, "
-            f"and add {', '.join(CODECS)} to compress it"
+            "and add .gz to compress it"
         )
-    kept = Kept(stored, stored.path.name)
-    # Compressed parts that follow each other make one valid file.
-    compress: Callable[[bytes], bytes] = codec.compress if codec else bytes
-    sections = layout(kept)
-    jobs = [(section, at) for section in sections for at in range(len(kept.batches))]
+    kept, label = Kept(stored, stored.path.name), f"Writing {name}"
+    jobs = [(section, at) for section in layout(kept) for at in range(len(kept.batches))]
 
     def write(job: tuple[Section, int]) -> bytes:
         (heading, rows), at = job
-        return compress((b"" if at else heading.encode()) + rows(kept.atoms(kept.batches[at])))
+        return (b"" if at else heading.encode()) + rows(kept.atoms(kept.batches[at]))
 
-    return lockstep.parallel_map(write, jobs, f"Writing {name}")
+    if plain == name.lower():
+        return lockstep.parallel_map(write, jobs, label)
+    return _gzip(lockstep.parallel_map(lambda job: _deflate(write(job)), jobs, label))
+
+
+def _deflate(text: bytes) -> tuple[bytes, bytes]:
+    compressor = zlib.compressobj(wbits=-zlib.MAX_WBITS)
+    return text, compressor.compress(text) + compressor.flush(zlib.Z_SYNC_FLUSH)
+
+
+def _gzip(parts: Iterator[tuple[bytes, bytes]]) -> Iterator[bytes]:
+    """One member, made of parts that were deflated apart: OVITO reads only a file's first."""
+    yield _GZIP_HEADER
+    checksum = size = 0
+    for text, deflated in parts:
+        checksum, size = zlib.crc32(text, checksum), size + len(text)
+        yield deflated
+    yield zlib.compress(b"", wbits=-zlib.MAX_WBITS) + struct.pack("<II", checksum, size % 2**32)
 
 
 def _data_file(kept: Kept) -> list[Section]:

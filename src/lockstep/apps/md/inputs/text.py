@@ -18,7 +18,7 @@ from lockstep.apps.md.inputs.table import InputError, Span, Table, is_number
 
 T = TypeVar("T")
 
-CODECS: dict[str, Any] = {".gz": gzip, ".bz2": bz2, ".xz": lzma}
+_CODECS: dict[str, Any] = {".gz": gzip, ".bz2": bz2, ".xz": lzma}
 _ROWS_IN_MEMORY_MAX = 10_000
 
 
@@ -34,7 +34,7 @@ class Text:
 
     def __init__(self, path: Path, file: Any, name: str) -> None:
         self._path, self._file, self.name = path, file, name
-        self._codec = CODECS.get(Path(name).suffix.lower())
+        self._codec = _CODECS.get(Path(name).suffix.lower())
         self._blocks = read_blocks(self._codec.open(file) if self._codec else file)
         self._block, self._at = scan(b"", 0), 0
         self.line = 0
