@@ -31,7 +31,7 @@ def load() -> Any:
         import lammps
     except ImportError:
         raise ProgramError(
-            'app = "lammps" needs LAMMPS 22 Jul 2025 or later: pip install "lockstep[lammps]"'
+            'app = "lammps" needs LAMMPS 22 Jul 2025 or later: pip install "lammps[mpi]>=2025.7.22"'
         ) from None
     if not hasattr(lammps.lammps, "addstep_compute_all"):
         raise ProgramError(
@@ -63,6 +63,19 @@ def word_for(path: Path) -> str:
     return f'"{link}"'
 
 
+def remove_mpi_segments() -> None:
+    """MPICH removes them only in MPI_Finalize, which a worker never reaches. They stay mapped."""
+    for segment in Path("/dev/shm").glob(f"mpich_shm_{os.getpid():x}_*"):
+        with contextlib.suppress(OSError):  # Another account's process once had this id.
+            segment.unlink()
+
+
+def end_threads(lib: Any) -> None:
+    """The next task may hold other cores, so no thread of this one may stay behind."""
+    if hasattr(lib, "omp_pause_resource_all"):
+        lib.omp_pause_resource_all(_OMP_PAUSE_SOFT)
+
+
 @contextlib.contextmanager
 def instance(variables: Mapping[str, str], threads: int) -> Iterator[Any]:
     """While it lives, the working directory is an empty folder for whatever LAMMPS writes."""
@@ -76,10 +89,7 @@ def instance(variables: Mapping[str, str], threads: int) -> Iterator[Any]:
         contextlib.chdir(tempfile.mkdtemp(dir=scratch)),
     ):
         lammps = module.lammps(cmdargs=arguments)
-        # MPICH removes this only in MPI_Finalize, which a worker never reaches. It stays mapped.
-        for segment in Path("/dev/shm").glob(f"mpich_shm_{os.getpid():x}_*"):
-            with contextlib.suppress(OSError):  # Another account's process once had this id.
-                segment.unlink()
+        remove_mpi_segments()
         try:
             if lammps.has_package("OPENMP"):
                 lammps.command(f"package omp {threads}")
@@ -87,6 +97,4 @@ def instance(variables: Mapping[str, str], threads: int) -> Iterator[Any]:
             yield lammps
         finally:
             lammps.close()
-            # The next task may hold other cores, so no thread of this one may stay behind.
-            if hasattr(lammps.lib, "omp_pause_resource_all"):
-                lammps.lib.omp_pause_resource_all(_OMP_PAUSE_SOFT)
+            end_threads(lammps.lib)
