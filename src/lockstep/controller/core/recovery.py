@@ -199,11 +199,20 @@ class _Search:
             seen = step in self._record.pledged and not gaps  # Its result must come out again.
             if step > self.saved and not seen and any(map(held.was_single, keys)):
                 break
-            if step > self.saved and gaps:
+            if step > self.saved and gaps and not self._is_destroyed(step, gaps):
                 ruled_out = not all(gap.silent for gap in gaps) or held.pair_denies(keys)
                 return adopted, [] if ruled_out else gaps
             adopted.append(SavedStep(step, keys[0].generation, held.digest(keys)))
         return adopted, []
+
+    def _is_destroyed(self, step: int, gaps: list[Missing]) -> bool:
+        """A piece with no copy may just be unwritten, but not if the next step looks saved."""
+        held, following = self._held, self._snapshots[step - self._record.saved :][:1]
+        return not all(gap.silent for gap in gaps) and any(
+            all(held.is_doubled(key) or held.silent_holders(key) for key in keys)
+            and not any(map(held.was_single, keys))
+            for keys in following
+        )
 
     def _sealed(self, saved: SavedStep) -> SavedStep:
         """A step that was found with a piece missing has no digest until that piece returns."""

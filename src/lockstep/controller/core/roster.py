@@ -24,6 +24,7 @@ class NodeState:
     link: LinkId | None
     heard_at: float
     report: Report
+    usable_at: float  # When it was last heard while it was not set aside.
     reported_at: float | None = None
     late_s: float = 0.0  # The recent mean, beyond the time between two reports.
     silent: bool = False
@@ -87,7 +88,7 @@ class Roster:
         return not self.is_silent(name) and self.nodes[name].link is not None
 
     def absent_s(self, name: str, now: float) -> float:
-        return now - (self.nodes[name].heard_at if name in self.nodes else self._began_at)
+        return now - (self.nodes[name].usable_at if name in self.nodes else self._began_at)
 
     def stores(self) -> dict[str, Member]:
         """The nodes that may be given copies. Draining ones serve only as a last resort."""
@@ -110,7 +111,8 @@ class Roster:
         if old is not None and old.link is not None and now - old.heard_at < 1:
             self._office.out.append(Note(f"refused a second node named {name}"))
             return False
-        self.nodes[name] = NodeState(hello, link, now, Report(0, 1.0, [], Disk(hello.disk_bytes)))
+        report = Report(0, 1.0, [], Disk(hello.disk_bytes))
+        self.nodes[name] = NodeState(hello, link, now, report, usable_at=now)
         self._changed(f"{name} joined from {hello.member.machine} with {hello.cores} cores")
         return True
 
@@ -119,6 +121,8 @@ class Roster:
         if node.silent:
             node.silent = False
             self._changed(f"{node.member.name} is back")
+        if not self.trouble(node.member.name):
+            node.usable_at = now
 
     def reported(self, node: NodeState, report: Report, now: float) -> None:
         old, node.report = node.report, report
