@@ -20,7 +20,9 @@ from tests.promises.history import (
     Frontier,
     Granted,
     Healed,
+    ResultDestroyed,
     Retracted,
+    Rewound,
     Running,
     Seen,
     Stored,
@@ -32,6 +34,8 @@ LAG_MAX = 3
 RESUME_S = 30.0
 IN_FLIGHT_S = 0.5
 """A grant that was on its way when a cut began may still land for this long."""
+LEASE_S = 2.0
+"""The leader of a ledger that was replaced cannot know it, and may grant for this long."""
 LINK_S = 5.0
 """A link that is cut in one direction may deliver in the other for this long."""
 
@@ -85,18 +89,21 @@ def p1_saved(history):
     first = {each.run: each.first_step for each in of(history, Begun)}
     ends = {each.run: each for each in of(history, Ended)}
     lines = {(run, line.step): line for run, end in ends.items() for line in end.lines}
+    gone = _destroyed_results(history)
     for run, end in ends.items():
         for step, count in Counter(line.step for line in end.lines).items():
             if count > 1:
                 yield f"step {step} of {run} is in the output {count} times"
         for before, line in itertools.pairwise(end.lines):
-            if line.parent != before.state:
+            if line.step == before.step + 1 and line.parent != before.state:
                 yield f"step {line.step} of {run} does not follow from step {before.step}"
-        for line, expected in zip(end.lines, end.expected or (), strict=False):
-            if line.content != expected:
+        expected = dict(enumerate(end.expected or (), first[run]))
+        for line in end.lines:
+            if line.content != expected.get(line.step, line.content):
                 yield f"step {line.step} of {run} differs from a run without faults"
-        if end.complete and end.expected is not None and len(end.lines) != len(end.expected):
-            yield f"{run} has {len(end.lines)} results, not {len(end.expected)}"
+        count = len(end.lines) + sum((run, n) in gone and (run, n) not in lines for n in expected)
+        if end.complete and end.expected is not None and count != len(expected):
+            yield f"{run} has {len(end.lines)} results, not {len(expected)}"
     snapshots = sorted(_snapshots(history), key=lambda each: (each.step, not each.destroyed))
     excused = set()  # What follows a destroyed snapshot cannot be published either.
     for snapshot in snapshots:
@@ -105,6 +112,8 @@ def p1_saved(history):
             continue
         line = lines.get((run, step))
         if line and (None in (line.snapshot, snapshot.digest) or line.snapshot == snapshot.digest):
+            continue
+        if not line and any(each.snapshot == snapshot.digest for each in gone.get((run, step), ())):
             continue
         if snapshot.destroyed and (snapshot.saved_at is not None or line is None):
             excused.add(run)
@@ -120,9 +129,16 @@ def p1_saved(history):
         run, step = seen.run, seen.line.step
         if any(each.run == run and each.step <= step and each.at > seen.at for each in retractions):
             continue
-        line = lines.get((run, step))
-        if run in ends and (line is None or line.content != seen.line.content):
+        final = [lines[run, step]] if (run, step) in lines else gone.get((run, step), ())
+        if run in ends and all(each.content != seen.line.content for each in final):
             yield f"{seen.reader} saw a step {step} of {run} that the output lacks"
+
+
+def _destroyed_results(history):
+    gone = defaultdict(list)
+    for each in of(history, ResultDestroyed):
+        gone[each.run, each.line.step].append(each.line)
+    return dict(gone)
 
 
 def _simulated_again(snapshots):
@@ -142,9 +158,12 @@ def _simulated_again(snapshots):
 def p2_ordered(history):
     """Each reader gets each result after the one before, and none before it is published."""
     first = {each.run: each.first_step for each in of(history, Begun)}
-    expected, newest = {}, {}
-    for event in of(history, Seen, Frontier, Denied):
+    expected, newest, retracted = {}, {}, {}
+    for event in of(history, Seen, Frontier, Denied, Retracted):
         seen = newest.get(event.run)
+        if isinstance(event, Retracted):
+            retracted |= {reader: event.step for reader in expected if reader[1] == event.run}
+            continue
         if isinstance(event, Denied):
             if seen and seen.at < event.at and seen.line.step >= event.step:
                 yield (
@@ -157,14 +176,16 @@ def p2_ordered(history):
                 yield f"{seen.reader} saw step {seen.line.step} of {seen.run} before its time"
             continue
         step, due = event.line.step, expected.get((event.reader, event.run), first[event.run])
-        if step != due:
+        if step != due and not retracted.pop((event.reader, event.run), due) <= step < due:
             yield f"{event.reader} got step {step} of {event.run} when step {due} was due"
         expected[event.reader, event.run] = step + 1
         if event.run not in newest or step > newest[event.run].line.step:
             newest[event.run] = event
+    gone = _destroyed_results(history)
     for end in of(history, Ended):
         steps = [line.step for line in end.lines]
-        if steps != list(range(first[end.run], first[end.run] + len(steps))):
+        due = (n for n in itertools.count(first[end.run]) if n in steps or (end.run, n) not in gone)
+        if steps != list(itertools.islice(due, len(steps))):
             yield f"the output of {end.run} has the steps {steps}"
 
 
@@ -198,7 +219,7 @@ def _bounds(history):
 
 def p4_core_cap(history):
     """No node runs or accepts more than its cores, or takes a grant from a replaced leader."""
-    latest = 0
+    latest, elections = Counter(), of(history, Elected)
     for event in of(history, Running, Granted, Elected):
         if isinstance(event, Running):
             if event.threads > event.cores:
@@ -207,9 +228,11 @@ def p4_core_cap(history):
         if isinstance(event, Granted):
             if event.granted > event.cores:
                 yield f"{event.node} accepted {event.granted} cores, and has {event.cores}"
-            if 0 < event.epoch < latest:
-                yield f"{event.node} accepted a grant of epoch {event.epoch} during epoch {latest}"
-        latest = max(latest, event.epoch)
+            later = (e for e in elections if e.ledger > event.ledger and e.at + LEASE_S < event.at)
+            epoch = max([latest[event.ledger], *(each.epoch for each in later)])
+            if 0 < event.epoch < epoch:
+                yield f"{event.node} accepted a grant of epoch {event.epoch} during epoch {epoch}"
+        latest[event.ledger] = max(latest[event.ledger], event.epoch)
 
 
 def p5_cut_off(history):
@@ -247,10 +270,12 @@ def resumptions(history):
     for event in of(history, Worked):
         worked[event.node, event.side].append(event)
     interruptions = of(history, Disturbed, Cut, Ended)
+    rewinds = of(history, Rewound)
     for healed in of(history, Healed):
+        simulated = set(healed.simulated) - {each.run for each in rewinds if each.at >= healed.at}
         groups = [healed.runs] if healed.shared else [[run] for run in healed.runs]
         for runs, side in itertools.product(groups, (0, 1)):
-            if side == 0 and set(runs) <= set(healed.simulated):
+            if side == 0 and set(runs) <= simulated:
                 continue
             times = (w.at for w in worked[healed.node, side] if healed.shared or w.run in runs)
             done_at = min((at for at in times if at > healed.at), default=math.inf)

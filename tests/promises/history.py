@@ -60,6 +60,13 @@ class Line(Struct, frozen=True, gc=False):
     parent: str | None = None
 
 
+class ResultDestroyed(Event, frozen=True):
+    """The test destroyed the last copy of a result, so the output may lack it."""
+
+    run: str
+    line: Line
+
+
 class Seen(Event, frozen=True):
     """A reader was given a result. It keeps its name when it reconnects or restarts."""
 
@@ -86,6 +93,12 @@ class Retracted(Event, frozen=True):
     step: int
 
 
+class Rewound(Event, frozen=True):
+    """A run went back behind a step that it had called saved, and so may simulate again."""
+
+    run: str
+
+
 class Ended(Event, frozen=True):
     """A run's final output. Unless it is `complete`, it was stopped, or its program failed.
 
@@ -108,6 +121,7 @@ class Running(Event, frozen=True):
 
 class Elected(Event, frozen=True):
     epoch: int
+    ledger: int = 0  # It rises whenever the ledger is lost, restored or rebuilt.
 
 
 class Granted(Event, frozen=True):
@@ -117,6 +131,7 @@ class Granted(Event, frozen=True):
     cores: int
     granted: int
     epoch: int = 0
+    ledger: int = 0  # The last that had the granting leader's term.
 
 
 class Cut(Event, frozen=True):
@@ -155,6 +170,8 @@ AnyEvent = (
     | Seen
     | Denied
     | Retracted
+    | ResultDestroyed
+    | Rewound
     | Ended
     | Running
     | Elected

@@ -26,7 +26,14 @@ SEEN = h.Seen(34, "ann", "r", line(0))
 REDONE = ended(h.Line(0, "another result", line(0).snapshot))
 CUT = [h.Cut(1, "n0"), h.Frontier(7, "r", 10)]
 
+AGAIN = ("ann", "r", line(0))
+GONE = h.ResultDestroyed(35, "r", line(0))
+OLD_GRANT = h.Granted(5, "n0", 32, 32, epoch=1)
+
 GOOD = {
+    "both copies of a result were destroyed": [*saved(1, 0), SEEN, GONE, ended(line(1))],
+    "a reader goes back after a retraction": [SEEN, h.Retracted(35, "r", 0), h.Seen(36, *AGAIN)],
+    "a lost ledger's leader ends its lease": [h.Elected(4, 2, ledger=1), OLD_GRANT],
     "a whole run": [*saved(1, 0), h.Seen(2, "ann", "r", line(0)), ended(line(0))],
     "two copies on one machine save nothing": [*saved(1, 0, "aa"), ended()],
     "both copies destroyed": [*saved(1, 0), h.Destroyed(2, "n0"), h.Destroyed(2, "n1"), ended()],
@@ -47,6 +54,14 @@ GOOD = {
 }
 
 BAD = {
+    "a result that was not the destroyed one is missing": ("P2", [GONE, ended(line(2))]),
+    "a destroyed result was replaced": ("P1", [SEEN, GONE, REDONE]),
+    "a reader goes back": ("P2", [SEEN, h.Seen(36, *AGAIN)]),
+    "a lost ledger's leader outlasts its lease": ("P4", [h.Elected(2, 2, ledger=1), OLD_GRANT]),
+    "a run that fell back does not simulate": (
+        "P5",
+        [h.Healed(5, "n0", ["r"], True, ["r"]), ANALYSED, h.Rewound(7, "r")],
+    ),
     "the analysis that is left does not resume": ("P5", [h.Healed(5, "n0", ["r"], True, ["r"])]),
     "another run still simulates": ("P5", [h.Healed(5, "n0", ["r", "q"], True, ["r"]), ANALYSED]),
     "a saved step is missing": ("P1", [*saved(1, 0), h.Destroyed(2, "n0"), ended()]),

@@ -111,8 +111,8 @@ class Agent(Shell):
         if isinstance(message, control.Grant) and self.node.follower.grants_refused == refused:
             host.cores_moved += (before - self.node.table.owned).total()
             granted = sum(self.node.table.owned.values())
-            epoch = message.epoch * self._world.audit.epochs_are_ordered
-            self._world.note(Granted, host.name, host.cores, granted, epoch)
+            ledger = self._world.audit.ledger_of[self.node.follower.term]
+            self._world.note(Granted, host.name, host.cores, granted, message.epoch, ledger)
         self.wake()
 
     def _open(self, peer):

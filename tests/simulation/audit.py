@@ -1,53 +1,71 @@
-"""Sees every disk and the ledger. It writes the history, and checks rules as they are applied."""
+"""Sees every disk and the ledger. It writes the history, and checks rules as they are applied.
 
-import math
-from collections import defaultdict
+Every check holds at all times. A ledger that replaces another gets the next number, and a rule
+about order is judged among the writes to one ledger.
+"""
+
+import re
+from collections import Counter, defaultdict
 
 import msgspec
 
 from lockstep.controller.core.coordinator import RUNS_PREFIX
-from lockstep.controller.core.election import LEASE_S, TERM_KEY
-from lockstep.protocol.record import Kind, Phase, RunRecord, Term
-from tests.promises.history import Destroyed, Elected, Frontier, Healed, Stored
+from lockstep.controller.core.election import TERM_KEY
+from lockstep.protocol.record import Key, Kind, Phase, RunRecord, Term
+from tests.promises.history import (
+    Destroyed,
+    Elected,
+    Frontier,
+    ResultDestroyed,
+    Retracted,
+    Rewound,
+    Stored,
+)
+from tests.simulation.program import value_of
 
-_RECORD = msgspec.msgpack.Decoder(RunRecord)
+_RECORD, _TERM = msgspec.msgpack.Decoder(RunRecord), msgspec.msgpack.Decoder(Term)
+_SEARCHES_MAX = 6
 
 
 class Audit:
     def __init__(self, world):
         self.records = {}  # The latest that any ledger took, by run.
+        self.failures = defaultdict(list)  # By run: its record at each time that it failed.
         self.published = defaultdict(lambda: -1)  # The most that any ledger ever said.
         self.published_at = defaultdict(list)
         self.changed_at = {}  # When each run last moved on.
         self.recoveries = 0
+        self.searches = Counter()  # By stopped run: its generations since a fault began or ended.
         self.lost = set()  # The keys whose last good copy a fault destroyed.
-        self.forgetful = False  # The ledger has been lost or rolled back.
-        self._ordered_from = 0.0
-        self._highest_epoch = 0
+        self.ledgers = 0  # How often the ledger was lost or restored.
+        self.ledger_of = {}  # By term: the last ledger that had it, counting rebuilds as new ones.
+        self._lives = 0
         self._world = world
         self._machines = defaultdict(set)  # That have ever had a copy, by key.
+        self._lines = {}  # By the key of each result.
+        self._written_to = {}  # By run and mark: the ledger that took that record.
+        self._last_in = {}  # By run and ledger.
 
-    def on_write(self, key, value):
+    def on_write(self, key, before, value):
         if key == TERM_KEY:
-            self._elected(msgspec.msgpack.decode(value, type=Term).epoch)
+            self._elected(before and _TERM.decode(before), _TERM.decode(value))
         elif key.startswith(RUNS_PREFIX):
-            self._committed(_RECORD.decode(value))
+            record = _RECORD.decode(value)
+            if before:
+                self._check_write(_RECORD.decode(before), record)
+            self._committed(record)
 
-    def forget(self):
-        self.forgetful, self._ordered_from = True, math.inf
+    def ledger_replaced(self, keys):
+        self.ledgers += 1
+        self._lives += 1
+        if TERM_KEY in keys:
+            self.ledger_of[_TERM.decode(keys[TERM_KEY])] = self._lives
 
-    @property
-    def epochs_are_ordered(self):
-        """After a loss of the ledger: once an epoch tops all others, and the old lease is over."""
-        return self._world.clock.now >= self._ordered_from
-
-    def _elected(self, epoch):
-        if self._ordered_from == math.inf and epoch > self._highest_epoch:
-            self._ordered_from = self._world.clock.now + LEASE_S
-            self._world.network.kernel.after(LEASE_S + 1e-6, self._elected, epoch)
-        self._highest_epoch = max(self._highest_epoch, epoch)
-        if self.epochs_are_ordered:
-            self._world.note(Elected, epoch)
+    def _elected(self, before, term):
+        # A leader that learns of a forgotten epoch leaps past it without waiting for its own lease.
+        self._lives += bool(before) and term.epoch > before.epoch + 1
+        self.ledger_of[term] = self._lives
+        self._world.note(Elected, term.epoch, self._lives)
 
     def stored(self, host, copy):
         key = copy.key
@@ -55,13 +73,15 @@ class Audit:
         if key.kind is Kind.PIECE:
             where = (host.machine, host.name, copy.digest.hex())
             self._world.note(Stored, key.run, key.step, key.partition, key.generation, *where)
+        elif key.kind is Kind.RESULT:
+            self._lines[key] = value_of(host.disk.results[key].blobs["result"])
 
     def deleted(self, host, key):
-        record = self.records[key.run]
-        if key.kind is Kind.PIECE and record.phase is not Phase.DELETED and not self.forgetful:
-            needed = any(
-                (each.step, each.generation) == (key.step, key.generation) for each in record.live
-            )
+        """No later record of the ledger that allowed it may need the copy."""
+        if key.kind is Kind.PIECE and (allowed_by := host.disk.records.get(key.run)):
+            record = self._last_in[key.run, self._written_to[key.run, allowed_by.mark]]
+            live = [(each.step, each.generation) for each in record.live]
+            needed = record.phase is not Phase.DELETED and (key.step, key.generation) in live
             assert not needed, f"{host.name} deleted {key}, which the ledger still needs"
 
     def destroyed(self, host, keys):
@@ -72,6 +92,8 @@ class Audit:
                 self._world.note(Destroyed, host.name, piece)
             if not self.holders(key):
                 self.lost.add(key)
+                if key.kind is Kind.RESULT:
+                    self._world.note(ResultDestroyed, key.run, self._lines[key])
 
     def holders(self, key):
         """The machines that have a good copy now."""
@@ -83,16 +105,14 @@ class Audit:
 
     def _committed(self, record):
         world, run = self._world, record.id
+        self._written_to[run, record.mark] = self.ledgers
+        self._last_in[run, self.ledgers] = record
         old = self.records.get(run)
-        if old is not None and record.mark < old.mark:
-            assert self.forgetful, f"{run} went back from {old.mark} to {record.mark}"
-            if record.generation <= old.generation:
-                return  # A late write to a restored ledger. A later generation is a real restart.
+        if old is not None and record.mark < old.mark and record.generation <= old.generation:
+            return  # A late write to a restored ledger. A later generation is a real restart.
         self.records[run] = record
-        if old is not None and record.saved < old.saved:  # It may have to simulate after all.
-            for each in world.history:
-                if isinstance(each, Healed) and run in each.simulated:
-                    each.simulated.remove(run)
+        if old is not None and record.saved < old.saved:
+            world.note(Rewound, run)
         for runs in world.stranded.values() if record.phase.stopped else ():
             runs.discard(run)  # It gives up all its nodes, and is placed anew if it resumes.
         state = (record.phase, record.generation, record.saved, record.published)
@@ -109,10 +129,24 @@ class Audit:
             world.note(Frontier, run, self.published[run])
             self.published[run] = record.published
             self.published_at[run].append(world.clock.now)
-        if old is not None and old.revision == record.revision - 1:
-            self._check_step(old, record)
 
-    def _check_step(self, old, record):
+    def _check_write(self, old, record):
+        run = record.id
+        assert record.mark > old.mark, f"{run} went back from {old.mark} to {record.mark}"
+        if old.revision != record.revision - 1:
+            return  # It is a node's record, which was checked when it was first written.
+        self._check_copies(old, record)
+        if record.phase is Phase.FAILED and (old.phase, old.error) != (record.phase, record.error):
+            self.failures[run].append(record)
+        if record.error != old.error:
+            self._check_loss(old, record)
+        if old.phase is Phase.FAILED and not record.phase.stopped:
+            self._world.note(Retracted, run, record.published + 1)
+        if old.phase.stopped and record.generation != old.generation:
+            self.searches[run] += 1
+            assert self.searches[run] <= _SEARCHES_MAX, f"{run} is searched again and again"
+
+    def _check_copies(self, old, record):
         """Nothing is committed before it is on two machines."""
         partitions, keys = range(record.spec.partitions), []
         if record.saved > old.saved and (not record.degraded or old.phase is Phase.RUNNING):
@@ -120,8 +154,18 @@ class Audit:
         if record.published > old.published and not old.degraded:
             keys += [record.key(Kind.CARRY, record.published, each) for each in partitions]
             keys.append(record.key(Kind.RESULT, record.published, 0))
-        # What a forgotten ledger may have published is taken as it is found, with a way back.
-        recalled = self.forgetful and old.phase is not Phase.RUNNING and record.fallback
+        # A recovery publishes stored results as it finds them, with a way back, if a forgotten
+        # ledger may have shown them or what they were made from is gone.
+        cause = self.ledgers or any(key.run == record.id for key in self.lost)
+        found = cause and old.phase is not Phase.RUNNING and record.fallback
         for key in keys:
-            least = 1 if recalled and old.published < key.step <= record.published else 2
+            least = 1 if found and old.published < key.step <= record.published else 2
             assert len(self._machines[key]) >= least, f"{key} was committed with one copy"
+
+    def _check_loss(self, old, record):
+        """A run does not end before a saved step whose result is stored."""
+        lost = re.search(r"step (\d+)'s snapshot is lost", record.error)
+        if lost and record.published < int(lost[1]) <= record.saved:
+            steps = range(record.published + 1, int(lost[1]) + 1)
+            stored = (self.holders(Key(old.id, at, Kind.RESULT, 0, old.attempt)) for at in steps)
+            assert not all(stored), f"{old.id} fails for a snapshot whose result is stored"

@@ -8,7 +8,7 @@ import dataclasses
 import itertools
 
 from lockstep.protocol import client
-from lockstep.protocol.record import Phase
+from lockstep.protocol.record import Kind, Phase
 from lockstep.vault.rules import Urgency
 from tests.promises.history import Cut, Disturbed, Healed
 from tests.simulation.controller import ControllerProcess
@@ -23,8 +23,10 @@ def fault(script):
         world.note(Disturbed)
         world.faults += 1
         world.faults_begun += 1
+        world.audit.searches.clear()
         yield from script(world, lasts_s, *victims)
         world.faults -= 1
+        world.audit.searches.clear()
         world.log(f"END of {script.__name__}")
         if not world.faults and not world.may_wait_for_the_dead:
             _expect_work(world)
@@ -42,7 +44,7 @@ def _expect_work(world):
     for host, runs in world.stranded.items():
         if len({side for _, side in host.reported}) == 2:
             runs.clear()
-        if host.machine not in gone and runs.intersection(running):
+        if host.machine not in gone and host is not world.retired and runs.intersection(running):
             world.network.kernel.after(1e-6, host.reported.clear)  # Only later work counts.
             world.note(Healed, host.name, running, True, simulated)
 
@@ -55,9 +57,20 @@ def _has_work(world, run):
 
 
 def _host(world, host=None):
-    host = host or world.random.choice(world.hosts)
+    """Often the last victim's partner: most ways to lose a step need both holders of a piece."""
+    if host is None:
+        partners = _partners(world, world.victim) if world.random.random() < 0.5 else []
+        host = world.random.choice(partners or world.hosts)
+    world.victim = host
     world.log(f"  the victim is {host.name} on {host.machine}")
     return host
+
+
+def _partners(world, host):
+    layouts = (each for record in world.audit.records.values() for each in record.plan.layouts)
+    pairs = [pair for each in layouts for pair in each.partner_of.items() if "" not in pair]
+    names = (name for pair in pairs if host and host.name in pair for name in pair)
+    return [world.host(name) for name in names if name != host.name]
 
 
 def _hosts_on(world, machines):
@@ -206,6 +219,22 @@ def lose_all_power(world, lasts_s):
 
 
 @fault
+def take_turns(world, lasts_s):
+    """Some machines are off while the rest go on. Then only they are on, with any ledger."""
+    machines = world.random.sample(world.machines, len(world.machines))
+    count = world.random.choice([len(machines) // 2, world.random.randrange(len(machines))])
+    ledger = world.random.choice([None, {}, dict(world.ledger.keys), dict(world.ledger.keys)])
+    pairs = _power_off(world, machines[:count])
+    yield world.random.uniform(3, 10)
+    later_pairs = _power_off(world, machines[count:])
+    if ledger is not None:
+        yield from _rewind_ledger(world, 0.1, ledger)
+    _power_on(world, machines[:count], pairs)
+    yield lasts_s
+    _power_on(world, machines[count:], later_pairs)
+
+
+@fault
 def destroy_machine(world, lasts_s, host=None):
     """It never returns, unless the run cannot go on without word from it."""
     machine = _host(world, host).machine
@@ -217,7 +246,17 @@ def destroy_machine(world, lasts_s, host=None):
     yield 0
 
 
+def give_up_destroyed_machines(world):
+    for host in _hosts_on(world, [machine for machine, _ in world.gone]):
+        if host not in world.given_up:
+            world.log(f"{host.name} is given up")
+            world.given_up.append(host)
+            world.spawn(world.request(client.Drain(host.name)))
+
+
 def replace_destroyed_machines(world):
+    while world.given_up:
+        world.spawn(world.request(client.Drain(world.given_up.pop().name, draining=False)))
     while world.gone:
         machine, pairs = world.gone.pop()
         world.log(f"{machine} is replaced")
@@ -273,11 +312,27 @@ def old_disk(world, lasts_s, host=None, image=None):
 def corrupt_copies(world, lasts_s, host=None):
     host, share = _host(world, host), world.random.choice([0.1, 1])
     keys = [key for key in host.disk.files if world.random.random() <= share]
+    _corrupt(world, host, keys)
+    yield 0
+
+
+@fault
+def ruin_piece(world, lasts_s, key=None):
+    """Every copy of one piece goes bad, and its holders notice it by restarting."""
+    pieces = [key for host in world.hosts for key in host.disk.files if key.kind is Kind.PIECE]
+    if key := key or (pieces and world.random.choice(pieces)):
+        for host in [each for each in world.hosts if key in each.disk.files]:
+            _corrupt(world, _host(world, host), [key])
+            host.stop()
+            host.restart()
+    yield 0
+
+
+def _corrupt(world, host, keys):
     for key in keys:
         host.disk.files[key] = dataclasses.replace(host.disk.files[key], corrupt=True)
     world.audit.destroyed(host, keys)
     world.destructions += 1
-    yield 0
 
 
 @fault
@@ -438,7 +493,7 @@ def _rewind_ledger(world, lasts_s, keys):
     world.ledger.outages += 1
     yield lasts_s
     world.log("  the ledger is replaced")
-    world.audit.forget()
+    world.audit.ledger_replaced(keys)
     world.ledger.keys = keys
     world.ledger.outages -= 1
 
@@ -483,9 +538,22 @@ def cancel_run(world, lasts_s):
 @fault
 def drain_node(world, lasts_s):
     name = _host(world).name
-    yield from world.request(client.Drain(name))
-    yield lasts_s
-    yield from world.request(client.Drain(name, draining=False))
+    if world.host(name) is not world.retired:
+        yield from world.request(client.Drain(name))
+        yield lasts_s
+        yield from world.request(client.Drain(name, draining=False))
+
+
+@fault
+def retire_node(world, lasts_s):
+    """It is drained for good. That counts only if no other fault keeps the nodes from hearing."""
+    if world.faults == 1 and not (world.retired or world.gone) and len(world.machines) > 2:
+        world.retired, begun = _host(world), world.faults_begun
+        reply = yield from world.request(client.Drain(world.retired.name))
+        yield 1
+        world.retired_in_calm = isinstance(reply, client.ClusterStatus) and (
+            begun == world.faults_begun and len(reply.nodes) == len(world.hosts)
+        )
 
 
 @fault

@@ -37,6 +37,6 @@ class Ledger(Process):
             if value is None:
                 keys.pop(key, None)
             else:
-                keys[key] = value
-                self._on_write(key, value)
+                before, keys[key] = keys.get(key), value
+                self._on_write(key, before, value)
         return True

@@ -13,7 +13,7 @@ from tests.simulation.verdict import judge
 from tests.simulation.world import World
 
 _POLICIES = ["auto"] * 6 + ["static:1", "turns", "lend", "grants"]
-_LASTS_S = [0.05, 0.3, 1, 1, 2, 3, 3, 5, 5, 8, 15]
+_LASTS_S = [0.05, 0.3, 1, 1, 2, 3, 3, 5, 5, 8, 15, 25, 40]
 _LONG_S = 130
 _CUTS = ["cut_from_controllers", "cut_from_all"]
 _THEMES = [  # Faults that are dangerous together, and would seldom meet by chance.
@@ -22,6 +22,10 @@ _THEMES = [  # Faults that are dangerous together, and would seldom meet by chan
     "lose_ledger restore_ledger split_cluster cut_from_controllers kill_node kill_leader "
     "pause_leader pause_run empty_disk fill_disk",
     "cut_from_peer reset_links delay_packets pause_node kill_node drain_node join_node cut_leader",
+    "kill_controllers stop_ledger lose_power kill_node old_disk empty_disk",
+    "kill_controllers stop_ledger ruin_piece lose_power",
+    "take_turns restore_ledger lose_ledger retire_node lose_all_power old_disk kill_leader",
+    "pause_run cancel_run cut_from_peer empty_disk",
 ]
 
 
@@ -47,7 +51,7 @@ def heal(seed, nodes=None, faults=None):
         world.clock.run_for(random.uniform(5, 25))
         for _ in range(random.randint(1, 3)):
             for name in (random.choice(_CUTS), random.choice(faults or list(FAULTS))):
-                world.spawn(FAULTS[name](world, random.choice(_LASTS_S[2:])))
+                world.spawn(FAULTS[name](world, random.choice(_LASTS_S[2:-2])))
                 world.clock.run_for(6 * random.random() ** 2)
         world.run_until(lambda: not world.faults, every_s=0.25)
         world.clock.run_for(RESUME_S + 1)
@@ -121,9 +125,7 @@ def _second_run(world, step_s):
 def _mischief(world, steps, faults):
     """Bursts of one to four faults. The later ones of a burst aim at what the first set off."""
     random, records = world.random, world.audit.records
-    names = faults or random.choice(
-        [list(FAULTS), list(FAULTS), *(each.split() for each in _THEMES)]
-    )
+    names = faults or random.choice([*[list(FAULTS)] * 3, *(each.split() for each in _THEMES)])
     names = random.sample(names, min(len(names), random.choice([2, 4, 8, len(FAULTS)])))
     for step in sorted(random.randint(-2, steps - 1) for _ in range(random.randint(1, 3))):
         yield from _wait(lambda step=step: world.audit.published["run-0"] >= step, 30)

@@ -12,7 +12,6 @@ from tests.promises.checkers import saved_snapshots
 from tests.promises.history import Stored, of
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
-from tests.simulation.verdict import judge
 
 
 def steps_on(host):
@@ -133,11 +132,18 @@ def test_an_operator_can_give_up_on_a_lone_machine():
     story.finish()
 
 
-def test_a_result_that_comes_out_differently_is_not_published_in_place_of_the_first():
+def test_a_result_that_comes_out_differently_takes_the_place_of_the_first_only_on_resume():
     story, last = published_alone(deterministic=False)
+    seen, owner = list(story.readers[RUN][0].lines), story.owners[RUN]
+    owner.holds += 1
     story.begin(faults.empty_disk, 1, last)
-    assert judge(story) == []
-    assert "comes out differently" in story.record.error
+    story.wait(100)
+    assert story.record.phase is Phase.FAILED and "comes out differently" in story.record.error
+    assert story.readers[RUN][0].lines == seen
+    owner.holds -= 1
+    story.finish()
+    lines = story.readers[RUN][0].lines[: len(seen)]
+    assert lines != seen and [each.snapshot for each in lines] == [each.snapshot for each in seen]
 
 
 def test_an_attempt_that_breaks_by_itself_is_redone_and_no_node_is_set_aside():

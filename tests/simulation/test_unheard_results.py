@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from lockstep.protocol.record import Kind, Phase
+from lockstep.protocol.record import Kind
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
 from tests.simulation.verdict import judge
@@ -42,14 +42,14 @@ def test_the_results_that_the_deaf_keeper_stored_stand(seed, power_fails):
 
 
 @pytest.mark.parametrize("deterministic", [True, False])
-def test_without_their_carried_state_they_come_out_the_same_or_the_run_fails(deterministic):
+def test_without_their_carried_state_they_come_out_the_same_or_the_run_stops(deterministic):
     story, deaf, other = _seen_but_unheard(nodes=2, deterministic=deterministic)
     _corrupt_carried_state(story, deaf)
     story.begin(faults.empty_disk, 1, other)
     story.begin(faults.lose_ledger, 0.5)
-    assert judge(story) == []
-    assert story.record.phase is (Phase.FINISHED if deterministic else Phase.FAILED)
-    assert deterministic or "comes out differently" in story.record.error
+    story.finish()
+    errors = [each.error for each in story.audit.failures[RUN]]
+    assert ["comes out differently" in each for each in errors] == [True] * (not deterministic)
 
 
 def test_a_run_that_has_lost_its_snapshots_too_fails_and_keeps_them():

@@ -13,6 +13,12 @@ from tests.simulation.program import value_of
 _PATIENCE_S = 1.5
 
 
+def is_resumable(record):
+    """The simulated user accepts new results for those that were lost with a lone machine."""
+    unrepeatable = record.phase is Phase.FAILED and "comes out differently" in record.error
+    return unrepeatable or record.phase in (Phase.PAUSED, Phase.CANCELLED)
+
+
 class Client(Process):
     def __init__(self, world, name):
         super().__init__(world.clock, "desk")
@@ -67,7 +73,7 @@ class Owner(Client):
                 assert isinstance(status, client.RunStatus), status
                 if self._upload(status):
                     yield from self.ask(client.Resume(self.run))
-            elif status.record.phase in (Phase.PAUSED, Phase.CANCELLED) and not self.holds:
+            elif is_resumable(status.record) and not self.holds:
                 status = yield from self.ask(client.Prepare(self.run))
                 if isinstance(status, client.RunStatus) and self._upload(status):
                     yield from self.ask(client.Resume(self.run))
@@ -104,9 +110,18 @@ class Reader(Client):
         while True:
             if status := self._owner.status:
                 self._stores.update((each.name, each) for each in status.stores)
+                self._move_aside(status.record.replaced)
             vaults = self._vaults(self._stores.values())
             vault = random.choice(vaults) if vaults else None
             while vault and (file := vault.result(run, len(self.lines))):
-                self.lines.append(value_of(file.blobs["result"]))
-                self._world.note(Seen, self.user.name, run, self.lines[-1])
+                line = value_of(file.blobs["result"])
+                if self.lines and line.parent != self.lines[-1].state:
+                    break  # Like a real client, it mixes no trajectories.
+                self.lines.append(line)
+                self._world.note(Seen, self.user.name, run, line)
             yield random.uniform(0.05, 0.6)
+
+    def _move_aside(self, replaced):
+        for step, old in replaced:
+            if step < len(self.lines) and self.lines[step].state.encode() == old:
+                del self.lines[step:]

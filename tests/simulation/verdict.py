@@ -5,9 +5,10 @@ import re
 from lockstep.protocol.record import Kind, Phase
 from lockstep.vault import rules
 from tests.promises.checkers import violations
-from tests.promises.history import Ended, Stored
+from tests.promises.history import Ended
 from tests.simulation import faults
 from tests.simulation.program import value_of
+from tests.simulation.users import is_resumable
 
 STANDSTILL_S = 90.0
 _OPERATOR_S = 20.0
@@ -19,14 +20,14 @@ _FLAWS = {"crashes": "segmentation fault", "raises": "the flaw", "stalls": "wait
 def judge(world):
     """Runs the cluster to its end. Returns everything that is wrong."""
     world.run_until(lambda: not (world.faults or world.brewing), limit_s=1000, every_s=0.25)
-    calm_at, problems = world.clock.now, []
+    calm_at, problems, rather_drains = world.clock.now, [], world.random.random() < 0.5
     while waiting := {run: why for run in world.programs if (why := _awaited(world, run))}:
         still_s = world.clock.now - max(calm_at, *world.audit.changed_at.values(), 0)
         if still_s > STANDSTILL_S:
             problems += [f"liveness: {run} {why}" for run, why in waiting.items()]
             break
         if still_s > _OPERATOR_S and world.may_wait_for_the_dead:
-            faults.replace_destroyed_machines(world)
+            _operate(world, waiting.values(), rather_drains)
         world.clock.run_for(0.25)
     for run in world.programs:
         problems += _close(world, run)
@@ -34,7 +35,23 @@ def judge(world):
         world.programs
     ):
         problems.append(f"{world.faults_begun} faults led to {world.audit.recoveries} recoveries")
+    if _is_back_in_service(world):
+        problems.append(f"{world.retired.name} was drained, and is in service again")
     return violations(world.history) + problems
+
+
+def _operate(world, reasons, rather_drains):
+    if rather_drains and all("`lockstep drain`" in each for each in reasons):
+        faults.give_up_destroyed_machines(world)
+    else:
+        faults.replace_destroyed_machines(world)
+
+
+def _is_back_in_service(world):
+    if not world.retired_in_calm or world.destructions >= len(world.machines):
+        return False
+    world.clock.run_for(10)  # The last fault may have been the loss of the ledger.
+    return world.retired.name not in world.leader.core.leader.roster.draining
 
 
 def _results(world, run):
@@ -54,7 +71,7 @@ def _awaited(world, run):
         return ""
     if record is None or status is None:
         return "was never submitted"
-    if {record.phase, status.record.phase} - {Phase.FINISHED, Phase.FAILED}:
+    if any(is_resumable(each) or not each.phase.stopped for each in (record, status.record)):
         return f"is {record.phase}: {status.reason}"
     keys = _results(world, run)
     if any(len(reader.lines) < len(keys) for reader in world.readers[run]):
@@ -68,38 +85,20 @@ def _close(world, run):
     record, program = world.audit.records.get(run), world.programs[run]
     if record is None:
         return
-    keys = _results(world, run)
     found = {key: file for host in world.hosts for key, file in host.disk.results.items()}
+    keys = (rules.result_key(record, step) for step in range(record.published + 1))
     lines = [value_of(found[key].blobs["result"]) for key in keys if key in found]
-    if (
-        len(keys) <= record.published or record.pledged
-    ):  # Readers may have had what is now destroyed.
-        lines += max((each.lines for each in world.readers[run]), key=len)[len(lines) :]
     expected = program.expected() if program.deterministic else None
-    complete = record.phase is Phase.FINISHED and len(keys) > record.published
+    complete = record.phase is Phase.FINISHED
     if lost := re.search(r"step (\d+)'s snapshot is lost", record.error):
-        complete = len(keys) > record.published and int(lost[1]) > record.published
-        expected = expected and expected[: len(lines)]
+        complete = int(lost[1]) > record.published
+        expected = expected and expected[: record.published + 1]
     world.history.append(Ended(world.audit.changed_at[run], run, lines, complete, expected))
-    if _DIFFERS.match(record.error):
-        _drop_second_tries(world, record)
-    if record.phase is Phase.FAILED and not _is_excused(world, record, program):
-        yield f"{run} failed: {record.error}"
+    for failed in world.audit.failures[run]:
+        if not _is_excused(world, failed, program):
+            yield f"{run} failed: {failed.error}"
     if record.phase is Phase.FINISHED and program.flaw:
         yield f"{run} finished, although its program {program.flaw}"
-
-
-def _drop_second_tries(world, record):
-    """A step was published, and then lost with its only disk. No other version of it can count."""
-    lost = [key for key in world.audit.lost if (key.run, key.kind) == (record.id, Kind.PIECE)]
-    for key in (key for key in lost if key.step in record.pledged):
-        world.history[:] = [
-            each
-            for each in world.history
-            if not isinstance(each, Stored)
-            or not (each.run == key.run and each.step >= key.step)
-            or each.generation <= key.generation
-        ]
 
 
 def _is_excused(world, record, program):

@@ -32,7 +32,12 @@ class World:
         self.brewing = False  # More are to come.
         self.stranded = {}  # By host that was cut off: the runs that it worked for until then.
         self.gone = []  # Machines that were destroyed for good.
+        self.given_up = []  # Those of their hosts that the operator has drained.
         self.destructions = 0
+        self.restarts = 0  # Of nodes.
+        self.victim = None  # The last host that a fault struck.
+        self.retired = None  # A host that was drained for good.
+        self.retired_in_calm = False
         names = [f"control-{index}" for index in range(controllers)]
         self.controllers = {name: ControllerProcess(self, name) for name in names}
         self.hosts = []
@@ -53,8 +58,8 @@ class World:
 
     @property
     def may_wait_for_the_dead(self):
-        """After a single loss, the run must go on without the machine."""
-        return bool(self.gone) and self.destructions + self.audit.forgetful > 1
+        """After a single loss, a node that has not restarted can say what the machine had."""
+        return bool(self.gone) and self.destructions + self.audit.ledgers + self.restarts > 1
 
     @property
     def machines(self):

@@ -1,0 +1,197 @@
+"""A step is left out only if the answers prove it unsaved. Time proves nothing."""
+
+import pytest
+
+from lockstep.protocol import client
+from lockstep.protocol.record import Kind, Phase
+from tests.promises.checkers import saved_snapshots
+from tests.simulation import faults
+from tests.simulation.disk import Disk
+from tests.simulation.stories import RUN, Story
+from tests.simulation.verdict import judge
+
+
+def ahead_of_the_ledger(story):
+    """Stops the controllers for 4 s, while the nodes save up to the lag limit."""
+    story.begin(faults.kill_controllers, 4)
+    story.wait(3)
+    assert max(each.step for each in saved_snapshots(story.history)) > story.record.saved + 1
+
+
+def fast(**options):
+    return Story(costs_s=(0.4, 0.1), **options).reach(3)
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+@pytest.mark.parametrize("others_restart", [False, True])
+def test_a_silent_holder_is_waited_for_when_its_partner_has_another_disk(disk, others_restart):
+    story = fast()
+    silent, partner = story.holders(3)
+    image = partner.disk.image() if disk == "old" else Disk()
+    ahead_of_the_ledger(story)
+    story.begin(faults.lose_power, 600, silent)
+    story.begin(faults.old_disk, 0, partner, image)
+    for host in story.holders(0) if others_restart else ():
+        story.begin(faults.lose_power, 1, host)
+    story.wait(599)
+    assert story.record.phase is Phase.RECOVERING and silent.name in story.reason
+    story.finish()
+
+
+def test_the_same_holds_for_the_first_step_after_a_move_to_that_pair():
+    """The emptied disk then lacks no step that the ledger knows it to have had."""
+    story = fast(steps=60, policy="auto")
+    pair = story.holders(3)
+    for draining in (True, False):
+        for host in pair:
+            story.spawn(story.request(client.Drain(host.name, draining)))
+        names = {host.name for host in pair}
+        story.run_until(lambda: names.isdisjoint(story.record.plan.holders) == draining)  # noqa: B023
+    story.run_until(lambda: set(story.holders(3)) == set(pair))
+    first = story.record.plan.layouts[-1].first_step
+    story.reach(first - 2)
+    assert story.record.saved == first - 1 or story.record.saved == first - 2
+    ahead_of_the_ledger(story)
+    story.begin(faults.lose_power, 100, pair[0])
+    story.begin(faults.empty_disk, 0, pair[1])
+    story.wait(99)
+    assert pair[0].name in story.reason
+    story.finish()
+
+
+def test_only_a_drain_of_the_silent_node_gives_it_up():
+    """A drain that began while it was alive asked for its copies to be kept."""
+    story = fast(nodes=5)
+    silent, partner = story.holders()
+    story.spawn(story.request(client.Drain(silent.name)))
+    story.run_until(lambda: story.leader.core.leader.roster.draining, every_s=0.001)
+    ahead_of_the_ledger(story)
+    story.begin(faults.destroy_machine, 0, silent)
+    story.begin(faults.kill_node, 0, partner)
+    partner.disk.files = {k: f for k, f in partner.disk.files.items() if k.step <= 4}
+    story.wait(60)
+    assert silent.name in story.reason and "lockstep drain" in story.reason
+    story.spawn(story.request(client.Drain(silent.name)))
+    story.reach(29)
+
+
+def test_a_node_that_was_given_up_is_waited_for_again_once_it_has_returned():
+    story = Story(steps=1000).reach(3)
+    host = story.hosts[0]
+    story.begin(faults.lose_power, 10, host)
+    story.wait(5)
+    story.spawn(story.request(client.Drain(host.name)))
+    story.wait(2)
+    roster = story.leader.core.leader.roster
+    assert roster.given_up == {host.name}
+    story.wait(10)
+    assert (roster.given_up, roster.draining) == (set(), {host.name})
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("costs_s", [(0.4, 0.1), (0.1, 0.4)])
+def test_a_power_cut_after_which_one_machine_stays_off_needs_no_operator(costs_s, seed):
+    story = Story(nodes=32, costs_s=costs_s, seed=seed, steps=9).reach(2)
+    story.wait(story.random.uniform(0, 0.5))
+    off = story.random.choice(story.hosts)
+    for host in story.hosts:
+        story.begin(faults.lose_power, 1000 if host is off else 2, host)
+    story.begin(faults.kill_controllers, 2)
+    story.wait(12)
+    assert story.record.phase is not Phase.RECOVERING, story.reason
+    story.reach(8)
+
+
+def test_a_power_cut_while_all_send_their_second_copies_needs_none_either():
+    """Every piece then has its first copy, so only whole pairs can show that it was not saved."""
+    story = Story(nodes=8).reach(3)
+    step = story.record.published + 4
+    story.run_until(lambda: story.record.published == step - 3, every_s=0.00001)
+    for host in story.hosts:
+        host.drive.write_s = 100
+    story.wait(0.1)
+    pieces = [key for host in story.hosts for key in host.disk.files if key.kind is Kind.PIECE]
+    assert sorted(key.partition for key in pieces if key.step == step) == list(range(8))
+    for host in story.hosts:
+        host.agent.vault._committing.clear()
+        host.drive.write_s = 0.02
+        story.begin(faults.lose_power, 1000 if host is story.hosts[5] else 2, host)
+    story.begin(faults.kill_controllers, 2)
+    story.reach(29)
+
+
+@pytest.mark.parametrize("nodes", [3, 4, 5])
+@pytest.mark.parametrize("victim", range(3))
+def test_a_machine_that_dies_with_the_leader_costs_no_wait(nodes, victim):
+    story = fast(nodes=nodes)
+    story.begin(faults.kill_leader, 1000)
+    story.begin(faults.lose_power, 1000, story.hosts[victim])
+    published = story.record.published
+    story.wait(7)
+    assert story.record.published > published + 1
+
+
+def test_a_paused_run_resumes_after_a_power_cut_without_one_of_its_two_holders():
+    story = fast(nodes=3, partitions=1)
+    story.begin(faults.pause_run, 20)
+    story.run_until(lambda: story.record.phase.stopped)
+    story.wait(2)
+    story.add_node("machine-3", 2)
+    off = story.holders()[0]
+    for host in story.hosts:
+        story.begin(faults.lose_power, 1000 if host is off else 18, host)
+    story.begin(faults.kill_controllers, 18)
+    story.reach(29)
+
+
+@pytest.mark.parametrize("later", [1, 2])
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_stored_result_stands_in_for_its_lost_snapshot(later, restart):
+    story = fast()
+    ahead_of_the_ledger(story)
+    step = story.record.published + later
+    story.begin(faults.ruin_piece, 0, story.record.key(Kind.PIECE, step, 3))
+    for host in story.hosts if restart else ():
+        story.begin(faults.kill_node, 0, host)
+    story.finish()
+    lines = story.readers[RUN][0].lines
+    for saved in saved_snapshots(story.history):
+        assert lines[saved.step].snapshot == saved.digest
+
+
+def test_a_run_that_must_fail_first_waits_for_the_keeper_that_may_hold_the_result():
+    story = fast(nodes=6)
+    ahead_of_the_ledger(story)
+    first, second = map(story.host, story.record.keepers)
+    story.begin(faults.ruin_piece, 0, story.record.key(Kind.PIECE, story.record.published + 1, 5))
+    story.begin(faults.lose_power, 60, first)
+    second.disk.results.clear()
+    story.wait(59)
+    assert story.record.phase is Phase.RECOVERING and first.name in story.reason
+    story.finish()
+
+
+def test_a_saved_step_is_not_replaced_because_the_one_before_it_is_lost():
+    story = Story(costs_s=(0.4, 30))
+    story.run_until(lambda: RUN in story.audit.records and story.record.saved == 0, every_s=0.001)
+    ahead_of_the_ledger(story)
+    story.begin(faults.ruin_piece, 0, story.record.key(Kind.PIECE, 1, 3))
+    assert judge(story) == []
+    assert story.record.published == 0 and "of step 1's snapshot is lost" in story.record.error
+
+
+@pytest.mark.parametrize("nodes", [2, 3, 4])
+def test_a_one_way_cut_does_not_make_a_stopped_run_search_again_and_again(nodes):
+    story = Story(nodes=nodes).reach(3)
+    story.begin(faults.pause_run, 200)
+    story.run_until(lambda: story.record.phase.stopped)
+    source, target = story.holders()
+    story.network.cut(cut := [(source.machine, target.machine)])
+    story.begin(faults.empty_disk, 1, target)
+    before = story.audit.recoveries
+    story.wait(100)
+    assert story.audit.recoveries - before <= 3
+    piece = story.record.key(Kind.PIECE, story.record.saved, 0)
+    assert len(story.audit.holders(piece)) == (2 if nodes > 2 else 1)
+    story.network.heal(cut)
+    story.finish()

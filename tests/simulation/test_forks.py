@@ -1,0 +1,136 @@
+"""Any ledger may be a backup. If a run goes on from one all the same, it stops when that shows."""
+
+import pytest
+from msgspec import msgpack
+
+from lockstep.controller.core.settings import SETTINGS_KEY
+from lockstep.protocol import client
+from lockstep.protocol.control import Broken
+from lockstep.protocol.record import Phase
+from tests.simulation import faults
+from tests.simulation.stories import RUN, Story
+
+
+def old_ledger_meets_old_nodes(failover=True, lost=False, cut=False):
+    """One node of each pair misses twelve steps. Then only those two are up."""
+    story = Story(steps=80, costs_s=(0.4, 0.1)).reach(3)
+    early = [story.holders(0)[1], story.holders(3)[1]]
+    late = [host for host in story.hosts if host not in early]
+    backup = {} if lost else dict(story.ledger.keys)
+    for host in early:
+        if cut:
+            story.begin(faults.cut_from_all, 30, host, "both")
+        else:
+            story.begin(faults.lose_power, 30, host)
+    if failover:
+        story.wait(4)
+        story.begin(faults.kill_leader, 1)
+    story.reach(15)
+    for host in late:
+        story.begin(faults.lose_power, 200, host)
+    story.begin(faults.restore_ledger, 1, backup)
+    story.wait(100)
+    return story, late
+
+
+@pytest.mark.parametrize("cut", [False, True])
+@pytest.mark.parametrize(("failover", "lost"), [(False, False), (True, False), (True, True)])
+def test_a_run_waits_for_the_nodes_that_may_know_a_later_state(failover, lost, cut):
+    story, late = old_ledger_meets_old_nodes(failover, lost, cut)
+    assert "may know a later state" in story.reason
+    assert all(host.name in story.reason for host in late)
+    story.finish()
+
+
+def forked(steps_on_the_fork, failover):
+    """The operator wrongly gives up on the two nodes that know better."""
+    story, late = old_ledger_meets_old_nodes(failover)
+    coordinator = lambda: story.leader.core.leader.docket.runs[RUN]  # noqa: E731
+    for host in late:
+        story.spawn(story.request(client.Drain(host.name)))
+    story.run_until(lambda: coordinator().record.published >= 3 + steps_on_the_fork)
+    story.begin(faults.pause_run, 1000)
+    return story, late, coordinator
+
+
+@pytest.mark.parametrize("failover", [False, True])
+@pytest.mark.parametrize("steps_on_the_fork", [3, 40])
+def test_a_run_stops_when_another_history_turns_up(steps_on_the_fork, failover):
+    story, late, coordinator = forked(steps_on_the_fork, failover)
+    disks = [host.disk.image() for host in late]
+    story.wait(150)
+    record = coordinator().record
+    assert record.phase is Phase.FAILED and record.rivals
+    assert record.error.startswith("the run has two histories")
+    for host, disk in zip(late, disks, strict=True):
+        assert (host.disk.files, host.disk.results) == (disk.files, disk.results)
+        assert record.mark > host.disk.records[RUN].mark
+    story.begin(faults.lose_ledger, 1)
+    story.wait(20)
+    assert coordinator().record.rivals
+
+
+def test_its_user_can_go_on_with_the_history_that_the_ledger_has():
+    story, late, coordinator = forked(3, failover=True)
+    story.run_until(lambda: coordinator().record.rivals)
+    story.wait(10)
+    for host in late:
+        story.spawn(story.request(client.Drain(host.name, draining=False)))
+    story.spawn(story.request(client.Resume(RUN)))
+    story.run_until(lambda: coordinator().record.phase is Phase.FINISHED)
+    story.wait(2)
+    assert all(host.disk.records[RUN].published == 79 for host in story.hosts)
+
+
+def test_a_lost_ledger_is_noticed_after_a_thousand_recoveries_under_one_leader():
+    story = Story(nodes=4, partitions=1, steps=120).reach(3)
+    for _ in range(1001):
+        owner = story.holders()[0].agent
+        owner.node._tell_leader(Broken(RUN, story.record.generation, cause="lost a worker"))
+        owner.wake()
+        story.recover()
+    story.audit.recoveries = 0
+    first = story.holders()
+    for host in first:
+        host.stop()
+        story.reach(story.audit.published[RUN] + 8)
+    last = [host for host in story.hosts if host not in first]
+    for host in last:
+        story.begin(faults.lose_power, 60, host)
+    story.begin(faults.lose_ledger, 1)
+    story.wait(2)
+    for host in first:
+        host.start()
+    story.wait(50)
+    assert "may know a later state" in story.reason
+    story.finish()
+
+
+@pytest.mark.parametrize("from_backup", [False, True])
+def test_drains_come_back_from_the_nodes(from_backup):
+    story = Story(nodes=5, steps=1000, policy="auto").reach(3)
+    kept, undone = (host.name for host in story.hosts[3:])
+    story.spawn(story.request(client.Drain(undone)))
+    story.wait(2)
+    backup = dict(story.ledger.keys) if from_backup else {}
+    story.begin(faults.lose_power, 20, story.hosts[0])  # It misses both changes.
+    story.spawn(story.request(client.Drain(kept)))
+    story.spawn(story.request(client.Drain(undone, draining=False)))
+    story.wait(10)
+    story.begin(faults.restore_ledger, 1, backup)
+    story.begin(faults.lose_all_power, 1)
+    story.wait(40)
+    assert story.leader.core.leader.roster.draining == {kept}
+    assert kept not in {*story.record.plan.holders, *story.record.plan.crew}
+
+
+def test_settings_of_the_first_format_keep_their_drains():
+    story = Story(nodes=5, steps=1000).reach(3)
+    story.begin(faults.kill_controllers, 1)
+    story.wait(0.5)
+    fields = {"format": 1, "revision": 4, "revoked": ["0A"], "draining": ["node-4"]}
+    story.ledger.keys[SETTINGS_KEY] = msgpack.encode(fields)
+    story.wait(10)
+    story.begin(faults.lose_ledger, 1)
+    story.wait(15)
+    assert story.leader.core.leader.roster.draining == {"node-4"}
