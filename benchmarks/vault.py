@@ -11,8 +11,8 @@ import psutil
 import xxhash
 
 from benchmarks.probes import disk_bytes_per_s
+from lockstep.board import bytes_of
 from lockstep.protocol import vault as v
-from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Kind, Layout, Plan, pack_indices
 from tests.vault.harness import BUNDLE, RUN, Lab, copy_of, key, packed_result, record
 
@@ -33,12 +33,10 @@ def footprint(node):
 
 
 def random_blob(node, nbytes):
-    extent = node.arena.allocate(nbytes)
-    view = node.arena.memory[extent.offset : extent.offset + nbytes]
+    view = bytes_of(blob := node.room(nbytes))
     for start in range(0, nbytes, 1 << 24):
         view[start : start + (1 << 24)] = os.urandom(min(1 << 24, nbytes - start))
-    blob = Blob(b"b", -1, extent.offset, nbytes, xxhash.xxh3_128_digest(view))
-    blob.hold = extent
+    blob.digest = xxhash.xxh3_128_digest(view)
     return {"a": blob}
 
 
@@ -152,8 +150,9 @@ def huge(lab, _):
     finish(save((here, there), 0, Kind.PIECE, [[blobs]]))
     print(f"saved one block of over 4 GiB in {time.monotonic() - began:.1f} s; {footprint(there)}")
     copy = copy_of(key(0), blobs)
-    loaded = there.restart().call(v.Load(copy, 0)).blobs["a"]
-    assert xxhash.xxh3_128_digest(there.arena.memory[: loaded.nbytes]) == blobs["a"].digest
+    room = there.room(copy.nbytes)
+    loaded = there.restart().call(v.Load(copy, room.offset)).blobs["a"]
+    assert xxhash.xxh3_128_digest(bytes_of(room)[: loaded.nbytes]) == blobs["a"].digest
     print(f"loaded it; {footprint(there)}")
 
 

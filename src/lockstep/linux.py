@@ -14,9 +14,8 @@ PARENT_VARIABLE = "LOCKSTEP_PARENT"
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
-_MADV_POPULATE_READ = 22
+_MFD_CLOEXEC = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
-_PREFAULT_BYTES_MIN = 1 << 20
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274, "ppc64le": 355}
 
 
@@ -46,16 +45,13 @@ def die_with_supervisor() -> None:
         die_with_parent(int(parent))
 
 
-def prefault(memory: memoryview, offset: int, nbytes: int) -> None:
-    """Maps shared memory that is about to be written, at a third of the cost of its faults.
-
-    Asking to read maps 16 pages at a time, and they are writable. Kernels before 5.14 ignore it.
-    """
-    if nbytes >= _PREFAULT_BYTES_MIN:
-        start = ctypes.addressof(ctypes.c_char.from_buffer(memory, offset))
-        slack = start % resource.getpagesize()
-        span = ctypes.c_void_p(start - slack), ctypes.c_size_t(nbytes + slack)
-        _libc.madvise(*span, _MADV_POPULATE_READ)
+def shared_memory(name: str, nbytes: int) -> int:
+    """The descriptor of a sparse file in memory. It has no path, so no exit leaves it behind."""
+    fd: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC)  # Not every Python has it in `os`.
+    if fd < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    os.ftruncate(fd, nbytes)
+    return fd
 
 
 def keep_freed_memory() -> None:

@@ -1,20 +1,18 @@
 """The board alone: real processes take tasks from it, and die at the worst moment."""
 
-import gc
+import itertools
 import mmap
 import os
 import signal
-import weakref
-from types import SimpleNamespace
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lockstep.board import Board, Queue, Seat, Space
-from lockstep.node.arena import sparse_memory
+from lockstep.board import Board, Queue, Seat, bytes_of, pack
+from lockstep.node.boards import shared_board
 from lockstep.node.core.flow import Flow, Part
-from lockstep.protocol.graph import Blob, Export, Graph, Hold, Imports, Side, Task, View
+from lockstep.protocol.graph import Blob, Export, Graph, Imports, Loop, Side, Task, View
 from lockstep.protocol.work import Usage
 from tests.board.fatal import Fatal
 
@@ -22,19 +20,13 @@ USAGE = Usage(0.001, 0.001, 0.001)
 NOBODY = (0, 0)
 
 
-class Extent(Hold, weakref=True):
-    pass
+def number(value, offset=0):
+    return Blob(b"%d" % value, -1, offset, 8)
 
 
-@pytest.fixture
-def space():
-    fd = sparse_memory("boards", Space.BYTES)
-    yield Space(fd)
-    os.close(fd)
-
-
-def number(value, hold=None, offset=0):
-    return Blob(b"%d" % value, -1, offset, 8, b"", hold)
+def placed(board, blob):
+    assert board.make_room([blob])
+    return blob
 
 
 def mix(inputs):
@@ -42,7 +34,7 @@ def mix(inputs):
 
 
 def run(call, offset=0):
-    return [number(mix(int(blob.form) for blob in call.inputs), offset=offset)]
+    return [number(mix(int(blob.form) for blob in call.inputs), offset)]
 
 
 def ring(partition, partitions, rounds):
@@ -57,6 +49,13 @@ def ring(partition, partitions, rounds):
     return graph
 
 
+def looped_ring(partition, partitions, rounds):
+    """The same, declared once."""
+    body = ring(partition, partitions, 1)
+    loop = Loop(rounds, Graph(4, body.tasks, [], body.imports, body.exports), [0], [3], 1, 1, 0)
+    return Graph(2, loops=[loop], groups=body.groups, given={"x": 0}, kept={"x": 1})
+
+
 def ring_expected(partitions, rounds):
     values = list(range(partitions))
     for _ in range(rounds):
@@ -69,10 +68,12 @@ def ring_expected(partitions, rounds):
 def post(board, graphs, pieces=None, short=True, step=0, owner=lambda partition: "here"):
     flow = Flow(board, Side.SIMULATION, step, "here", len(graphs), owner)
     for partition, graph in enumerate(graphs):
-        part = Part(flow, partition, graph)
+        piece = {"x": pieces[partition] if pieces else number(partition)}
+        part = Part(flow, partition, pack(graph), piece)
         for name in part.counts:
             part.posting.predict(name, 0.001, short, -1)
-        flow.post(part, {"x": pieces[partition] if pieces else number(partition)})
+        while not part.post(20)[1]:
+            pass
     return flow
 
 
@@ -82,10 +83,10 @@ def open_queue(board, keep=99, linger_s=0.0):
     return queue
 
 
-def serve(address, offset=0):
+def serve(address, allocates=False):
     seat, count = Seat(address), 0
     while (call := seat.next()) is not None:
-        seat.finish(run(call, offset), USAGE)
+        seat.finish(run(call, *seat.allocate([8] * allocates)), USAGE)
         count += 1
     return count
 
@@ -105,9 +106,10 @@ def in_child(work):
         os._exit(1)
 
 
-def test_processes_that_share_a_board_run_each_task_once(space):
+@pytest.mark.parametrize("ring", [ring, looped_ring])
+def test_processes_that_share_a_board_run_each_task_once(ring):
     partitions, rounds, rows = 12, 400, 4
-    board = Board(rows, space)
+    board = shared_board(rows)
     flow = post(board, [ring(p, partitions, rounds) for p in range(partitions)])
     queue, counts = open_queue(board, linger_s=0.5), memoryview(mmap.mmap(-1, 8 * rows)).cast("q")
     seats = [queue.seat(row) for row in range(rows)]
@@ -118,8 +120,8 @@ def test_processes_that_share_a_board_run_each_task_once(space):
     assert kept(board) == dict(enumerate(ring_expected(partitions, rounds)))
 
 
-@given(st.integers(1, 6), st.integers(1, 5), st.randoms())
-def test_any_mix_of_agent_and_workers_gives_the_same_blocks(partitions, rounds, random):
+@given(st.integers(1, 6), st.integers(1, 5), st.sampled_from([ring, looped_ring]), st.randoms())
+def test_any_mix_of_agent_and_workers_gives_the_same_blocks(partitions, rounds, ring, random):
     board = Board(3)
     post(board, [ring(p, partitions, rounds) for p in range(partitions)])
     queue, seats, jobs = open_queue(board), {}, []
@@ -136,41 +138,82 @@ def test_any_mix_of_agent_and_workers_gives_the_same_blocks(partitions, rounds, 
             jobs += filter(None, [board.unseat(row)])
         if jobs:
             job = jobs.pop()
-            job.finish(run(SimpleNamespace(inputs=job.blobs())))
+            job.finish(run(job.call()))
     assert kept(board) == dict(enumerate(ring_expected(partitions, rounds)))
 
 
-def test_steps_reuse_the_boards_memory_and_let_go_of_every_extent():
-    board, sizes, extents = Board(1), [], []
+@pytest.mark.parametrize("ring", [ring, looped_ring])
+def test_steps_reuse_the_boards_memory_and_let_go_of_every_extent(ring):
+    board, sizes = shared_board(1), []
     queue = open_queue(board)
     for step in range(50):
-        given, slab = Extent(), Extent()
-        extents += [weakref.ref(given), weakref.ref(slab)]
-        pieces = [number(p, given) for p in range(4)]
-        flow = post(board, [ring(p, 4, 10) for p in range(4)], pieces, step=step)
-        seat = queue.seat(0)
-        board.lend(0, slab, 4096, 4096, slab=True)
-        del given, slab, pieces
-        serve(seat, offset=4096)
+        pieces = [placed(board, number(p)) for p in range(4)]
+        post(board, [ring(p, 4, 10) for p in range(4)], pieces, step=step)
+        del pieces
+        serve(queue.seat(0), allocates=True)
         board.unseat(0)
-        _, _, ended = board.collect()
-        assert extents[-2]() is None  # Its last reader has ended.
-        assert all(part.close()[0]["x"].hold is extents[-1]() is not None for part in ended)
-        flow.mailbox.close()
+        saved = [part.close() for part in board.collect()[2]]
+        assert board.used == 4 * 64  # All else has had its last reader.
+        board.close_through(Side.SIMULATION, step)
+        del saved
+        assert board.used == 0
         sizes.append(board.nbytes)
-    assert not any(extent() for extent in extents)
     assert sizes[1] == sizes[-1]
+
+
+def test_a_loop_takes_no_more_memory_for_more_turns():
+    sizes = []
+    for rounds in (10, 10_000):
+        board = shared_board(1)
+        post(board, [looped_ring(p, 4, rounds) for p in range(4)])
+        assert serve(open_queue(board).seat(0), allocates=True) == 4 * rounds
+        assert kept(board) == dict(enumerate(ring_expected(4, rounds)))
+        sizes.append(board.nbytes)
+    assert sizes[0] == sizes[1]
+
+
+@given(st.lists(st.integers(-20, 300_000), max_size=200))
+def test_extents_never_overlap_and_all_come_back(moves):
+    board, blobs = shared_board(0), []
+    for move in moves:
+        if move > 0:
+            blobs.append(placed(board, Blob(b"", -1, 0, move)))
+        elif blobs:
+            del blobs[move % len(blobs)]
+        spans = sorted((blob.offset, blob.offset + blob.nbytes) for blob in blobs)
+        assert all(one[1] <= later[0] for one, later in itertools.pairwise(spans))
+    blobs.clear()
+    assert board.used == 0
+    assert placed(board, Blob(b"", -1, 0, 1 << 30)).offset == 0
+
+
+def test_an_output_keeps_only_the_bytes_that_it_fills():
+    board = shared_board(1)
+    _, offset = Seat(board.seat(0)).allocate([1 << 20, 1 << 20])
+    assert board.claim(0, [output := number(1, offset)])
+    assert (board.used, output.hold is None) == (64, False)
+    assert not board.claim(0, [number(1, offset)])  # That task had taken nothing.
+
+
+def test_trimming_returns_free_pages_only():
+    board = shared_board(0)
+    freed, used = (placed(board, Blob(b"", -1, 0, 4 << 20)) for _ in range(2))
+    bytes_of(freed)[:] = bytes_of(used)[:] = b"x" * (4 << 20)
+    del freed
+    board.trim()
+    assert os.fstat(board.source.arena_fd).st_blocks * 512 == board.used == 4 << 20
+    assert bytes_of(used) == b"x" * (4 << 20)
 
 
 def test_a_view_is_a_run_of_rows_that_keeps_its_extent():
     views = [View(1 + index, 0, index, 3) for index in range(3)]
     graph = Graph(5, [Task("read", b"", [1, 2, 3], 4, 1, 0)], views, given={"x": 0})
-    board, extent = Board(), Extent()
-    post(board, [graph], [Blob(b"a", 7, 640, 70, b"sum", extent)], short=False)
+    board = shared_board(0)
+    post(board, [graph], [placed(board, Blob(b"a", 7, 0, 70, b"sum"))], short=False)
     [job], _, _ = board.collect()
-    spans = [(blob.rows, blob.offset, blob.nbytes, blob.digest) for blob in job.blobs()]
-    assert spans == [(2, 640, 20, b""), (2, 660, 20, b""), (3, 680, 30, b"")]
-    assert all(blob.hold is extent for blob in job.blobs())
+    spans = [(blob.rows, blob.offset, blob.nbytes, blob.digest) for blob in job.call().inputs]
+    assert spans == [(2, 0, 20, b""), (2, 20, 20, b""), (3, 40, 30, b"")]
+    assert board.used == 128
 
 
 def test_a_task_does_not_keep_a_block_that_it_only_waits_for():
@@ -179,26 +222,23 @@ def test_a_task_does_not_keep_a_block_that_it_only_waits_for():
         Task("second", b"", [], 2, 1, 0),
         Task("last", b"", [], 3, 1, 0, after=[0, 1, 2]),
     ]
-    board, extents = Board(), [Extent(), Extent()]
-    flow = post(board, [Graph(4, tasks, given={"x": 0})], [number(0, extents[0])], short=False)
+    board = shared_board(0)
+    post(board, [Graph(4, tasks, given={"x": 0})], [placed(board, number(0))], short=False)
     (first, second), _, _ = board.collect()
-    first.finish([number(1, extents[1])])
-    extents = [weakref.ref(each) for each in extents]
-    board.tidy()
-    assert [extent() for extent in extents] == [None, None]
-    assert flow.parts[0].posting.blocked() == (2, [2])
+    first.finish([placed(board, number(1))])
+    assert (board.used, board.collect()) == (0, None)
     second.finish([number(2)])
-    assert [job.task.name for job in board.collect()[0]] == ["last"]
+    assert [job.name for job in board.collect()[0]] == ["last"]
 
 
 def test_blocks_for_and_from_another_node_pass_through_the_agent():
     board = Board(1)
     flow = post(board, [ring(0, 2, 1)], owner=lambda p: "there" if p else "here")
-    assert board.collect()[1] == [((Side.SIMULATION, 0, ("there",)), 0, number(0))]
+    assert board.collect()[1] == [("there", (Side.SIMULATION, 0, 0, 0), number(0))]
     assert list(flow.waits()) == [
         "simulation step 0, partition 0: task mix waits for the halo from partition 1"
     ]
-    flow.mailbox.deliver([1], [number(1)])
+    board.deliver([(Side.SIMULATION, 0, 1, 0)], [number(1)])
     assert serve(open_queue(board).seat(0)) == 1
     assert kept(board) == {0: ring_expected(2, 1)[0]}
 
@@ -223,8 +263,8 @@ def test_a_worker_leaves_between_tasks_when_the_agent_says_so(terms, tasks):
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
-def test_a_worker_that_ends_or_stops_under_the_lock_breaks_the_board_only(space, number):
-    board, other = Board(1, space), Board(1, space)
+def test_a_worker_that_ends_or_stops_under_the_lock_breaks_the_board_only(number):
+    board, other = shared_board(1), shared_board(1)
     flow = post(board, [ring(p, 2, 3) for p in range(2)])
     post(other, [ring(p, 2, 3) for p in range(2)])
     queue = open_queue(board)
@@ -233,10 +273,7 @@ def test_a_worker_that_ends_or_stops_under_the_lock_breaks_the_board_only(space,
     os.waitid(os.P_PID, pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
     assert (board.unseat(0), queue.take(True), board.collect()) == (None, None, None)
     assert board.broken
-    lent = weakref.ref(extent := Extent())
-    board.lend(0, extent, 0, 64, slab=False)
-    del extent
-    assert lent() is not None  # Another worker's task may still be writing to it.
+    assert not board.make_room([Blob(b"", -1, 0, 64)])  # A task may still be writing anywhere.
     post(board, [ring(0, 1, 1)], step=1)
     assert list(flow.waits()) == []
     os.kill(pid, signal.SIGKILL)
@@ -244,13 +281,20 @@ def test_a_worker_that_ends_or_stops_under_the_lock_breaks_the_board_only(space,
     assert serve(open_queue(other).seat(0)) == 6
 
 
-def test_a_dropped_board_makes_room_for_a_clean_one(space):
-    boards = []
-    while (board := Board(1, space)).reachable:
-        boards.append(board)
-    post(boards[-1], [ring(0, 1, 1)])
-    del boards[-1]
-    gc.collect()
-    board = Board(1, space)
-    assert board.reachable
-    assert serve(open_queue(board).seat(0)) == 0
+@given(st.integers(0, 60), st.integers(-3, 1 << 62))
+def test_any_wrong_word_in_a_graph_breaks_no_more_than_its_board(index, word):
+    board, graph = shared_board(1), pack(looped_ring(0, 1, 3))
+    words = memoryview(bytearray(graph.words)).cast("q")
+    words[index % len(words)] = word
+    graph.words = words.tobytes()
+    flow = Flow(board, Side.SIMULATION, 0, "here", 1, lambda _: "here")
+    Part(flow, 0, graph, {"x": number(0)}).post(1000)
+    assert len(list(flow.waits())) <= 1
+    assert board.broken == bool(board.fault)
+
+
+def test_a_dropped_board_leaves_no_descriptor():
+    before = len(os.listdir("/proc/self/fd"))  # noqa: PTH208
+    for _ in range(5000):
+        placed(shared_board(1), number(0))
+    assert len(os.listdir("/proc/self/fd")) <= before  # noqa: PTH208

@@ -6,6 +6,7 @@ import pytest
 import lockstep
 from lockstep.apps.md import simulation
 from lockstep.apps.md.integrator import BlowUp
+from lockstep.board import pack
 from lockstep.model.unfold import unfold
 from lockstep.protocol.graph import Side
 from tests.md.harness import INSTANT, error, jostled, load, run, run_file, write_data
@@ -103,7 +104,7 @@ def test_a_dense_partition_makes_more_tasks(tmp_path):
         piece = dict.fromkeys(simulation.STATE) | {
             "sums": lambda: np.array([atoms, 0, 0, 0, pairs])
         }
-        return len(unfold(program, Side.SIMULATION, 1, 0, piece, b"").tasks)
+        return sum(pack(unfold(program, Side.SIMULATION, 1, 0, piece, b"")).counts.values())
 
     assert tasks(20_000, 30_000) == 3
     assert 3 < tasks(100_000, 2_700_000) < tasks(400_000, 10_800_000)

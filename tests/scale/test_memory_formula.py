@@ -25,8 +25,13 @@ def allowed_for_blocks(share_bytes):
 
 def arena_bytes(pid):
     """Pages are reused and not given back during a run, so this is also the peak."""
-    links = Path(f"/proc/{pid}/fd").iterdir()
-    return next(512 * each.stat().st_blocks for each in links if "arena" in str(each.resolve()))
+    sizes = {}
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if "arena" in str(link.readlink()):
+                status = link.stat()
+                sizes[status.st_ino] = 512 * status.st_blocks
+    return sum(sizes.values())
 
 
 def private_bytes(pid):

@@ -1,6 +1,6 @@
 """One run's simulated processes on a node. It mirrors `lockstep.node.pool` and the worker."""
 
-from lockstep.board import Seat
+from lockstep.board import Seat, pack
 from lockstep.protocol.work import Called, Raised, Serve, Served, Unfold, Unfolded, Usage
 from tests.simulation.program import code_of
 
@@ -75,7 +75,7 @@ class Pool:
             wait_s = worker.stalled_until - agent.clock.now + 0.001
             agent.after(wait_s, self._end, worker, effect, message, usage)
         elif isinstance(message, Unfold):
-            self._reply(worker, Unfolded(self._program.unfold(message)))
+            self._reply(worker, Unfolded(pack(self._program.unfold(message))))
         elif (flaw := code_of(message).flaw) == "crashes":
             self.kill(worker, "died of a segmentation fault")
             agent.wake()

@@ -12,6 +12,7 @@ import pytest
 import lockstep
 from lockstep.apps.synthetic import build, kernels
 from lockstep.apps.synthetic import table as table_module
+from lockstep.board import pack
 from lockstep.model import context, loading
 from lockstep.worker import execute
 
@@ -86,7 +87,7 @@ def test_a_lone_task_needs_no_join(monkeypatch):
     for tasks, expected in ((1, {"advance": 5}), (4, {"advance": 20, "join": 5})):
         graphs.clear()
         digests(build({"steps": 1, "partitions": 1, "rounds": 5, "sim": {"tasks": tasks}}))
-        assert Counter(task.name for task in graphs[1].tasks) == expected
+        assert pack(graphs[1]).counts == expected
 
 
 @pytest.mark.parametrize("deterministic", [True, False])

@@ -26,7 +26,7 @@ real_open, real_touch = Path.open, Path.touch
 
 
 def fault(name):
-    return Path(f"{sys.argv[3]}.{name}")
+    return Path(f"{sys.argv[2]}.{name}")
 
 
 def wait_while(name):

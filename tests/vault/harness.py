@@ -13,13 +13,15 @@ import zipfile
 from concurrent.futures import Future
 from pathlib import Path
 
+import msgspec
 import xxhash
 
+from lockstep.board import bytes_of
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.frames import Channel, Codec
 from lockstep.net.vault_client import VaultClient
-from lockstep.node.arena import Arena
+from lockstep.node.boards import shared_board
 from lockstep.protocol import result
 from lockstep.protocol import vault as v
 from lockstep.protocol.arena import aligned
@@ -117,14 +119,14 @@ class Node:
         self.lab, self.name, self.launcher = lab, name, launcher
         self.folder = lab.folder / name
         self.credential = lab.authority.issue(Role.NODE, name)
-        self.arena = Arena()
+        self.board = shared_board(0)
         self.port = 0
         self.process = None
 
     def launch(self, **options):
         ours, theirs = socket.socketpair()
-        fds = theirs.fileno(), self.arena.fd
-        arguments = *fds, self.folder, self.credential, "127.0.0.1", self.port, self.name
+        fds = theirs.fileno(), self.board.source.arena_fd
+        arguments = fds[0], self.folder, self.credential, "127.0.0.1", self.port, self.name
         with theirs:
             command = [*self.launcher, *map(str, arguments)]
             self.process = subprocess.Popen(command, pass_fds=fds, **options)
@@ -156,7 +158,9 @@ class Node:
     def ask(self, request):
         ticket, future = next(self._tickets), Future()
         self._waiting[ticket] = future, request
-        self.channel.send(v.Ask(ticket, request))
+        # Some tests put the vault in a namespace, from where it cannot open this process's files.
+        source = msgspec.structs.replace(self.board.source, agent="self")
+        self.channel.send(v.Ask(ticket, request, source))
         return future
 
     def call(self, request):
@@ -169,13 +173,17 @@ class Node:
     def keep(self, *arguments, **fields):
         self.do(v.KeepRecord(record(*arguments, **fields)))
 
+    def room(self, nbytes):
+        blob = Blob(b"b", -1, 0, nbytes)
+        assert self.board.make_room([blob])
+        return blob
+
     def blobs(self, **blocks):
         made = {}
         for name, data in blocks.items():
-            extent = self.arena.allocate(len(data))
-            self.arena.memory[extent.offset : extent.offset + len(data)] = data
-            made[name] = Blob(b"b", -1, extent.offset, len(data), xxhash.xxh3_128_digest(data))
-            made[name].hold = extent
+            made[name] = self.room(len(data))
+            made[name].digest = xxhash.xxh3_128_digest(data)
+            bytes_of(made[name])[:] = data
         return made
 
     def write(self, name, **blocks):
@@ -189,14 +197,16 @@ class Node:
 
     def load(self, copy):
         """The blocks, or the failure."""
-        extent = self.arena.allocate(copy.nbytes)
+        extent = self.room(copy.nbytes)
         reply = self.call(v.Load(copy, extent.offset))
         if not isinstance(reply, v.Read):
             return reply
         assert copy_of(copy.key, reply.blobs) == copy
         blobs = reply.blobs.items()
         assert all(b.offset + b.nbytes <= extent.offset + copy.nbytes for _, b in blobs)
-        return {n: bytes(self.arena.memory[b.offset : b.offset + b.nbytes]) for n, b in blobs}
+        return {
+            n: bytes(bytes_of(extent)[b.offset - extent.offset :][: b.nbytes]) for n, b in blobs
+        }
 
     def survey(self, generation=1, run=RUN):
         reply = self.call(v.Survey(run, generation))
@@ -247,4 +257,3 @@ class Lab(contextlib.AbstractContextManager):
     def __exit__(self, *_):
         for node in self.nodes:
             node.kill()
-            node.arena.close()

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from lockstep.board import bytes_of
 from lockstep.protocol import vault as v
 from lockstep.protocol.control import Fatal
 from lockstep.protocol.record import Kind, Phase, Term
@@ -88,7 +89,7 @@ def test_a_copy_that_does_not_match_its_digest_is_not_acknowledged(lab):
     here, there = lab.node(), lab.node()
     there.keep()
     bad, good = here.blobs(a=noise(100)), here.blobs(a=noise(100, 1))
-    here.arena.memory[bad["a"].offset] ^= 1
+    bytes_of(bad["a"])[0] ^= 1
     sends = [here.ask(v.Send(key(0, p), 1, there.member, b)) for p, b in enumerate((bad, good))]
     assert sends[0].result(PATIENCE_S).cause is v.Cause.DAMAGED
     assert sends[1].result(PATIENCE_S) == v.Done()

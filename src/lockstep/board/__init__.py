@@ -1,4 +1,4 @@
-"""The board: one run's task graphs on one node, in memory that its agent and workers share.
+"""The board: one run's task graphs and blocks on one node, shared by its agent and workers.
 
 A worker that ends a short task fills its outputs and takes its next task here, without waking
 the agent. The board decides nothing. The agent says which tasks are short, in what order they
@@ -6,11 +6,36 @@ run, and how many cores may run them.
 
 It is Cython. `native.pyi` says what each call does, and `native.pyx` joins these files:
 
-    In shared memory  layout, memory, ready, cells
-    For the agent     board, mailbox, posting, queue
-    For a worker      seat
+    In shared memory  layout, memory, arena, ready, cells, mail, replay
+    For the agent     board, posting, queue
+    For a worker      packing, seat
+    For all           window
 """
 
-from lockstep.board.native import Board, Job, Mailbox, Posting, Queue, Seat, Space
+from lockstep.board.native import (
+    BOARD_BYTES_MAX,
+    Attachment,
+    Board,
+    Job,
+    Posting,
+    Queue,
+    Seat,
+    Window,
+    board_of,
+    bytes_of,
+    pack,
+)
 
-__all__ = ["Board", "Job", "Mailbox", "Posting", "Queue", "Seat", "Space"]
+__all__ = [
+    "BOARD_BYTES_MAX",
+    "Attachment",
+    "Board",
+    "Job",
+    "Posting",
+    "Queue",
+    "Seat",
+    "Window",
+    "board_of",
+    "bytes_of",
+    "pack",
+]

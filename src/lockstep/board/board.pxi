@@ -1,151 +1,329 @@
-# The agent's handles on a board and on a task. Once a board is broken, no call changes or finds
-# anything on it.
+# The agent's handles on a board, a task and an extent. Once a board is broken, no call changes or
+# finds anything on it.
 
+_FAULTS = {
+    BOARD_FULL: "its task graphs take over {board:,} bytes, a limit that `ulimit -v` and `-f` lower",
+    ARENA_FULL: "its blocks take over {arena:,} bytes, the most that `ulimit -v` and `-f` allow",
+    MALFORMED: "a worker has sent a malformed task graph",
+}
+
+
+class Held(Hold, dict=True):
+    """Its `claim` is no field, so that it never travels."""
+
+
+@cython.final
 @cython.no_gc_clear
 cdef class Board:
     cdef State *state
-    cdef Space space
-    cdef dict holds  # The `Blob.hold` that each `Hold` stands for.
+    cdef size_t size
+    cdef int fd, arena_fd, pid
+    cdef Window window
     cdef dict postings  # By their `Part`.
-    cdef dict routes  # By their number in a `Link`.
-    cdef int64_t route_count
-    cdef readonly bint reachable
+    cdef dict outboxes  # By node.
+    cdef dict nodes  # By `Outbox`.
+    cdef list dropped  # Extents whose `Claim` has gone. That can happen at any time.
+    cdef readonly object source
+    cdef object __weakref__
 
-    def __init__(self, int rows=0, Space space=None, double outbox_wait_s=0):
-        cdef int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE
+    def __init__(self, int rows=0, source=None, double outbox_wait_s=0):
         cdef State *state
-        if space is not None and space.vacant:
-            self.space, state = space, <State *><size_t>space.vacant.pop()
+        cdef int row
+        if source is None:
+            self.size = BOARD_BYTES_MAX
+            flags = MAP_PRIVATE | MAP_ANONYMOUS
+            state = <State *>map_memory(0, self.size, PROT_READ | PROT_WRITE, flags, -1)
         else:
-            state = <State *>map_memory(0, BOARD_BYTES, flags, -1)
-        self.state, self.holds, self.postings, self.routes = state, {}, {}, {}
-        self.reachable = self.space is space
+            self.fd, self.arena_fd, self.pid = source.board_fd, source.arena_fd, getpid()
+            self.window, self.size = Window(source.arena, True), size_of(self.fd)
+            state = <State *>map_far(self.size, self.fd)
+            state.arena.size = state.arena.limit = size_of(self.arena_fd)
+        self.state, self.source, self.dropped = state, source, []
+        self.postings, self.outboxes, self.nodes = {}, {}, {}
         lock_init(&state.lock)
         state.rows, state.places, state.outbox_wait_s = rows, <Place *>(state + 1), outbox_wait_s
-        state.top, state.end = <char *>(state.places + rows), <char *>state + BOARD_BYTES
+        state.top, state.end = <char *>(state.places + rows), <char *>state + self.size
+        state.closed[0] = state.closed[1] = -INT64_MAX
+        for row in range(rows):
+            state.places[row].state = state
 
     def __dealloc__(self):
-        if self.space is not None:
-            madvise(self.state, BOARD_BYTES, MADV_REMOVE)
-            self.space.vacant.append(<size_t>self.state)
-        elif self.state:
-            munmap(self.state, BOARD_BYTES)
+        if self.pid == getpid():  # An idle worker may have both mapped for long yet.
+            punch(self.arena_fd, 0, INT64_MAX)
+            punch(self.fd, 0, INT64_MAX)
+            close(self.arena_fd)
+            close(self.fd)
+        if self.state:
+            munmap(self.state, self.size)
+
+    @property
+    def address(self):
+        return <size_t>self.state
 
     @property
     def broken(self):
         return self.state.broken
 
     @property
+    def fault(self):
+        sizes = {"board": self.size, "arena": self.state.arena.size}
+        return _FAULTS.get(self.state.fault, "").format(**sizes)
+
+    @property
     def nbytes(self):
         return self.state.top - <char *>self.state
 
+    @property
+    def used(self):
+        if self.dropped and self.lock():
+            unlock(self.state)
+        return self.state.arena.used
+
+    def limit(self, int64_t nbytes):
+        self.state.arena.limit = min(nbytes, self.state.arena.size)
+
     def collect(self):
         cdef State *state = self.state
+        cdef Outbox *outbox
         cdef Link *link
-        cdef Hold *hold
         # A worker that adds news after this look nudges the agent, or leaves that to the next.
-        if not (state.nudged or state.handed.first or state.outbox.first or state.done.first
-                or state.released.first) or not self.lock():
+        cdef bint quiet = not (state.handed.first or state.outboxes.first or state.done.first)
+        if (quiet and not state.nudged and not self.dropped) or not self.lock():
             return None
         ready, sent, done = [], [], []
         try:
             while state.handed.first:
                 ready.append(self.job(<Task *>shift(&state.handed)))
-            while state.outbox.first:
-                link = <Link *>shift(&state.outbox)
-                if link.route in self.routes:
-                    sent.append((self.routes[link.route], link.address, self.blob(link.block)))
-                drop_block(state, link.block)
-                free(state, link)
+            while state.outboxes.first:
+                outbox = <Outbox *>shift(&state.outboxes)
+                outbox.announced, node = False, self.nodes[<size_t>outbox]
+                while outbox.links.first:
+                    link = <Link *>shift(&outbox.links)
+                    label = (link.label.side, link.label.step, link.label.address, link.label.turn)
+                    sent.append((node, label, self.blob(link.block)))
+                    drop_block(state, link.block)
+                    free(state, link)
             while state.done.first:
                 done.append((<Posting>self.postings[<size_t>shift(&state.done)]).owner)
-            self.release()
             state.nudged, state.outbox_age_s = False, 0.0
         finally:
             unlock(state)
         return ready, sent, done
 
-    def lend(self, int row, extent, int64_t start, int64_t nbytes, bint slab):
-        cdef Place *place = self.place(row)
-        cdef Hold *hold
-        if self.lock():
-            try:
-                hold = self.hold(extent)
-                hold.users, hold.start, hold.end, hold.slab = 1, start, start + nbytes, slab
-                append(&place.holds, hold)
-            finally:
-                unlock(self.state)
-        else:  # The worker will write to it all the same.
-            self.holds["lent", start] = extent
+    def deliver(self, list labels, list blobs):
+        if not self.lock():
+            return
+        try:
+            for (side, step, address, turn), blob in zip(labels, blobs, strict=True):
+                deliver(self.state, Label(side, step, address, turn), self.block(blob))
+        except Broken:
+            pass
+        finally:
+            unlock(self.state)
 
-    def tidy(self):
-        if self.state.released.first and self.lock():
-            try:
-                self.release()
-            finally:
-                unlock(self.state)
+    def seal(self, bint side, int64_t step):
+        cdef Mail *mail
+        if not self.lock():
+            return
+        try:
+            mail = mail_of(self.state, side, step)
+            if mail:
+                mail.sealed = True
+                sweep(self.state, mail, everything=False)
+        except Broken:
+            pass
+        finally:
+            unlock(self.state)
+
+    def close_through(self, bint side, int64_t step):
+        if step > self.state.closed[side] and self.lock():
+            close_mail(self.state, side, step)
+            unlock(self.state)
+
+    def in_flight(self):
+        cdef int64_t total = 0
+        cdef Mail *mail
+        if self.lock():
+            mail = self.state.mail
+            while mail:
+                total, mail = total + mail.in_flight, mail.next
+            unlock(self.state)
+        return total
+
+    def make_room(self, blobs):
+        cdef Extent *extent
+        if not self.lock():
+            return False
+        try:
+            for blob in blobs:
+                blob.offset, blob.hold = 0, None
+                if blob.nbytes:
+                    extent = take_extent(self.state, blob.nbytes)
+                    if not extent:
+                        spoil(self.state, ARENA_FULL)
+                    blob.offset, blob.hold = extent.start, self.hold(extent)
+                    extent.users -= 1
+        except Broken:
+            return False
+        finally:
+            unlock(self.state)
+        return True
+
+    def adopt(self, blobs):
+        for blob in blobs:
+            if board_of(blob) not in (None, self):
+                hold, data = blob.hold, bytes_of(blob)
+                if self.make_room([blob]):
+                    bytes_of(blob)[:] = data
+                del hold
+
+    def seat(self, int row):
+        return <size_t>self.place(row)
+
+    def running(self, int row):
+        cdef Place *place = self.place(row)
+        cdef Part *part
+        if not self.lock():
+            return None
+        try:
+            if place.task:
+                part = place.task.part
+                return part.side, part.step, part.partition, place.serial, name_of(place.task)
+        finally:
+            unlock(self.state)
+
+    def claim(self, int row, list blobs):
+        cdef Place *place = self.place(row)
+        cdef Extent *extent
+        cdef bint honest = True
+        if not self.lock():
+            return True
+        try:
+            for blob in blobs:
+                extent = returned(place, blob.offset, blob.nbytes)
+                blob.hold = self.hold(extent) if extent else None
+                honest = honest and (extent != NULL or not (blob.nbytes or blob.offset))
+            clear_place(place)
+        except Broken:
+            pass
+        finally:
+            unlock(self.state)
+        return honest
 
     def unseat(self, int row):
         cdef Place *place = self.place(row)
         if not self.lock():
             return None
         leave(place)
-        while place.holds.first:
-            drop_hold(self.state, <Hold *>shift(&place.holds))
         cdef Task *task = place.task
-        place.task = NULL
+        place.task, place.serial = NULL, place.serial + 1
         unlock(self.state)
         return self.job(task) if task else None
 
+    def trim(self):
+        cdef Arena *arena = &self.state.arena
+        cdef Extent *extent
+        taken = []
+        if not self.lock():
+            return
+        # They are in use meanwhile, so that nobody waits for the lock that long.
+        while (extent := fitting(arena, WINDOW_BYTES_MIN >> 6)) != NULL:
+            unbin(arena, extent)
+            arena.used += extent.nbytes
+            taken.append((extent.start, extent.nbytes, self.hold(extent)))
+        unlock(self.state)
+        for start, nbytes, _ in taken:
+            punch(self.arena_fd, start, nbytes)
+
     cdef bint lock(self) noexcept:
-        return lock(self.state, AGENT_WAIT_TENTHS)
+        if not lock(self.state, AGENT_WAIT_TENTHS):
+            return False
+        while self.dropped:
+            drop_extent(self.state, <Extent *><size_t>self.dropped.pop())
+        return True
 
     cdef Place *place(self, int row) except NULL:
         if not 0 <= row < self.state.rows:
             raise IndexError(f"there is no row {row}")
         return &self.state.places[row]
 
-    cdef Hold *hold(self, extent) except NULL:
-        cdef Hold *hold = <Hold *>allocate(self.state, sizeof(Hold))
-        self.holds[<size_t>hold] = extent
-        return hold
+    cdef Outbox *outbox(self, node) except NULL:
+        if node not in self.outboxes:
+            self.outboxes[node] = <size_t>allocate(self.state, sizeof(Outbox))
+            self.nodes[self.outboxes[node]] = node
+        return <Outbox *><size_t>self.outboxes[node]
 
-    cdef int release(self) except -1:
-        cdef void *hold
-        while self.state.released.first:
-            hold = shift(&self.state.released)
-            del self.holds[<size_t>hold]
-            free(self.state, hold)
-        return 0
+    cdef object hold(self, Extent *extent):
+        cdef Claim claim = Claim.__new__(Claim)
+        claim.board, claim.extent = self, extent
+        extent.users += 1
+        held = Held()
+        held.claim = claim
+        return held
+
+    cdef Block *block(self, blob) except NULL:
+        cdef Claim claim = blob.hold.claim if type(blob.hold) is Held else None
+        assert claim is None or claim.board is self
+        return block_of(self.state, blob, NULL if claim is None else claim.extent)
 
     cdef int fill(self, Cell *cell, blob) except -1:
-        cdef Hold *hold = NULL if blob.hold is None else self.hold(blob.hold)
-        return fill(self.state, cell, block_of(self.state, blob, hold))
+        return fill(self.state, cell, self.block(blob))
 
     cdef object blob(self, Block *block):
-        return blob_of(block, self.holds[<size_t>block.hold] if block.hold else None)
+        return blob_of(block, self.hold(block.extent) if block.extent else None)
 
     cdef Job job(self, Task *task):
         cdef Posting posting = self.postings[<size_t>task.part]
         cdef Job job = Job.__new__(Job)
-        job.board, job.held, job.order = self, task, task.order
-        job.part, job.task = posting.owner, posting.graph.tasks[task.index]
+        job.board, job.held, job.order, job.part = self, task, task.order, posting.owner
+        job.name, job.kind = name_of(task), posting.names[task.kind - task.part.kinds]
+        job.wide, job.builtin, job.outputs = task.wide, task.builtin, task.output_count
         return job
 
 
+@cython.final
+@cython.no_gc_clear
+cdef class Claim:
+    """The agent as a user of an extent."""
+
+    cdef Board board
+    cdef Extent *extent
+
+    def __dealloc__(self):
+        self.board.dropped.append(<size_t>self.extent)
+
+
+cpdef Board board_of(blob):
+    return (<Claim>blob.hold.claim).board if type(blob.hold) is Held else None
+
+
+cpdef object bytes_of(blob):
+    if not blob.nbytes:
+        return memoryview(bytearray())
+    return memoryview(board_of(blob).window.span(blob.offset, blob.nbytes))
+
+
+@cython.final
 cdef class Job:
     cdef Board board
     cdef Task *held
-    cdef readonly object part, task
-    cdef readonly int64_t order
+    cdef readonly object part, name, kind
+    cdef readonly int64_t order, outputs
+    cdef readonly bint wide, builtin
 
     @property
     def input_bytes(self):
         return input_bytes(self.unfinished())
 
-    def blobs(self):
+    def call(self):
         cdef Task *task = self.unfinished()
-        return [self.board.blob(task.edges[index].cell.block) for index in range(task.input_count)]
+        cdef bint whole = self.board.lock()  # Or else nothing that comes of this call counts.
+        try:
+            blocks = [<size_t>task.edges[at].cell.block for at in range(task.input_count * whole)]
+            return call_of(task, [self.board.blob(<Block *><size_t>each) for each in blocks])
+        finally:
+            if whole:
+                unlock(self.board.state)
 
     def finish(self, list outputs):
         cdef Task *task = self.unfinished()
@@ -157,6 +335,8 @@ cdef class Job:
                 for index in range(task.output_count):
                     self.board.fill(task.outputs[index], outputs[index])
                 retire(self.board.state, task)
+            except Broken:
+                pass
             finally:
                 unlock(self.board.state)
 

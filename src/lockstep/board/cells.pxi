@@ -1,70 +1,77 @@
 # Dependences: a block fills a cell, which readies the tasks and fills the cells that wait for it.
 # All of it runs under the lock.
 
-cdef Block *new_block(State *state, bytes form, bytes digest, Hold *hold) except NULL:
-    cdef Block *block = <Block *>allocate(state, sizeof(Block) + len(form) + len(digest))
-    block.users, block.rows, block.hold = 1, -1, hold
-    block.form_bytes, block.digest_bytes = len(form), len(digest)
-    memcpy(block + 1, <char *>form, len(form))
-    memcpy(<char *>(block + 1) + len(form), <char *>digest, len(digest))
-    if hold:
-        hold.users += 1
+cdef Block *new_block(
+    State *state, Extent *extent, int form_bytes, int digest_bytes
+) except NULL nogil:
+    cdef Block *block = <Block *>allocate(state, sizeof(Block) + form_bytes + digest_bytes)
+    block.users, block.rows, block.extent = 1, -1, extent
+    block.form_bytes, block.digest_bytes = form_bytes, digest_bytes
+    if extent:
+        extent.users += 1
     return block
 
 
-cdef Block *block_of(State *state, blob, Hold *hold) except NULL:
-    cdef Block *block = new_block(state, blob.form, blob.digest, hold)
+cdef inline char *form_of(Block *block) noexcept nogil:
+    return <char *>(block + 1)
+
+
+cdef Block *block_of(State *state, blob, Extent *extent) except NULL:
+    cdef bytes form = blob.form, digest = blob.digest
+    cdef Block *block = new_block(state, extent, len(form), len(digest))
+    memcpy(form_of(block), <char *>form, len(form))
+    memcpy(form_of(block) + len(form), <char *>digest, len(digest))
     block.rows, block.offset, block.nbytes = blob.rows, blob.offset, blob.nbytes
     return block
 
 
 cdef object blob_of(Block *block, hold):
-    cdef char *form = <char *>(block + 1)
+    cdef char *form = form_of(block)
     digest = (form + block.form_bytes)[: block.digest_bytes]
     return Blob(form[: block.form_bytes], block.rows, block.offset, block.nbytes, digest, hold)
 
 
-cdef Block *view_of(State *state, Block *whole, int64_t index, int64_t count) except NULL:
+cdef Block *view_of(State *state, Block *whole, int64_t index, int64_t count) except NULL nogil:
     """One of `count` nearly equal runs of rows, in the same memory."""
-    if whole.rows < 0:
-        return new_block(state, NOT_AN_ARRAY, b"", NULL)
-    cdef Block *view = new_block(state, (<char *>(whole + 1))[: whole.form_bytes], b"", whole.hold)
-    cdef int64_t first = share(whole.rows, index, count)
-    cdef int64_t row_bytes = whole.nbytes // whole.rows if whole.rows else 0
-    view.rows = share(whole.rows, index + 1, count) - first
-    view.offset, view.nbytes = whole.offset + first * row_bytes, view.rows * row_bytes
+    cdef char prefix[48]
+    # Where the rows do not lie one after the other, the reader gets them all and picks its own.
+    cdef int extra = 0 if whole.rows >= 0 else snprintf(prefix, 48, "/%ld %ld ", index, count)
+    cdef Block *view = new_block(state, whole.extent, extra + whole.form_bytes, 0)
+    memcpy(form_of(view), prefix, extra)
+    memcpy(form_of(view) + extra, form_of(whole), whole.form_bytes)
+    view.offset, view.nbytes = whole.offset, whole.nbytes
+    cdef int64_t first, row_bytes
+    if whole.rows >= 0:
+        first = share(whole.rows, index, count)
+        row_bytes = whole.nbytes // whole.rows if whole.rows else 0
+        view.rows = share(whole.rows, index + 1, count) - first
+        view.offset, view.nbytes = whole.offset + first * row_bytes, view.rows * row_bytes
     return view
 
 
-cdef inline int64_t share(int64_t rows, int64_t index, int64_t count) noexcept:
+cdef inline int64_t share(int64_t rows, int64_t index, int64_t count) noexcept nogil:
     """`rows * index // count`, without overflow."""
     return rows // count * index + rows % count * index // count
 
 
-cdef void drop_hold(State *state, Hold *hold) noexcept:
-    hold.users -= 1
-    if not hold.users:
-        append(&state.released, hold)
-
-
-cdef void drop_block(State *state, Block *block) noexcept:
+cdef void drop_block(State *state, Block *block) noexcept nogil:
     block.users -= 1
     if not block.users:
-        if block.hold:
-            drop_hold(state, block.hold)
+        if block.extent:
+            drop_extent(state, block.extent)
         free(state, block)
 
 
-cdef Cell *new_cell(State *state) except NULL:
+cdef Cell *new_cell(State *state) except NULL nogil:
     return use(<Cell *>allocate(state, sizeof(Cell)))
 
 
-cdef inline Cell *use(Cell *cell) noexcept:
+cdef inline Cell *use(Cell *cell) noexcept nogil:
     cell.users += 1
     return cell
 
 
-cdef void drop_cell(State *state, Cell *cell) noexcept:
+cdef void drop_cell(State *state, Cell *cell) noexcept nogil:
     cell.users -= 1
     if cell.users:
         return
@@ -79,14 +86,27 @@ cdef void drop_cell(State *state, Cell *cell) noexcept:
     free(state, cell)
 
 
-cdef int fill(State *state, Cell *cell, Block *block) except -1:
+cdef int fill(State *state, Cell *cell, Block *block) except -1 nogil:
     """Takes over the caller's use of the block. The caller is a user of the cell."""
+    cdef List due = List(NULL, NULL)  # No recursion, since a chain of links can be of any length.
+    cdef Link *link
+    fill_one(state, cell, block, &due)
+    while due.first:
+        link = <Link *>shift(&due)
+        fill_one(state, link.target, link.block, &due)
+        drop_cell(state, link.target)
+        free(state, link)
+    return 0
+
+
+cdef int fill_one(State *state, Cell *cell, Block *block, List *due) except -1 nogil:
     if cell.block:
         drop_block(state, block)
         return 0
     cell.block = block
     cdef Edge *edge
     cdef Task *task
+    cdef Link *link
     while cell.edges.first:
         edge = <Edge *>shift(&cell.edges)
         task = edge.task
@@ -96,49 +116,64 @@ cdef int fill(State *state, Cell *cell, Block *block) except -1:
         if not task.missing:
             make_ready(state, task)
     while cell.links.first:
-        follow(state, <Link *>shift(&cell.links), block)
+        link = <Link *>shift(&cell.links)
+        link.block = passed_on(state, block, link.index, link.count)
+        if link.target:
+            append(due, link)
+        else:
+            enqueue(state, link)
     return 0
 
 
-cdef int attach(State *state, Cell *cell, Link link) except -1:
-    cdef Link *kept = <Link *>allocate(state, sizeof(Link))
-    kept[0] = link
-    if link.target:
-        use(link.target)
+cdef Block *passed_on(State *state, Block *block, int64_t index, int64_t count) except NULL nogil:
+    if count:
+        return view_of(state, block, index, count)
+    block.users += 1
+    return block
+
+
+cdef int forward(
+    State *state, Cell *cell, Cell *target, int64_t index, int64_t count
+) except -1 nogil:
+    """Has a cell's block, or with a `count` some of its rows, fill another."""
     if cell.block:
-        return follow(state, kept, cell.block)
-    append(&cell.links, kept)
+        return fill(state, target, passed_on(state, cell.block, index, count))
+    cdef Link *link = <Link *>allocate(state, sizeof(Link))
+    link.target, link.index, link.count = use(target), index, count
+    target.key = target.key or cell.key
+    append(&cell.links, link)
     return 0
 
 
-cdef int follow(State *state, Link *link, Block *block) except -1:
-    if link.count:
-        block = view_of(state, block, link.index, link.count)
+cdef int send_off(State *state, Cell *cell, Outbox *outbox, Label label) except -1 nogil:
+    cdef Link *link = <Link *>allocate(state, sizeof(Link))
+    link.outbox, link.label = outbox, label
+    if cell.block:
+        link.block = passed_on(state, cell.block, 0, 0)
+        enqueue(state, link)
     else:
-        block.users += 1
-    if link.target:
-        fill(state, link.target, block)
-        drop_cell(state, link.target)
-        free(state, link)
-    else:
-        link.block = block
-        append(&state.outbox, link)
+        append(&cell.links, link)
     return 0
 
 
-cdef void retire(State *state, Task *task) noexcept:
+cdef int retire(State *state, Task *task) except -1 nogil:
     """Ends a task whose outputs are filled."""
+    cdef Part *part = task.part
     cdef int index
+    if task.loop and task.loop.turn == task.turn + 1:
+        post_turn(state, part, task.loop)
     for index in range(task.output_count):
         drop_cell(state, task.outputs[index])
     for index in range(task.input_count):
         drop_cell(state, task.edges[index].cell)
-    task.part.tasks[task.index] = NULL
-    count_down(state, task.part)
+    (&task.older.newer if task.older else &part.oldest)[0] = task.newer
+    (&task.newer.older if task.newer else &part.newest)[0] = task.older
+    count_down(state, part)
     free(state, task)
+    return 0
 
 
-cdef void count_down(State *state, Part *part) noexcept:
+cdef void count_down(State *state, Part *part) noexcept nogil:
     part.left -= 1
     if not part.left:
         append(&state.done, part)
@@ -148,3 +183,8 @@ cdef int check_outputs(Task *task, list outputs) except -1:
     if len(outputs) != task.output_count:
         raise ValueError(f"a task with {task.output_count} outputs gave {len(outputs)}")
     return 0
+
+
+cdef object call_of(Task *task, list inputs):
+    hashed = [task.hashed[at] for at in range(task.hashed_count)]
+    return Call(task.call[: task.call_bytes], inputs, task.turn, hashed)

@@ -3,6 +3,10 @@
 cdef enum:
     SIDES = 2
     SIZE_CLASSES = 48
+    BINS = 192  # Four for each power of two.
+
+cdef enum Fault:  # Why a board is broken, where a recovery would not help.
+    NO_FAULT, BOARD_FULL, ARENA_FULL, MALFORMED
 
 
 cdef struct Node:  # The first field of whatever can be in a `List`.
@@ -14,14 +18,25 @@ cdef struct List:  # First in, first out. All zeros is empty.
     Node *last
 
 
-cdef struct Hold:  # An extent of the arena, which the agent keeps until it has no users.
+cdef struct Extent:  # A run of the arena's bytes. Without users it is free.
     Node node
-    int64_t users, start, end
-    bint slab
+    Extent *below  # Its neighbours in the arena.
+    Extent *above
+    Extent *newer  # Its neighbours in a bin of free extents.
+    Extent *older
+    int64_t start, nbytes, users
+    int64_t filled  # How much of it a task has returned.
+
+
+cdef struct Arena:
+    int64_t used, limit, size  # Bytes in use, the most that tasks may take, and the file's.
+    Extent *highest
+    Extent *bins[BINS]
+    uint64_t stocked[3]  # A bit for each bin.
 
 
 cdef struct Block:  # A `Blob`. The bytes of its form and of its digest follow it.
-    Hold *hold
+    Extent *extent
     int64_t users, rows, offset, nbytes
     int form_bytes, digest_bytes
 
@@ -29,6 +44,7 @@ cdef struct Block:  # A `Blob`. The bytes of its form and of its digest follow i
 cdef struct Cell:  # Where a block will be. It goes with its last user, and takes the block along.
     Block *block
     int64_t users
+    int64_t key  # If another partition fills it: its address, plus one.
     List edges, links
 
 
@@ -38,16 +54,49 @@ cdef struct Edge:  # A task waits for a cell.
     Task *task
 
 
-cdef struct Link:  # A cell's block goes on to another cell, or else to other nodes.
+cdef struct Label:  # Names a block between partitions.
+    int64_t side, step, address, turn
+
+
+cdef struct Link:  # A cell's block goes on to another cell, or else to another node.
     Node node
     Cell *target
     int64_t index, count  # Only this run of its rows, unless `count` is 0.
-    int64_t route, address
+    Outbox *outbox
+    Label label
     Block *block  # While it is in the outbox.
 
 
+cdef struct Outbox:  # The blocks for one other node.
+    Node node
+    List links
+    bint announced  # The agent has been told of it.
+
+
+cdef struct Box:  # One address in one turn of a loop.
+    Box *next
+    Cell *cell
+    int64_t turn, opened
+    bint supplied
+
+
+cdef struct Address:
+    int64_t key  # The address, plus one. 0 marks a free place.
+    int64_t readers  # How many imports of this node's graphs open it in each turn.
+    Box *first  # In the order of their turns.
+    Box *last
+
+
+cdef struct Mail:  # The blocks that the graphs of one step pass to each other.
+    Mail *next
+    int64_t side, step
+    int64_t in_flight  # Blocks sent to other nodes, less those received.
+    Address *table  # Open addressing, and at most half full.
+    size_t count, room
+    bint sealed
+
+
 cdef struct Kind:  # One partition's tasks of one name.
-    char *name
     bint short
     double predicted_s
     int64_t shippable_bytes  # Inputs up to this size are worth shipping.
@@ -55,26 +104,53 @@ cdef struct Kind:  # One partition's tasks of one name.
     double wall_s, cost_s, useful_s
 
 
-cdef struct Part:  # One partition's graph. Its kinds, pointers to its tasks, and names follow it.
+cdef struct Route:  # Where a group of partitions is.
+    bint here
+    int64_t count
+    Outbox **outboxes
+
+
+cdef struct Part:  # One partition's graph.
     Node node
     int64_t step, partition, left
+    int64_t tail  # Added to each task's order.
+    int64_t kind_count, route_count, word_count, text_bytes
     int side
     Kind *kinds
-    Task **tasks
+    Route *routes
+    int64_t *words  # See `packing.pxi`.
+    char *text
+    Task *oldest  # Those that are posted and have not ended.
+    Task *newest
+    List loops
 
 
-cdef struct Task:  # Its edges, outputs, hashed outputs and call follow it.
+cdef struct Loop:  # Each turn is posted when a task of the turn before ends.
     Node node
+    int64_t turn, times, order_step
+    int64_t begin, end  # The body's words.
+    int64_t slots, carried
+    int64_t *ends
+    Cell **cells  # The body's slots, of which the first `carried` are set between turns.
+    Cell **handed  # Those, on their way from one turn to the next.
+    Cell **finals
+
+
+cdef struct Task:  # Its edges and outputs follow it.
+    Node node
+    Task *older
+    Task *newer
     Part *part
     Kind *kind
+    Loop *loop
     int64_t order, turn
-    int index, missing
-    int edge_count, input_count, output_count, hashed_count, call_bytes
-    bint builtin, agents_only
+    int missing, edge_count, input_count, output_count, hashed_count, call_bytes, name_bytes
+    bint builtin, wide, agents_only
     Edge *edges  # Its inputs, then its control-only dependences.
     Cell **outputs
-    int *hashed
+    int64_t *hashed
     char *call
+    char *name
 
 
 cdef struct Entry:  # A ready task, with all that a queue needs of it.
@@ -94,11 +170,12 @@ cdef struct Ready:  # One program's short ready tasks, and the terms on which wo
     double linger_s
 
 
-cdef struct Place:  # A row of the core table, while its worker serves itself.
+cdef struct Place:  # A row of the core table.
     State *state
-    Ready *ready  # NULL once it has left.
+    Ready *ready  # NULL unless its worker serves itself.
     Task *task
-    List holds  # What its tasks may write to.
+    int64_t serial  # Changes with its task.
+    List extents  # What its task may write to.
     uint32_t bell
     bint idle, to_ring
 
@@ -106,11 +183,15 @@ cdef struct Place:  # A row of the core table, while its worker serves itself.
 cdef struct State:  # Its places follow it.
     pthread_mutex_t lock
     bint broken
+    Fault fault
     bint nudged  # The agent has been told to collect.
     bint to_ring
     double outbox_age_s, outbox_wait_s
-    List handed, outbox, done, released  # For the agent: tasks, links, parts and holds.
+    List handed, outboxes, done  # For the agent: tasks, outboxes and parts.
     Ready ready[SIDES]
+    Mail *mail
+    int64_t closed[SIDES]  # Steps up to here take no more mail.
+    Arena arena
     int rows
     Place *places
     char *top
@@ -118,7 +199,7 @@ cdef struct State:  # Its places follow it.
     Node *unused[SIZE_CLASSES]
 
 
-cdef inline void append(List *items, void *item) noexcept:
+cdef inline void append(List *items, void *item) noexcept nogil:
     cdef Node *node = <Node *>item
     node.next = NULL
     if items.first:
@@ -128,7 +209,7 @@ cdef inline void append(List *items, void *item) noexcept:
     items.last = node
 
 
-cdef inline void *shift(List *items) noexcept:
+cdef inline void *shift(List *items) noexcept nogil:
     """Takes the first item, or NULL."""
     cdef Node *node = items.first
     if node:

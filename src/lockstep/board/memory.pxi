@@ -1,51 +1,66 @@
 # Where boards lie, and how one hands out its bytes.
 
-cdef size_t BOARD_BYTES = <size_t>1 << 34  # Address space only.
-cdef size_t BOARDS_MAX = 256
 cdef size_t FAR_ADDRESS = <size_t>1 << 44  # Neither a heap nor a library gets near it.
+cdef size_t FAR_PLACES = 4096
+cdef size_t far_count = 0
+
+BOARD_BYTES_MAX = 1 << 34
 
 
-cdef void *map_memory(size_t address, size_t nbytes, int flags, int fd) except NULL:
-    cdef void *memory = mmap(<void *>address, nbytes, PROT_READ | PROT_WRITE, flags, fd, 0)
+cdef char *map_memory(size_t address, size_t nbytes, int rights, int flags, int fd) except NULL:
+    cdef void *memory = mmap(<void *>address, nbytes, rights, flags | MAP_NORESERVE, fd, 0)
     if memory == MAP_FAILED:
-        raise MemoryError(f"could not map {nbytes:,} bytes of address space for task graphs")
+        raise MemoryError(
+            f"{nbytes / 1e9:.2f} GB of shared memory do not fit in this process's address space: "
+            "see `ulimit -v`"
+        )
     madvise(memory, nbytes, MADV_DONTDUMP)
-    return memory
+    return <char *>memory
 
 
-cdef void *zeroed(size_t nbytes) except NULL:
-    """Memory of this process alone."""
-    cdef void *memory = PyMem_Calloc(1, nbytes)
-    if not memory:
-        raise MemoryError
-    return memory
+cdef char *map_at(size_t address, size_t nbytes, int fd) except? NULL:
+    """NULL if the address is taken."""
+    cdef char *memory = map_memory(address, nbytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd)
+    if <size_t>memory == address:
+        return memory
+    munmap(memory, nbytes)
+    return NULL
 
 
-@cython.no_gc  # It must be whole when the collector frees a board.
-cdef class Space:
-    cdef readonly int fd
-    cdef readonly size_t address
-    cdef list vacant
-
-    BYTES = BOARDS_MAX * BOARD_BYTES
-
-    def __init__(self, int fd, size_t address=0):
-        self.fd = fd
-        self.address = <size_t>map_memory(address or FAR_ADDRESS, self.BYTES, MAP_SHARED, fd)
-        if address and self.address != address:
-            raise MemoryError(f"the address {address:#x}, where task graphs lie, is taken")
-        self.vacant = [self.address + index * BOARD_BYTES for index in reversed(range(BOARDS_MAX))]
-
-    def __dealloc__(self):
-        if self.address:
-            munmap(<void *>self.address, BOARDS_MAX * BOARD_BYTES)
+cdef char *map_far(size_t nbytes, int fd) except NULL:
+    """At an address that workers will have free as well."""
+    global far_count
+    cdef char *memory
+    for _ in range(FAR_PLACES):
+        far_count += 1
+        memory = map_at(FAR_ADDRESS + far_count % FAR_PLACES * <size_t>BOARD_BYTES_MAX, nbytes, fd)
+        if memory:
+            return memory
+    return map_memory(0, nbytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd)
 
 
-cdef void *allocate(State *state, size_t nbytes) except NULL:
+cdef size_t size_of(int fd) except? 0:
+    cdef struct_stat status
+    if fstat(fd, &status):
+        PyErr_SetFromErrno(OSError)
+    return status.st_size
+
+
+class Broken(Exception):
+    """The board may be half changed, and nobody touches it again."""
+
+
+cdef int spoil(State *state, Fault fault) except -1 nogil:
+    state.broken, state.fault = True, fault
+    with gil:
+        raise Broken
+
+
+cdef void *allocate(State *state, size_t nbytes) except NULL nogil:
     """Zeroed bytes. Sizes are powers of two, so whatever is freed fits the next step again."""
-    cdef size_t size_class = 5
-    while (<size_t>1 << size_class) < nbytes + sizeof(size_t):
-        size_class += 1
+    cdef size_t size_class = 64 - leading_zeros(nbytes + sizeof(size_t) - 1 | 31)
+    if size_class >= SIZE_CLASSES:
+        spoil(state, BOARD_FULL)
     cdef size_t *header = <size_t *>state.unused[size_class]
     if header:
         state.unused[size_class] = (<Node *>header).next
@@ -53,13 +68,12 @@ cdef void *allocate(State *state, size_t nbytes) except NULL:
         header = <size_t *>state.top
         state.top += <size_t>1 << size_class
     else:
-        state.broken = True
-        raise MemoryError(f"a run's task graphs take more than {BOARD_BYTES:,} bytes on one node")
+        spoil(state, BOARD_FULL)
     header[0] = size_class
     return memset(header + 1, 0, nbytes)
 
 
-cdef inline void free(State *state, void *memory) noexcept:
+cdef inline void free(State *state, void *memory) noexcept nogil:
     cdef size_t *header = <size_t *>memory - 1
     cdef size_t size_class = header[0]
     (<Node *>header).next = state.unused[size_class]

@@ -1,59 +1,93 @@
-from collections.abc import Hashable, Iterable, Mapping
-from typing import Any, ClassVar
+from collections.abc import Iterable, Mapping
+from typing import Any
 
-from lockstep.protocol.graph import Blob, Graph, Hold, Side, Task
+from lockstep.protocol.arena import Source
+from lockstep.protocol.graph import Blob, Graph, Packed, Side
 from lockstep.protocol.work import Call, Usage
 
-class Space:
-    """A node's boards. The agent chooses the address, and its fork servers name the same one."""
+_Label = tuple[int, int, int, int]
+"""Names a block between partitions: by program, step, address and turn."""
 
-    BYTES: ClassVar[int]
-    fd: int
-    address: int
-    def __init__(self, fd: int, address: int = 0) -> None: ...
+BOARD_BYTES_MAX: int
+
+def pack(graph: Graph) -> Packed: ...
+def board_of(blob: Blob) -> Board | None:
+    """In the agent: whose arena has the blob's bytes."""
+
+def bytes_of(blob: Blob) -> memoryview: ...
 
 class Board:
-    reachable: bool
-    """False if its `Space` was full. One made without a `Space` is for use in one process."""
+    source: Source
+    address: int
     broken: bool
     """A worker died or was stopped while it held the lock. Nothing happens here any more."""
+    fault: str
+    """Why it is broken, if a recovery would end in the same way."""
     nbytes: int
-    def __init__(self, rows: int = 0, space: Space | None = None, outbox_wait_s: float = 0) -> None:
-        """Blocks for other nodes gather for `outbox_wait_s` before a busy worker says so."""
+    used: int
+    """Bytes of the arena."""
+    def __init__(
+        self, rows: int = 0, source: Source | None = None, outbox_wait_s: float = 0
+    ) -> None:
+        """It takes over both files. Without them it has no arena, and serves one process.
 
-    def collect(self) -> tuple[list[Job], list[tuple[Any, int, Blob]], list[Any]] | None:
-        """Ready tasks that are not short; each block that leaves, after its route and address;
+        Blocks for other nodes gather for `outbox_wait_s` before a busy worker says so."""
+
+    def limit(self, nbytes: int) -> None:
+        """A task that would take the arena's use above this gets a `MemoryError`."""
+
+    def collect(self) -> tuple[list[Job], list[tuple[str, _Label, Blob]], list[Any]] | None:
+        """Ready tasks that are not short; each block that leaves, after its node and label;
         and the owners of the postings that have ended."""
 
-    def lend(self, row: int, extent: Hold, start: int, nbytes: int, slab: bool) -> None:
-        """Keeps an extent for as long as the row's worker or a block needs it."""
+    def deliver(self, labels: list[_Label], blobs: list[Blob]) -> None: ...
+    def seal(self, side: Side, step: int) -> None:
+        """No more graphs will come, so a block of this step now goes with its last reader."""
 
-    def tidy(self) -> None:
-        """Lets go of the extents that nothing needs any more. So does `collect`."""
+    def close_through(self, side: Side, step: int) -> None:
+        """Drops what the graphs of these steps gave each other, and what still comes for them."""
+
+    def in_flight(self) -> int:
+        """Blocks of open steps that were sent to other nodes, less those received."""
+
+    def make_room(self, blobs: Iterable[Blob]) -> bool:
+        """Sets each one's offset and hold to fresh bytes. False if the board is broken."""
+
+    def adopt(self, blobs: Iterable[Blob]) -> None:
+        """Moves here those that lie in another board's arena."""
+
+    def seat(self, row: int) -> int:
+        """The address of a row's `Seat`."""
+
+    def running(self, row: int) -> tuple[int, int, int, int, str] | None:
+        """Of the short task on a row: its program, step and partition, a number that changes
+        with each task there, and its name."""
+
+    def claim(self, row: int, blobs: list[Blob]) -> bool:
+        """After a row's task: holds its outputs, and frees whatever else it took. False if an
+        output lies in memory that the task did not take."""
 
     def unseat(self, row: int) -> Job | None:
         """For a worker that has returned or died. Gives the task that it left unfinished."""
+
+    def trim(self) -> None:
+        """Returns the arena's free pages to the system."""
 
 class Job:
     """A ready task in the agent's hands."""
 
     part: Any
     """Its posting's owner."""
-    task: Task
+    name: str
+    kind: str
+    """The name under which its cost is predicted."""
     order: int
+    outputs: int
+    wide: bool
+    builtin: bool
     input_bytes: int
-    def blobs(self) -> list[Blob]: ...
+    def call(self) -> Call: ...
     def finish(self, outputs: list[Blob]) -> None: ...
-
-class Mailbox:
-    """The blocks that the graphs of one program's step pass to each other, by address."""
-
-    def __init__(self, board: Board) -> None: ...
-    def deliver(self, addresses: list[int], blobs: list[Blob]) -> None: ...
-    def seal(self) -> None:
-        """No more graphs will come, so a block now goes with its last reader."""
-
-    def close(self) -> None: ...
 
 class Posting:
     """One partition's graph. Its tasks of one name share a predicted cost."""
@@ -62,21 +96,18 @@ class Posting:
         self,
         board: Board,
         owner: object,
-        graph: Graph,
-        names: Iterable[str],
-        side: Side,
-        step: int,
-        partition: int,
-    ) -> None: ...
-    def post(
-        self,
-        mailbox: Mailbox,
-        orders: list[int],
-        routes: Mapping[int, tuple[bool, Hashable | None]],
+        graph: Packed,
+        where: tuple[Side, int, int],
+        tail: int,
+        routes: list[tuple[bool, list[str]]],
         piece: Mapping[str, Blob],
     ) -> None:
-        """Lets its tasks run, lowest order first. For each group that the graph exports to,
-        `routes` says whether some of it is on this node, and the route to the rest."""
+        """`where` is the program, step and partition, and `tail` is added to each task's order.
+        For each of the graph's targets, `routes` says whether some of that group is on this node,
+        and which nodes have the rest."""
+
+    def post(self, words: int) -> tuple[int, bool]:
+        """Posts about that many more words. Returns how many, and whether they were the last."""
 
     def conclude(self, blobs: dict[int, Blob]) -> None:
         """Fills the carried slots. The posting ends only after this call, and its last task."""
@@ -86,8 +117,8 @@ class Posting:
         """What workers have run by themselves since the last call: the name, how many, the bytes
         that the last one wrote, and their summed `Usage`."""
 
-    def blocked(self) -> tuple[int, list[int]] | None:
-        """The first task that waits, and for which of its `inputs + after`."""
+    def blocked(self) -> tuple[str, str, int] | None:
+        """The first task that waits for another partition, the block's label, and its source."""
 
     def close(self) -> dict[int, Blob] | None:
         """Once it has ended: its kept blocks and its result, by slot."""
@@ -115,8 +146,13 @@ class Queue:
         when the agent's own first task, with the priority `rival`, goes before theirs. One that
         finds no task waits `linger_s` for one."""
 
+class Attachment:
+    """Keeps a board mapped in a worker."""
+
+    def __init__(self, path: bytes, address: int) -> None: ...
+
 class Seat:
-    """A worker's place at a queue."""
+    """A worker's place on a board."""
 
     idle: bool
     """It has no task yet, and `next` would wait a moment for one."""
@@ -124,8 +160,32 @@ class Seat:
     def next(self, wait: bool = True) -> Call | None:
         """The task to run, or None when the row goes back to the agent."""
 
+    def allocate(self, sizes: list[int]) -> list[int]:
+        """Offsets of fresh bytes in the arena. What the task does not return is freed after it."""
+
+    def waits(self) -> int:
+        """How often `allocate` has slept since the last call."""
+
     def where(self) -> tuple[int, int, str]:
         """The running task's step, partition and name."""
 
     def finish(self, outputs: list[Blob], usage: Usage) -> bool:
         """Returns whether to nudge the agent."""
+
+class Window:
+    """A process's view of an arena. A write to one that is not writable stays in that process."""
+
+    lent: bool
+    """Something still refers to one of its spans."""
+    def __init__(self, path: bytes, writable: bool) -> None: ...
+    def span(self, offset: int, nbytes: int) -> Any:
+        """A buffer."""
+
+    def fresh(self, offset: int, nbytes: int) -> Any:
+        """A span that is about to be filled."""
+
+    def take_back(self) -> bool:
+        """Turns every span that is still lent into a private copy, at the same address. Returns
+        whether a window that is not writable has been written to."""
+
+    def forbid_writing(self) -> None: ...

@@ -2,12 +2,16 @@
 """The compiled part of `lockstep.board`."""
 
 cimport cython
-from cpython.mem cimport PyMem_Calloc, PyMem_Free
-from libc.stdint cimport int64_t, uint32_t, uint64_t
+from cpython.buffer cimport PyBuffer_FillInfo
+from cpython.exc cimport PyErr_SetFromErrno
+from libc.limits cimport INT_MAX
+from libc.stdint cimport INT64_MAX, int64_t, uint32_t, uint64_t
+from libc.stdio cimport snprintf
 from libc.string cimport memcpy, memset
+from posix.fcntl cimport O_CLOEXEC, O_RDONLY, O_RDWR, open as open_file
 from posix.mman cimport (
     MADV_DONTDUMP,
-    MADV_REMOVE,
+    MADV_DONTFORK,
     MAP_ANONYMOUS,
     MAP_FAILED,
     MAP_NORESERVE,
@@ -17,11 +21,17 @@ from posix.mman cimport (
     PROT_WRITE,
     madvise,
     mmap,
+    mprotect,
     munmap,
 )
+from posix.stat cimport fstat, struct_stat
+from posix.unistd cimport _SC_PAGESIZE, close, getpid, sysconf
 
-cdef object Blob, Call, NOT_AN_ARRAY
-from lockstep.protocol.graph import FORM_NOT_AN_ARRAY as NOT_AN_ARRAY, Blob
+from array import array
+
+cdef object Blob, Call, Packed, order_of
+from lockstep.protocol.arena import ALIGNMENT as PROTOCOL_ALIGNMENT
+from lockstep.protocol.graph import RANK_SHIFT, Blob, Hold, Packed, order_of
 from lockstep.protocol.work import Call
 
 
@@ -29,6 +39,7 @@ cdef extern from "sync.h" nogil:
     ctypedef struct pthread_mutex_t:
         pass
 
+    int64_t lock_sleeps
     void lock_init(pthread_mutex_t *)
     bint lock_take(pthread_mutex_t *, int tenths_max)
     int pthread_mutex_unlock(pthread_mutex_t *)
@@ -36,12 +47,34 @@ cdef extern from "sync.h" nogil:
     void bell_ring(uint32_t *)
 
 
+cdef extern from "pages.h" nogil:
+    int leading_zeros(uint64_t)
+    int trailing_zeros(uint64_t)
+    bint move_pages(void *, size_t nbytes, void *to)
+    void punch(int fd, int64_t start, int64_t nbytes)
+
+
+cdef extern from "guard.h" nogil:
+    ctypedef struct Guard:
+        char *start
+        size_t nbytes
+        int fd
+        bint written
+
+    void guard_add(Guard *)
+    void guard_remove(Guard *)
+
+
 include "layout.pxi"
 include "memory.pxi"
+include "arena.pxi"
+include "window.pxi"
 include "ready.pxi"
 include "cells.pxi"
+include "mail.pxi"
+include "packing.pxi"
+include "replay.pxi"
 include "board.pxi"
-include "mailbox.pxi"
 include "posting.pxi"
 include "queue.pxi"
 include "seat.pxi"

@@ -1,5 +1,6 @@
 # The agent's handle on one program's short ready tasks.
 
+@cython.final
 cdef class Queue:
     cdef Board board
     cdef Ready *ready
@@ -26,7 +27,7 @@ cdef class Queue:
 
     def seat(self, int row):
         cdef Place *place = self.board.place(row)
-        place.state, self.count = self.board.state, 0
+        self.count = 0
         if self.board.lock():
             if self.ready.count:  # Or else a worker was quicker, and this one returns at once.
                 place.ready, place.task = self.ready, pop(self.ready, True)

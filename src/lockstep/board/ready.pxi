@@ -5,7 +5,7 @@ cdef enum:
     WORKER_WAIT_TENTHS = 1 << 30
 
 
-cdef bint lock(State *state, int tenths_max) noexcept:
+cdef bint lock(State *state, int tenths_max) noexcept nogil:
     """False once the board is broken: then it may be half changed, and nobody touches it again."""
     if not state.broken and lock_take(&state.lock, tenths_max):
         if not state.broken:
@@ -15,7 +15,7 @@ cdef bint lock(State *state, int tenths_max) noexcept:
     return False
 
 
-cdef void unlock(State *state) noexcept:
+cdef void unlock(State *state) noexcept nogil:
     """First gives ready tasks to the workers that wait for one."""
     cdef Place *place
     cdef int row
@@ -37,18 +37,18 @@ cdef void unlock(State *state) noexcept:
                 bell_ring(&place.bell)
 
 
-cdef inline bint has_match(Ready *ready) noexcept:
+cdef inline bint has_match(Ready *ready) noexcept nogil:
     return ready.idle and ready.count
 
 
-cdef void rouse(Place *place) noexcept:
+cdef void rouse(Place *place) noexcept nogil:
     place.idle = False
     place.ready.idle -= 1
     place.bell += 1
     place.to_ring = place.state.to_ring = True
 
 
-cdef void go_on(Place *place) noexcept:
+cdef void go_on(Place *place) noexcept nogil:
     """A worker without a task takes one, waits for one, or gives its row back."""
     cdef Ready *ready = place.ready
     if ready.seated > ready.keep:
@@ -65,14 +65,14 @@ cdef void go_on(Place *place) noexcept:
         leave(place)
 
 
-cdef void leave(Place *place) noexcept:
+cdef void leave(Place *place) noexcept nogil:
     if place.ready:
         place.ready.seated -= 1
         place.ready.idle -= place.idle
         place.ready, place.idle = NULL, False
 
 
-cdef int make_ready(State *state, Task *task) except -1:
+cdef int make_ready(State *state, Task *task) except -1 nogil:
     cdef Ready *ready = &state.ready[task.part.side]
     cdef Kind *kind = task.kind
     cdef int64_t step = task.part.step
@@ -89,7 +89,7 @@ cdef int make_ready(State *state, Task *task) except -1:
     return 0
 
 
-cdef int64_t input_bytes(Task *task) noexcept:
+cdef int64_t input_bytes(Task *task) noexcept nogil:
     cdef int64_t total = 0
     cdef int index
     for index in range(task.input_count):
@@ -97,13 +97,13 @@ cdef int64_t input_bytes(Task *task) noexcept:
     return total
 
 
-cdef inline bint before(Entry *one, Entry *other) noexcept:
+cdef inline bint before(Entry *one, Entry *other) noexcept nogil:
     if one.step != other.step:
         return one.step < other.step
     return one.order < other.order if one.order != other.order else one.serial < other.serial
 
 
-cdef int push(State *state, Ready *ready, Entry entry) except -1:
+cdef int push(State *state, Ready *ready, Entry entry) except -1 nogil:
     cdef Entry *heap = ready.heap
     if ready.count == ready.room:
         ready.heap = <Entry *>allocate(state, (2 * ready.room + 64) * sizeof(Entry))
@@ -123,7 +123,7 @@ cdef int push(State *state, Ready *ready, Entry entry) except -1:
     return 0
 
 
-cdef Task *pop(Ready *ready, bint urgent) noexcept:
+cdef Task *pop(Ready *ready, bint urgent) noexcept nogil:
     """The most urgent task, or else one of the least urgent."""
     ready.count -= 1
     cdef Entry *heap = ready.heap

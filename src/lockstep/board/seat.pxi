@@ -1,10 +1,35 @@
-# A worker's handle: it ends one task and takes the next under one lock.
+# A worker's handles. It ends one task and takes the next under one lock.
 
+@cython.final
+cdef class Attachment:
+    cdef char *start
+    cdef size_t nbytes
+
+    def __init__(self, bytes path, size_t address):
+        cdef int fd = open_file(path, O_CLOEXEC | O_RDWR)
+        if fd < 0:
+            PyErr_SetFromErrno(OSError)
+        try:
+            self.nbytes = size_of(fd)
+            self.start = map_at(address, self.nbytes, fd)
+        finally:
+            close(fd)
+        if not self.start:
+            raise MemoryError(f"the address {address:#x}, where task graphs lie, is taken")
+        madvise(self.start, self.nbytes, MADV_DONTFORK)
+
+    def __dealloc__(self):
+        if self.start:
+            munmap(self.start, self.nbytes)
+
+
+@cython.final
 cdef class Seat:
     cdef Place *place
     cdef Task *task
     cdef double linger_s
     cdef uint32_t bell
+    cdef int slept
 
     def __init__(self, size_t address):
         self.place = <Place *>address
@@ -31,12 +56,38 @@ cdef class Seat:
             return None
         # The task is this worker's alone and its inputs never change, so this needs no lock.
         inputs = [blob_of(task.edges[at].cell.block, None) for at in range(task.input_count)]
-        hashed = [task.hashed[at] for at in range(task.hashed_count)]
-        return Call(task.call[: task.call_bytes], inputs, task.turn, hashed)
+        return call_of(task, inputs)
+
+    def allocate(self, list sizes):
+        cdef State *state = self.place.state
+        cdef Arena *arena = &state.arena
+        cdef Extent *extent
+        offsets = []
+        cdef int64_t sleeps = lock_sleeps
+        if not lock(state, WORKER_WAIT_TENTHS):
+            raise Broken
+        self.slept += lock_sleeps - sleeps
+        try:
+            for nbytes in sizes:
+                extent = NULL
+                if nbytes and arena.used + nbytes <= arena.limit:
+                    extent = take_extent(state, nbytes)
+                if extent:
+                    append(&self.place.extents, extent)
+                elif nbytes:
+                    raise MemoryError(refusal(arena, nbytes))
+                offsets.append(extent.start if extent else 0)
+        finally:
+            unlock(state)
+        return offsets
+
+    def waits(self):
+        slept, self.slept = self.slept, 0
+        return slept
 
     def where(self):
         cdef Task *task = self.running()
-        return task.part.step, task.part.partition, task.kind.name.decode()
+        return task.part.step, task.part.partition, name_of(task)
 
     def finish(self, list outputs, usage):
         cdef Place *place = self.place
@@ -51,19 +102,19 @@ cdef class Seat:
         cdef Block *block
         cdef int index
         try:
-            if state.outbox.first:
+            if state.outboxes.first:
                 state.outbox_age_s += wall_s / place.ready.seated
             kind.count, kind.output_bytes = kind.count + 1, 0
             kind.wall_s += wall_s
             kind.cost_s += cost_s
             kind.useful_s += 0.0 if task.builtin else useful_s
             for index, blob in enumerate(outputs):
-                block = block_of(state, blob, hold_at(place, blob.offset))
+                block = block_of(state, blob, returned(place, blob.offset, blob.nbytes))
                 kind.output_bytes += block.nbytes
                 fill(state, task.outputs[index], block)
+            clear_place(place)
             retire(state, task)
-            keep_newest_slab(place)
-            place.task = NULL
+            place.task, place.serial = NULL, place.serial + 1
             go_on(place)
             self.task, self.bell = place.task, place.bell
             self.linger_s = place.ready.linger_s if place.idle else 0.0
@@ -89,27 +140,14 @@ cdef bint needs_agent(State *state, Ready *ready, Task *next) noexcept:
     if ready.count > ready.idle and ready.seated < ready.want:
         return True
     # Blocks for other nodes wait a little, to share one parcel, unless this core has time anyway.
-    return state.outbox.first != NULL and (
+    return state.outboxes.first != NULL and (
         not next or state.outbox_age_s + next.kind.predicted_s / ready.seated >= state.outbox_wait_s
     )
 
 
-cdef Hold *hold_at(Place *place, int64_t offset) noexcept:
-    cdef Hold *hold = <Hold *>place.holds.first
-    while hold and not hold.start <= offset < hold.end:
-        hold = <Hold *>hold.node.next
-    return hold
-
-
-cdef void keep_newest_slab(Place *place) noexcept:
-    """A worker's next task writes to no other extent that it has now."""
-    cdef Hold *hold
-    cdef Hold *slab = NULL
-    while place.holds.first:
-        hold = <Hold *>shift(&place.holds)
-        if hold.slab:
-            hold, slab = slab, hold
-        if hold:
-            drop_hold(place.state, hold)
-    if slab:
-        append(&place.holds, slab)
+cdef str refusal(Arena *arena, nbytes):
+    cause = ", because `ulimit -v` or `-f` allows no more" if arena.limit == arena.size else ""
+    return (
+        f"the run's blocks would take {(arena.used + nbytes) / 1e9:.2f} GB on this node, "
+        f"which has {arena.limit / 1e9:.2f} GB for them{cause}"
+    )

@@ -11,6 +11,8 @@
 #define SECOND_NS 1000000000L
 #define SPINS 200 /* The lock is held for microseconds, and sleeping on it costs tens. */
 
+static __thread int64_t lock_sleeps; /* How often this thread found the lock taken for long. */
+
 static void lock_init(pthread_mutex_t *lock) {
     pthread_mutexattr_t kind;
     pthread_mutexattr_init(&kind);
@@ -28,6 +30,7 @@ static int lock_take(pthread_mutex_t *lock, int tenths_max) {
         outcome = pthread_mutex_trylock(lock);
     for (int tenth = 0; tenth < tenths_max && (outcome == EBUSY || outcome == ETIMEDOUT); tenth++) {
         struct timespec until;
+        lock_sleeps++;
         clock_gettime(CLOCK_REALTIME, &until);
         until.tv_nsec += SECOND_NS / 10;
         until.tv_sec += until.tv_nsec / SECOND_NS;

@@ -1,8 +1,10 @@
 """`lockstep run` and `lockstep demo`."""
 
 import itertools
+import os
 import shlex
 import signal
+import sys
 import threading
 from importlib import resources
 from pathlib import Path
@@ -158,6 +160,10 @@ def _opening(progress: Progress, out: Path, options: Options) -> str:
 
 
 def _run_inline(file: Path, out: Path | None) -> None:
+    if os.environ.get("PYTHONHASHSEED") != "0" and "--inline" in sys.orig_argv:
+        # A set of strings must iterate as it does in a worker, and that is settled at the start.
+        command = [sys.executable, *sys.orig_argv[1:]]
+        os.execve(sys.executable, command, os.environ | {"PYTHONHASHSEED": "0"})
     from lockstep.client import inline  # It imports NumPy.
 
     linux.keep_freed_memory()  # As in a worker, so that a profile shows the same.

@@ -1,19 +1,21 @@
 """Runs a program in the calling process, task by task, for debuggers and tests."""
 
 import os
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import threadpoolctl
 
-from lockstep.board import Board, Job
+from lockstep.board import Job, Seat
+from lockstep.board import pack as pack_graph
 from lockstep.client.folder import Provenance, values_of
 from lockstep.client.output import Output
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model import context, loading
 from lockstep.model.program import Program
-from lockstep.node.arena import Arena, Extent
+from lockstep.node.boards import shared_board
 from lockstep.node.core.flow import Flow, Part
 from lockstep.protocol.graph import START, Blob, Side
 from lockstep.protocol.result import Result, hash_of, pack, unpack
@@ -56,20 +58,15 @@ def inline_results(program: Program | str | os.PathLike[str]) -> Iterator[Result
     if not isinstance(program, Program):
         program = loading.load(Path(program))
     program.check()
-    arena = Arena()
-    try:
-        yield from _Runner(program, arena).results()
-    finally:
-        arena.close()
+    yield from _Runner(program).results()
 
 
 class _Runner(context.Context):
-    def __init__(self, program: Program, arena: Arena) -> None:
+    def __init__(self, program: Program) -> None:
         self._program = program
-        self._arena = arena
-        self._board = Board()
-        self._heap = Heap(arena.memory, self._allocate)
-        self._extents: dict[int, Extent] = {}
+        self._board = shared_board(1)
+        self._seat = Seat(self._board.seat(0))
+        self._heap = Heap(self._board.source)
         self._result: Blob | None = None
         self.empty = self._heap.empty  # type: ignore[method-assign]
 
@@ -91,7 +88,7 @@ class _Runner(context.Context):
         flow = Flow(self._board, side, step, "", len(pieces), lambda partition: "")
         for partition, piece in sorted(pieces.items()):
             graph = execute.unfold_piece(self._heap, self._program, side, step, partition, piece)
-            flow.post(Part(flow, partition, graph), piece)
+            Part(flow, partition, pack_graph(graph), piece).post(sys.maxsize)
         for partition, blobs in carries.items():
             flow.parts[partition].carry(blobs)
         ready: list[Job] = []
@@ -100,36 +97,29 @@ class _Runner(context.Context):
             jobs, _, ended = self._board.collect() or ([], [], [])
             ready += jobs
             for part in ended:
-                kept[part.partition], result = part.close()
+                kept[part.partition], result = part.close() or ({}, None)
                 self._result = result or self._result
             if not ready:
                 break
             job = ready.pop()
             job.finish(self._run(job))
+        if self._board.broken:
+            raise ProgramError(f"the program cannot go on: {self._board.fault}")
         if flow.parts:
             raise ProgramError("the program cannot go on:\n" + "\n".join(flow.waits()))
-        flow.mailbox.close()
+        self._board.close_through(side, step)
         return kept
 
     def _run(self, job: Job) -> list[Blob]:
-        task, flow = job.task, job.part.flow
+        flow = job.part.flow
         outer, context.current = context.current, self
         try:
-            values = execute.prepare(self._heap, task.call, job.blobs(), task.turn)()
-            blobs = execute.store(self._heap, values, task.hashed)
+            blobs = execute.run_task(self._heap, self._seat, job.call()).outputs
         except Exception as error:
             where = f"{flow.side} step {flow.step}, partition {job.part.partition}"
-            error.add_note(f"in task {task.name} of {where}")
+            error.add_note(f"in task {job.name} of {where}")
             raise
         finally:
             context.current = outer
-            self._heap.end_task()
-        for blob in blobs:
-            blob.hold = self._extents.get(blob.offset)
-        self._extents.clear()
+        self._board.claim(0, blobs)
         return blobs
-
-    def _allocate(self, nbytes: int) -> int:
-        extent = self._arena.allocate(nbytes)
-        self._extents[extent.offset] = extent
-        return extent.offset

@@ -1,13 +1,13 @@
 """Records the calls of one unfolding as a graph of numbered slots."""
 
 import pickle
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence, Set
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import xxhash
 
 from lockstep.errors import ProgramError
-from lockstep.model import pickling
+from lockstep.model import pickling, urgency
 from lockstep.protocol.graph import Export, Graph, Imports, Task, View
 
 ELSEWHERE = -1
@@ -140,6 +140,8 @@ class Builder:
     def __init__(self) -> None:
         self.graph = Graph()
         self.rank = 0
+        self._tasks = 0  # With every turn of a loop.
+        self.busy = False  # A task has the present rank.
         self._used: list[Block] = []
         self._groups: dict[tuple[int, ...], int] = {}
         self._exported: set[int] = set()
@@ -184,13 +186,17 @@ class Builder:
         if ELSEWHERE in inputs or ELSEWHERE in controls:
             return [self.elsewhere() for _ in range(count)]
         blocks = self.blocks(count, bool(inputs) and all(each.reduced for each in self._used))
-        self.add(Task(name, call, inputs, blocks[0].slot, count, self.rank, 0, controls, wide=wide))
+        self.count(1)
+        self.graph.tasks.append(
+            Task(name, call, inputs, blocks[0].slot, count, self.rank, controls, wide=wide)
+        )
+        self.busy = True
         return blocks
 
-    def add(self, task: Task) -> None:
-        if len(self.graph.tasks) >= TASKS_MAX:
+    def count(self, tasks: int) -> None:
+        self._tasks += tasks
+        if self._tasks > TASKS_MAX:
             raise ProgramError(f"a partition has at most {TASKS_MAX:,} tasks in one step")
-        self.graph.tasks.append(task)
 
     def view(self, parent: Block, index: int, count: int) -> Block:
         if parent.slot == ELSEWHERE:
@@ -220,8 +226,7 @@ class Builder:
         self.graph.exports.append(Export(block.slot, address, self._group(targets)))
 
     def take(self, label: str, sources: Sequence[int]) -> list[Block]:
-        if self.graph.tasks and self.graph.tasks[-1].rank == self.rank:
-            self.rank += 1
+        self.rank, self.busy = self.rank + self.busy, False
         address, group = address_of(label, 0), self._group(sources)
         self.graph.imports.append(Imports(self.graph.slots, address, group, label))
         return self.blocks(len(sources))
@@ -235,21 +240,21 @@ class Builder:
     def finish(self) -> Graph:
         """Marks the tasks that other partitions wait for, and the outputs that go to disk."""
         graph = self.graph
-        exported = {export.slot for export in graph.exports}
-        exported |= {view.parent for view in graph.views if view.slot in exported}
+        self._used = []  # Or a cycle would keep the piece's arrays beyond the unfolding.
+        urgency.mark(graph)
         stored = {*graph.kept.values(), graph.result}
-        parents = {view.slot: view.parent for view in graph.views}
-        rank, awaited = -1, set[int]()  # What the urgent tasks of one round wait for.
-        for task in reversed(graph.tasks):
-            if task.rank != rank:
-                rank, awaited = task.rank, set()
-            slots = range(task.output, task.output + task.outputs)
-            task.urgent = not (exported.isdisjoint(slots) and awaited.isdisjoint(slots))
-            if task.urgent:
-                awaited.update(parents.get(slot, slot) for slot in task.inputs)
-            if not stored.isdisjoint(slots):
-                task.hashed = [slot - task.output for slot in slots if slot in stored]
+        _mark_hashed(graph.tasks, stored)
+        for loop in graph.loops:
+            ends = {end for slot, end in enumerate(loop.ends, loop.finals) if slot in stored}
+            _mark_hashed(loop.body.tasks, ends)
         return graph
+
+
+def _mark_hashed(tasks: list[Task], stored: Set[int | None]) -> None:
+    for task in tasks:
+        slots = range(task.output, task.output + task.outputs)
+        if not stored.isdisjoint(slots):
+            task.hashed = [slot - task.output for slot in slots if slot in stored]
 
 
 def _same(value: Any) -> Any:

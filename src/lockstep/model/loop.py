@@ -1,16 +1,11 @@
-"""Replays a loop body that was declared once, by renumbering its slots."""
+"""Records a loop body once, as a small graph of its own that the board replays."""
 
 from collections.abc import Callable
 from typing import Any
 
-from msgspec import structs
-
 from lockstep.errors import ProgramError
 from lockstep.model.builder import Block, Builder, Turn
-from lockstep.protocol.graph import Export, Imports, View
-
-_TURN_STRIDE = 0x1E3779B97F4A7C15  # Spreads the turns' addresses far apart.
-_SALT_MASK = (1 << 61) - 1
+from lockstep.protocol.graph import Graph, Loop
 
 
 def repeat(builder: Builder, times: int, body: Callable[[Any, Any], Any], state: Any) -> Any:
@@ -21,6 +16,7 @@ def repeat(builder: Builder, times: int, body: Callable[[Any, Any], Any], state:
     graph = builder.graph
     initial = [builder.here(each) for each in _members(state)]
     base, rank = graph.slots, builder.rank
+    builder.busy = True  # In later turns, the turn before has tasks.
     marks = [len(each) for each in (graph.tasks, graph.views, graph.imports, graph.exports)]
 
     # The body sees stand-ins for its state, so that they differ from blocks that it closes over.
@@ -32,34 +28,49 @@ def repeat(builder: Builder, times: int, body: Callable[[Any, Any], Any], state:
     if len(ends) != len(initial):
         raise ProgramError(f"the body of repeat() took {len(initial)} blocks and gave {len(ends)}")
 
+    if len(graph.tasks) == marks[0]:
+        builder.copy(None)  # The end of a task is what posts the next turn.
+
     tasks, views = _cut(graph.tasks, marks[0]), _cut(graph.views, marks[1])
     imports, exports = _cut(graph.imports, marks[2]), _cut(graph.exports, marks[3])
-    width, ranks = graph.slots - base, builder.rank - rank
-    now = list(range(graph.slots))  # Where each slot of the template lies in this turn.
-    carried = [block.slot for block in initial]
-    for turn in range(times):
-        shift, salt = turn * width, turn * _TURN_STRIDE & _SALT_MASK
-        now[base:] = [*carried, *range(base + shift + len(carried), base + shift + width)]
-        for task in tasks:
-            builder.add(
-                structs.replace(
-                    task,
-                    inputs=[now[slot] for slot in task.inputs],
-                    after=[now[slot] for slot in task.after],
-                    output=task.output + shift,
-                    rank=task.rank + turn * ranks,
-                    turn=turn,
-                )
-            )
-        graph.views += [View(v.slot + shift, now[v.parent], v.index, v.count) for v in views]
-        graph.exports += [Export(now[e.slot], e.address + salt, e.targets) for e in exports]
-        graph.imports += [
-            Imports(i.slot + shift, i.address + salt, i.sources, i.label) for i in imports
-        ]
-        carried = [now[block.slot] for block in ends]
-    graph.slots, builder.rank = base + times * width, rank + times * ranks
-    finals = [Block(builder, slot, end.reduced) for slot, end in zip(carried, ends, strict=True)]
+    inner = Graph(graph.slots - base, tasks, views, imports, exports)
+    builder.count((times - 1) * len(inner.tasks))
+    last = [block.slot for block in ends]
+    outer = _make_local(inner, base, last)
+    graph.slots, ranks = base, builder.rank - rank
+    builder.rank += (times - 1) * ranks
+    # Blocks that the body closes over are state that never changes.
+    firsts, constants = outer + [block.slot for block in initial], [*range(len(outer))]
+    graph.loops.append(Loop(times, inner, firsts, constants + last, base, ranks, len(graph.tasks)))
+    finals = builder.blocks(len(firsts))[len(outer) :]
+    for index, (final, end) in enumerate(zip(finals, ends, strict=True)):
+        final.reduced = end.reduced
+        if end is stand_ins[index]:
+            finals[index] = initial[index]  # It may have a checksum already.
     return _shaped(state, finals)
+
+
+def _make_local(body: Graph, base: int, ends: list[int]) -> list[int]:
+    """Numbers the body's slots from 0, also in `ends`. Returns the outer ones, which come first."""
+    used = {*ends, *(view.parent for view in body.views), *(each.slot for each in body.exports)}
+    used.update(slot for task in body.tasks for slot in task.inputs + task.after)
+    outer = {slot: index for index, slot in enumerate(sorted(s for s in used if s < base))}
+
+    def local(slot: int) -> int:
+        return outer[slot] if slot < base else slot - base + len(outer)
+
+    for task in body.tasks:
+        task.inputs, task.after = [*map(local, task.inputs)], [*map(local, task.after)]
+        task.output = local(task.output)
+    for view in body.views:
+        view.slot, view.parent = local(view.slot), local(view.parent)
+    for taken in body.imports:
+        taken.slot = local(taken.slot)
+    for given in body.exports:
+        given.slot = local(given.slot)
+    body.slots += len(outer)
+    ends[:] = map(local, ends)
+    return list(outer)
 
 
 def _members(state: Any) -> list[Any]:

@@ -90,6 +90,10 @@ def _json(name: str, value: Any) -> msgspec.Raw:
 
 
 def _plain(value: Any) -> Any:
+    if isinstance(value, np.floating):
+        return float(value)  # `tolist` leaves a long double as it is.
+    if isinstance(value, np.complexfloating):
+        raise TypeError("it holds a complex")
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
     raise TypeError(f"it holds a {type(value).__name__}")

@@ -74,9 +74,14 @@ def _add_result(recorder: Builder, step: AnalysisStep, digest: bytes) -> None:
 def _copy_borrowed(recorder: Builder) -> None:
     """Passes kept blocks that have no checksum yet (views, others' blocks) through a task."""
     graph = recorder.graph
-    checksummed = {*graph.given.values()}
-    for task in graph.tasks:
-        checksummed.update(range(task.output, task.output + task.outputs))
+    checksummed = {*graph.given.values(), *_outputs(graph)}
+    for loop in graph.loops:
+        made = _outputs(loop.body)
+        checksummed.update(slot for slot, end in enumerate(loop.ends, loop.finals) if end in made)
     for name, slot in graph.kept.items():
         if slot not in checksummed:
             graph.kept[name] = recorder.copy(builder.Block(recorder, slot)).slot
+
+
+def _outputs(graph: Graph) -> set[int]:
+    return {task.output + index for task in graph.tasks for index in range(task.outputs)}

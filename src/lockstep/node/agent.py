@@ -10,7 +10,7 @@ import secrets
 import time
 
 from lockstep import __version__, linux, service
-from lockstep.board import Space
+from lockstep.board import Board
 from lockstep.errors import LockstepError
 from lockstep.net import dial
 from lockstep.net.credentials import Credential, Role
@@ -18,7 +18,7 @@ from lockstep.net.frames import Codec
 from lockstep.net.link import Link
 from lockstep.net.tls import format_address
 from lockstep.node import cpus
-from lockstep.node.arena import Arena, sparse_memory
+from lockstep.node.boards import Boards
 from lockstep.node.children import Watchdog
 from lockstep.node.config import NodeConfig
 from lockstep.node.core import effects
@@ -65,15 +65,13 @@ class Agent:
         self._config = config
         self._rows = rows
         self._core_locks = core_locks
-        self._memory_bytes = config.memory_bytes or cpus.block_memory_bytes()
+        self._boards = Boards(config.memory_bytes or cpus.block_memory_bytes())
         self._credential = Credential(config.credential)
         self._loop = asyncio.get_running_loop()
         self._wake = service.waker(self._settle)
         self._tasks = asyncio.TaskGroup()
-        self._arena = Arena()
-        self._boards = Space(sparse_memory("lockstep-boards", Space.BYTES))
-        self._vault = VaultLink(config, self._arena, self._wake)
-        self._peers = Peers(self._credential, self._arena, self._tasks, self._wake)
+        self._vault = VaultLink(config, self._board_for, self._wake)
+        self._peers = Peers(self._credential, self._board_for, self._tasks, self._wake)
         self._controllers: dict[str, Link[control.ToNode]] = {}
         self._pools: dict[str, Pool] = {}
 
@@ -93,6 +91,7 @@ class Agent:
             tasks.create_task(self._keep_house())
             while True:
                 await asyncio.sleep(TICK_S)
+                self._node.memory_bytes = self._boards.share_out(self._node.boards())
                 self._node.on_tick(time.monotonic())
                 self._wake()
 
@@ -102,8 +101,13 @@ class Agent:
             config.name, config.machine, secrets.randbits(48), config.host, port, opened.port
         )
         offset_s = time.time() - time.monotonic()
-        parts = (self._rows, self._memory_bytes, __version__, config.virtual, offset_s)
-        return Node(me, Hardware(*parts, self._boards), opened)
+        parts = (self._rows, self._boards.memory_bytes, __version__, config.virtual, offset_s)
+        return Node(me, Hardware(*parts, self._boards.make, cpus.processor_type()), opened)
+
+    def _board_for(self, run: str) -> Board:
+        """Where a run's blocks arrive. An attempt that begins later copies them from there."""
+        attempt = self._node.runs[run].attempt if run in self._node.runs else None
+        return attempt.board if attempt and not attempt.board.broken else self._boards.make(0)
 
     def _settle(self) -> None:
         for effect in self._node.settle(time.monotonic()):
@@ -120,8 +124,6 @@ class Agent:
                 self._peers.send(effect.peer, effect.message)
             case effects.AskVault():
                 self._vault.ask(effect.request)
-                if isinstance(effect.request, vault.Survey):
-                    self._loop.call_soon(gc.collect)  # Frees the blocks of a dropped attempt.
             case effects.ToController():
                 self._controllers[effect.controller].send(effect.message)
             case effects.ProbePeer():
@@ -133,20 +135,16 @@ class Agent:
             case effects.StopProgram():
                 if pool := self._pools.pop(effect.run, None):
                     pool.stop()
-                    self._loop.call_later(1, self._return_memory)
+            case effects.SettleAgain():
+                self._wake()
 
     def _start_program(self, start: effects.StartProgram) -> None:
-        parts = (self._config, self._node, self._arena, self._boards, self._rows, self._core_locks)
-        host = Host(*parts, self._memory_bytes, self._tasks, self._wake)
+        host = Host(self._config, self._node, self._rows, self._core_locks, self._tasks, self._wake)
         try:
             self._pools[start.run] = Pool(host, start)
         except OSError as error:
             self._node.on_program_died(start.run, f"could not be started ({error})")
             self._wake()
-
-    def _return_memory(self) -> None:
-        gc.collect()
-        self._arena.trim()
 
     async def _stay_connected(self, host: str, port: int) -> None:
         """Standbys too, so that a failover needs no new connections."""
@@ -182,4 +180,4 @@ class Agent:
             pids = [pid for pool in self._pools.values() for pid in pool.watched(now)]
             watchdog.check([self._vault.process.pid, *pids], now)
             self._peers.close_idle(now)
-            self._node.memory_bytes = self._arena.used().total()
+            self._boards.trim()

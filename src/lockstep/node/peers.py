@@ -6,14 +6,13 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 
+from lockstep.board import Board, bytes_of
 from lockstep.net import dial
 from lockstep.net.credentials import Credential, Identity, Role
 from lockstep.net.frames import Codec
 from lockstep.net.link import Link
-from lockstep.node.arena import Arena
 from lockstep.node.children import Tasks
 from lockstep.node.core.node import Node
-from lockstep.protocol.arena import aligned
 from lockstep.protocol.peer import Parcel, PeerMessage
 from lockstep.protocol.record import Member
 
@@ -26,10 +25,14 @@ class Peers:
     node: Node  # Set once the agent knows its own port.
 
     def __init__(
-        self, credential: Credential, arena: Arena, tasks: Tasks, wake: Callable[[], None]
+        self,
+        credential: Credential,
+        board_for: Callable[[str], Board],
+        tasks: Tasks,
+        wake: Callable[[], None],
     ) -> None:
         self._credential = credential
-        self._arena = arena
+        self._board_for = board_for
         self._tasks = tasks
         self._wake = wake
         self._links: dict[Member, Link[Parcel]] = {}
@@ -43,14 +46,9 @@ class Peers:
         self._outbox[peer].append(message)
 
     def flush(self) -> None:
-        memory = self._arena.memory
         while self._outbox:
             peer, messages = self._outbox.popitem()
-            payload = [
-                memory[blob.offset : blob.offset + blob.nbytes]
-                for message in messages
-                for blob in message.blobs
-            ]
+            payload = [bytes_of(blob) for message in messages for blob in message.blobs]
             self._used_at[peer] = time.monotonic()
             link = self._links.get(peer) or self._open(peer)
             link.send(Parcel(peer.incarnation, messages), payload)
@@ -99,16 +97,12 @@ class Peers:
         if parcel.incarnation != self.node.me.incarnation:
             link.close()
             return
-        memory, sinks = self._arena.memory, []
+        sinks: list[memoryview] = []
         for message in parcel.messages:
-            if message.blobs:
-                nbytes = sum([aligned(blob.nbytes) for blob in message.blobs])
-                extent = self._arena.allocate(nbytes, message.run)
-                at = extent.offset
-                for blob in message.blobs:
-                    blob.offset, blob.hold = at, extent
-                    sinks.append(memory[at : at + blob.nbytes])
-                    at += aligned(blob.nbytes)
+            if message.blobs and not self._board_for(message.run).make_room(message.blobs):
+                link.close()
+                return
+            sinks += map(bytes_of, message.blobs)
         link.read_into(sinks, functools.partial(self._deliver, sender, parcel))
 
     def _deliver(self, sender: str, parcel: Parcel) -> None:

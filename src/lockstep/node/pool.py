@@ -1,9 +1,12 @@
 """One run's processes on a node: its fork server, and a worker for each program and row."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
+import logging
 import os
+import signal
 import socket
 import time
 from collections import defaultdict, deque
@@ -12,16 +15,15 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lockstep import linux
-from lockstep.board import Space
 from lockstep.net.frames import Codec, frame
 from lockstep.net.link import Link
 from lockstep.node import children
-from lockstep.node.arena import Arena, Extent
 from lockstep.node.config import NodeConfig
 from lockstep.node.core.effects import Execute, StartProgram
-from lockstep.node.core.lane import Shift
+from lockstep.node.core.lane import GuestTask, Item, OwnTask, Shift, Unfolding
 from lockstep.node.core.node import Node
 from lockstep.protocol import work
+from lockstep.protocol.arena import Source
 from lockstep.protocol.graph import Side
 
 _FROM_WORKER: Codec[work.FromWorker] = Codec(work.FromWorker)
@@ -42,6 +44,8 @@ _ENVIRONMENT = {f"{library}_NUM_THREADS": "1" for library in _THREAD_LIMITS} | {
     "PYTHONUNBUFFERED": "1",
 }
 
+log = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True)
 class Host:
@@ -49,11 +53,8 @@ class Host:
 
     config: NodeConfig
     node: Node
-    arena: Arena
-    boards: Space
     cpus: tuple[int, ...]
     core_locks: list[int]
-    memory_bytes: int
     tasks: children.Tasks
     wake: Callable[[], None]
 
@@ -68,8 +69,7 @@ class _Worker:
         self.thread: linux.Thread | None = None  # Once it is forked, on a real core.
         self.fate: str | None = None
         self.rows: deque[int] = deque()  # Of the tasks that it has been given, in order.
-        self.extents: list[Extent] = []  # That its running task may write to.
-        self.slab: Extent | None = None
+        self.source: Source | None = None  # The board that it has been told to use.
 
     def falls_asleep(self) -> bool:
         """Whether it sleeps, after a moment's wait. Its reply may have let the agent preempt it."""
@@ -93,14 +93,15 @@ class Pool:
         self._outbox: defaultdict[_Worker, list[work.ToWorker]] = defaultdict(list)
         self._unasked: deque[tuple[work.Fork, socket.socket]] = deque()
         self._forks_asked = 0
-        self._stopping = False
+        self._loaded = self._stopping = False
+        self._last_words = ""
         self._server_fate: str | None = None
         mode = "timers" if self._timers else "real"
         with Path(start.files.output_log).open("ab") as log:
             self._server, connection = children.spawn(
                 "lockstep.worker",
-                [host.arena.fd, host.boards.fd, host.boards.address, start.files.folder, mode],
-                [host.arena.fd, host.boards.fd, *host.core_locks],
+                [start.files.folder, mode],
+                host.core_locks,
                 cwd=start.files.folder,
                 env=os.environ | _ENVIRONMENT,
                 stdout=log,
@@ -118,16 +119,18 @@ class Pool:
         else:
             worker = self._worker(effect.side, row)
         worker.rows.append(row)
-        if isinstance(effect.message, work.Serve):
-            worker.extents = []
-            if worker.slab:
-                self._lend(worker, worker.slab)
+        board = self._item(row).lane.board
+        if worker.source != board.source:
+            worker.source = board.source
+            self._outbox[worker].append(work.Attach(board.source, board.address))
+        if isinstance(effect.message, work.Call):
+            effect.message.seat = board.seat(row)
         self._outbox[worker].append(effect.message)
 
     def flush(self) -> None:
-        """Wakes no worker that has no row: the slab that it ordered goes with its next task."""
-        for worker in [each for each in self._outbox if each.rows]:
-            worker.link.send_all(self._outbox.pop(worker))
+        while self._outbox:
+            worker, messages = self._outbox.popitem()
+            worker.link.send_all(messages)
 
     def stop(self) -> None:
         self._stopping = True
@@ -150,7 +153,7 @@ class Pool:
         worker = self._placed[place] = _Worker(next(self._numbers), place, cpu)
         self._workers[worker.number] = worker
         worker.link.on_message = functools.partial(self._on_worker, worker)
-        worker.link.on_close = functools.partial(self._bury, worker)
+        worker.link.on_close = functools.partial(self._on_worker_closed, worker)
         ours, theirs = socket.socketpair()
         self._unasked.append((work.Fork(worker.number, cpu), theirs))
         self._ask_for_forks()
@@ -171,10 +174,13 @@ class Pool:
         node = self._host.node
         match message:
             case work.Loaded():
+                self._loaded = True
                 if self._timers:  # Any other worker starts on the row of its first task.
                     for side in Side:
                         self._worker(side, 0)
                 node.on_program_loaded(self._run)
+            case work.Raised(error) if self._loaded:
+                self._last_words = f" after {error}"
             case work.Raised(error):
                 self.stop()
                 node.on_program_failed(self._run, error)
@@ -198,10 +204,16 @@ class Pool:
         self._ask_for_forks()  # In vain, which closes their sockets.
         self._server_fate = children.describe_exit(await children.reap(self._server))
         if not self._stopping:
-            self._host.node.on_program_died(self._run, self._server_fate)
+            self._host.node.on_program_died(self._run, self._server_fate + self._last_words)
         for worker in list(self._workers.values()):
             self._bury(worker)
         self._host.wake()
+
+    def _on_worker_closed(self, worker: _Worker) -> None:
+        if worker.pid:  # It may live on, if it has sent nonsense.
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(worker.pid, signal.SIGKILL)
+        self._bury(worker)
 
     def _bury(self, worker: _Worker) -> None:
         """Frees a worker's rows once its socket is closed, which shows that it runs no more."""
@@ -211,29 +223,34 @@ class Pool:
         if worker.link.closed and known and self._workers.pop(worker.number, None):
             self._outbox.pop(worker, None)
             while worker.rows:
-                self._host.node.on_crashed(worker.rows.popleft(), worker.fate, time.monotonic())
+                row = worker.rows.popleft()
+                self._item(row).lane.board.claim(row, [])
+                self._host.node.on_crashed(row, worker.fate, time.monotonic())
             self._host.wake()
 
     def _on_worker(self, worker: _Worker, message: work.FromWorker) -> None:
-        if isinstance(message, work.Allocate):
-            self._outbox[worker].append(self._allocate(worker, message))
-            asyncio.get_running_loop().call_soon(self.flush)  # Its reply may be right behind.
-            return
         if isinstance(message, work.Nudge):
             self._host.wake()
-            return
-        if isinstance(message, work.Marked):
+        elif isinstance(message, work.Marked) and worker.rows:
             self._host.node.on_marked(worker.rows[0], message)
-            return
-        row, owed_s = worker.rows.popleft(), 0.0
+        elif isinstance(message, work.Reply) and worker.rows and self._accepts(worker, message):
+            self._on_reply(worker, worker.rows.popleft(), message)
+        else:
+            name = type(message).__name__
+            log.warning("run %s: a worker is ended, since its %s fits no request", self._run, name)
+            worker.link.close()
+
+    def _accepts(self, worker: _Worker, reply: work.Reply) -> bool:
+        """Workers run user code, so the cores get only replies that fit what they asked."""
+        item = self._item(row := worker.rows[0])
+        outputs = reply.outputs if isinstance(reply, work.Called) else []
+        return _answers(item, reply) and item.lane.board.claim(row, outputs)
+
+    def _on_reply(self, worker: _Worker, row: int, message: work.Reply) -> None:
+        owed_s = 0.0
         if isinstance(message, work.Called):
-            for blob in message.outputs:
-                for extent in worker.extents:
-                    if extent.offset <= blob.offset < extent.offset + extent.nbytes:
-                        blob.hold = extent
             owed_s = message.usage.owed_s * self._host.config.slowdown
             message.usage.wall_s += owed_s - message.usage.owed_s
-        worker.extents = [worker.slab] if worker.slab else []
         if isinstance(message, work.Called) and owed_s:
             # From when it got its row: a real core would not have queued for a shared worker.
             due = self._host.node.table.rows[row].started_at + message.usage.wall_s
@@ -253,33 +270,23 @@ class Pool:
         self._host.node.on_finished(row, reply, time.monotonic())
         self._host.wake()
 
-    def _allocate(self, worker: _Worker, request: work.Allocate) -> work.Allocated:
-        arena, limit = self._host.arena, self._host.memory_bytes
-        if shift := self._shift_of(worker):
-            shift.lane.board.tidy()
-        used = arena.used()
-        wanted = used[self._run] + request.nbytes
-        # Only a run above its even share is refused, so that it cannot stop the others.
-        if used.total() + request.nbytes > limit and wanted > limit / max(1, len(used)):
-            return work.Allocated(
-                0,
-                f"the run's blocks would take {wanted / 1e9:.2f} GB on {self._host.config.name}, "
-                f"which has {limit / 1e9:.2f} GB for the blocks of all its runs",
+    def _item(self, row: int) -> Item:
+        item = self._host.node.table.rows[row].item
+        assert item is not None
+        return item
+
+
+def _answers(item: Item, reply: work.Reply) -> bool:
+    match reply:
+        case work.Served():
+            return isinstance(item, Shift)
+        case work.Called(outputs):
+            own = isinstance(item, OwnTask) and len(outputs) == item.job.outputs
+            return own or isinstance(item, GuestTask)
+        case work.Unfolded(graph):
+            if not isinstance(item, Unfolding) or graph.given.keys() - item.piece.keys():
+                return False
+            return all(
+                0 <= each < item.lane.partitions for group in graph.targets for each in group
             )
-        extent = arena.allocate(request.nbytes, self._run)
-        if request.slab:
-            worker.slab = extent
-        self._lend(worker, extent)
-        return work.Allocated(extent.offset)
-
-    def _lend(self, worker: _Worker, extent: Extent) -> None:
-        """Keeps an extent while the running task may write to it. On a shift, the board does."""
-        if shift := self._shift_of(worker):
-            span = (extent.offset, extent.nbytes)
-            shift.lane.board.lend(worker.rows[0], extent, *span, extent is worker.slab)
-        else:
-            worker.extents.append(extent)
-
-    def _shift_of(self, worker: _Worker) -> Shift | None:
-        item = self._host.node.table.rows[worker.rows[0]].item if worker.rows else None
-        return item if isinstance(item, Shift) else None
+    return True

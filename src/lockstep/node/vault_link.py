@@ -5,33 +5,34 @@ import itertools
 import time
 from collections.abc import Callable
 
+from lockstep.board import Board, board_of
 from lockstep.errors import LockstepError
 from lockstep.net.frames import Codec
 from lockstep.net.link import Link
 from lockstep.node import children
-from lockstep.node.arena import Arena, Extent
 from lockstep.node.config import NodeConfig
 from lockstep.node.core.node import Node
 from lockstep.protocol import vault
+from lockstep.protocol.graph import FORM_BYTES, Blob
 
 
 class VaultLink:
-    def __init__(self, config: NodeConfig, arena: Arena, wake: Callable[[], None]) -> None:
-        self._arena = arena
+    def __init__(
+        self, config: NodeConfig, board_for: Callable[[str], Board], wake: Callable[[], None]
+    ) -> None:
+        self._board_for = board_for
         self._wake = wake
         self._node: Node | None = None
         self._tickets = itertools.count()
         # Holding a request holds its blobs, so their memory is not reused under the vault.
-        self._asked: dict[int, tuple[vault.Request, Extent | None]] = {}
+        self._asked: dict[int, tuple[vault.Request, list[Blob]]] = {}
         self._opened: asyncio.Future[vault.Opened] = asyncio.get_running_loop().create_future()
         self._closed = asyncio.Event()
         self._link: Link[vault.FromVault] = Link(
             Codec(vault.FromVault), self._on_message, self._closed.set
         )
         arguments = [config.data, config.credential, config.bind, config.vault_port, config.name]
-        self.process, self._connection = children.spawn(
-            "lockstep.vault", [arena.fd, *arguments], [arena.fd]
-        )
+        self.process, self._connection = children.spawn("lockstep.vault", arguments, [])
 
     async def open(self, make_node: Callable[[vault.Opened], Node]) -> Node:
         await children.attach(self._link, self._connection)
@@ -45,13 +46,18 @@ class VaultLink:
         raise LockstepError(f"this node's vault {fate}")
 
     def ask(self, request: vault.Request) -> None:
-        extent = None
+        blobs = []
         if isinstance(request, vault.Load):
-            extent = self._arena.allocate(request.copy.nbytes, request.copy.key.run)
-            request.offset = extent.offset
-        ticket = next(self._tickets)
-        self._asked[ticket] = (request, extent)
-        self._link.send(vault.Ask(ticket, request))
+            blobs = [Blob(FORM_BYTES, -1, 0, request.copy.nbytes)]
+            if not self._board_for(request.copy.key.run).make_room(blobs):
+                self._wake()  # The board says why, and its run fails.
+                return
+            request.offset = blobs[0].offset
+        elif isinstance(request, vault.Write | vault.Send) and request.blobs:
+            blobs = list(request.blobs.values())
+        ticket, board = next(self._tickets), next(filter(None, map(board_of, blobs)), None)
+        self._asked[ticket] = (request, blobs)
+        self._link.send(vault.Ask(ticket, request, board.source if board else None))
 
     def _on_message(self, message: vault.FromVault) -> None:
         if isinstance(message, vault.Opened):
@@ -59,10 +65,10 @@ class VaultLink:
         elif self._node is None:
             asyncio.get_running_loop().call_soon(self._on_message, message)
         elif isinstance(message, vault.Answer):
-            request, extent = self._asked.pop(message.ticket)
+            request, blobs = self._asked.pop(message.ticket)
             if isinstance(message.reply, vault.Read):
                 for blob in message.reply.blobs.values():
-                    blob.hold = extent
+                    blob.hold = blobs[0].hold
             self._node.on_answer(request, message.reply, time.monotonic())
             self._wake()
         else:

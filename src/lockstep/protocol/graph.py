@@ -1,15 +1,19 @@
-"""One partition's task graph for one step, as an agent sees it: numbers and opaque bytes."""
+"""One partition's task graph for one step, as numbers and opaque bytes."""
 
 from collections.abc import Mapping
 from enum import IntEnum
+from typing import Annotated
 
 import xxhash
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 START = -1
 """The step that makes the initial state. It is never saved or analysed."""
 
 DIGEST_MODULUS = 1 << 128
+
+RANK_SHIFT = 39
+"""A node uses the bits of a task's order below this one to tell its partitions apart."""
 
 
 class Side(IntEnum):
@@ -39,7 +43,6 @@ class Blob(Struct, array_like=True, gc=False, omit_defaults=True):
 
 FORM_NONE = b"n"
 FORM_BYTES = b"b"
-FORM_NOT_AN_ARRAY = b"!"
 NOTHING = Blob(FORM_NONE, -1, 0, 0)
 
 
@@ -52,10 +55,9 @@ class Task(Struct, array_like=True, gc=False, omit_defaults=True):
     output: int  # The first of `outputs` consecutive slots.
     outputs: int
     rank: int  # How many rounds of communication come before it.
-    turn: int = 0  # The iteration, inside `repeat`.
     after: list[int] = []  # Control-only dependences.
     urgent: bool = False  # Another partition waits for it.
-    hashed: list[int] = []  # Which of its outputs go to disk.
+    hashed: list[int] = []  # Which of its outputs go to disk. In a loop, of the last turn's.
     wide: bool = False
     builtin: bool = False  # The runtime's own: it is never shipped, and is not useful work.
 
@@ -88,11 +90,47 @@ class Graph(Struct, gc=False):
     views: list[View] = []
     imports: list[Imports] = []
     exports: list[Export] = []
+    loops: list["Loop"] = []
     groups: list[list[int]] = []  # Lists of partitions.
     given: dict[str, int] = {}  # Blocks of the piece that the graph starts from.
     carried: dict[str, int] = {}  # Blocks that the previous step's analysis kept.
     kept: dict[str, int] = {}  # This step's piece, or the state that its analysis carries on.
     result: int | None = None  # On partition 0 of the analysis: the packed result.
+
+
+class Loop(Struct, gc=False):
+    """A body that is declared once. Its slots are its own, and it uses the graph's groups."""
+
+    times: int
+    body: Graph
+    initial: list[int]  # The graph's slots that fill the body's first slots in turn 0.
+    ends: list[int]  # The body's slots that fill them in the next turn.
+    finals: int  # The first of the graph's slots that these fill after the last turn.
+    ranks: int  # What each turn adds to a task's rank.
+    position: int  # How many of the graph's tasks were declared before it.
+
+
+_Slot = Annotated[int, Meta(ge=0, lt=1 << 31)]
+
+
+class Packed(Struct, gc=False):
+    """A graph as a worker sends it. Only the board reads `words` and `text`."""
+
+    words: bytes
+    text: bytes
+    slots: _Slot
+    counts: dict[str, Annotated[int, Meta(gt=0)]]  # Of its tasks, by name.
+    rounds: int
+    targets: list[list[int]]  # The groups of partitions that it gives blocks to.
+    given: dict[str, _Slot]
+    carried: dict[str, _Slot]
+    kept: dict[str, _Slot]
+    result: _Slot | None
+
+
+def order_of(task: Task) -> int:
+    """Within a step: what a neighbour awaits, then early rounds. Unfoldings go before any."""
+    return (1 if task.urgent or task.builtin else 2) << 61 | task.rank << RANK_SHIFT
 
 
 def digest_of(step: int, partition: int, blobs: Mapping[str, Blob]) -> bytes:

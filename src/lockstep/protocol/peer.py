@@ -16,9 +16,7 @@ class Message(Struct, tag=True, array_like=True):
 class Blocks(Message):
     """Blocks that the receiver's partitions read."""
 
-    side: Side
-    step: int
-    addresses: list[int]
+    labels: list[tuple[int, int, int, int]]  # The program, step, address and turn of each.
 
 
 class Want(Message):

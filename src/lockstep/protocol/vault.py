@@ -7,6 +7,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+from lockstep.protocol.arena import Source
 from lockstep.protocol.control import Disk, Fatal
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.drains import Drains
@@ -165,6 +166,7 @@ Reply = Done | Failed | Read | Surveyed | Unpacked
 class Ask(Message):
     ticket: int
     request: Request
+    arena: Source | None = None  # Where its blobs lie, or are to be read to.
 
 
 class Answer(Message):

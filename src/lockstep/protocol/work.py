@@ -1,9 +1,14 @@
 """Between an agent and the processes that run user code."""
 
-from msgspec import Struct
+from typing import Annotated
 
-from lockstep.protocol.graph import Blob, Graph, Side
+from msgspec import Meta, Struct
+
+from lockstep.protocol.arena import Source
+from lockstep.protocol.graph import Blob, Packed, Side
 from lockstep.protocol.result import Receipt
+
+Seconds = Annotated[float, Meta(ge=0, le=1e12)]
 
 
 class Message(Struct, tag=True, array_like=True):
@@ -16,6 +21,7 @@ class Call(Message):
     turn: int
     hashed: list[int]
     cpus: list[int] | None = None  # For a wide task: all the cores that it holds.
+    seat: int = 0  # Where it gets memory.
 
 
 class Unfold(Message):
@@ -32,20 +38,22 @@ class Serve(Message):
     traced: bool
 
 
-class Allocated(Message):
-    offset: int
-    refusal: str = ""
+class Attach(Message):
+    """The board and arena of the requests that follow. It has no reply."""
+
+    source: Source
+    address: int
 
 
 Work = Call | Unfold | Serve
-ToWorker = Work | Allocated
+ToWorker = Work | Attach
 
 
 class Usage(Struct, array_like=True, gc=False):
-    wall_s: float  # For which the task held its core.
-    cost_s: float  # What `wall_s` would be on a core that nothing else takes time from.
-    useful_s: float  # CPU time inside the user's function, and its `lockstep.sleep`.
-    owed_s: float = 0.0  # Sleep that a virtual core has yet to serve.
+    wall_s: Seconds  # For which the task held its core.
+    cost_s: Seconds  # What `wall_s` would be on a core that nothing else takes time from.
+    useful_s: Seconds  # CPU time inside the user's function, and its `lockstep.sleep`.
+    owed_s: Seconds = 0.0  # Sleep that a virtual core has yet to serve.
 
 
 class Called(Message):
@@ -55,7 +63,7 @@ class Called(Message):
 
 
 class Unfolded(Message):
-    graph: Graph
+    graph: Packed
 
 
 class Span(Struct, array_like=True, gc=False):
@@ -74,16 +82,9 @@ class Raised(Message):
     error: str  # With the user's own traceback.
 
 
-class Allocate(Message):
-    """Asks for an extent. The agent keeps a worker's newest slab alive between tasks."""
-
-    nbytes: int
-    slab: bool
-
-
 class Marked(Message):
-    fraction: float
-    wall_s: float  # Core-seconds since the task's start or its last mark.
+    fraction: Annotated[float, Meta(ge=0, le=1)]
+    wall_s: Seconds  # Core-seconds since the task's start or its last mark.
     at: tuple[int, int] | None  # The step and partition of a task from a board.
 
 
@@ -92,7 +93,7 @@ class Nudge(Message):
 
 
 Reply = Called | Unfolded | Served | Raised
-FromWorker = Reply | Allocate | Marked | Nudge
+FromWorker = Reply | Marked | Nudge
 
 
 class Fork(Message):

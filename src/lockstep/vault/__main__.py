@@ -1,8 +1,7 @@
-"""python -m lockstep.vault SOCKET_FD ARENA_FD DATA_DIR CREDENTIAL BIND_HOST PORT NODE_NAME"""
+"""python -m lockstep.vault SOCKET_FD DATA_DIR CREDENTIAL BIND_HOST PORT NODE_NAME"""
 
 import contextlib
 import logging
-import mmap
 import os
 import signal
 import socket
@@ -14,7 +13,6 @@ from typing import NoReturn
 from lockstep import linux
 from lockstep.errors import LockstepError
 from lockstep.net.credentials import Credential
-from lockstep.protocol.arena import ARENA_BYTES
 from lockstep.vault.service import Service
 
 log = logging.getLogger("lockstep.vault")
@@ -28,9 +26,9 @@ def die(error: BaseException | None) -> NoReturn:
 
 
 def main(arguments: list[str]) -> NoReturn:
-    if len(arguments) != 7:
+    if len(arguments) != 6:
         sys.exit(f"usage: {__doc__}")
-    socket_fd, arena_fd, folder, credential, host, port, node = arguments
+    socket_fd, folder, credential, host, port, node = arguments
     logging.basicConfig(format=f"%(asctime)s vault of {node.replace('%', '%%')}: %(message)s")
     threading.excepthook = lambda failure: die(failure.exc_value)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The agent decides when to stop.
@@ -43,8 +41,7 @@ def main(arguments: list[str]) -> NoReturn:
     try:
         agent = socket.socket(fileno=int(socket_fd))
         agent.setblocking(True)
-        arena = memoryview(mmap.mmap(int(arena_fd), ARENA_BYTES))
-        Service(agent, arena, Path(folder), Credential(credential), (host, int(port)), node).serve()
+        Service(agent, Path(folder), Credential(credential), (host, int(port)), node).serve()
     except Exception as error:
         die(error)
     os._exit(0)

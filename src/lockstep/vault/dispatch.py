@@ -98,7 +98,7 @@ class Dispatcher:
                 if wanted:
                     # A second copy is checked on arrival, but a result may have only this one.
                     check = job.key.kind is Kind.RESULT
-                    intake.fill(index, job.chunks(self._outlet.arena), check)
+                    intake.fill(index, job.chunks(), check)
             intake.commit()
         waiting = []
         for job, verdict in zip(jobs, intake.verdicts, strict=True):

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from lockstep.board import Window
 from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Manifest
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Key
@@ -16,6 +17,7 @@ class Job:
     key: Key
     blobs: dict[str, Blob] | None  # None for a copy on this disk.
     respond: Respond
+    arena: Window | None = None  # None if the blobs have no bytes.
     manifest: Manifest | None = None
     nbytes: int = 4 * CHUNK_BYTES  # A guess, for a copy on disk.
     offered: bool = False
@@ -29,9 +31,9 @@ class Job:
     def weigh(self) -> tuple[int, int]:
         return self.key.step, self.nbytes
 
-    def chunks(self, arena: memoryview) -> Iterator[Chunk]:
+    def chunks(self) -> Iterator[Chunk]:
         assert self.blobs is not None
         for blob in self.blobs.values():
-            data = arena[blob.offset : blob.offset + blob.nbytes]
+            data = memoryview(self.arena.span(blob.offset, blob.nbytes) if self.arena else b"")
             for start in range(0, len(data), _SLICE_BYTES):
                 yield data[start : start + _SLICE_BYTES]

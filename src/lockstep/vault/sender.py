@@ -40,7 +40,6 @@ class Outlet:
     """What all senders share."""
 
     credential: Credential
-    arena: memoryview
     revoked: set[str]
     sending: Meter
 
@@ -174,7 +173,7 @@ class Sender:
 
     def _stream(self, link: Link, job: Job) -> None:
         if job.blobs is not None:
-            for chunk in job.chunks(self._outlet.arena):
+            for chunk in job.chunks():
                 link.write(chunk)
             return
         offered, job.manifest = job.manifest, None  # After a failure, `_find` looks again.

@@ -11,17 +11,19 @@ from pathlib import Path
 from msgspec import structs
 
 from lockstep import linux
+from lockstep.board import Window
 from lockstep.net.credentials import Credential
 from lockstep.net.frames import Channel, Codec
 from lockstep.net.tls import Address
 from lockstep.protocol import vault as messages
-from lockstep.protocol.arena import aligned
+from lockstep.protocol.arena import Source, aligned
 from lockstep.protocol.bulk import Damaged, Manifest, describe
 from lockstep.protocol.control import Disk
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Copy, Term
 from lockstep.protocol.vault import Cause, Done, Failed, Reply
 from lockstep.vault import rules
+from lockstep.vault.arenas import Arenas
 from lockstep.vault.disk import DataFolder
 from lockstep.vault.dispatch import Dispatcher
 from lockstep.vault.fetcher import Fetcher
@@ -40,13 +42,13 @@ _IDLE_TICK_S = 5.0
 _LOAD_LANES = 4
 
 Chore = tuple[Callable[[], Reply], Respond]
+Loading = tuple[messages.Load, Respond, Window | None]
 
 
 class Service:
     def __init__(
         self,
         agent: socket.socket,
-        arena: memoryview,
         folder: Path,
         credential: Credential,
         address: Address,
@@ -55,20 +57,20 @@ class Service:
         self._channel: Channel[messages.Ask] = Channel(agent, Codec(messages.Ask))
         self._outbox = Outbox(agent)
         self._tell = self._outbox.tell
-        self._arena = arena
+        self._arenas = Arenas()
         self._huddle = Huddle()
         self._stirred = threading.Event()
         self._revoked: set[str] = set()
         self._fetcher = Fetcher(credential, node, self._revoked)
         self._disk = disk = DataFolder(folder, node, self._fetcher.heal)
         self._revoked.update(disk.revoked.load() or ())
-        self._outlet = Outlet(credential, arena, self._revoked, Meter())
+        self._outlet = Outlet(credential, self._revoked, Meter())
         self._server = Server(address, credential, disk, self._revoked, self._announce, self._stir)
         self._scrubber = Scrubber(disk.runs)
         self._dispatcher = Dispatcher(self._outlet, node)
         self._registering: Lanes[Chore] = Lanes(_do_chores)
         self._logging: Lanes[Chore] = Lanes(_do_chores)
-        self._loading: Lanes[tuple[messages.Load, Respond]] = Lanes(
+        self._loading: Lanes[Loading] = Lanes(
             self._load_all, _LOAD_LANES, lambda item: (item[0].copy.key.step, item[0].copy.nbytes)
         )
 
@@ -98,22 +100,26 @@ class Service:
             except (ConnectionResetError, BrokenPipeError):
                 return
             self._stir()
-            self._route(ask.request, functools.partial(self._answer, ask.ticket))
+            self._route(ask.request, ask.arena, functools.partial(self._answer, ask.ticket))
 
-    def _route(self, request: messages.Request, respond: Respond) -> None:
-        run = self._disk.run
+    def _route(self, request: messages.Request, source: Source | None, respond: Respond) -> None:
+        run, window = self._disk.run, self._arenas.window
         match request:
             case messages.Write(key, blobs):
-                self._dispatcher.write(run(key.run), job := Job(key, blobs, respond))
+                job = Job(key, blobs, respond, window(key.run, source))
+                self._dispatcher.write(run(key.run), job)
                 self._huddle.count(job.nbytes)
             case messages.Send(key, generation, target, blobs):
-                self._dispatcher.send(run(key.run), generation, target, Job(key, blobs, respond))
+                job = Job(key, blobs, respond, window(key.run, source))
+                self._dispatcher.send(run(key.run), generation, target, job)
             case messages.KeepRecord(record):
+                if not record.phase.active:
+                    self._arenas.forget(record.id)
                 run(record.id).keep(record, respond)
                 self._dispatcher.obey(run(record.id))
             case messages.Load():
                 self._huddle.count(request.copy.nbytes)
-                self._loading.put((request, respond))
+                self._loading.put((request, respond, window(request.copy.key.run, source)))
             case messages.Survey(name, generation):
                 spawn(_survey, run(name), generation, respond)
             case messages.Unpack(name, bundle):
@@ -143,22 +149,22 @@ class Service:
         self._disk.space.insist("", save)
         return Done()
 
-    def _load_all(self, batch: list[tuple[messages.Load, Respond]]) -> None:
-        for load, respond in batch:
+    def _load_all(self, batch: list[Loading]) -> None:
+        for load, respond, arena in batch:
             run = self._disk.run(load.copy.key.run)
             try:
-                respond(messages.Read(self._load(run, load.copy, load.offset)))
+                respond(messages.Read(self._load(run, load.copy, arena, load.offset)))
             except (Damaged, OSError) as error:
                 gone = rules.may_delete(run.kept, load.copy.key)
                 respond(FENCED if gone else Failed(Cause.DAMAGED, str(error)))
 
-    def _load(self, run: Run, copy: Copy, offset: int) -> dict[str, Blob]:
+    def _load(self, run: Run, copy: Copy, arena: Window | None, offset: int) -> dict[str, Blob]:
         with run.stores[copy.key.kind].read(copy.key) as (manifest, chunks):
             if manifest.copy == copy:
-                linux.prefault(self._arena, offset, copy.nbytes)
+                room = memoryview(arena.fresh(offset, copy.nbytes) if arena else b"")
                 blobs = _place(manifest, offset)
-                sinks = (self._arena[b.offset : b.offset + b.nbytes] for b in blobs.values())
-                sink = self._arena[:0]
+                sinks = (room[b.offset - offset :][: b.nbytes] for b in blobs.values())
+                sink = room[:0]
                 for data in chunks:
                     chunk = memoryview(data)
                     while chunk:

@@ -15,29 +15,27 @@ _READ_BYTES = 1 << 16
 
 class Line:
     def __init__(self, link: socket.socket) -> None:
-        self.round_trips = 0
         self._link = link
         self._readable = select.poll()
         self._readable.register(link, select.POLLIN)
         self._codec: Codec[work.ToWorker] = Codec(work.ToWorker)
         self._inbox = bytearray()
-        self._requests: deque[work.Work] = deque()
-        self._allocated: work.Allocated | None = None
+        self._requests: deque[work.ToWorker] = deque()
         self._held: list[bytes] = []
         self._held_at = 0.0
 
-    def next_request(self) -> work.Work:
+    def next_request(self) -> work.ToWorker:
         while not self._requests:
             # A blocking `recv` would also wake whenever the agent reads, with no row to run on.
             self._readable.poll()
             self._read()
         return self._requests.popleft()
 
-    def reply(self, reply: work.FromWorker, order: work.Allocate | None) -> None:
+    def reply(self, reply: work.Reply) -> None:
         now = time.perf_counter()
         if not self._held:
             self._held_at = now
-        self._held.append(frame(reply) + frame(order) if order else frame(reply))
+        self._held.append(frame(reply))
         if len(self._requests) < 2:
             self._read(socket.MSG_DONTWAIT)
         # The agent gets one task's time to refill the queue.
@@ -48,15 +46,8 @@ class Line:
         self._held.append(frame(message))
         self._flush()
 
-    def allocated(self) -> work.Allocated:
-        """The answer to the one open `Allocate`."""
-        if self._held and self._allocated is None:
-            self._flush()
-        while (reply := self._allocated) is None:
-            self.round_trips += 1
-            self._read()
-        self._allocated = None
-        return reply
+    def close(self) -> None:
+        self._link.close()
 
     def _flush(self) -> None:
         self._link.sendall(b"".join(self._held))
@@ -74,9 +65,5 @@ class Line:
         while len(inbox) >= HEADER.size:
             if (end := HEADER.size + self._codec.length(inbox)) > len(inbox):
                 break
-            message = self._codec.decode(inbox[HEADER.size : end])
+            self._requests.append(self._codec.decode(inbox[HEADER.size : end]))
             del inbox[:end]
-            if isinstance(message, work.Allocated):
-                self._allocated = message
-            else:
-                self._requests.append(message)

@@ -1,7 +1,6 @@
 """A run's fork server: imports and compiles the program once, so that workers start at once."""
 
 import gc
-import mmap
 import os
 import select
 import signal
@@ -15,13 +14,12 @@ from lockstep.errors import LockstepError
 from lockstep.model import bundle
 from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
-from lockstep.protocol.arena import ARENA_BYTES
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
 from lockstep.worker import prints
 from lockstep.worker.worker import Worker
 
 
-def serve(agent: socket.socket, arena_fd: int, folder: Path, mode: str) -> None:
+def serve(agent: socket.socket, folder: Path, mode: str) -> None:
     """`mode` is "timers" where the agent serves the tasks' sleep, and else "real"."""
     # When memory runs out, the kernel should take user code and spare the agent.
     Path("/proc/self/oom_score_adj").write_text("1000")
@@ -34,20 +32,20 @@ def serve(agent: socket.socket, arena_fd: int, folder: Path, mode: str) -> None:
     except LockstepError as error:
         agent.sendall(frame(Raised(str(error))))
         return
-    memory = memoryview(mmap.mmap(arena_fd, ARENA_BYTES))
     prints.flush()  # Or each worker would print the rest again.
     gc.freeze()  # Keeps the collector off the pages that workers share.
     agent.sendall(frame(Loaded()))
-    _Server(agent, program, memory, mode == "timers").run()
+    try:
+        _Server(agent, program, mode == "timers").run()
+    except Exception as error:
+        agent.sendall(frame(Raised(f"{type(error).__name__}: {error}")))
+        raise
 
 
 class _Server:
-    def __init__(
-        self, agent: socket.socket, program: Program, memory: memoryview, timers: bool
-    ) -> None:
+    def __init__(self, agent: socket.socket, program: Program, timers: bool) -> None:
         self._agent = agent
         self._program = program
-        self._memory = memory
         self._timers = timers
         self._workers: dict[int, int] = {}
         self._signals, self._signal_sink = socket.socketpair()
@@ -57,12 +55,15 @@ class _Server:
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.set_wakeup_fd(self._signal_sink.fileno(), warn_on_full_buffer=False)
         codec: Codec[Fork] = Codec(Fork)
+        poll = select.poll()  # `select` fails with a descriptor above 1,023, as the agent's may be.
+        poll.register(self._agent, select.POLLIN)
+        poll.register(self._signals, select.POLLIN)
         while True:
-            readable, _, _ = select.select([self._agent, self._signals], [], [])
-            if self._signals in readable:
+            readable = [fd for fd, _ in poll.poll()]
+            if self._signals.fileno() in readable:
                 self._signals.recv(4096)
                 self._reap()
-            if self._agent in readable:
+            if self._agent.fileno() in readable:
                 # The kernel never joins messages that carry descriptors, so this is one.
                 data, fds, _, _ = socket.recv_fds(self._agent, 4096, 1)
                 if not data:
@@ -85,7 +86,7 @@ class _Server:
             link.set_inheritable(False)
             if numbers := sys.modules.get("numpy.random"):
                 numbers.seed()  # Or every worker would draw the same ones. Python's reseeds itself.
-            Worker(link, self._program, self._memory, request.cpu, self._timers).run()
+            Worker(link, self._program, request.cpu, self._timers).run()
         except ConnectionError:
             pass  # The agent has let this worker go.
         except BaseException:

@@ -1,122 +1,135 @@
-"""Lays Python values out in the arena, and reads them back without copying their arrays."""
+"""Lays Python values out in an arena, and reads them back without copying their arrays.
 
-import ast
-import functools
+Blocks are write-once, whatever a task does (journal/write-once.md). Inputs lie in a mapping that
+the processor refuses to write to. An array that outlives its task gets pages of its own.
+"""
+
+import gc
 import math
-import pickle
-from collections.abc import Callable, Sequence
+import os
+import threading
+import weakref
+from collections.abc import Iterable, Sequence
 from typing import Any
 
-import cloudpickle
 import numpy as np
 import xxhash
-from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import DTypeLike, NDArray
 
-from lockstep import linux
+from lockstep.board import Seat, Window
 from lockstep.errors import ProgramError
-from lockstep.protocol.arena import aligned
-from lockstep.protocol.graph import FORM_BYTES, FORM_NONE, FORM_NOT_AN_ARRAY, Blob
+from lockstep.protocol.arena import Source, aligned
+from lockstep.protocol.graph import Blob
+from lockstep.worker import forms, padding
 
-_ARRAY, _PICKLE = b"a", b"p"
+_heaps: "weakref.WeakSet[Heap]" = weakref.WeakSet()
 
 
 class Heap:
-    """A worker's view of the arena. `allocate` gives the offset of that many fresh bytes."""
+    """A process's view of one arena. It serves one task at a time, from `begin` to `end`."""
 
-    def __init__(self, memory: memoryview, allocate: Callable[[int], int]) -> None:
-        self._memory = memory
-        self._frozen = memory.toreadonly()
-        self._allocate = allocate
+    def __init__(self, source: Source) -> None:
+        self._inputs = Window(source.arena, writable=False)
+        self._outputs = Window(source.arena, writable=True)
+        self._seat: Seat | None = None
         self._made: dict[int, tuple[NDArray[Any], int]] = {}
+        self._turn = threading.Lock()  # A task's threads may call `empty`, even after its end.
+        _heaps.add(self)
+
+    def begin(self, seat: Seat) -> None:
+        self._seat = seat
+
+    def end(self) -> None:
+        """Must come before anyone else gets the task's outputs, or the memory of its inputs."""
+        with self._turn:
+            self._seat = None
+            self._made.clear()
+        if self._inputs.lent or self._outputs.lent:
+            gc.collect(1)  # Mostly it is only garbage that still refers to them.
+        self._outputs.take_back()
+        if self._inputs.take_back():
+            raise ProgramError(
+                "it wrote to an array that it was given, as np.add.at or compiled code can. "
+                "Those arrays are read-only: change a copy."
+            )
 
     def empty(self, shape: int | Sequence[int], dtype: DTypeLike) -> NDArray[Any]:
         kind = np.dtype(dtype)
         sizes = [*map(int, shape if isinstance(shape, tuple) else np.atleast_1d(shape))]
         if kind.hasobject or min(sizes, default=0) < 0:
             raise ProgramError(f"shared memory cannot hold an array of {kind} with shape {shape}")
-        offset = self._room(math.prod(sizes) * kind.itemsize)
-        array: NDArray[Any] = np.ndarray(sizes, kind, self._memory, offset)
-        self._made[id(array)] = (array, offset)
+        nbytes = math.prod(sizes) * kind.itemsize
+        with self._turn:
+            if self._seat is None:
+                return np.empty(sizes, kind)
+            [offset] = self._seat.allocate([nbytes])
+            array: NDArray[Any] = np.ndarray(sizes, kind, self._outputs.fresh(offset, nbytes))
+            self._made[id(array)] = (array, offset)
         return array
 
-    def end_task(self) -> None:
-        """An array that a task has kept for later may soon lie in another task's block."""
-        for array, _ in self._made.values():
-            array.flags.writeable = False
-        self._made.clear()
-
     def read(self, blob: Blob) -> Any:
-        form = blob.form
-        if blob.rows >= 0:
-            dtype, tail = _parse_array_form(form)
-            return np.ndarray((blob.rows, *tail), dtype, self._frozen, blob.offset)
-        if form == FORM_NONE:
-            return None
-        if form == FORM_BYTES:
-            return bytes(self._frozen[blob.offset : blob.offset + blob.nbytes])
-        if form == FORM_NOT_AN_ARRAY:
-            raise ProgramError("split() was called on a block that is not a NumPy array")
-        at, parts = blob.offset, []
-        for size in map(int, form[1:].split()):
-            parts.append(self._frozen[at : at + size])
-            at += aligned(size)
-        return pickle.loads(parts[0], buffers=parts[1:])
+        return forms.read(blob.form, blob.rows, self._inputs.span(blob.offset, blob.nbytes))
 
-    def write(self, value: Any, hashed: bool) -> Blob:
-        if type(value) is np.ndarray and value.ndim and not value.dtype.hasobject:
-            blob = self._write_array(value)
-        elif value is None:
-            blob = Blob(FORM_NONE, -1, 0, 0)
-        elif type(value) is bytes:
-            blob = Blob(FORM_BYTES, -1, *self._write_parts([memoryview(value)]))
-        else:
-            buffers: list[pickle.PickleBuffer] = []
-            stream = cloudpickle.dumps(value, protocol=5, buffer_callback=buffers.append)
-            parts = [memoryview(stream), *(buffer.raw() for buffer in buffers)]
-            form = _PICKLE + b" ".join(b"%d" % part.nbytes for part in parts)
-            blob = Blob(form, -1, *self._write_parts(parts))
-        if hashed:
-            data = self._frozen[blob.offset : blob.offset + blob.nbytes]
-            blob.digest = xxhash.xxh3_128_digest(data)
-        return blob
+    def write(self, values: Iterable[Any]) -> list[Blob]:
+        blobs, copies = [], list[tuple[Blob, Any]]()
+        for value in values:
+            if (form := forms.array_form(value)) is None:
+                form, parts = forms.parts_of(value)
+                sizes = [part.nbytes for part in parts]
+                blob = Blob(form, -1, 0, sum(map(aligned, sizes[:-1])) + sum(sizes[-1:]))
+                copies.append((blob, parts))
+            elif (offset := self._in_place(value)) is not None:
+                blob = Blob(form, len(value), offset, value.nbytes)
+            else:
+                blob = Blob(form, len(value), 0, value.nbytes)
+                copies.append((blob, value))
+            blobs.append(blob)
+        assert self._seat is not None
+        offsets = self._seat.allocate([blob.nbytes for blob, _ in copies]) if copies else []
+        for (blob, content), blob.offset in zip(copies, offsets, strict=True):
+            if blob.nbytes:
+                room = self._outputs.fresh(blob.offset, blob.nbytes)
+                (_copy_array if blob.rows >= 0 else _copy_parts)(content, room)
+        return blobs
 
-    def _room(self, nbytes: int) -> int:
-        offset = self._allocate(nbytes)
-        linux.prefault(self._memory, offset, nbytes)
-        return offset
+    def add_checksum(self, blob: Blob) -> None:
+        blob.digest = xxhash.xxh3_128_digest(self._inputs.span(blob.offset, blob.nbytes))
 
-    def _write_array(self, array: NDArray[Any]) -> Blob:
+    def _in_place(self, array: NDArray[Any]) -> int | None:
+        """The offset of an array from `empty`, or of its leading rows."""
         made = self._made.get(id(array)) or self._made.get(id(array.base))
-        if made is not None and array.flags.c_contiguous and _begin_alike(array, made[0]):
-            offset = made[1]  # From `empty`, or its leading rows: already in place.
-        else:
-            offset = self._room(array.nbytes)
-            np.ndarray(array.shape, array.dtype, self._memory, offset)[...] = array
-        return Blob(_array_form(array.dtype, array.shape[1:]), len(array), offset, array.nbytes)
-
-    def _write_parts(self, parts: list[memoryview]) -> tuple[int, int]:
-        nbytes = sum(aligned(part.nbytes) for part in parts[:-1]) + parts[-1].nbytes
-        at = offset = self._room(nbytes)
-        for part in parts:
-            self._memory[at : at + part.nbytes] = part
-            end = min(at + aligned(part.nbytes), offset + nbytes)
-            # Padding is part of the checksum, so it must not hold what was here before.
-            self._memory[at + part.nbytes : end] = bytes(end - at - part.nbytes)
-            at = end
-        return offset, nbytes
+        if made is None or not (array.nbytes and array.flags.c_contiguous):
+            return None
+        if array is not made[0] and array.ctypes.data != made[0].ctypes.data:
+            return None
+        if padding.unused_bytes(array.dtype) is not None:
+            if array.dtype != made[0].dtype or not array.flags.writeable:
+                return None  # What this view skips may be another output's fields.
+            padding.clear(array)
+        return made[1]
 
 
-def _begin_alike(one: NDArray[Any], other: NDArray[Any]) -> bool:
-    return one is other or one.ctypes.data == other.ctypes.data
+def _copy_array(array: NDArray[Any], room: Any) -> None:
+    copy: NDArray[Any] = np.ndarray(array.shape, array.dtype, room)
+    copy[...] = array
+    padding.clear(copy)
 
 
-@functools.lru_cache(maxsize=4096)
-def _array_form(dtype: np.dtype[Any], tail: tuple[int, ...]) -> bytes:
-    return _ARRAY + repr((dtype_to_descr(dtype), tail)).encode()
+def _copy_parts(parts: list[memoryview], room: Any) -> None:
+    at, view = 0, memoryview(room)
+    for part in parts:
+        view[at : at + part.nbytes] = part
+        end = min(at + aligned(part.nbytes), len(view))
+        # The gap is part of the checksum, so it must not hold what was here before.
+        view[at + part.nbytes : end] = bytes(end - at - part.nbytes)
+        at = end
 
 
-@functools.lru_cache(maxsize=4096)
-def _parse_array_form(form: bytes) -> tuple[np.dtype[Any], tuple[int, ...]]:
-    description, tail = ast.literal_eval(form[1:].decode())
-    return descr_to_dtype(description), tail
+def _leave_to_parent() -> None:
+    """A process that a task forks may outlive that task, so it writes to no block."""
+    for heap in _heaps:
+        heap._seat, heap._turn = None, threading.Lock()
+        heap._outputs.forbid_writing()
+
+
+os.register_at_fork(after_in_child=_leave_to_parent)

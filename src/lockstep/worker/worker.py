@@ -1,5 +1,6 @@
 """A worker: runs one program's tasks on one core, and sleeps whenever it holds no row."""
 
+import math
 import os
 import resource
 import socket
@@ -10,58 +11,56 @@ from typing import Any
 
 from numpy.typing import DTypeLike, NDArray
 
-from lockstep.board import Seat
+from lockstep.board import Attachment, Seat, pack
 from lockstep.model import context, tracebacks
 from lockstep.model.program import Program
 from lockstep.protocol import work
-from lockstep.protocol.result import Receipt
 from lockstep.worker import execute, prints, threads
 from lockstep.worker.line import Line
-from lockstep.worker.slabs import Slabs
 from lockstep.worker.values import Heap
 
 _ERROR_CHARS_MAX = 8000
 
 
 class Worker(context.Context):
+    _heap: Heap  # Set by the agent's first message.
+
     def __init__(
-        self,
-        link: socket.socket,
-        program: Program,
-        memory: memoryview,
-        cpu: int | None,
-        timers: bool,
+        self, link: socket.socket, program: Program, cpu: int | None, timers: bool
     ) -> None:
         self._agent = Line(link)
-        self._slabs = Slabs(self._agent)
         self._program = program
-        self._heap = Heap(memory, self._slabs.allocate)
         self._cpu = cpu
         self._timers = timers
         self._slept_s = self._marked_at = 0.0
-        self._seat: Seat | None = None
+        self._attach: work.Attach | None = None  # Until it is carried out.
+        self._board: Attachment | None = None
+        self._seat: Seat | None = None  # While it takes tasks from the board.
+        self._in_task = False
         self._turn = threading.Lock()  # A task's own threads share the line to the agent.
 
     def run(self) -> None:
         context.current = self
+        os.register_at_fork(after_in_child=self._leave_to_parent)
         if self._cpu is not None:
             os.sched_setaffinity(0, {self._cpu})
         # A batch process never preempts the agent that has just woken it.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         while True:
             request = self._agent.next_request()
+            if isinstance(request, work.Attach):
+                self._attach = request
+                continue
             reply: work.Reply
             try:
                 reply = self._handle(request)
             except BaseException as error:  # sys.exit() in a task is its failure, too.
                 reply = work.Raised(_describe(error))
-            self._heap.end_task()
             prints.flush()
-            self._agent.reply(reply, self._slabs.order_next())
+            self._agent.reply(reply)
 
     def empty(self, shape: int | Sequence[int], dtype: DTypeLike) -> NDArray[Any]:
-        with self._turn:
-            return self._heap.empty(shape, dtype)
+        return self._heap.empty(shape, dtype)
 
     def sleep(self, seconds: float) -> None:
         self._slept_s += seconds
@@ -69,28 +68,36 @@ class Worker(context.Context):
             time.sleep(seconds)
 
     def progress(self, fraction: float) -> None:
-        if not self._timers:
-            with self._turn:
+        with self._turn:  # A thread that a task has left behind may call this at any time.
+            if self._in_task and not self._timers and 0 < fraction < math.inf:
                 since, self._marked_at = self._marked_at, time.monotonic()
                 at = self._seat.where()[:2] if self._seat else None
                 wall_s = (self._marked_at - since) * self.cores
-                self._agent.tell(work.Marked(float(fraction), wall_s, at))
+                self._agent.tell(work.Marked(min(float(fraction), 1.0), wall_s, at))
+
+    def _leave_to_parent(self) -> None:
+        context.current, self._in_task, self._turn = context.OUTSIDE, False, threading.Lock()
+        self._agent.close()
 
     def _handle(self, request: work.Work) -> work.Reply:
         self._seat = None
+        if (attach := self._attach) is not None:
+            self._board = None  # The next may lie at the same address.
+            self._board = Attachment(attach.source.board, attach.address)
+            self._heap, self._attach = Heap(attach.source), None
         if isinstance(request, work.Serve):
             return self._serve(request)
         if isinstance(request, work.Unfold):
             where = (request.side, request.step, request.partition)
-            return work.Unfolded(
-                execute.unfold_piece(self._heap, self._program, *where, request.piece)
-            )
+            graph = execute.unfold_piece(self._heap, self._program, *where, request.piece)
+            return work.Unfolded(pack(graph))
+        seat = Seat(request.seat)
         if request.cpus is None:
-            return self._call(request)
+            return self._call(request, seat)
         self.cores = len(request.cpus)
         try:
             with threads.widened(request.cpus, self._cpu):
-                return self._call(request)
+                return self._call(request, seat)
         finally:
             self.cores = 1
 
@@ -98,33 +105,31 @@ class Worker(context.Context):
         seat = self._seat = Seat(request.seat)
         spans = []
         while (call := seat.next()) is not None:
-            called = self._call(call)
-            self._heap.end_task()
+            called = self._call(call, seat)
             if request.traced:
                 spans.append(work.Span(*seat.where(), time.monotonic(), called.usage.wall_s))
             if seat.finish(called.outputs, called.usage):
                 self._agent.tell(work.Nudge())
-            if order := self._slabs.order_next():
-                self._agent.tell(order)
         return work.Served(spans)
 
-    def _call(self, request: work.Call) -> work.Called:
-        self._slept_s, round_trips = 0.0, self._agent.round_trips
+    def _call(self, request: work.Call, seat: Seat) -> work.Called:
+        self._slept_s = 0.0
         waits = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
         began = self._marked_at = time.monotonic()
         cpu_began = time.process_time()
-        function = execute.prepare(self._heap, request.call, request.inputs, request.turn)
-        cpu_entered = time.process_time()
-        values = function()
-        useful_s = time.process_time() - cpu_entered + self._slept_s
-        outputs = execute.store(self._heap, values, request.hashed)
+        self._in_task = True
+        try:
+            outputs, cpu_s, receipt = execute.run_task(self._heap, seat, request)
+        finally:
+            with self._turn:
+                self._in_task = False
+        useful_s = cpu_s + self._slept_s
         cost_s = time.process_time() - cpu_began + self._slept_s
         owed_s = self._slept_s * self._timers
         wall_s = cost_s if self._timers else (time.monotonic() - began) * self.cores
         waits = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - waits
-        if waits > self._agent.round_trips - round_trips and not self._slept_s:
+        if waits > seat.waits() and not self._slept_s:
             cost_s = wall_s  # It waited for something of its own, so the core is not to blame.
-        receipt = values[-1] if isinstance(values[-1], Receipt) else None
         return work.Called(outputs, work.Usage(wall_s, cost_s, useful_s, owed_s), receipt)
 
 

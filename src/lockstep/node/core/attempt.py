@@ -6,12 +6,12 @@ A recovery throws the whole attempt away, so nothing here has to undo anything.
 """
 
 import itertools
+from collections import deque
 from collections.abc import Callable
 
-from lockstep.board import Board
 from lockstep.node.core.copies import Blobs, Copies
-from lockstep.node.core.effects import Effect, ToPeer
-from lockstep.node.core.flow import Part, Route
+from lockstep.node.core.effects import Effect, SettleAgain, ToPeer
+from lockstep.node.core.flow import Part
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.homecoming import Homecoming
 from lockstep.node.core.lane import GuestTask, Item, Lane, OwnTask, Unfolding
@@ -27,8 +27,8 @@ from lockstep.protocol.work import Called, Unfolded
 
 _KIND_OF = {Side.SIMULATION: Kind.PIECE, Side.ANALYSIS: Kind.CARRY}
 _STORY_LINES = 3
-_PARCEL_S = 0.001
-"""For how long busy workers let blocks for other nodes gather."""
+_POSTED_WORDS_MAX = 50_000
+"""In one turn of the agent: some 3,000 tasks, or a millisecond."""
 
 
 class Attempt:
@@ -44,10 +44,10 @@ class Attempt:
     ) -> None:
         self.record = record
         cores = len(hardware.cpus)
-        self.board = Board(cores, hardware.boards, _PARCEL_S)
+        self.board = hardware.make_board(cores)
         self.lanes = [Lane(record, side, self.board) for side in Side]
         # Timers hold the rows of sleeping tasks on virtual cores, and only the agent has those.
-        shifts = self.board.reachable and not (hardware.virtual and record.spec.sleeping)
+        shifts = not (hardware.virtual and record.spec.sleeping)
         first = START if record.saved < 0 else record.saved + 1
         self.simulation = Pipeline(here, self.lanes[Side.SIMULATION], first, shifts)
         self.analysis = Pipeline(here, self.lanes[Side.ANALYSIS], record.published + 1, shifts)
@@ -67,7 +67,8 @@ class Attempt:
         self._carries: dict[tuple[int, int], Blobs] = {}
         self._receipts: dict[int, Receipt] = {}
         self._results: set[int] = set()  # On both keepers.
-        self._blocks: dict[tuple[str, Side, int], peer.Blocks] = {}
+        self._blocks: dict[str, peer.Blocks] = {}
+        self._unposted: deque[Part] = deque()
         self._first_step = first
         self._restore()
         self.update(record)
@@ -91,18 +92,15 @@ class Attempt:
 
     def ready_for(self, node: str, message: peer.PeerMessage) -> bool:
         """A peer may have heard of a credit or a newcomer first. Its messages wait for ours."""
-        if isinstance(message, peer.Blocks):
-            return message.step < self.pipelines[message.side].next_step
         if isinstance(message, peer.Want):
             return node in self.record.plan.member
         return not isinstance(message, peer.Volunteer) or node in self.record.plan.crew
 
     def on_peer(self, node: str, message: peer.PeerMessage, speed: float, now: float) -> None:
+        self.board.adopt(message.blobs)
         match message:
             case peer.Blocks():
-                if stage := self.pipelines[message.side].stages.get(message.step):
-                    stage.in_flight -= len(message.blobs)
-                    stage.flow.mailbox.deliver(message.addresses, message.blobs)
+                self.board.deliver(message.labels, message.blobs)
             case peer.Want():
                 self.copies.want(node, message.key)
             case peer.Offer():
@@ -125,7 +123,7 @@ class Attempt:
             assert isinstance(item, Unfolding)
             pipeline = self.pipelines[item.lane.side]
             stage = pipeline.stages[item.step]
-            pipeline.add(stage, item.partition, reply.graph, item.piece)
+            self._unposted.append(pipeline.add(stage, item.partition, reply.graph, item.piece))
             at = (item.step, item.partition)
             if pipeline is self.analysis and at in self._carries:
                 stage.flow.parts[item.partition].carry(self._carries.pop(at))
@@ -139,13 +137,14 @@ class Attempt:
 
     def collect(self, now: float) -> None:
         """Acts on what has happened on the board, whether through the agent or a worker."""
+        self._post_some()
         while news := self.board.collect():
             ready, leaving, ended = news
             for job in ready:
                 lane = self.lanes[job.part.flow.side]
                 lane.push(OwnTask(lane, job))
-            for route, address, blob in leaving:
-                self._post(route, address, blob)
+            for node, label, blob in leaving:
+                self._gather(node, label, blob)
             for part in ended:
                 self._computed(part, now)
         for lane in self.lanes:
@@ -154,9 +153,9 @@ class Attempt:
             self.homecoming.serve(now)
 
     def flush(self) -> None:
-        """Sends what has gathered, as one message for each peer and step."""
-        for (node, _, _), blocks in self._blocks.items():
-            self._send_reliably(node, blocks, blocks.step)
+        """Sends what has gathered, as one message for each peer."""
+        for node, blocks in self._blocks.items():
+            self._send_reliably(node, blocks, max(label[1] for label in blocks.labels))
         self._blocks.clear()
 
     def note_waste(self, free: int, now: float) -> None:
@@ -186,7 +185,8 @@ class Attempt:
 
     def stuck(self, lanes: list[Lane]) -> str | None:
         """When nothing here is queued, away or with the vault: what waits for what."""
-        if self.copies.busy or self.shipping.away or any(one.waiting for one in lanes if one.open):
+        busy = self.copies.busy or self.shipping.away or self._unposted
+        if busy or any(one.waiting for one in lanes if one.open):
             return None
         ordered = sorted(self.stages(), key=lambda stage: (stage.flow.step, stage.flow.side))
         waits = (line for stage in ordered for line in stage.flow.waits())
@@ -245,16 +245,21 @@ class Attempt:
     def _owns(self, step: int, partition: int) -> bool:
         return self.record.plan.layout(step).owner(partition) == self._here
 
-    def _post(self, route: Route, address: int, blob: Blob) -> None:
-        side, step, nodes = route
-        for node in nodes:
-            batch = self._blocks.get((node, side, step))
-            if batch is None:
-                batch = peer.Blocks(self.record.id, self.record.generation, [], side, step, [])
-                self._blocks[node, side, step] = batch
-            batch.addresses.append(address)
-            batch.blobs.append(blob)
-        self.pipelines[side].stages[step].in_flight += len(nodes)
+    def _post_some(self) -> None:
+        words = _POSTED_WORDS_MAX
+        while self._unposted and words > 0:
+            posted, done = self._unposted[0].post(words)
+            words -= posted
+            if done:
+                self._unposted.popleft()
+        if self._unposted:
+            self._out.append(SettleAgain())
+
+    def _gather(self, node: str, label: tuple[int, int, int, int], blob: Blob) -> None:
+        if (batch := self._blocks.get(node)) is None:
+            batch = self._blocks[node] = peer.Blocks(self.record.id, self.record.generation, [], [])
+        batch.labels.append(label)
+        batch.blobs.append(blob)
 
     def _computed(self, part: Part, now: float) -> None:
         step, partition, pipeline = part.flow.step, part.partition, self.pipelines[part.flow.side]
@@ -289,6 +294,7 @@ class Attempt:
             self.has_news |= not stage.storing
 
     def _loaded(self, key: Key, blobs: Blobs, now: float) -> None:
+        self.board.adopt(blobs.values())
         if key.kind is Kind.CARRY:
             self._carry(key.step + 1, key.partition, blobs)
             return

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Mapping
 
-from lockstep.protocol.graph import Graph
+from lockstep.protocol.graph import Packed
 from lockstep.protocol.work import Usage
 
 UNKNOWN_TASK_S = 0.02
@@ -54,12 +54,12 @@ class Predictor:
 class Tally:
     """How far one partition is through one step, and what that has cost."""
 
-    def __init__(self, graph: Graph, counts: Mapping[str, int], costs: Mapping[str, float]) -> None:
-        """`counts` and predicted `costs` are by task name."""
-        self.predicted_s = sum(costs[name] * count for name, count in counts.items())
+    def __init__(self, graph: Packed, costs: Mapping[str, float]) -> None:
+        """The predicted `costs` are by task name."""
+        self.predicted_s = sum(costs[name] * count for name, count in graph.counts.items())
         self._weights = {name: cost / (self.predicted_s or 1) for name, cost in costs.items()}
-        self.tasks = len(graph.tasks)
-        self.rounds = len({task.rank for task in graph.tasks})
+        self.tasks = sum(graph.counts.values())
+        self.rounds = graph.rounds
         self.cost_s = 0.0
         self.useful_s = 0.0
         self.nbytes = 0

@@ -54,6 +54,11 @@ class StopProgram:
 
 
 @dataclass(slots=True)
+class SettleAgain:
+    """Long work is done in slices, so that other events get their turn in between."""
+
+
+@dataclass(slots=True)
 class Execute:
     """Gives a task to the program's worker on `rows[0]`."""
 
@@ -64,5 +69,13 @@ class Execute:
 
 
 Effect = (
-    ToController | ToPeer | ProbePeer | HangUp | AskVault | StartProgram | StopProgram | Execute
+    ToController
+    | ToPeer
+    | ProbePeer
+    | HangUp
+    | AskVault
+    | StartProgram
+    | StopProgram
+    | SettleAgain
+    | Execute
 )

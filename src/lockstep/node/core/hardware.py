@@ -1,8 +1,9 @@
 """What a node has to work with."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
-from lockstep.board import Space
+from lockstep.board import Board
 
 
 @dataclass(frozen=True)
@@ -12,5 +13,5 @@ class Hardware:
     version: str
     virtual: bool = False
     unix_offset_s: float = 0.0  # Turns the node's clock into Unix time, for traces.
-    boards: Space | None = None  # None where tasks run in this process.
+    make_board: Callable[[int], Board] = Board  # Given the number of rows.
     processor: str = ""  # Its type, for people.

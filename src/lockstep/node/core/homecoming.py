@@ -73,7 +73,7 @@ class Homecoming:
             lane = self._lanes[side]
             nodes[:] = [node for node in nodes if node in self._crew]  # Some may have left again.
             while nodes and isinstance(item := lane.claim_head(), OwnTask):
-                if item.wide or item.job.task.builtin or item.taken_back:
+                if item.wide or item.job.builtin or item.taken_back:
                     break
                 lane.pop()
                 self._shipping.ship(nodes.pop(0), [item], 1.0, 0.0, now)

@@ -17,7 +17,7 @@ Tenant = tuple[str, Side]
 """One program of one run."""
 
 Priority = tuple[int, int]
-"""Oldest step first, and then by `flow.order_of`."""
+"""Oldest step first, and then by `graph.order_of`."""
 
 _UNFOLD_S = 0.0005
 
@@ -57,19 +57,17 @@ class OwnTask(Item):
     __slots__ = ("job", "part", "taken_back")
 
     def __init__(self, lane: "Lane", job: Job) -> None:
-        task = job.task
         self.job = job
         self.part: Part = job.part
-        predicted_s = lane.predictor.cost_s(task.name, self.part.partition)
-        super().__init__(lane, task.name, predicted_s, (self.part.flow.step, job.order))
-        self.wide = task.wide
+        predicted_s = lane.predictor.cost_s(job.kind, self.part.partition)
+        super().__init__(lane, job.name, predicted_s, (self.part.flow.step, job.order))
+        self.wide = job.wide
         self.taken_back = False  # Only at home can it fail its run.
-        if predicted_s >= SHIPPABLE_FROM_S and not (task.wide or task.builtin):
-            self.ship_s = lane.predictor.ship_s(task.name, predicted_s, job.input_bytes)
+        if predicted_s >= SHIPPABLE_FROM_S and not (job.wide or job.builtin):
+            self.ship_s = lane.predictor.ship_s(job.kind, predicted_s, job.input_bytes)
 
     def message(self) -> Call:
-        task = self.job.task
-        return Call(task.call, self.job.blobs(), task.turn, task.hashed)
+        return self.job.call()
 
 
 class GuestTask(Item):
@@ -116,6 +114,7 @@ class Lane:
         self.family = [(record.id, each) for each in Side]
         self.borrows = record.spec.policy.lends  # Its tasks may use cores that it does not own.
         self.traced = record.spec.trace
+        self.partitions = record.spec.partitions
         self.open = True  # Its tasks may start.
         self.supervised = False  # The agent must see each ready task before a worker does.
         self.low = 0  # The agent must hear when fewer short tasks than this are waiting.

@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from msgspec import structs
 
+from lockstep.board import Board
 from lockstep.node.core.costs import Speedometer
 from lockstep.node.core.effects import AskVault, Effect, Execute, HangUp, ProbePeer, ToController
 from lockstep.node.core.follower import Follower
@@ -71,6 +72,9 @@ class Node:
         effects = self._out[:]
         self._out.clear()
         return effects
+
+    def boards(self) -> list[Board]:
+        return [run.attempt.board for run in self._live if run.attempt]
 
     def on_tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - (self._ticked_at or now), now
@@ -180,7 +184,7 @@ class Node:
         at = (item.step, item.part.partition) if isinstance(item, OwnTask) else mark.at
         if at and run.attempt and run.is_current(item):
             stage = run.attempt.pipelines[item.lane.side].stages.get(at[0])
-            if stage is not None:
+            if stage is not None and at[1] in stage.tallies:
                 stage.tallies[at[1]].mark(mark.fraction, mark.wall_s * self._speedometer.speed)
 
     def _on_leading(self, controller: str, message: control.Leading, now: float) -> None:
@@ -298,7 +302,7 @@ class Node:
         )
         stuck = None if any(running) else run.stuck()
         simulated = attempt.simulation.computed_through()
-        in_flight = sum(stage.in_flight for stage in attempt.stages())
+        in_flight = attempt.board.in_flight()
         return Meter(
             *head, simulated, gauges, counters, in_flight, stuck, record.revision, processor
         )

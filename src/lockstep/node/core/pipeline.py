@@ -6,7 +6,7 @@ from lockstep.node.core.costs import Tally
 from lockstep.node.core.flow import Flow, Part
 from lockstep.node.core.lane import Lane, OwnTask
 from lockstep.protocol.control import Gauge, Work
-from lockstep.protocol.graph import Blob, Graph, add_digests
+from lockstep.protocol.graph import Blob, Packed, add_digests
 from lockstep.protocol.record import Layout
 from lockstep.protocol.work import Usage
 
@@ -25,7 +25,6 @@ class Stage:
         self.computing = len(partitions)
         self.storing = len(partitions)
         self.computed_at = 0.0
-        self.in_flight = 0  # Blocks sent, less those received.
 
     def work(self, now: float) -> Work:
         tallies = [self.tallies[partition] for partition in self.partitions]
@@ -62,21 +61,21 @@ class Pipeline:
 
     def close_through(self, step: int) -> None:
         self.next_step = max(self.next_step, step + 1)
+        self.lane.board.close_through(self.lane.side, step)
         for each in [each for each in self.stages if each <= step]:
             stage = self.stages.pop(each)
-            stage.flow.mailbox.close()
             self._last_cost_s = {p: tally.cost_s for p, tally in stage.tallies.items()}
 
-    def add(self, stage: Stage, partition: int, graph: Graph, piece: dict[str, Blob]) -> None:
-        part = Part(stage.flow, partition, graph)
+    def add(self, stage: Stage, partition: int, graph: Packed, piece: dict[str, Blob]) -> Part:
+        part = Part(stage.flow, partition, graph, piece)
         costs = {name: self._predict(part, name) for name in part.counts}
-        stage.tallies[partition] = Tally(graph, part.counts, costs)
-        stage.flow.post(part, piece)
+        stage.tallies[partition] = Tally(graph, costs)
+        return part
 
     def finish(self, item: OwnTask, outputs: list[Blob], usage: Usage) -> None:
-        useful_s = 0.0 if item.job.task.builtin else usage.useful_s
+        useful_s = 0.0 if item.job.builtin else usage.useful_s
         nbytes = sum([blob.nbytes for blob in outputs])
-        self._learn(item.part, item.name, 1, nbytes, usage.cost_s, useful_s)
+        self._learn(item.part, item.job.kind, 1, nbytes, usage.cost_s, useful_s)
         item.job.finish(outputs)
 
     def harvest(self, part: Part) -> None:

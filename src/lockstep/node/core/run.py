@@ -46,7 +46,7 @@ class Run:
         self._ordered = False  # A record from the disk counts only once a leader confirms it.
         self._ring = Ring()
         self._bundle = b""
-        self._load_crashes = 0
+        self._load_crashes = 0  # Since the last result.
         self._recorded_s = 0.0  # `busy_s` when the last record came.
         self._rebuild: Rebuild | None = None
         self._duplication: Duplication | None = None
@@ -75,6 +75,7 @@ class Run:
         if fresh and (record.phase.active or self._is_asked()):
             self._out.append(AskVault(vault.Survey(record.id, record.generation)))
         if record.published != old.published or not record.phase.active:
+            self._load_crashes = 0
             for key in [key for key in self._held if record.is_obsolete(key)]:
                 del self._held[key]
         self._manage_program()
@@ -83,7 +84,9 @@ class Run:
     def collect(self, now: float) -> None:
         if self.attempt:
             self.attempt.collect(now)
-            if self.attempt.board.broken:
+            if fault := self.attempt.board.fault:
+                self.fail(START, f"the run cannot go on on {self._me.name}: {fault}")
+            elif self.attempt.board.broken:
                 cause = "lost a worker in the middle of its bookkeeping"
                 self._announce(Broken(self.record.id, self.record.generation, cause=cause))
 
@@ -168,18 +171,19 @@ class Run:
 
     def on_program_loaded(self) -> None:
         if self.program == "loading":  # Or else the shell has yet to stop it.
-            self.program, self._load_crashes = "loaded", 0
+            self.program = "loaded"
 
-    def on_program_failed(self, error: str) -> None:
+    def on_program_failed(self, error: str, what: str = "does not load") -> None:
         self.program = "absent"
-        self.fail(START, f"the program does not load on {self._me.name}: {error}")
+        self.fail(START, f"the program {what} on {self._me.name}: {error}")
 
     def on_program_died(self, cause: str) -> None:
+        what = "keeps dying" if self.program == "loaded" else "does not load"
         self.program = "absent"
         self._load_crashes += 1
         if self._load_crashes >= TRIES_MAX:
             self._load_crashes = 0
-            self.on_program_failed(f"its process {cause}, {TRIES_MAX} times")
+            self.on_program_failed(f"its process {cause}, {TRIES_MAX} times", what)
         else:
             self._manage_program()
 
@@ -191,7 +195,10 @@ class Run:
         return self.attempt.stuck(self.attempt.lanes if self.program == "loaded" else [])
 
     def is_current(self, item: Item) -> bool:
-        return self.attempt is not None and item.lane is self.attempt.lanes[item.lane.side]
+        lane = item.lane
+        return bool(
+            self.attempt and lane is self.attempt.lanes[lane.side] and not lane.board.broken
+        )
 
     def on_crashed(self, item: Item, cause: str | None) -> None:
         """`cause` is None for a task that was only waiting in the worker that died."""

@@ -15,7 +15,7 @@ from lockstep.node.core.lane import GuestTask, Item, Lane, OwnTask
 from lockstep.protocol.graph import Blob, Side
 from lockstep.protocol.peer import Offer, PeerMessage, Returned, Shipment, Shipped, Steal
 from lockstep.protocol.record import RunRecord
-from lockstep.protocol.work import Call, Usage
+from lockstep.protocol.work import Usage
 
 PEERS_MAX = 16
 _CHEAP = 0.15
@@ -188,11 +188,11 @@ class Shipping:
         blobs: dict[object, tuple[int, Blob]] = {}  # Each travels once, whoever reads it.
         tasks = []
         for item in items:
-            number, task = next(self._ids), item.job.task
+            number, call = next(self._ids), item.job.call()
             due = now + _OVERDUE_FACTOR * item.predicted_s / its_speed + _OVERDUE_SLACK_S
             self.away[number] = _Away(item, node, due)
-            inputs = [blobs.setdefault(_identity(b), (len(blobs), b))[0] for b in item.job.blobs()]
-            call = Call(task.call, [], task.turn, task.hashed)
+            inputs = [blobs.setdefault(_identity(b), (len(blobs), b))[0] for b in call.inputs]
+            call.inputs = []
             tasks.append(
                 Shipped(
                     number, item.lane.side, item.step, item.name, item.predicted_s, call, inputs
@@ -221,7 +221,7 @@ class Shipping:
         """The task that these outputs finish, unless it failed there or was taken back."""
         if returned.id not in self.away:
             return None
-        if returned.usage is None:
+        if returned.usage is None or len(returned.blobs) != self.away[returned.id].item.job.outputs:
             self._take_back(returned.id)
             return None
         away, usage = self.away.pop(returned.id), returned.usage

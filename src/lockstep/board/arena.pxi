@@ -1,0 +1,146 @@
+# Hands out the arena's bytes, a block at a time, under the lock. It is a segregated fit that takes
+# the extent freed last, whose pages are mapped and likely still in a cache.
+
+cdef int64_t ALIGNMENT = PROTOCOL_ALIGNMENT
+
+
+cdef inline int64_t aligned(int64_t nbytes) noexcept nogil:
+    return (nbytes + ALIGNMENT - 1) // ALIGNMENT * ALIGNMENT
+
+
+cdef inline int bin_of(int64_t nbytes) noexcept nogil:
+    cdef int power = 63 - leading_zeros(nbytes)
+    return 4 * power + (nbytes >> (power - 2) & 3)
+
+
+cdef Extent *take_extent(State *state, int64_t nbytes) except? NULL nogil:
+    """An extent with one user, or NULL if the file has no room. `nbytes` is above 0."""
+    cdef Arena *arena = &state.arena
+    if nbytes > arena.size:
+        return NULL
+    nbytes = aligned(nbytes)
+    cdef Extent *extent = fitting(arena, nbytes)
+    cdef Extent *highest = arena.highest
+    cdef int64_t top = highest.start + highest.nbytes if highest else 0
+    if extent:
+        unbin(arena, extent)
+    elif highest and not highest.users and highest.start + nbytes <= arena.size:
+        extent = highest
+        unbin(arena, extent)
+        extent.nbytes = max(nbytes, extent.nbytes)
+    elif top + nbytes <= arena.size:
+        extent = insert_above(state, highest, top, nbytes)
+    else:
+        return NULL
+    extent.users, extent.filled = 1, 0
+    arena.used += extent.nbytes
+    shrink(state, extent, nbytes)
+    return extent
+
+
+cdef int shrink(State *state, Extent *extent, int64_t nbytes) except -1 nogil:
+    """Frees what lies behind its first `nbytes`, which are aligned."""
+    cdef Extent *rest
+    if nbytes < extent.nbytes:
+        rest = insert_above(state, extent, extent.start + nbytes, extent.nbytes - nbytes)
+        extent.nbytes, rest.users = nbytes, 1
+        drop_extent(state, rest)
+    return 0
+
+
+cdef void drop_extent(State *state, Extent *extent) noexcept nogil:
+    extent.users -= 1
+    if extent.users:
+        return
+    cdef Arena *arena = &state.arena
+    arena.used -= extent.nbytes
+    if extent.above and not extent.above.users:
+        unbin(arena, extent.above)
+        absorb(state, extent)
+    if extent.below and not extent.below.users:
+        extent = extent.below
+        unbin(arena, extent)
+        absorb(state, extent)
+    cdef int index = bin_of(extent.nbytes)
+    extent.newer, extent.older = NULL, arena.bins[index]
+    if extent.older:
+        extent.older.newer = extent
+    arena.bins[index] = extent
+    arena.stocked[index // 64] |= <uint64_t>1 << index % 64
+
+
+cdef Extent *fitting(Arena *arena, int64_t nbytes) noexcept nogil:
+    cdef int index = bin_of(nbytes)
+    cdef uint64_t larger
+    if arena.bins[index] and arena.bins[index].nbytes >= nbytes:
+        return arena.bins[index]
+    index += 1
+    while index < BINS:
+        larger = arena.stocked[index // 64] >> index % 64
+        if larger:
+            return arena.bins[index + trailing_zeros(larger)]
+        index += 64 - index % 64
+    return NULL
+
+
+cdef void unbin(Arena *arena, Extent *extent) noexcept nogil:
+    cdef int index = bin_of(extent.nbytes)
+    if extent.older:
+        extent.older.newer = extent.newer
+    if extent.newer:
+        extent.newer.older = extent.older
+    else:
+        arena.bins[index] = extent.older
+        if not extent.older:
+            arena.stocked[index // 64] &= ~(<uint64_t>1 << index % 64)
+
+
+cdef Extent *insert_above(
+    State *state, Extent *below, int64_t start, int64_t nbytes
+) except NULL nogil:
+    cdef Extent *extent = <Extent *>allocate(state, sizeof(Extent))
+    extent.start, extent.nbytes = start, nbytes
+    join(&state.arena, extent, below.above if below else NULL)
+    if below:
+        join(&state.arena, below, extent)
+    return extent
+
+
+cdef void absorb(State *state, Extent *extent) noexcept nogil:
+    cdef Extent *above = extent.above
+    extent.nbytes += above.nbytes
+    join(&state.arena, extent, above.above)
+    free(state, above)
+
+
+cdef inline void join(Arena *arena, Extent *below, Extent *above) noexcept nogil:
+    below.above = above
+    if above:
+        above.below = below
+    else:
+        arena.highest = below
+
+
+cdef Extent *returned(Place *place, int64_t offset, int64_t nbytes) noexcept nogil:
+    """The extent in which a row's task has put an output, or NULL."""
+    cdef Node *last = place.extents.last
+    cdef Extent *extent = NULL
+    # Outputs mostly come in the order of their extents, so the search goes on where it stopped.
+    while nbytes > 0 and place.extents.first and <Node *>extent != last:
+        extent = <Extent *>shift(&place.extents)
+        append(&place.extents, extent)
+        if extent.start == offset and nbytes <= extent.nbytes:
+            extent.filled = max(extent.filled, aligned(nbytes))
+            return extent
+    return NULL
+
+
+cdef int clear_place(Place *place) except -1 nogil:
+    """After a task: frees all that it took and did not return."""
+    cdef Extent *extent
+    while place.extents.first:
+        extent = <Extent *>shift(&place.extents)
+        if extent.filled:
+            shrink(place.state, extent, extent.filled)
+        drop_extent(place.state, extent)
+    return 0

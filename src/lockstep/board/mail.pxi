@@ -1,0 +1,145 @@
+# Where the graphs of one step find each other's blocks, by address and turn. Under the lock.
+#
+# A box keeps its block until every reader on this node has been posted. How many those are is
+# known once all graphs of the step are here, and the mail is then sealed.
+
+cdef Mail *mail_of(State *state, int64_t side, int64_t step) except? NULL nogil:
+    """NULL once the step is closed. Another node's blocks may come before it is opened."""
+    cdef Mail *mail = state.mail
+    while mail and (mail.side != side or mail.step != step):
+        mail = mail.next
+    if not mail and step > state.closed[side]:
+        mail = <Mail *>allocate(state, sizeof(Mail))
+        mail.side, mail.step, mail.next = side, step, state.mail
+        state.mail = mail
+    return mail
+
+
+cdef Address *place_of(Mail *mail, int64_t key) noexcept nogil:
+    """Its entry, or else the free one where it belongs."""
+    cdef size_t index = <uint64_t>key * 0x9E3779B97F4A7C15ULL >> 32 & (mail.room - 1)
+    while mail.table[index].key and mail.table[index].key != key:
+        index = (index + 1) & (mail.room - 1)
+    return &mail.table[index]
+
+
+cdef Address *address_of(State *state, Mail *mail, int64_t address) except NULL nogil:
+    """Valid until the next call."""
+    cdef Address *old = mail.table
+    cdef size_t index, room = mail.room
+    if 2 * mail.count >= room:
+        mail.table = <Address *>allocate(state, (2 * room or 16) * sizeof(Address))
+        mail.room = 2 * room or 16
+        for index in range(room):
+            if old[index].key:
+                place_of(mail, old[index].key)[0] = old[index]
+        if old:
+            free(state, old)
+    cdef Address *found = place_of(mail, address + 1)
+    mail.count += not found.key
+    found.key = address + 1
+    return found
+
+
+cdef Box *box_of(State *state, Address *address, int64_t turn) except NULL nogil:
+    cdef Box **at = &address.first
+    if address.last and address.last.turn < turn:
+        at = &address.last.next
+    while at[0] and at[0].turn < turn:
+        at = &at[0].next
+    if at[0] and at[0].turn == turn:
+        return at[0]
+    cdef Box *box = <Box *>allocate(state, sizeof(Box))
+    box.cell, box.turn, box.next = new_cell(state), turn, at[0]
+    box.cell.key = address.key
+    at[0] = box
+    if not box.next:
+        address.last = box
+    return box
+
+
+cdef void discard(State *state, Address *address, Box *box) noexcept nogil:
+    cdef Box *before = NULL
+    cdef Box **at = &address.first
+    while at[0] != box:
+        before, at = at[0], &at[0].next
+    at[0] = box.next
+    if not box.next:
+        address.last = before
+    drop_cell(state, box.cell)
+    free(state, box)
+
+
+cdef inline bint is_spent(Address *address, Box *box) noexcept nogil:
+    return box.supplied and box.opened >= address.readers
+
+
+cdef Cell *open_box(
+    State *state, Mail *mail, int64_t number, int64_t turn, bint reading
+) except NULL nogil:
+    """The cell to read from, or else to fill. The caller becomes a user of it."""
+    cdef Address *address = address_of(state, mail, number)
+    cdef Box *box = box_of(state, address, turn)
+    cdef Cell *cell = use(box.cell)
+    address.readers += reading and not turn
+    box.opened += reading
+    box.supplied |= not reading
+    if mail.sealed and is_spent(address, box):
+        discard(state, address, box)
+    return cell
+
+
+cdef void sweep(State *state, Mail *mail, bint everything) noexcept nogil:
+    cdef Box *box
+    cdef Box *later
+    cdef size_t index
+    for index in range(mail.room):
+        box = mail.table[index].first
+        while box:
+            later = box.next
+            if everything or is_spent(&mail.table[index], box):
+                discard(state, &mail.table[index], box)
+            box = later
+
+
+cdef void close_mail(State *state, int64_t side, int64_t step) noexcept nogil:
+    """Closes every step up to this one."""
+    cdef Mail **at = &state.mail
+    cdef Mail *mail
+    state.closed[side] = max(state.closed[side], step)
+    while at[0]:
+        mail = at[0]
+        if mail.side != side or mail.step > step:
+            at = &mail.next
+            continue
+        at[0] = mail.next
+        sweep(state, mail, everything=True)
+        if mail.table:
+            free(state, mail.table)
+        free(state, mail)
+
+
+cdef int enqueue(State *state, Link *link) except -1 nogil:
+    """For a link to another node that has its block."""
+    cdef Outbox *outbox = link.outbox
+    cdef Mail *mail = mail_of(state, link.label.side, link.label.step)
+    if mail:
+        mail.in_flight += 1
+    append(&outbox.links, link)
+    if not outbox.announced:
+        outbox.announced = True
+        append(&state.outboxes, outbox)
+    return 0
+
+
+cdef int deliver(State *state, Label label, Block *block) except -1 nogil:
+    """Takes a block from another node, and the caller's use of it."""
+    cdef Mail *mail = mail_of(state, label.side != 0, label.step)
+    if not mail:
+        drop_block(state, block)
+        return 0
+    cdef Cell *cell = open_box(state, mail, label.address, label.turn, reading=False)
+    mail.in_flight -= 1
+    fill(state, cell, block)
+    drop_cell(state, cell)
+    return 0

@@ -1,0 +1,17 @@
+/* Linux's calls on pages and bits, which Cython does not declare. */
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#define leading_zeros __builtin_clzll
+#define trailing_zeros __builtin_ctzll
+
+/* Replaces the pages at `to` in one step. Not 0 on failure. */
+static int move_pages(void *from, size_t nbytes, void *to) {
+    return mremap(from, nbytes, nbytes, MREMAP_MAYMOVE | MREMAP_FIXED, to) == MAP_FAILED;
+}
+
+/* Gives a file's pages back to the system. They read as zeros afterwards. */
+static void punch(int fd, int64_t start, int64_t nbytes) {
+    fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start, nbytes);
+}

@@ -1,0 +1,98 @@
+"""How a value lies in a block: its form, which says how to read the bytes, and those bytes."""
+
+import ast
+import functools
+import io
+import pickle
+import warnings
+from collections.abc import Callable
+from typing import Any
+
+import cloudpickle
+import numpy as np
+from numpy.lib.format import descr_to_dtype, dtype_to_descr
+from numpy.typing import NDArray
+
+from lockstep.errors import ProgramError
+from lockstep.protocol.arena import aligned
+from lockstep.protocol.graph import FORM_BYTES, FORM_NONE
+from lockstep.worker import padding
+
+_ARRAY, _PICKLE, _SPLIT = b"a", b"p", b"/"
+
+
+def array_form(value: Any) -> bytes | None:
+    """For an array that comes back the same from its rows alone. Any other value is pickled."""
+    if type(value) is not np.ndarray or not value.ndim or value.dtype.metadata:
+        return None
+    if not value.flags.c_contiguous:
+        strides = [abs(s) for s, size in zip(value.strides, value.shape, strict=True) if size > 1]
+        if strides != sorted(strides, reverse=True):
+            return None  # Fortran's order, say, which a compiled kernel may rely on.
+    return _array_form(value.dtype, value.shape[1:])
+
+
+def parts_of(value: Any) -> tuple[bytes, list[memoryview]]:
+    """The form and the bytes of a value that has no `array_form`. Each part begins aligned."""
+    if value is None:
+        return FORM_NONE, []
+    if type(value) is bytes:
+        return FORM_BYTES, [memoryview(value)]
+    stream, buffers = io.BytesIO(), list[pickle.PickleBuffer]()
+    _Pickler(stream, protocol=5, buffer_callback=buffers.append).dump(value)
+    parts = [stream.getbuffer(), *(buffer.raw() for buffer in buffers)]
+    return _PICKLE + b" ".join(b"%d" % part.nbytes for part in parts), parts
+
+
+def read(form: bytes, rows: int, data: Any) -> Any:
+    """`data` is a buffer. Arrays are not copied out of it."""
+    if rows >= 0:
+        dtype, tail = _parse_array_form(form)
+        return np.ndarray((rows, *tail), dtype, data)
+    if form == FORM_NONE:
+        return None
+    if form == FORM_BYTES:
+        return bytes(data)
+    if form.startswith(_SPLIT):
+        index, count, whole = form[1:].split(b" ", 2)
+        return _split(read(whole, -1, data), int(index), int(count))
+    at, parts, view = 0, [], memoryview(data)
+    for size in map(int, form[1:].split()):
+        parts.append(view[at : at + size])
+        at += aligned(size)
+    return pickle.loads(parts[0], buffers=parts[1:])
+
+
+def _split(whole: Any, index: int, count: int) -> NDArray[Any]:
+    if not isinstance(whole, np.ndarray) or not whole.ndim:
+        raise ProgramError("split() was called on a block that is not a NumPy array")
+    return whole[len(whole) * index // count : len(whole) * (index + 1) // count]
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, value: Any) -> tuple[Callable[..., Any], tuple[Any, ...]] | Any:
+        numeric = isinstance(value, np.ndarray | np.generic)
+        if not numeric or padding.unused_bytes(value.dtype) is None:
+            return super().reducer_override(value)
+        copy = np.array(value, order="A", subok=True)
+        padding.clear(np.asarray(copy))
+        if isinstance(value, np.generic):
+            make, (dtype, _) = value.__reduce__()  # type: ignore[str-unpack]
+            return make, (dtype, copy.tobytes())
+        return copy.__reduce_ex__(5)
+
+
+@functools.lru_cache(maxsize=4096)
+def _array_form(dtype: np.dtype[Any], tail: tuple[int, ...]) -> bytes | None:
+    try:
+        with warnings.catch_warnings(action="error"):
+            form = _ARRAY + repr((dtype_to_descr(dtype), tail)).encode()
+        return form if not dtype.hasobject and _parse_array_form(form)[0] == dtype else None
+    except (ValueError, TypeError, Warning):  # Its fields overlap, or are out of order.
+        return None
+
+
+@functools.lru_cache(maxsize=4096)
+def _parse_array_form(form: bytes) -> tuple[np.dtype[Any], tuple[int, ...]]:
+    description, tail = ast.literal_eval(form[1:].decode())
+    return descr_to_dtype(description), tail
