@@ -106,8 +106,8 @@ def test_a_dense_partition_makes_more_tasks(tmp_path):
         }
         return sum(pack(unfold(program, Side.SIMULATION, 1, 0, piece, b"")).counts.values())
 
-    assert tasks(20_000, 30_000) == 3
-    assert 3 < tasks(100_000, 2_700_000) < tasks(400_000, 10_800_000)
+    assert tasks(20_000, 30_000) == 4  # One saves the header, on partition 0 alone.
+    assert 4 < tasks(100_000, 2_700_000) < tasks(400_000, 10_800_000)
 
 
 @pytest.mark.parametrize(("gap", "words"), [(0.0, "not finite"), (0.3, "would move by")])

@@ -20,12 +20,13 @@ grid = [2, 2, 3]
 colour = "cluster"
 dump_every = 2
 measure = ["mine.py:gyration", "mine.py:fragile"]
-total = "mine.py:density_profile"
+total = ["mine.py:density_profile", "mine.py:surface_atoms"]
+reach = 1.3
 """
 
 
 def test_a_mended_function_resumes_to_the_output_of_one_process(tmp_path):
-    [example] = re.findall(r"```python\n(.*?)```", MANUAL.read_text(), re.DOTALL)
+    example = "".join(re.findall(r"```python\n(.*?)```", MANUAL.read_text(), re.DOTALL))
     run_file, out = tmp_path / "run.toml", tmp_path / "out"
     run_file.write_text(RUN_FILE)
     cluster = {"out": out, "nodes": 3, "cores": 2, "virtual_cores": True}
@@ -41,4 +42,5 @@ def test_a_mended_function_resumes_to_the_output_of_one_process(tmp_path):
     assert results == list(lockstep.run_inline(run_file))
     assert results[-1]["msd"] > results[2]["msd"] > 0
     assert sum(results[-1]["density_profile"]) == 500
+    assert 0 < results[-1]["surface_atoms"] <= 500
     assert results[-1]["gyration"] > 1
