@@ -272,9 +272,8 @@ def leader_cut_from_nodes(trial):
 @contextlib.contextmanager
 def other_disk(trial, node, old):
     trial.say(f"  on {node}")
-    with trial.lab.down(node), trial.ruining(node):
-        trial.lab.replace_disk(node, old)
-        trial.watches[node].forget()
+    with trial.lab.down(node):
+        trial.replace_disk(node, old)
     yield
 
 

@@ -2,7 +2,10 @@
 
 import contextlib
 import os
+import shutil
+import sqlite3
 import struct
+import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -39,6 +42,24 @@ def published(disk, run):
     """According to the record that the node keeps."""
     record = Register(disk / "records" / run, RunRecord).load()
     return -1 if record is None else record.published
+
+
+def results(disk, run):
+    """The steps whose results a node stores. It locks the file, so this reads a copy."""
+    with contextlib.suppress(OSError, sqlite3.Error), tempfile.TemporaryDirectory() as scratch:
+        folder = shutil.copytree(disk / "runs" / run / "results", Path(scratch, "results"))
+        with contextlib.closing(sqlite3.connect(folder / "results.db")) as database:
+            return {step for (step,) in database.execute("SELECT step FROM results")}
+    return set()
+
+
+def delete_pieces(disk, step):
+    """The files that hold them, which must hold no later step."""
+    found = copies(disk)
+    paths = {each.path for each in found if each.manifest.key.step == step}
+    assert max(each.manifest.key.step for each in found if each.path in paths) == step
+    for path in paths:
+        path.unlink()
 
 
 def flip_a_bit(copy):

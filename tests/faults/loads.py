@@ -3,6 +3,7 @@
 uneven, burning   synthetic, with a wandering hot spot, peaks and slow analyses
 random            the same, but every attempt at a step gives other bytes
 peak, hot         the same, but always at peak cost and with no slow analysis
+gated             short steps that the test can hold up; no step or analysis repeats its bytes
 md, dot           molecular dynamics, and tasks that call numpy.dot
 """
 
@@ -14,12 +15,12 @@ from pathlib import Path
 
 from lockstep.client.inline import inline_results
 
-SLEEPING = ("uneven", "random", "peak")
+SLEEPING = ("uneven", "random", "peak", "gated")
 PARTITIONS = 12
 CYCLE, PEAK, SLOW_ANALYSIS = 10, (2, 3), 6
 """Of every ten steps, two cost three times as much, and one has a long analysis."""
 
-_STEPS = 2500
+STEPS = 2500
 _TASK_S_MAX = 0.25
 
 _MD = """
@@ -35,16 +36,18 @@ analysis = { width = 96, height = 72, samples = 1 }
 """
 
 
-def write(load, folder, scale=1.0, free=False):
+def write(load, folder, scale=1.0, free=False, steps=STEPS):
     """Returns the program's file. `scale` stretches synthetic costs, and `free` drops them."""
     folder.mkdir(parents=True, exist_ok=True)
-    if load == "dot":
-        return Path(shutil.copy(Path(__file__).parent / "programs" / "dot.py", folder))
+    if load == "gated":
+        (folder / "gates.txt").write_text(str(folder))
+    if load in ("dot", "gated"):
+        return Path(shutil.copy(Path(__file__).parent / "programs" / f"{load}.py", folder))
     path = folder / f"{load}.toml"
     if load == "md":
         path.write_text(_MD)
         return path
-    lines = (json.dumps(_costs(load, step, scale, free)) + "\n" for step in range(_STEPS))
+    lines = (json.dumps(_costs(load, step, scale, free)) + "\n" for step in range(steps))
     (folder / "costs.jsonl").write_text("".join(lines))
     path.write_text(
         f'app = "synthetic"\ncosts = "costs.jsonl"\nrounds = 2\nresult_bytes = 5000\n'
@@ -56,9 +59,10 @@ def write(load, folder, scale=1.0, free=False):
 
 def expected(load, folder, steps, scale):
     """The results without faults, from one process. Costs change no result."""
-    if load == "random":
+    if load in ("random", "gated"):
         return None
-    return list(itertools.islice(inline_results(write(load, folder, scale, free=True)), steps))
+    program = write(load, folder, scale, free=True, steps=max(steps, 1))
+    return list(itertools.islice(inline_results(program), steps))
 
 
 def _costs(load, step, scale, free):

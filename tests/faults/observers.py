@@ -88,9 +88,10 @@ class NodeWatch:
                 run = path.parents[1].name
                 for line in lines:
                     with contextlib.suppress(ValueError):  # A crash can tear a log.
-                        name, side, step, _, _, began, wall_s = json.loads(line)
+                        name, side, step, partition, _, began, wall_s = json.loads(line)
                         if name != "unfold" and step > published(run, began):
-                            self._note(h.Worked(began + wall_s, self.name, run, side))
+                            own = step if partition >= 0 else None
+                            self._note(h.Worked(began + wall_s, self.name, run, side, own))
 
     def look_at_threads(self):
         """Counts the threads that never slept in one short window, and used a CPU in it.
@@ -140,6 +141,7 @@ class LedgerWatch:
         self.epoch = 0
         self.witnesses = []  # The disks to ask as well, once the ledger may have forgotten.
         self.ruined = False  # The trial has destroyed a disk's copies.
+        self.retracted = -1  # The last step whose result the trial has let the run replace.
         self._run, self._note = run, note
         self._loop = asyncio.new_event_loop()
         self._ledger = open_ledger(url, credential)
@@ -159,7 +161,8 @@ class LedgerWatch:
         kept = [disks.published(disk, self._run) for disk in self.witnesses]
         # A result that was lost with a lone machine stays pledged, by its hash, until it is back.
         promised = max([record.published, *record.pledged]) if self.ruined else record.published
-        assert kept or promised >= self.published, "the ledger took a result back"
+        excused = kept or self.published <= self.retracted
+        assert excused or promised >= self.published, "the ledger took a result back"
         self.published = max(self.published, record.published, *kept)
         self._note(h.Frontier(asked_at, self._run, self.published))
         return record
@@ -189,12 +192,28 @@ class Reader:
                 raise
 
 
+class Latecomer:
+    """A new client, which asks for the result before a reader's newest, and does not wait."""
+
+    def __init__(self, reader, run, note):
+        self._reader, self._run, self._note = reader, run, note
+
+    def look(self):
+        step, asked_at = self._reader.next_step - 2, now()
+        results = self._run.results(step, follow=False)
+        # An error says that it cannot answer now, which is not to deny the result.
+        with contextlib.suppress(LockstepError), contextlib.closing(results):
+            if step >= 0 and next(results, None) is None:
+                self._note(h.Denied(asked_at, "latecomer", self._run.id, step))
+
+
 class FolderWatch:
     """A person who reads an output folder while a client writes it."""
 
     def __init__(self, out, run, note):
         self.lines = []
         self._out, self._run, self._note = out, run, note
+        self._name = out.name
         self._text = b""
         self._lock = threading.Lock()
 
@@ -211,7 +230,14 @@ class FolderWatch:
                     if str(value).startswith(("frames/", "files/")):
                         values[name] = (self._out / value).read_bytes()
                 self.lines.append(line_of(values))
-                self._note(h.Seen(now(), self._out.name, self._run, self.lines[-1]))
+                self._note(h.Seen(now(), self._name, self._run, self.lines[-1]))
+
+    @contextlib.contextmanager
+    def looking_away(self):
+        """While lines are moved aside. Afterwards another person reads from the first one."""
+        with self._lock:
+            yield
+            self.lines, self._text, self._name = [], b"", f"{self._name} again"
 
     def final_lines(self):
         """With the snapshot that each was made from."""

@@ -29,9 +29,7 @@ def await_reason(trial, *words):
 
 def wipe(trial, *nodes):
     for node in nodes:
-        with trial.ruining(node):
-            trial.lab.replace_disk(node, old=False)
-            trial.watches[node].forget()
+        trial.replace_disk(node)
 
 
 def test_without_faults_the_load_is_as_hard_as_the_other_tests_assume(tmp_path):

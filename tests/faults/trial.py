@@ -14,6 +14,7 @@ import psutil
 import lockstep
 from lockstep.client.folder import values_of
 from lockstep.cluster.supervisor import lockstep_command
+from lockstep.durable import replace_file
 from lockstep.errors import LockstepError
 from lockstep.linux import die_with_parent
 from lockstep.net.credentials import Credential, Role
@@ -21,6 +22,7 @@ from lockstep.protocol.record import Kind, Phase
 from tests.faults import loads
 from tests.faults.observers import (
     FolderWatch,
+    Latecomer,
     LedgerWatch,
     NodeWatch,
     Observers,
@@ -39,7 +41,7 @@ PATIENCE_S = 120
 class Trial:
     """Three clients follow the run: two in Python, and `lockstep fetch` into a folder."""
 
-    def __init__(self, lab, load="uneven", seed=0, scale=1.0, policy="auto"):
+    def __init__(self, lab, load="uneven", seed=0, scale=1.0, policy="auto", steps=loads.STEPS):
         self.lab, self.load = lab, load
         self.random = random.Random(seed)
         self.sacrifice = self.random.choice(
@@ -52,7 +54,7 @@ class Trial:
             name: NodeWatch(name, lab.host[name], lab.shape.cores, lab.disk(name), self.note)
             for name in lab.nodes
         }
-        self._program = loads.write(load, lab.folder / "program", scale)
+        self._program = loads.write(load, lab.folder / "program", scale, steps=steps)
         self._scale, self._policy = scale, policy
         self._began_at = now()
         self._held = contextlib.ExitStack()
@@ -123,6 +125,13 @@ class Trial:
         waiting = [(node, side) for node in nodes for side in (0, 1)]
         self.until("work on every node", lambda: min(self._worked_at[at] for at in waiting) > began)
 
+    def stop_before(self, side, step):
+        """For the load "gated": that program does not begin the step until `release`."""
+        replace_file(self._program.parent / side, str(step).encode())
+
+    def release(self, side):
+        (self._program.parent / side).unlink()
+
     def leader(self):
         """The last controller that claimed to lead. Asking would block while none does."""
         claims = [
@@ -151,6 +160,23 @@ class Trial:
             yield
             self.note(h.Destroyed(now(), node))
 
+    def replace_disk(self, node, old=False):
+        """Of a node that is down: with an empty one, or with its backup."""
+        with self.ruining(node):
+            self.lab.replace_disk(node, old)
+            self.watches[node].forget()
+
+    def resume_without_results(self, step):
+        """The user of a run that could not repeat its results lets it replace them."""
+        self.note(h.Retracted(now(), self.run.id, step))
+        self.ledger.retracted = self.ledger.published
+        self.run.resume()
+        eventually(lambda: self.record.phase is not Phase.FAILED)
+        self.until("the new result", lambda: self.record.published >= step)
+        with self.folder.looking_away():
+            self.run.fetch(self.out)
+        self.start_client()
+
     def distrust_ledger(self):
         self.ledger.witnesses = [self.lab.disk(node) for node in self.lab.nodes]
 
@@ -164,13 +190,17 @@ class Trial:
                 preexec_fn=functools.partial(die_with_parent, os.getpid()),
             )
 
-    def finish(self):
-        """Pauses the run and judges it. Returns its last record."""
+    def finish(self, first=0):
+        """Pauses the run and judges it. Returns its last record.
+
+        The nodes must still have every result from the step `first` on.
+        """
         record = self.run.pause().record
         self.until("the client's exit", lambda: self.client.poll() is not None)
         assert self.client.returncode == 0, "the client gave up"
-        late = [line_of(values) for values in self.run.results(follow=False)]
-        assert len(late) == record.published + 1, "a late reader got too few results"
+        late = [line_of(values) for values in self.run.results(first, follow=False)]
+        assert len(late) == record.published + 1 - first, "a late reader got too few results"
+        late = self.folder.lines[:first] + late
         self.history += [h.Seen(now(), "late", self.run.id, line) for line in late]
         self.judge(record.published + 1)
         return record
@@ -215,10 +245,16 @@ class Trial:
         self.start_client()
         for look in (self._look_at_ledger, self.folder.look, *(r.look for r in self.readers)):
             observers.repeat(look, 0.03)
+        observers.repeat(Latecomer(self.readers[0], run, self._note_denial).look, 0.5)
         observers.repeat(self._look_at_disks, 0.06)
         for watch in self.watches.values() if self.load not in loads.SLEEPING else ():
             observers.repeat(watch.look_at_threads, 0.03)
         self.until("a first result", lambda: self.ledger.published >= 0)
+
+    def _note_denial(self, denial):
+        """After a loss, `published` steps back until the results are found or computed again."""
+        if not (self.ledger.ruined or self.ledger.witnesses):
+            self.note(denial)
 
     def _look_at_disks(self):
         for watch in self.watches.values():
