@@ -15,7 +15,9 @@ import click
 import lockstep
 from lockstep.cli import main
 from lockstep.cluster.hosts import ClusterFile
+from lockstep.model import loading
 from tests.docs.pages import GIVEN, ROOT
+from tests.md.harness import toml
 
 # These are only checked for their spelling. Other tests run them, or they are the tests.
 _ELSEWHERE = re.compile(
@@ -100,11 +102,12 @@ class Reader:
             lockstep.read_settings(_CLUSTER | table, ClusterFile)
             return
         table = table if "app" in table else _MD | table
-        app = table.pop("app")
-        self._needs_lammps = app == "lammps"
+        self._needs_lammps = table["app"] == "lammps"
         if not self._needs_lammps:  # Its page runs it with a command.
-            program = importlib.import_module(f"lockstep.apps.{app}").build(table)
-            if app == "md":
+            path = Path("example.toml")
+            path.write_text("".join(f"{key} = {toml(value)}\n" for key, value in table.items()))
+            program = loading.load(path)
+            if table["app"] == "md":
                 assert next(lockstep.run_inline(program))["atoms"] > 0
 
     def _json(self, text):

@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md import balance, domains, simulation
+from lockstep.apps.md import balance, domains, simulation, stage, teams
+from lockstep.model.unfold import unfold
+from lockstep.protocol.graph import Side
 from tests.md.harness import (
     INSTANT,
     brute_force,
@@ -24,12 +26,15 @@ TIMESTEPS = 10
 
 @pytest.fixture
 def plans(monkeypatch):
-    """The plans that partition 0 has followed, or `None` for a step in cells."""
+    """For each step, the partitions' plans, or `None` if it was simulated in cells."""
     seen, planned = [], balance.Balancer.planned
 
     def spy(self, step):
         plan = planned(self, step)
-        seen.extend([plan] * (step.partition == 0))
+        if step.number == len(seen):
+            seen.append(plan and {})
+        if plan:
+            seen[step.number][step.partition] = plan
         return plan
 
     monkeypatch.setattr(balance.Balancer, "planned", spy)
@@ -61,7 +66,7 @@ def test_the_trajectory_is_that_of_one_partition(tmp_path, monkeypatch, plans, k
         keys = droplet(tmp_path) | {"thermostat": {"kind": kind, "temperature": 3, "damping": 1}}
     *_, whole = run(tmp_path, **keys, steps=4, grid=[1, 1, 1])
     plans.clear()
-    monkeypatch.setattr(simulation, "_SLAB_COST", 2500)
+    monkeypatch.setattr(stage, "_SLAB_S", 1.2e-5)
     *_, divided = run(tmp_path, **keys, steps=4, grid=[3, 2, 2])
     assert all(plans)
     assert np.array_equal(whole.images, divided.images)
@@ -83,7 +88,7 @@ def test_a_cloud_that_flies_and_spreads_is_followed_and_stays_in_its_cells(tmp_p
     for step in run(tmp_path, **keys):
         unwrapped = step.positions + step.images * lengths
         assert np.array_equal(unwrapped, positions + velocities * step.timestep)
-    assert plans[0].domains.bounds(6)[1, 0] < plans[2].domains.bounds(6)[1, 0]
+    assert plans[0][6].partners[0, 3] < plans[4][6].partners[0, 3]
 
     def analyse(step):
         low, high = system_of(lengths, keys["grid"]).bounds(step.partition)
@@ -109,7 +114,9 @@ def test_a_piece_without_a_plan_goes_on_in_its_cell(tmp_path, monkeypatch, plans
     assert error(resumed.positions, expected.positions) < 1e-11
 
 
-def test_a_cloud_is_shared_evenly(tmp_path, plans):
+@pytest.mark.parametrize("team", [1024, 3])
+def test_a_cloud_is_shared_evenly(tmp_path, monkeypatch, plans, team):
+    monkeypatch.setattr(teams, "_TEAM", team)
     random = np.random.default_rng(1)
     sites = np.indices((70, 70, 30)).reshape(3, -1).T + 0.5
     density = 0.02 + 0.6 * np.exp(-((sites[:, :2] - [20, 45]) ** 2).sum(axis=1) / 200)
@@ -117,16 +124,41 @@ def test_a_cloud_is_shared_evenly(tmp_path, plans):
     name = write_data(tmp_path / "cloud.data", positions, [84.0, 84, 36])
     [step] = run(tmp_path, input=name, timesteps_per_step=8, dt=INSTANT, grid=[4, 4, 1])
 
-    def busiest(division):
-        boxes = map(division.bounds, range(16))
+    def busiest(table):
+        boxes = np.array(table)[:, :6].reshape(16, 2, 3)
         counts = [((a <= step.positions) & (step.positions < b)).all(1).sum() for a, b in boxes]
         assert sum(counts) == step.atoms
         return max(counts) / np.mean(counts)
 
     [plan] = plans
-    assert busiest(domains.cells(plan.domains.system)) > 4
-    assert busiest(plan.domains) < 1.4
-    assert plan.costs.max() < 1.15 * plan.costs.mean()
+    assert busiest(domains.cells(system_of([84.0, 84, 36], (4, 4, 1))).boxes(range(16))) > 4
+    assert busiest([each.partners[0] for each in plan.values()]) < 1.4
+    costs = [each.cost_s for each in plan.values()]
+    assert max(costs) < 1.15 * np.mean(costs)
+
+
+def test_a_costly_potential_is_balanced_with_one_timestep_a_step(tmp_path, monkeypatch, plans):
+    keys = droplet(tmp_path) | {"potential": {"name": "stillinger_weber"}, "steps": 34}
+    keys |= {"timesteps_per_step": 1, "initial_temperature": 0.3}
+    *_, whole = run(tmp_path, **keys, grid=[1, 1, 1])
+    plans.clear()
+    monkeypatch.setattr(teams, "_TEAM", 5)
+    monkeypatch.setattr(teams, "_FAN_IN", 2)
+    *_, divided = run(tmp_path, **keys, grid=[3, 2, 2])
+    assert all(plans)
+    assert plans[0][0].cost_s == plans[29][0].cost_s != plans[30][0].cost_s
+    assert error(whole.positions, divided.positions) < 1e-11
+
+
+def test_no_partition_of_65536_declares_work_for_all(tmp_path):
+    lattice = {"kind": "sc", "cells": [320, 160, 160], "density": 0.8}
+    program = load(tmp_path, lattice=lattice, grid=[64, 32, 32])
+    piece = dict.fromkeys(simulation.STATE) | {"sums": lambda: np.array([125.0, 0, 0, 0, 3000])}
+    for partition in (0, 1, 1024, 65_535):
+        graph = unfold(program, Side.SIMULATION, 29, partition, piece, b"")
+        assert "domain" in graph.kept
+        assert len(graph.tasks) < 40
+        assert max(len(task.inputs) for task in graph.tasks) <= 64
 
 
 def test_a_uniform_liquid_stays_in_its_cells(tmp_path, plans):

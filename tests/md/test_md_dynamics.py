@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md import simulation
+from lockstep.apps.md import simulation, stage
 from lockstep.apps.md.integrator import BlowUp
 from lockstep.board import pack
 from lockstep.model.unfold import unfold
@@ -19,7 +19,7 @@ GAS = {"lattice": {"cells": 7, "density": 0.05, "fractions": [1, 1]}, "masses": 
 def test_the_trajectory_does_not_depend_on_how_the_work_is_divided(tmp_path, monkeypatch, kind):
     keys = MELT | ({"thermostat": {"kind": kind, "temperature": 2, "damping": 0.5}} if kind else {})
     [whole] = run(tmp_path, **keys, timesteps_per_step=40, grid=[1, 1, 1])
-    monkeypatch.setattr(simulation, "_SLAB_COST", 1500)
+    monkeypatch.setattr(stage, "_SLAB_S", 7.5e-6)
     *_, divided = run(tmp_path, **keys, steps=4, timesteps_per_step=10, grid=[4, 2, 1])
     assert whole.images.any()
     assert np.array_equal(whole.images, divided.images)

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lockstep.apps.md import simulation
+from lockstep.apps.md import stage
 from tests.md.harness import INSTANT, brute_force, error, jostled, run, write_data
 
 MORSE = """
@@ -46,7 +46,7 @@ def test_a_droplet_in_a_nearly_empty_box(tmp_path):
 
 @pytest.mark.parametrize("cells", [(9, 5, 5), (2, 2, 30), (1, 1, 1)])
 def test_slabs_of_a_dense_partition_find_every_pair(tmp_path, monkeypatch, cells):
-    monkeypatch.setattr(simulation, "_SLAB_COST", 2 * np.prod(cells) ** 0.8 * 20)
+    monkeypatch.setattr(stage, "_SLAB_S", 2e-7 * np.prod(cells) ** 0.8)
     check(tmp_path, *jostled(cells, 1.68), grid=[1, 1, 1])
 
 

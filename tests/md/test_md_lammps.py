@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lockstep.apps.md import simulation
+from lockstep.apps.md import stage
 from lockstep.apps.md.units import UNITS
 from tests.md.harness import (
     INSTANT,
@@ -131,7 +131,7 @@ def test_100_timesteps_of_the_standard_melt(tmp_path):
 
 
 def test_100_timesteps_of_hot_copper_in_slabs(tmp_path, monkeypatch):
-    monkeypatch.setattr(simulation, "_SLAB_COST", 15_000)
+    monkeypatch.setattr(stage, "_SLAB_S", 7.5e-5)
     file = potential_file("Cu_u3.eam")
     pair = f"pair_style eam\npair_coeff 1 1 {file}"
     setup = crystal("metal", 3.615, 7, 63.55, 1600)

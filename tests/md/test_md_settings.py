@@ -27,7 +27,7 @@ LATTICE = {"cells": 6, "density": 0.8}
         ({"masses": [1, 2]}, "2 values for 1 types"),
         ({"lj": {"sigma": [1, 2]}}, "2 values for 1 types"),
         ({"lj": {"pairs": [{"types": [1, 2], "epsilon": 1, "sigma": 1}]}}, "names type 2"),
-        ({"units": "metal"}, "in metal units, give eam"),
+        ({"units": "metal"}, "in metal units, choose a potential"),
         ({"units": "metal", "lj": {"epsilon": 1, "sigma": 1}}, "set masses"),
         ({"units": "lj", "eam": "Cu.eam"}, "an EAM potential is in metal units"),
         ({"eam": "Cu.eam"}, "Cu.eam does not exist"),
@@ -62,7 +62,7 @@ def test_identity_covers_the_physics_and_the_input_but_not_length_or_analysis(tm
 
 def test_27_million_atoms_load_without_being_made(tmp_path):
     program = load(tmp_path, lattice={"cells": 189, "density": 0.8442})
-    assert program.snapshot_bytes == 4 * 189**3 * 80
+    assert program.snapshot_bytes == 4 * 189**3 * 104
     assert 1000 < program.partitions < 2000
 
 

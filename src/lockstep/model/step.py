@@ -1,6 +1,7 @@
 """What a program's functions are handed: one step of one partition, to declare tasks on."""
 
 import functools
+import itertools
 from collections import Counter
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from numbers import Integral
@@ -60,25 +61,31 @@ class Step:
         self._give(label, block, to)
         return self._builder.take(label, sources)
 
-    def exchange_each(self, blocks: Sequence[Any]) -> list[Block]:
-        """Like `exchange`, with a block of its own for each place in `neighbours`.
+    def exchange_each(
+        self, blocks: Sequence[Any], *, among: Sequence[int] | None = None
+    ) -> list[Block]:
+        """Like `exchange`, with a block of its own for each place in `neighbours`, or in `among`.
 
         Where one partition fills several places, what goes out to the left comes in from the right.
         """
-        if len(blocks) != len(self.neighbours):
+        partners = self.neighbours if among is None else [*map(self._checked, among)]
+        if len(blocks) != len(partners):
+            those = "the program's `neighbours`" if among is None else "`among`"
             raise ProgramError(
-                "exchange_each() needs a block for each of the program's `neighbours`: "
-                f"{len(self.neighbours)}, not {len(blocks)}"
+                f"exchange_each() needs a block for each of {those}: "
+                f"{len(partners)}, not {len(blocks)}"
             )
         label, places = self._next_label("exchange_each"), Counter[int]()
-        for block, neighbour in zip(blocks, self.neighbours, strict=True):
-            self._give(f"{label}, {places[neighbour]} for {neighbour}", block, [neighbour])
-            places[neighbour] += 1
+        for block, partner in zip(blocks, partners, strict=True):
+            self._give(f"{label}, {places[partner]} for {partner}", block, [partner])
+            places[partner] += 1
+        labels = []
+        for partner in partners:
+            places[partner] -= 1
+            labels.append((f"{label}, {places[partner]} for {self.partition}", partner))
         received = []
-        for neighbour in self.neighbours:
-            places[neighbour] -= 1
-            mine = f"{label}, {places[neighbour]} for {self.partition}"
-            received += self._builder.take(mine, [neighbour])
+        for mine, alike in itertools.groupby(labels, key=lambda each: each[0]):
+            received += self._builder.take(mine, [partner for _, partner in alike])
         return received
 
     def share(self, key: Hashable, block: Any) -> None:

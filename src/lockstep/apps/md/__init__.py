@@ -2,11 +2,15 @@
 
 In reading order:
 
-    From a run file to a program  program, settings, units, inputs, potentials, decomposition
-    A step                        snapshot, start, simulation, stage, layout
-    Following the density         domains, balance, dealing
-    A timestep                    halo, forces, integrator, noise, kernel, lanes
+    From a run file to a program  program, settings, units, inputs, potentials, split_check,
+                                  decomposition
+    A step                        snapshot, start, simulation, layout
+    Following the density         domains, balance, teams, dealing
+    A timestep                    halo, forces, integrator, noise
+    Evaluating a pair potential   stage
+    And a many-body potential     many_body, reverse_halo, chunks
     What is published             thermo, analysis
+    Kernels and exact digits      kernel, lanes, grouping, elementary, exact_numpy
 """
 
 from lockstep.apps.md.program import build

@@ -1,7 +1,9 @@
-"""Plans domains of equal work, from a sample of the atoms.
+"""Plans domains of equal work.
 
-The plan for a step is made during the step before, so no timestep waits for it. It follows the
-data alone, because the cuts decide the order in which forces add up.
+A plan is made during the step before it applies, so no timestep waits for it. It follows the data
+alone, because the cuts decide the order in which forces add up. Each axis takes one pass: every
+partition makes a histogram of its work within the parts so far, and `teams` add those up and cut
+the parts. A piece keeps only what its own partition needs to know of the plan.
 """
 
 import itertools
@@ -11,82 +13,152 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import snapshot
-from lockstep.apps.md.domains import Domains, cut_shapes
-from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md import domains, grouping, snapshot, teams
+from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.kernel import In2, IndicesOut, Kernel, Reals
 from lockstep.apps.md.snapshot import System
 
-ATOM_COST = 20
-"""In Lennard-Jones pairs, of which a core does about 200,000 in a millisecond."""
-
-_PARTITIONS = range(2, 1025)  # One core makes the plan, and every piece holds it.
-_TIMESTEPS_MIN = 8
-_SAMPLES = 512  # For each partition.
+_TIMESTEPS_A_PLAN = 30  # At least. Density changes slowly.
+_BINS_MAX = 1 << 14
 _WIDTH_MIN = 2.5  # In cutoffs. Narrower domains have too many ghosts.
 _GAIN_MIN = 1.15
-_DEALING_TIMESTEPS = 4  # What taking the atoms to their domains and back is worth.
+_DEALING_S = 1e-6  # What it is worth to take an atom to its domain and back, with the waits.
+
+Load = tuple[float, float]
+"""The cost of a timestep in some cells, and in the busiest of them."""
 
 
 class Plan(NamedTuple):
-    domains: Domains
-    costs: Reals
+    """One partition's part in a plan. The tables are of boxes."""
+
+    partners: Reals
+    domains: Reals
+    """Those that overlap its cell."""
+    cells: Reals
+    """Those that overlap its domain."""
+    cost_s: float
+
+    def saved(self) -> Reals:
+        head = np.array([[len(self.partners), len(self.domains), self.cost_s, 0, 0, 0, 0]])
+        return np.concatenate([head, self.partners, self.domains, self.cells])
+
+    @classmethod
+    def read(cls, saved: Reals) -> "Plan":
+        tables, (first, second) = saved[1:].copy(), saved[0, :2].cumsum().astype(int)
+        return cls(tables[:first], tables[first:second], tables[second:], float(saved[0, 2]))
 
 
 class Balancer:
-    def __init__(self, system: System, pair_cost: float) -> None:
-        self._system, self._pair_cost = system, pair_cost
-        self._sample, self._plan = lockstep.task(self.sample), lockstep.task(self.plan)
+    def __init__(self, system: System, cost: Cost) -> None:
+        self._system, self._cost = system, cost
+        self._axes = [axis for axis in range(3) if system.grid.shape[axis] > 1]
+        # Bins are half a cutoff wide, and the work within one counts as evenly spread.
+        self._bins = [min(math.ceil(2 * x / system.cutoff), _BINS_MAX) for x in system.lengths]
+        self._weigh = lockstep.task(outputs=2)(self.weigh)
+        self._count, self._divide = lockstep.task(self.count), lockstep.task(self.divide)
+        self._excerpt = lockstep.task(self.excerpt)
+
+    def load(self) -> None:
+        _descend.load()
 
     def declare(self, step: lockstep.SimulationStep, positions: Any) -> None:
         """Saves the plan for the next step."""
-        if step.partitions in _PARTITIONS and self._system.timesteps_per_step >= _TIMESTEPS_MIN:
-            plan = self._plan(step.gather(self._sample(positions)))
-            step.save(snapshot.PLAN, step.broadcast(plan))
+        if not self._axes:
+            return
+        every = math.ceil(_TIMESTEPS_A_PLAN / self._system.timesteps_per_step)
+        if snapshot.DOMAIN in step.names and (step.number + 1) % every:
+            step.save(snapshot.DOMAIN, step.previous(snapshot.DOMAIN))
+            return
+        weights, own = self._weigh(positions)
+        load = step.allreduce(_add_loads, own)
+        passes: list[Any] = []
+        for axis in self._axes:
+            histogram = self._count(positions, weights, load, passes)
+            keys = math.prod(self._system.grid.shape[:axis]), self._bins[axis]
+            passes.append(teams.share_out(step, axis, histogram, keys, self._divide))
+        step.save(snapshot.DOMAIN, self._excerpt(step.partition, load, passes))
 
     def planned(self, step: lockstep.SimulationStep) -> Plan | None:
         """This step's plan, unless every partition simulates its own cell."""
-        if snapshot.PLAN not in step.names or not len(flat := step.previous(snapshot.PLAN).value):
-            return None
-        shapes = cut_shapes(self._system)
-        *cuts, costs = np.split(flat.copy(), list(itertools.accumulate(map(math.prod, shapes))))
-        return Plan(Domains(self._system, list(map(np.reshape, cuts, shapes))), costs)
+        if snapshot.DOMAIN in step.names and len(saved := step.previous(snapshot.DOMAIN).value):
+            return Plan.read(saved)
+        return None
 
-    def sample(self, positions: Reals) -> Reals:
-        """Rows of a position and a cost. The costs add up to the cell's."""
-        system = self._system
-        x, y, z = ((positions - system.origin) / system.cutoff).astype(np.int64).T
-        _, cube, crowds = np.unique(x << 42 ^ y << 21 ^ z, return_inverse=True, return_counts=True)
-        # A cutoff sphere is 4 pi / 3 of such a cube, and two atoms share a pair.
-        costs = ATOM_COST + (crowds[cube] - 1) * (2 * math.pi / 3 * self._pair_cost)
-        chosen = slice(None, None, system.atoms // (_SAMPLES * system.grid.size) + 1)
-        scale = costs.sum() / costs[chosen].sum() if len(costs) else 1.0
-        return np.column_stack([positions[chosen], costs[chosen] * scale])
+    def weigh(self, positions: Reals) -> tuple[Reals, Load]:
+        weights = self._cost.of(1, grouping.pairs_of(positions, self._system.cutoff))
+        return weights, (float(weights.sum()),) * 2
 
-    def plan(self, samples: list[Reals]) -> Reals:
-        """The cuts along each axis and the domains' costs, or nothing if cells do as well."""
-        costs = [each[:, 3].sum() for each in samples]
-        to_beat = max(costs) / _GAIN_MIN
-        to_beat /= 1 + _DEALING_TIMESTEPS / self._system.timesteps_per_step
-        if np.mean(costs) >= to_beat:
-            return np.empty(0)
-        parts, cuts = [np.concatenate(samples)], []
-        for axis in range(3):
-            divided = [self._divide(part, axis) for part in parts]
-            cuts += [edges for edges, _ in divided]
-            parts = [part for _, smaller in divided for part in smaller]
-        costs = [part[:, 3].sum() for part in parts]
-        return np.concatenate([*cuts, costs]) if max(costs) < to_beat else np.empty(0)
+    def count(self, positions: Reals, weights: Reals, load: Load, passes: list[Reals]) -> Reals:
+        """The next pass's histogram, which is empty if no plan could beat the cells."""
+        system, axis = self._system, self._axes[len(passes)]
+        if load[0] / system.grid.size >= self._to_beat(*load):
+            return np.empty((0, 2))
+        parts = np.zeros(len(positions), np.int32)
+        for earlier, found in zip(self._axes, passes, strict=False):
+            _descend(positions, earlier, found, parts)
+        across = (positions[:, axis] - system.origin[axis]) / system.lengths[axis]
+        bins = np.minimum(across * self._bins[axis], self._bins[axis] - 1).astype(np.int64)
+        return teams.merged(np.column_stack([parts * float(self._bins[axis]) + bins, weights]))
 
-    def _divide(self, rows: Reals, axis: int) -> tuple[Reals, list[Reals]]:
-        """Edges that share the cost equally, as far as the least width allows, and the parts."""
-        edges, count = self._system.edges(axis), self._system.grid.shape[axis]
-        if count == 1 or not len(rows):
-            return edges, [rows] * count
-        rows = rows[np.argsort(rows[:, axis], kind="stable")]
-        reached, steps = np.cumsum(rows[:, 3]), np.arange(1, count)
-        wanted = rows[np.searchsorted(reached, reached[-1] * steps / count), axis]
-        width = min(_WIDTH_MIN * self._system.cutoff, edges[1] - edges[0])
-        slack = wanted - steps * width  # It must not fall, so crowded cuts spread both ways.
-        slack = (np.maximum.accumulate(slack) + np.minimum.accumulate(slack[::-1])[::-1]) / 2
-        edges[1:-1] = slack.clip(edges[0], edges[-1] - count * width) + steps * width
-        return edges, np.split(rows, np.searchsorted(rows[:, axis], edges[1:-1]))
+    def divide(self, histogram: Reals, axis: int, parts: range) -> Reals:
+        """For each part, a row of its edges and then the costs between them."""
+        system, bins = self._system, self._bins[axis]
+        edges, count = system.edges(axis), system.grid.shape[axis]
+        found = np.tile(np.concatenate([edges, np.zeros(count)]), (len(parts), 1))
+        keys, weights = histogram[np.argsort(histogram[:, 0])].T
+        starts = np.searchsorted(keys, np.arange(parts.start, parts.stop + 1) * bins)
+        width = min(_WIDTH_MIN * system.cutoff, edges[1] - edges[0])
+        for row, (begin, end) in zip(found, itertools.pairwise(starts), strict=True):
+            if begin < end:
+                corners = np.add.outer(keys[begin:end] % bins, [0, 1]).ravel()
+                places = edges[0] + corners * (system.lengths[axis] / bins)
+                reached = np.append(0, weights[begin:end].cumsum()).repeat(2)[1:-1]
+                row[1:count] = _cuts(places, reached, edges, width)
+                row[count + 1 :] = np.diff(np.interp(row[: count + 1], places, reached))
+        return found
+
+    def excerpt(self, partition: int, load: Load, passes: list[Reals]) -> Reals:
+        """A saved `Plan`, or nothing if the cells do as well."""
+        system, shape = self._system, self._system.grid.shape
+        costs = passes[-1][:, shape[self._axes[-1]] + 1 :]
+        if not 0 < costs.max() < self._to_beat(*load):
+            return np.empty((0, 7))
+        cuts = [domains.regular_cuts(system, axis) for axis in range(3)]
+        for axis, found in zip(self._axes, passes, strict=True):
+            cuts[axis] = found[:, : shape[axis] + 1]
+        planned, cells = domains.Domains(system, cuts), domains.cells(system)
+        partners, [cell] = planned.partners(partition), cells.boxes([partition])
+        overlaps = planned.overlapping(cell), cells.overlapping(partners[0])
+        return Plan(partners, *overlaps, costs.flat[partition]).saved()
+
+    def _to_beat(self, total_s: float, busiest_s: float) -> float:
+        simulating_s = total_s * self._system.timesteps_per_step
+        return busiest_s / _GAIN_MIN / (1 + _DEALING_S * self._system.atoms / simulating_s)
+
+
+def _add_loads(one: Load, other: Load) -> Load:
+    return one[0] + other[0], max(one[1], other[1])
+
+
+def _cuts(places: Reals, reached: Reals, edges: Reals, width: float) -> Reals:
+    """The inner edges that share the cost equally, as far as the least width allows."""
+    count = len(edges) - 1
+    steps = np.arange(1, count)
+    wanted = np.interp(reached[-1] * steps / count, reached, places)
+    slack = wanted - steps * width  # It must not fall, so crowded cuts spread both ways.
+    slack = (np.maximum.accumulate(slack) + np.minimum.accumulate(slack[::-1])[::-1]) / 2
+    cuts: Reals = slack.clip(edges[0], edges[-1] - count * width) + steps * width
+    return cuts
+
+
+@Kernel
+def _descend(positions: In2, axis: int, found: In2, parts: IndicesOut) -> None:
+    """From each atom's part before a pass to its part after it."""
+    count = found.shape[1] // 2
+    for i in range(len(positions)):
+        low, high = 0, count
+        while high - low > 1:
+            middle = (low + high) // 2
+            is_above = positions[i, axis] >= found[parts[i], middle]
+            low, high = (middle, high) if is_above else (low, middle)
+        parts[i] = parts[i] * count + low

@@ -1,48 +1,49 @@
 """Takes atoms from the cells to the domains at the start of a step, and back at its end."""
 
+import itertools
 from collections.abc import Sequence
 
 import numpy as np
 
 import lockstep
-from lockstep.apps.md.domains import Domains
-from lockstep.apps.md.kernel import In2, In3, IndicesOut, Kernel, Reals
+from lockstep.apps.md import halo
+from lockstep.apps.md.domains import numbers_of
+from lockstep.apps.md.kernel import In2, Indices, Kernel, Reals, unsigned
 
 
-class Deal:
-    """One partition's part in going from one division of the box to another."""
-
-    def __init__(self, step: lockstep.Step, key: str, old: Domains, new: Domains) -> None:
-        self._step, self._key = step, key
-        self._targets = new.overlapping(old.bounds(step.partition))
-        self._sources = old.overlapping(new.bounds(step.partition))
-        self.boxes = np.array([new.bounds(target) for target in self._targets])
-
-    def exchange(self, hands: Sequence[lockstep.Block]) -> list[lockstep.Block]:
-        """Gives out what `deal` made of `boxes`, and returns the hands for this partition."""
-        for hand, target in zip(hands, self._targets, strict=True):
-            self._step.send(self._key, hand, target)
-        return [self._step.receive(self._key, source) for source in self._sources]
+def exchange(
+    step: lockstep.Step, key: str, dealt: Sequence[lockstep.Block], targets: Reals, sources: Reals
+) -> list[lockstep.Block]:
+    """Gives out what `deal` made of the boxes `targets`, and returns what comes here."""
+    for rows, target in zip(dealt, numbers_of(targets), strict=True):
+        step.send(key, rows, target)
+    return [step.receive(key, source) for source in numbers_of(sources)]
 
 
 def deal(atoms: Reals, boxes: Reals) -> list[Reals]:
     """The atoms in each box."""
-    homes = np.empty(len(atoms), np.int32)
-    _find_homes(atoms, np.ascontiguousarray(boxes), homes)
-    return [atoms.compress(homes == index, axis=0) for index in range(len(boxes))]
+    ordered, starts = _sort_by_box(atoms, boxes)
+    return [ordered[begin:end] for begin, end in itertools.pairwise(starts.tolist())]
 
 
 def load() -> None:
-    _find_homes.load()
+    _sort_by_box.load()
 
 
 @Kernel
-def _find_homes(atoms: In2, boxes: In3, homes: IndicesOut) -> None:
+def _sort_by_box(atoms: In2, boxes: In2) -> tuple[Reals, Indices]:
+    homes, starts, box = np.empty(len(atoms), np.int32), np.zeros(len(boxes) + 1, np.int32), 0
     for i in range(len(atoms)):
-        homes[i] = -1
-        for index in range(len(boxes)):
-            inside = True
-            for axis in range(3):
-                x = atoms[i, axis]
-                inside &= (boxes[index, 0, axis] <= x) & (x < boxes[index, 1, axis])
-            homes[i] = index if inside else homes[i]
+        if not halo.holds(boxes, box, atoms, i):  # Most atoms go where the one before went.
+            box = halo.home(boxes, 0, atoms, i)
+        homes[i] = box
+        starts[box + 1] += 1
+    for box in range(len(boxes)):
+        starts[box + 1] += starts[box]
+    ordered, places = np.empty(atoms.shape), starts.copy()
+    for i in range(len(atoms)):
+        place = unsigned(places[homes[i]])
+        for column in range(atoms.shape[1]):
+            ordered[place, column] = atoms[i, column]
+        places[homes[i]] += 1
+    return ordered, starts

@@ -3,12 +3,20 @@
 import math
 
 import lockstep
+from lockstep.apps.md.forces import ManyBody, Potential
 from lockstep.apps.md.halo import WIDTH_MIN
+from lockstep.apps.md.inputs.source import Source
+from lockstep.apps.md.settings import Settings
 from lockstep.apps.md.snapshot import Vector
+from lockstep.apps.md.units import UNITS
 
 # Small systems buy parallelism with overhead: (atoms per partition, up to this many partitions).
 _SIZES = ((500, 8), (4_000, 64), (20_000, 32_768))
 _IMAGES_MAX = 8
+
+# A many-body potential is sized by its cost: (core-seconds of a partition's step, up to this many).
+_COSTS = ((0.02, 64), (0.1, 60_000))
+_TIMESTEP_S_MIN = 0.004
 
 # With this few partitions in a cube, each neighbours most others, and every timestep is a barrier.
 # In a flat grid each has 8 neighbours, so there is work to do while borders travel.
@@ -17,8 +25,10 @@ _FLAT_WIDTH_MIN = 4  # In cutoffs. Narrower cells have too many ghosts.
 
 
 def choose_grid(
-    atoms: int, lengths: Vector, cutoff: float, given: tuple[int, ...] | None
+    source: Source, potential: Potential, units: str, settings: Settings
 ) -> lockstep.Grid:
+    """A run resumes only on its own grid, so what a release has chosen must never change."""
+    atoms, lengths, cutoff, given = source.count, source.lengths, potential.cutoff, settings.grid
     if min(lengths) * _IMAGES_MAX < cutoff:
         raise lockstep.ProgramError(
             f"the cutoff {cutoff:g} is over {_IMAGES_MAX} times the box's side {min(lengths):g}"
@@ -32,6 +42,15 @@ def choose_grid(
             )
         return lockstep.Grid(given)
     wanted = max(min(atoms / size, limit) for size, limit in _SIZES)
+    if isinstance(potential, ManyBody):
+        # Sparse atoms may be in clusters, or condense, so they count as those of a solid.
+        spacing = UNITS[units].spacing
+        density = max(atoms / math.prod(lengths), 1 / (spacing * spacing * spacing))
+        pairs = 2 * math.pi / 3 * cutoff * cutoff * cutoff * density
+        timestep_s = atoms * potential.cost.of(1, pairs)
+        step_s = timestep_s * settings.timesteps_per_step
+        by_cost = max(min(step_s / size_s, limit) for size_s, limit in _COSTS)
+        wanted = max(wanted, min(by_cost, timestep_s / _TIMESTEP_S_MIN))
     flat = _divide(lengths, [*most[:2], 1], wanted)
     is_wide = all(lengths[axis] / flat[axis] >= _FLAT_WIDTH_MIN * cutoff for axis in range(2))
     if int(wanted) in _FLAT and is_wide and lengths[2] <= 1.5 * max(lengths[:2]):

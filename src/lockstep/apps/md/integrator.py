@@ -44,7 +44,8 @@ class Integrator:
     def advance(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> float:
         """Moves the atoms from `timestep` to the next one, and gives their kinetic energy.
 
-        `kinetic` is the sum of the last such energies, where the thermostat needs it.
+        `kinetic` is the sum of the last such energies, where the thermostat needs it. A step starts
+        with velocities that are level with the positions, so its first kick is a half.
         """
         memory, heat, key = 1.0, 0.0, 0
         if self._langevin:

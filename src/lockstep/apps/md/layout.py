@@ -4,17 +4,16 @@
 TYPE = 3
 POINT = 4
 
-# Embedded atoms add their embedding energy and its slope.
+# Embedded atoms add the slope of their embedding energy, and that energy.
 SLOPE = 4
 EMBEDDING = 5
 EMBEDDED_POINT = 6
 
 # An atom is a point with more columns.
-VELOCITY = 6
-ID = 9
-IMAGE = 10
-ATOM = 13
-SAVED_ENERGY = EMBEDDING  # Once the last forces are known, the column is free.
+ID = 4
+VELOCITY = 5
+IMAGE = 8
+ATOM = 11
 
 # A force has its components in columns 0 to 2. When tallying, the atom's shares of totals follow.
 FORCE = 3

@@ -1,6 +1,7 @@
 """Chooses the potential that the run file and the input ask for."""
 
 import itertools
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -8,10 +9,14 @@ import numpy as np
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import settings as keys
+from lockstep.apps.md import split_check
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.forces.custom import CustomPair, find_function
 from lockstep.apps.md.forces.eam import EmbeddedAtom
 from lockstep.apps.md.forces.lennard_jones import LennardJones
+from lockstep.apps.md.forces.pair_style.commands import Commands
+from lockstep.apps.md.forces.pair_style.engine import PairStyle
+from lockstep.apps.md.forces.user import UserPotential
 from lockstep.apps.md.inputs import eam_files
 from lockstep.apps.md.inputs.source import Source
 from lockstep.apps.md.inputs.text import reading
@@ -22,22 +27,52 @@ _CUTOFF_SIGMAS = 2.5
 
 class Choice(NamedTuple):
     potential: Potential
-    files: list[str]
+    files: list[Path]
     masses: dict[int, float]
     type_names: dict[int, str]
 
 
 def choose(settings: keys.Settings, source: Source, units: str) -> Choice:
+    given = {"an EAM file": settings.eam, "a pair_style": settings.pair_style}
+    for what, value in (given | {"a [potential]": settings.potential}).items():
+        if value is not None and settings.cutoff is not None:
+            raise ProgramError(f"{what} has its own cutoff, so remove cutoff from the run file")
+    if settings.pair_style is not None:
+        return _pair_style(settings, source, units)
+    if settings.potential is not None:
+        users = UserPotential(settings.potential)
+        split_check.check(users, source.types, units)
+        return Choice(users, _file_of(users.name), {}, {})
     if settings.eam is not None:
-        if settings.cutoff is not None:
-            raise ProgramError("an EAM file has its own cutoff, so remove cutoff from the run file")
         return _eam([settings.eam] if isinstance(settings.eam, str) else [*settings.eam], source)
     if settings.force is not None:
         if settings.cutoff is None:
             raise ProgramError("a force function needs a cutoff in the run file")
         potential = CustomPair(find_function(settings.force), settings.cutoff)
-        return Choice(potential, [settings.force.rpartition(":")[0]], {}, {})
+        return Choice(potential, _file_of(settings.force), {}, {})
     return Choice(_lennard_jones(settings, source, units), [], {}, {})
+
+
+def _file_of(reference: str) -> list[Path]:
+    file = reference.rpartition(":")[0]
+    return [lockstep.input_file(file)] if file else []
+
+
+def _pair_style(settings: keys.Settings, source: Source, units: str) -> Choice:
+    assert settings.pair_style is not None and settings.pair_coeff is not None
+    lines = settings.pair_coeff
+    lines = tuple(filter(str.strip, lines.splitlines())) if isinstance(lines, str) else lines
+    commands = Commands(settings.pair_style, lines, settings.pair_modify)
+    elements = commands.elements(source.types) or []
+    if elements and not source.numbered and settings.type_names is None:
+        source.name_types(elements)
+    for kind, element in enumerate(elements, 1):
+        if (name := source.type_names.get(kind, element)) != element and name in elements:
+            raise ProgramError(f"type {kind} is named {name}, but pair_coeff makes it {element}")
+    potential = PairStyle(commands, source.types, units)
+    split_check.check(potential, source.types, units)
+    names = dict(enumerate(elements, 1)) | source.type_names
+    return Choice(potential, [*commands.files.values()], potential.masses, names)
 
 
 def _lennard_jones(settings: keys.Settings, source: Source, units: str) -> LennardJones:
@@ -60,7 +95,7 @@ def _lennard_jones(settings: keys.Settings, source: Source, units: str) -> Lenna
         if a == b:
             epsilons[a - 1], sigmas[a - 1] = epsilon, sigma
     if units != "lj" and np.isnan([epsilons, sigmas]).any():
-        raise ProgramError(f"in {units} units, give eam, force, or [lj] with epsilon and sigma")
+        raise ProgramError(f"in {units} units, choose a potential, or [lj] with epsilon and sigma")
     epsilons, sigmas = np.nan_to_num([epsilons, sigmas], nan=1.0)
 
     def mixed(values: Reals, rule: str) -> Reals:
@@ -111,4 +146,4 @@ def _eam(files: list[str], source: Source) -> Choice:
                 )
         elements = [tables.elements.index(names[kind]) for kind in kinds]
     masses = {kind: tables.masses[element] for kind, element in enumerate(elements, 1)}
-    return Choice(EmbeddedAtom(tables, elements), files, masses, names)
+    return Choice(EmbeddedAtom(tables, elements), [*map(lockstep.input_file, files)], masses, names)

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -37,7 +38,7 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     system = System(
         origin=source.origin,
         lengths=source.lengths,
-        grid=choose_grid(source.count, source.lengths, cutoff, settings.grid),
+        grid=choose_grid(source, choice.potential, units, settings),
         atoms=source.count,
         masses=_masses(settings, source.masses | choice.masses, source.types, units),
         type_names=tuple(names.get(kind, str(kind)) for kind in range(1, source.types + 1)),
@@ -99,7 +100,7 @@ def _units(settings: Settings, source: Source) -> str:
         "an EAM potential": "metal" if settings.eam else None,
         str(settings.input): source.units,
     }
-    units = next((each for each in claims.values() if each), "lj")
+    units = next(filter(None, claims.values()), "metal" if settings.pair_style else "lj")
     if units not in UNITS:
         raise ProgramError(f"{settings.input} is in {units} units; only lj and metal are supported")
     for who, claim in claims.items():
@@ -123,7 +124,7 @@ def _masses(
 
 
 def _identity(
-    settings: Settings, system: System, source: Source, potential_files: list[str]
+    settings: Settings, system: System, source: Source, potential_files: list[Path]
 ) -> dict[str, str]:
     """Files count by their content, and `steps`, `keep_every` and the analysis not at all."""
     values = msgspec.structs.asdict(settings)
@@ -141,6 +142,6 @@ def _identity(
     return identity | {"md format": _FORMAT}
 
 
-def _digest(file: str) -> str:
-    with lockstep.input_file(file).open("rb") as stream:
+def _digest(file: Path) -> str:
+    with file.open("rb") as stream:
         return "sha256:" + hashlib.file_digest(stream, "sha256").hexdigest()

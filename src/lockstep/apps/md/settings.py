@@ -1,7 +1,7 @@
 """The keys of an MD run file. docs/md.md describes them."""
 
 import itertools
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
@@ -92,11 +92,20 @@ class Settings(_Table, frozen=True, kw_only=True):
     lj: LennardJones | None = None
     eam: str | Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
     force: str | None = None
+    potential: dict[str, Any] | None = None
+    pair_style: str | None = None
+    pair_coeff: str | tuple[str, ...] | None = None
+    pair_modify: str | None = None
     thermostat: Thermostat | None = None
     analysis: AnalysisSettings = msgspec.field(default_factory=AnalysisSettings)
 
     def __post_init__(self) -> None:
         if (self.input is None) == (self.lattice is None):
             raise ValueError("Give either input or a [lattice]")
-        if sum(each is not None for each in (self.lj, self.eam, self.force)) > 1:
-            raise ValueError("Give only one of [lj], eam and force")
+        potentials = (self.lj, self.eam, self.force, self.potential, self.pair_style)
+        if sum(each is not None for each in potentials) > 1:
+            raise ValueError("Give only one of [lj], eam, force, [potential] and pair_style")
+        if self.pair_style is None and (self.pair_coeff or self.pair_modify):
+            raise ValueError("pair_coeff and pair_modify need a pair_style")
+        if self.pair_style is not None and not self.pair_coeff:
+            raise ValueError("A pair_style needs pair_coeff")

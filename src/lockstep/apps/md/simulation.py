@@ -1,105 +1,104 @@
-"""The tasks of one step: unpack the piece, repeat the timestep, and pack the next piece.
+"""The tasks of one step: take up the piece, repeat the timestep, and pack the next piece.
 
-Forces are not saved. Computing them once more costs less than storing them on two machines.
+The piece keeps the forces at its positions, so a step evaluates them once for each timestep.
 """
 
-import functools
 import operator
 from typing import Any
 
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import dealing, domains, halo, layout, snapshot, stage
-from lockstep.apps.md.balance import ATOM_COST, Balancer
-from lockstep.apps.md.dealing import Deal
-from lockstep.apps.md.forces import Potential, columns
-from lockstep.apps.md.forces.eam import EmbeddedAtom
+from lockstep.apps.md import dealing, domains, grouping, halo, layout, snapshot
+from lockstep.apps.md.balance import Balancer
+from lockstep.apps.md.forces import ManyBody, Potential, columns
 from lockstep.apps.md.integrator import Integrator
 from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.layout import ATOM, ENERGY, FORCE
+from lockstep.apps.md.many_body import ManyBodyStage
 from lockstep.apps.md.snapshot import Sum, System
-from lockstep.apps.md.stage import Place, Stage
+from lockstep.apps.md.stage import FieldStage
 
 STATE = (snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.IMAGES)
-"""The blocks that the next step starts from, besides the sums."""
+"""The blocks that a step needs to start from, besides the sums."""
 
-_PIECE = (*STATE, snapshot.ENERGIES, snapshot.SUMS)
-_SENT = 1 + halo.FACES  # The blocks from `halo.send`.
-_SLAB_COST = 1_000_000  # In the units of `ATOM_COST`.
-_SLABS_MAX = 64
+_PIECE = (*STATE, snapshot.FORCES, snapshot.ENERGIES, snapshot.SUMS)
 _PLAIN_BYTES_MAX = 4096  # Every task of the step holds its own copy of a plain argument.
+_TIMESTEPS_A_SORT = 16  # In between, blocks such as the ids may stay the same from step to step.
 
 
 class Simulation:
     def __init__(self, system: System, potential: Potential, integrator: Integrator) -> None:
         self._system, self._potential, self._integrator = system, potential, integrator
-        self.balancer = Balancer(system, potential.pair_cost)
-        self._unpack = lockstep.task(outputs=_SENT)(self.unpack)
-        self._take_up = lockstep.task(outputs=_SENT)(self.take_up)
-        self._embed = None
-        if isinstance(potential, EmbeddedAtom):
-            self._embed = Stage("embed", system.cutoff, potential.embed, self.embed)
-        forces, tally = (functools.partial(potential.forces, tally=on) for on in (False, True))
-        self._advance = Stage("advance", system.cutoff, forces, self.advance)
-        self._finish = Stage("finish", system.cutoff, tally, self.finish, returns_atoms=False)
+        self.balancer = Balancer(system, potential.cost)
+        stage: Any = ManyBodyStage if isinstance(potential, ManyBody) else FieldStage
+        self._advance = stage("advance", system, potential, self.advance, tally=False)
+        self._finish = stage("finish", system, potential, self.finish, tally=True)
+        self._halo: halo.Halo = self._advance.halo
+        self._unpack, self._take_up = lockstep.task(self.unpack), lockstep.task(self.take_up)
 
     def warm_up(self) -> None:
-        for part in (dealing, halo, stage, self._potential, self._integrator):
+        parts = (self._advance, self.balancer, self._potential, self._integrator)
+        for part in (dealing, grouping, halo, *parts):
             part.load()
+        columns.load(listing=False)
 
     def declare(self, step: lockstep.SimulationStep) -> None:
-        timesteps, rescales = self._system.timesteps_per_step, self._integrator.rescales
-        first, previous = step.number * timesteps, [*map(step.previous, STATE)]
-        cells, plan = domains.cells(self._system), self.balancer.planned(step)
+        system, rescales = self._system, self._integrator.rescales
+        timesteps = system.timesteps_per_step
+        first, has_forces = step.number * timesteps, snapshot.FORCES in step.names
+        previous = [*map(step.previous, _PIECE[: len(STATE) + has_forces])]
+        plan = self.balancer.planned(step)
         self.balancer.declare(step, step.previous(snapshot.POSITIONS))
-        around = halo.surroundings(plan.domains if plan else cells, step.partition)
-        # A small block that lasts the whole step would keep the memory around it from reuse.
-        chart = around.chart if around.chart.nbytes <= _PLAIN_BYTES_MAX else share(around.chart)
         if plan is None:
             sums = step.previous(snapshot.SUMS).value
-            cost = sums[Sum.ATOMS] * ATOM_COST + sums[Sum.PAIRS] * self._potential.pair_cost
-            state = self._unpack(chart, *previous)
+            cost_s = self._potential.cost.of(sums[Sum.ATOMS], sums[Sum.PAIRS])
+            partners, begin = domains.cells(system).partners(step.partition), self._unpack
         else:
-            cost, out = plan.costs[step.partition], Deal(step, "out", cells, plan.domains)
-            hands = deal_out.options(outputs=len(out.boxes))(out.boxes, *previous)
-            state = self._take_up(chart, out.exchange(hands))
-        place = Place(around, chart, int(min(max(cost / _SLAB_COST, 1), _SLABS_MAX)))
+            dealt = deal_out.options(outputs=len(plan.domains))(plan.domains, previous)
+            previous = dealing.exchange(step, "out", dealt, plan.domains, plan.cells)
+            cost_s, partners, begin = plan.cost_s, plan.partners, self._take_up
+        chart: Any = halo.chart_of(system.origin, system.lengths, system.cutoff, partners)
+        # A small block that lasts the whole step would keep the memory around it from reuse.
+        chart = chart if chart.nbytes <= _PLAIN_BYTES_MAX else share(chart)
+        place, sent = halo.Place(chart, domains.numbers_of(partners)[1:], cost_s), 1 + len(partners)
 
-        def with_forces(last: Stage, state: list[Any], *more: Any, outputs: int) -> list[Any]:
-            sent, kinetic = state[:_SENT], state[_SENT:]
-            if self._embed is not None:
-                sent = self._embed.declare(step, place, sent, outputs=_SENT)
-            return last.declare(step, place, sent, *more, *kinetic, outputs=outputs)
+        def summed(state: list[Any]) -> list[Any]:
+            return state[:sent] + [step.allreduce(operator.add, each) for each in state[sent:]]
 
         def timestep(state: list[Any], turn: Any) -> list[Any]:
-            state = with_forces(self._advance, state, first, turn, outputs=_SENT + rescales)
-            return state[:_SENT] + [step.allreduce(operator.add, each) for each in state[_SENT:]]
+            more, outputs = (first + has_forces, turn, *state[sent:]), sent + rescales
+            return summed(self._advance.declare(step, place, state[:sent], *more, outputs=outputs))
 
-        state = step.repeat(timesteps, timestep, state + [None] * rescales)
-        finish = functools.partial(with_forces, self._finish, state, first + timesteps)
+        def finish(cells: Reals | None, outputs: int) -> Any:
+            more = (first + timesteps, cells, *state[sent:])
+            return self._finish.declare(step, place, state[:sent], *more, outputs=outputs)
+
+        state = summed(begin.options(outputs=sent + rescales)(chart, previous, first))
+        state = step.repeat(timesteps - has_forces, timestep, state)
         if plan is None:
-            piece = finish(None, outputs=len(_PIECE))
+            piece = finish(None, len(_PIECE))
         else:
-            back = Deal(step, "back", plan.domains, cells)
-            *hands, sums = finish(back.boxes, outputs=len(back.boxes) + 1)
-            piece = [*pack(back.exchange(hands)), sums]
+            *dealt, sums = finish(plan.cells, len(plan.cells) + 1)
+            piece = [*pack(dealing.exchange(step, "back", dealt, plan.cells, plan.domains)), sums]
         for name, block in zip(_PIECE, piece, strict=True):
             step.save(name, block)
 
-    def unpack(self, chart: Reals, *state: Any) -> tuple[Reals, ...]:
-        return self.take_up(chart, [_atoms_of(*state)])
+    def unpack(self, chart: Reals, piece: list[Any], timestep: int) -> tuple[Any, ...]:
+        return self.take_up(chart, [_rows_of(*piece)], timestep)
 
-    def take_up(self, chart: Reals, hands: list[Reals]) -> tuple[Reals, ...]:
-        # Atoms that are close in space stay close in memory for the rest of the step.
-        atoms = _joined(hands)
-        slots = columns.sort(atoms, np.empty((0, 3)), self._system.cutoff).slots
-        order = np.argsort(slots, kind="stable")
-        atoms = atoms.take(order, axis=0, out=lockstep.empty(atoms.shape), mode="clip")
-        return halo.send(chart, atoms, layout.POINT)
-
-    def embed(self, chart: Reals, atoms: Reals, values: Reals) -> tuple[Reals, ...]:
-        atoms[:, layout.POINT : layout.EMBEDDED_POINT] = values
-        return halo.send(chart, atoms, layout.EMBEDDED_POINT)
+    def take_up(self, chart: Reals, dealt: list[Reals], timestep: int) -> tuple[Any, ...]:
+        """Makes the step's first move, unless the piece has no forces, as an initial one."""
+        rows = _joined(dealt)
+        if timestep % _TIMESTEPS_A_SORT < self._system.timesteps_per_step:
+            # Atoms that are close in space then stay close in memory for a while.
+            slots = columns.sort(rows, np.empty((0, 3)), self._system.cutoff).slots
+            rows = rows.take(np.argsort(slots, kind="stable"), axis=0)
+        atoms = lockstep.empty((len(rows), ATOM))
+        atoms[:] = rows[:, :ATOM]
+        if rows.shape[1] > ATOM:
+            return self.advance(chart, atoms, rows[:, ATOM:].copy(), timestep, 0)
+        return *self._halo.send(chart, atoms), *[0.0] * self._integrator.rescales
 
     def advance(
         self,
@@ -111,7 +110,7 @@ class Simulation:
         kinetic: float | None = None,
     ) -> tuple[Any, ...]:
         kinetic = self._integrator.advance(atoms, forces, first + turn, kinetic)
-        state = halo.send(chart, atoms, layout.POINT)
+        state = self._halo.send(chart, atoms)
         return (*state, kinetic) if self._integrator.rescales else state
 
     def finish(
@@ -126,11 +125,12 @@ class Simulation:
         """The piece, or the atoms for each of several cells, and then the sums."""
         kinetic = self._integrator.finish(atoms, forces, timestep, kinetic)
         potential, virial, pairs = (
-            forces[:, column].sum() for column in (layout.ENERGY, layout.VIRIAL, layout.PAIRS)
+            forces[:, column].sum() for column in (ENERGY, layout.VIRIAL, layout.PAIRS)
         )
-        atoms[:, layout.SAVED_ENERGY] = forces[:, layout.ENERGY]
-        blocks = pack([atoms]) if cells is None else dealing.deal(atoms, cells)
-        return *blocks, np.array([len(atoms), potential, kinetic, virial, pairs])
+        sums = np.array([len(atoms), potential, kinetic, virial, pairs])
+        if cells is None:
+            return *_piece_of(atoms, forces), sums
+        return *dealing.deal(np.hstack([atoms, forces[:, : ENERGY + 1]]), cells), sums
 
 
 @lockstep.task
@@ -139,32 +139,36 @@ def share(chart: Reals) -> Reals:
 
 
 @lockstep.task
-def deal_out(boxes: Reals, *state: Any) -> list[Reals]:
-    return dealing.deal(_atoms_of(*state), boxes)
+def deal_out(boxes: Reals, piece: list[Any]) -> list[Reals]:
+    return dealing.deal(_rows_of(*piece), boxes)
 
 
 @lockstep.task(outputs=len(_PIECE) - 1)
-def pack(hands: list[Reals]) -> tuple[Any, ...]:
-    atoms = _joined(hands)
+def pack(dealt: list[Reals]) -> tuple[Any, ...]:
+    rows = _joined(dealt)
+    return _piece_of(rows, rows[:, ATOM:])
+
+
+def _piece_of(atoms: Reals, forces: Reals) -> tuple[Any, ...]:
     return (
         atoms[:, layout.ID].astype(np.int64),
         atoms[:, layout.TYPE].astype(np.int32) + 1,
         atoms[:, :3],
         atoms[:, _vector(layout.VELOCITY)],
         atoms[:, _vector(layout.IMAGE)].astype(np.int32),
-        atoms[:, layout.SAVED_ENERGY],
+        forces[:, :FORCE],
+        forces[:, ENERGY],
     )
 
 
-def _atoms_of(ids: Any, types: Any, positions: Reals, velocities: Reals, images: Any) -> Reals:
-    atoms = np.zeros((len(ids), layout.ATOM))
-    atoms[:, :3], atoms[:, layout.TYPE], atoms[:, layout.ID] = positions, types - 1, ids
-    atoms[:, _vector(layout.VELOCITY)], atoms[:, _vector(layout.IMAGE)] = velocities, images
-    return atoms
+def _rows_of(ids: Any, types: Any, positions: Reals, *vectors: Any) -> Reals:
+    """Atoms, each followed by its force if the piece has them."""
+    columns = [positions, types[:, None] - 1, ids[:, None], *vectors]
+    return np.concatenate(columns, 1, out=np.empty((len(ids), 5 + 3 * len(vectors))))
 
 
-def _joined(hands: list[Reals]) -> Reals:
-    return np.concatenate(hands) if len(hands) > 1 else hands[0]
+def _joined(dealt: list[Reals]) -> Reals:
+    return np.concatenate(dealt) if len(dealt) > 1 else dealt[0]
 
 
 def _vector(first: int) -> slice:

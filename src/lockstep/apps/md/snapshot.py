@@ -9,9 +9,12 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 | `positions`  | float64 | (n, 3) | Inside `System.bounds(partition)`: low <= x < high            |
 | `velocities` | float64 | (n, 3) | At the same instant as the positions                          |
 | `images`     | int32   | (n, 3) | Unwrapped position = position + image * `System.lengths`      |
+| `forces`     | float64 | (n, 3) | At these positions; absent in the initial state and in 0.2.0  |
 | `energies`   | float64 | (n,)   | Each atom's share of the potential energy                     |
 | `sums`       | float64 | (5,)   | Totals over the partition's domain, indexed by `Sum`          |
-| `plan`       | float64 | (m,)   | The next step's domains (see `balance`); may be absent        |
+| `domain`     | float64 | (m, 7) | The next step's plan (see `balance`); may be empty or absent  |
+
+Pieces of 0.2.0 have a block `plan` instead of `domain`, which is not read.
 
 The box is periodic along all three axes. Along an axis with more than one partition, a cell is
 wider than the cutoff. An axis with one partition may be shorter than the cutoff.
@@ -30,11 +33,12 @@ TYPES = "types"
 POSITIONS = "positions"
 VELOCITIES = "velocities"
 IMAGES = "images"
+FORCES = "forces"
 ENERGIES = "energies"
 SUMS = "sums"
-PLAN = "plan"
+DOMAIN = "domain"
 
-BYTES_PER_ATOM = 80
+BYTES_PER_ATOM = 104
 
 Vector = tuple[float, float, float]
 
@@ -44,7 +48,7 @@ class Sum(IntEnum):
     POTENTIAL = 1
     KINETIC = 2
     VIRIAL = 3  # The sum of r . f over pairs, in energy units.
-    PAIRS = 4  # Pairs within the cutoff: the measure of the partition's work.
+    PAIRS = 4  # Pairs within the cutoff, or an estimate: the measure of the partition's work.
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,53 +1,87 @@
-"""One round of a timestep: exchange borders, evaluate a field at every atom, and use the values.
+"""The tasks that evaluate a field at every atom, and use its values.
 
 A light partition does this in one task. A dense one cuts itself into slabs, and each slab's task
 gets nothing but its own points and those within the cutoff of them.
 """
 
+import functools
 import itertools
 from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import halo
+from lockstep.apps.md.forces import Field
+from lockstep.apps.md.forces.eam import EmbeddedAtom
+from lockstep.apps.md.halo import Halo, Place, bounds_in, joined
 from lockstep.apps.md.kernel import In2, Indices, IndicesOut, Kernel, Out2, Reals, unsigned
-from lockstep.apps.md.layout import ATOM, POINT
+from lockstep.apps.md.layout import EMBEDDED_POINT, POINT
+from lockstep.apps.md.snapshot import System
 
+_SLAB_S = 0.005
+_SLABS_MAX = 64
 _LAYERS = 1024
 
-Field = Callable[[Reals, Reals], Reals]
 Use = Callable[..., Sequence[Any]]
 """Takes the chart, a copy of the atoms to change, their values, and the stage's other arguments."""
 
 
-class Place(NamedTuple):
-    """A partition's domain during one step."""
+class FieldStage:
+    def __init__(self, name: str, system: System, potential: Field, use: Use, tally: bool) -> None:
+        self.halo = halo = Halo(labelled=len(system.masses) > 1)
+        self._embed, columns = None, POINT
+        if isinstance(potential, EmbeddedAtom):
+            self._embed = _Round("embed", system, halo, POINT, potential.embed, self.embedded)
+            halo, columns = halo._replace(extra=True), EMBEDDED_POINT
+        field = functools.partial(potential.forces, tally=tally)
+        self._forces = _Round(name, system, halo, columns, field, use, returns_atoms=not tally)
 
-    around: halo.Surroundings
-    chart: Reals | lockstep.Block
-    slabs: int
+    def load(self) -> None:
+        _sort_into_layers.load()
+
+    def declare(
+        self, step: lockstep.Step, place: Place, state: Sequence[Any], *more: Any, outputs: int
+    ) -> list[lockstep.Block]:
+        """`state` is what `Halo.send` returned."""
+        (atoms, *messages), points = state, None
+        if self._embed is not None:
+            atoms, points, *messages = self._embed.declare(
+                step, place, atoms, None, messages, outputs=len(state) + 1
+            )
+        return self._forces.declare(step, place, atoms, points, messages, *more, outputs=outputs)
+
+    def embedded(self, chart: Reals, atoms: Reals, values: Reals) -> tuple[Reals, ...]:
+        """No atom has moved, so the points stay in the order of the atoms."""
+        points = lockstep.empty((len(atoms), EMBEDDED_POINT))
+        points[:, :POINT], points[:, POINT:] = atoms[:, :POINT], values
+        return atoms, *self.halo._replace(extra=True).send(chart, points)
 
 
-class Stage:
+class _Round:
+    """Its `points` stand in for the atoms, where the field needs more than the atoms hold."""
+
     def __init__(
-        self, name: str, cutoff: float, field: Field, use: Use, returns_atoms: bool = True
+        self,
+        name: str,
+        system: System,
+        halo: Halo,
+        columns: int,
+        field: Callable[[Reals, Reals], Reals],
+        use: Use,
+        returns_atoms: bool = True,
     ) -> None:
-        empty = lockstep.empty if returns_atoms else np.empty
+        def whole(chart: Reals, atoms: Reals, given: list[Any], *more: Any) -> Any:
+            points, messages = given
+            arrived, ghosts, _ = halo.receive(messages, columns)
+            atoms = joined(atoms, arrived, returns_atoms)
+            return use(chart, atoms, field(atoms if points is None else points, ghosts), *more)
 
-        def joined(atoms: Reals, arrived: Reals) -> Reals:
-            return np.concatenate([atoms, arrived], out=empty((len(atoms) + len(arrived), ATOM)))
-
-        def whole(chart: Reals, atoms: Reals, borders: list[Reals], *more: Any) -> Any:
-            arrived, ghosts = halo.receive(chart, borders)
-            atoms = joined(atoms, arrived)
-            return use(chart, atoms, field(atoms, ghosts), *more)
-
-        def cut(chart: Reals, atoms: Reals, borders: list[Reals], slabs: int) -> Any:
-            arrived, ghosts = halo.receive(chart, borders)
-            points = np.concatenate([each[:, : ghosts.shape[1]] for each in (atoms, arrived)])
-            return arrived, *_cut(chart[:2, :3], points, ghosts, cutoff, slabs)
+        def cut(chart: Reals, atoms: Reals, points: Any, messages: Any, slabs: int) -> Any:
+            arrived, ghosts, _ = halo.receive(messages, columns)
+            if points is None:
+                points = np.concatenate([each[:, :columns] for each in (atoms, arrived)])
+            return arrived, *_cut(bounds_in(chart), points, ghosts, system.cutoff, slabs)
 
         def slab(rows: Reals) -> Reals:
             points, end = rows[0, 0, :2].astype(int) + 1
@@ -56,31 +90,32 @@ class Stage:
         def join(chart: Reals, atoms: Reals, given: list[Any], *more: Any) -> Any:
             arrived, places, *values = given
             ordered = np.concatenate(values).take(places, axis=0)
-            return use(chart, joined(atoms, arrived), ordered, *more)
+            return use(chart, joined(atoms, arrived, returns_atoms), ordered, *more)
 
         self._name = name
         self._whole, self._cut = lockstep.task(whole), lockstep.task(cut)
         self._slab, self._join = lockstep.task(slab), lockstep.task(join)
 
     def declare(
-        self, step: lockstep.Step, place: Place, state: Sequence[Any], *more: Any, outputs: int
+        self,
+        step: lockstep.Step,
+        place: Place,
+        atoms: Any,
+        points: Any,
+        messages: Sequence[Any],
+        *more: Any,
+        outputs: int,
     ) -> list[lockstep.Block]:
-        """`state` is what `halo.send` returned."""
-        name, atoms, (around, chart, slabs) = self._name, state[0], place
-        borders = halo.declare(step, around, state[1:])
-        if slabs == 1:
-            last, given = self._whole.options(name=name, outputs=outputs), borders
+        name, chart, messages = self._name, place.chart, place.exchange(step, messages)
+        slabs = min(int(place.cost_s / _SLAB_S), _SLABS_MAX)
+        if slabs <= 1:
+            last, given = self._whole, [points, messages]
         else:
             cut = self._cut.options(name=f"cut for {name}", outputs=3)
-            *given, stack = cut(chart, atoms, borders, slabs)
+            *given, stack = cut(chart, atoms, points, messages, slabs)
             given += map(self._slab.options(name=f"slab of {name}"), stack.split(slabs))
-            last = self._join.options(name=f"join for {name}", outputs=outputs)
-        blocks: list[lockstep.Block] = last(chart, atoms, given, *more)
-        return blocks
-
-
-def load() -> None:
-    _sort_into_layers.load()
+            last, name = self._join, f"join for {name}"
+        return [*last.options(name=name, outputs=outputs)(chart, atoms, given, *more)]
 
 
 def _cut(

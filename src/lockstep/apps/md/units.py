@@ -10,9 +10,13 @@ class Units(NamedTuple):
     pressure: float
     """Energy per volume, in pressure units."""
     dt: float
+    spacing: float
+    """How far apart atoms usually are in a solid."""
 
 
 UNITS = {
-    "lj": Units(boltzmann=1.0, kinetic=1.0, pressure=1.0, dt=0.005),
-    "metal": Units(boltzmann=8.617343e-5, kinetic=1.0364269e-4, pressure=1.6021765e6, dt=0.001),
+    "lj": Units(boltzmann=1.0, kinetic=1.0, pressure=1.0, dt=0.005, spacing=1.05),
+    "metal": Units(
+        boltzmann=8.617343e-5, kinetic=1.0364269e-4, pressure=1.6021765e6, dt=0.001, spacing=2.5
+    ),
 }

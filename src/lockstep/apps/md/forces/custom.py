@@ -9,7 +9,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md.exact_numpy import exact_numpy
-from lockstep.apps.md.forces import columns
+from lockstep.apps.md.forces import Cost, columns
 from lockstep.apps.md.kernel import Reals
 from lockstep.apps.md.layout import TYPE
 
@@ -17,7 +17,7 @@ from lockstep.apps.md.layout import TYPE
 class CustomPair:
     """The function takes distances, and both types if it wants. It returns U and -dU/dr."""
 
-    pair_cost = 12.0
+    cost = Cost(1e-7, 6e-8)
 
     def __init__(self, function: Callable[..., Any], cutoff: float) -> None:
         self.cutoff, self._function = cutoff, function

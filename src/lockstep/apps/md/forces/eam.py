@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.md import lanes
-from lockstep.apps.md.forces import columns
+from lockstep.apps.md.forces import Cost, columns
 from lockstep.apps.md.forces.columns import WIDTH
 from lockstep.apps.md.inputs.eam_files import Tables
 from lockstep.apps.md.kernel import (
@@ -32,7 +32,7 @@ _LANE_NUMBERS = np.arange(WIDTH, dtype=float)
 class EmbeddedAtom:
     """Forces need every ghost's embedding slope, so a timestep has two rounds."""
 
-    pair_cost = 4.0
+    cost = Cost(1e-7, 2e-8)
 
     def __init__(self, tables: Tables, elements: Sequence[int]) -> None:
         """`elements` gives each type's place in the tables."""

@@ -3,7 +3,7 @@
 import numpy as np
 
 from lockstep.apps.md import lanes
-from lockstep.apps.md.forces import columns
+from lockstep.apps.md.forces import Cost, columns
 from lockstep.apps.md.kernel import (
     In2,
     In3,
@@ -19,7 +19,7 @@ from lockstep.apps.md.layout import ENERGY, FORCE, PAIRS, TALLY, TYPE, VIRIAL
 
 
 class LennardJones:
-    pair_cost = 1.0
+    cost = Cost(1e-7, 5e-9)
 
     def __init__(self, epsilon: Reals, sigma: Reals, cutoffs: Reals) -> None:
         """Each argument has an entry for every pair of types."""

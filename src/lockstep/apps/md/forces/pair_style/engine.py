@@ -1,0 +1,147 @@
+"""A serial LAMMPS that computes the forces of any partition.
+
+The program's process makes it, and workers inherit it when they fork. Every call replaces all its
+atoms and lists, so an answer does not depend on the calls before.
+"""
+
+import contextlib
+import dataclasses
+import math
+import re
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from lockstep import ProgramError
+from lockstep.apps.md.forces import Forces, ManyBody
+from lockstep.apps.md.forces.atoms import Atoms, Sample
+from lockstep.apps.md.forces.pair_style import library, styles
+from lockstep.apps.md.forces.pair_style.commands import Commands
+from lockstep.apps.md.forces.pair_style.shim import Shim, StyleFailed
+from lockstep.apps.md.kernel import Reals
+
+_NO_MASS = 1e-9
+_SIDE = 100.0  # Of the box before there are atoms.
+_EXCHANGES_MAX = 16
+
+
+class _Exchange(NamedTuple):
+    is_forward: bool
+    width: int
+    is_derived: bool
+    """It sends what each atom has made of the totals just before, which a ghost can do itself."""
+
+
+class PairStyle(ManyBody):
+    def __init__(self, commands: Commands, types: int, units: str) -> None:
+        self.name, self._commands, self._types, self._units = commands.name, commands, types, units
+        names = [word for word in commands.style if word not in commands.files]
+        if reason := styles.refusal(names):
+            raise ProgramError(f'md cannot run this pair_style: {reason}; use app = "lammps"')
+        self.cost = styles.cost(names, commands.files.values())
+        reach = styles.reach(names, commands.files.values())
+        try:
+            with self._instance(_SIDE) as lammps:
+                lammps.command("run 0 post no")
+                if lammps.available_ids("fix"):
+                    raise StyleFailed("it keeps a state of its own, in a fix")
+                masses = [lammps.extract_atom("mass")[kind] for kind in range(1, types + 1)]
+                self.masses = {kind: x for kind, x in enumerate(masses, 1) if x != _NO_MASS}
+                self.cutoff = Shim.cutoff_of(lammps) * reach
+                skin = self.cutoff * (1 - 1 / reach)
+                lammps.commands_list([f"neighbor {skin!r} bin", "run 0 post no"])
+            if not self.cutoff > 0:
+                raise StyleFailed("it has no cutoff")
+            self._shim = Shim(lammps)
+            self._exchanges = self._find_exchanges()
+        except StyleFailed as error:
+            raise ProgramError(f"{self.name} cannot be used: {error}") from None
+        self.rounds = sum(not each.is_derived for each in self._exchanges)
+
+    def forces(self, atoms: Atoms) -> Forces:
+        return self._shim.forces(atoms, self._answers(atoms))
+
+    def partial_sums(self, atoms: Atoms) -> Reals:
+        answers = self._answers(atoms)
+        if not atoms.owned:
+            return np.zeros((len(atoms.positions), self._exchanges[len(answers)].width))
+        return self._ask(atoms, answers)
+
+    def whole(self, sample: Sample) -> Forces:
+        count = len(sample.types)
+        with self._instance(sample.side) as lammps:
+            ids, positions = [*range(1, count + 1)], sample.positions.ravel().tolist()
+            lammps.create_atoms(count, ids, sample.types.tolist(), positions)
+            lammps.command(f"neighbor {self.cutoff / 2!r} bin")
+            lammps.commands_list(["thermo_style custom pe press", "thermo_modify norm no", "run 0"])
+            order = np.argsort(lammps.numpy.extract_atom("id")[:count])
+            forces, energy = lammps.numpy.extract_atom("f")[order], lammps.get_thermo("pe")
+            per_volume = lammps.get_thermo("press") / lammps.extract_global("nktv2p")
+            lammps.close()
+        return Forces(np.array([energy]), forces, 3 * per_volume * sample.side**3)
+
+    def _answers(self, atoms: Atoms) -> list[Reals]:
+        """For each exchange that the rounds so far have settled."""
+        answers: list[Reals] = []
+        of_ghosts, sums, owned = answers.copy(), atoms.sums, atoms.owned
+        for is_forward, width, is_derived in self._exchanges:
+            if is_derived:
+                values = np.zeros((0, width))
+                if 0 < owned < len(sums):
+                    values = self._ask(self._apart(atoms, slice(owned, None)), of_ghosts)
+                answers.append(values)
+            elif sums.shape[1]:
+                values, sums = sums[:, :width], sums[:, width:]
+                answers.append(values[owned:] if is_forward else values[:owned])
+                values = values[owned:]
+            else:
+                break
+            of_ghosts.append(values)
+        return answers
+
+    def _ask(self, atoms: Atoms, answers: list[Reals]) -> Reals:
+        question = self._shim.ask(atoms, answers)
+        if question is None:
+            raise StyleFailed(f"{self.name} does not make the same exchanges in every call")
+        return question.values
+
+    def _apart(self, atoms: Atoms, rows: slice) -> Atoms:
+        """Some of the atoms as owned ones, too far apart to be neighbours."""
+        count, spacing = len(atoms.types[rows]), 1.01 * self.cutoff
+        side = math.ceil(count ** (1 / 3))
+        places: Any = np.column_stack(np.unravel_index(np.arange(count), (side,) * 3))
+        box = np.array([[0.0] * 3, [side * spacing] * 3])
+        apart = dataclasses.replace(atoms, positions=places * spacing, owned=count, box=box)
+        return dataclasses.replace(apart, types=atoms.types[rows], ids=atoms.ids[rows])
+
+    def _find_exchanges(self) -> list[_Exchange]:
+        box = np.array([[0.0] * 3, [_SIDE] * 3])
+        atom = Atoms.of(np.array([[1.0, 1, 1, 0, 1]]), 1, False, self.cutoff, box)
+        exchanges: list[_Exchange] = []
+        answers: list[Reals] = []
+        while question := self._shim.ask(atom, answers):
+            if len(exchanges) == _EXCHANGES_MAX:
+                raise StyleFailed("it iterates over the whole system")
+            is_derived = question.is_forward and bool(exchanges) and not exchanges[-1].is_forward
+            exchanges.append(_Exchange(question.is_forward, question.values.shape[1], is_derived))
+            answers.append(question.values)
+        return exchanges
+
+    @contextlib.contextmanager
+    def _instance(self, side: float) -> Iterator[Any]:
+        """A new LAMMPS with the style and an empty box. Its errors become `StyleFailed`."""
+        lammps = library.load().lammps(cmdargs=["-screen", "none", "-log", "none", "-nocite"])
+        library.remove_mpi_segments()
+        region = f"region box block 0 {side!r} 0 {side!r} 0 {side!r}"
+        box = [f"units {self._units}", region, f"create_box {self._types} box"]
+        with self._commands.lines() as lines:
+            try:
+                lammps.commands_list([*box, f"mass * {_NO_MASS}", *lines])
+                lammps.command("neigh_modify check no one 20000 page 400000")
+                yield lammps
+            except Exception as error:
+                if type(error) is not Exception and not type(error).__module__.startswith("lammps"):
+                    raise
+                text = re.sub(r"^ERROR[^:]*: | \(\S+:\d+\)|\nFor more info.*", "", str(error))
+                raise StyleFailed(text.strip()) from None

@@ -1,0 +1,54 @@
+"""Loads the LAMMPS library."""
+
+import contextlib
+import ctypes
+import functools
+import importlib.metadata
+import os
+from pathlib import Path
+from typing import Any
+
+from lockstep import ProgramError
+
+_ENVIRONMENT = {
+    # Each instance is one MPI rank, which needs no network and no signal handlers of its own.
+    "MPIR_CVAR_CH4_NETMOD": "ucx",
+    "UCX_TLS": "self",
+    "UCX_HANDLE_ERRORS": "no",
+    "UCX_DEBUG_SIGNO": "0",
+}
+
+
+@functools.cache
+def load() -> Any:
+    """The `lammps` module. No instance starts, so it is safe to fork afterwards."""
+    try:
+        import lammps
+    except ImportError:
+        raise ProgramError(
+            'this run needs LAMMPS 22 Jul 2025 or later: pip install "lammps[mpi]>=2025.7.22"'
+        ) from None
+    if not hasattr(lammps.lammps, "addstep_compute_all"):
+        raise ProgramError(
+            f"LAMMPS {lammps.__version__} is too old; 22 Jul 2025 or later is needed"
+        )
+    with contextlib.suppress(importlib.metadata.PackageNotFoundError):
+        # The wheel of LAMMPS does not find the MPI library of the wheel that it depends on.
+        for file in importlib.metadata.files("mpich") or ():
+            if file.name in ("libmpi.so.12", "libmpi.12.dylib"):
+                for name, value in _ENVIRONMENT.items():
+                    os.environ.setdefault(name, value)
+                ctypes.CDLL(str(file.locate()), ctypes.RTLD_GLOBAL)
+    return lammps
+
+
+def shared_folder() -> Path:
+    """Where the wheel keeps its potentials and benchmarks."""
+    return Path(load().__file__).parent / "share" / "lammps"
+
+
+def remove_mpi_segments() -> None:
+    """MPICH removes them only in MPI_Finalize, which a worker never reaches. They stay mapped."""
+    for segment in Path("/dev/shm").glob(f"mpich_shm_{os.getpid():x}_*"):
+        with contextlib.suppress(OSError):  # Another account's process once had this id.
+            segment.unlink()

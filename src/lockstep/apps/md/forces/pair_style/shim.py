@@ -1,0 +1,134 @@
+"""Compiles shim.cpp against the user's own LAMMPS, and calls it.
+
+It uses LAMMPS's C++ classes, whose layout changes between releases, so it cannot be built earlier.
+"""
+
+import contextlib
+import ctypes
+import os
+import shlex
+import subprocess
+import sys
+import tempfile
+from collections.abc import Sequence
+from ctypes import c_double, c_int, c_void_p
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import xxhash
+
+from lockstep import LockstepError, ProgramError
+from lockstep.apps.md.forces import Forces
+from lockstep.apps.md.forces.atoms import Atoms
+from lockstep.apps.md.forces.pair_style import library
+from lockstep.apps.md.kernel import Reals
+
+_SOURCE = Path(__file__).with_name("shim.cpp")
+_FORWARD = 1
+_TAGS = 2**31 - 2  # Atoms whose tags are equal are told apart by their positions.
+_ARRAYS = ("positions", "types", "tags", "box", "answers", "question", "forces", "energies")
+
+
+class StyleFailed(LockstepError):
+    """LAMMPS has raised an error."""
+
+
+class Question(NamedTuple):
+    """An exchange in the middle of a style's work."""
+
+    is_forward: bool
+    """From owners to ghosts. A reverse exchange adds the ghosts' values to their owners'."""
+    values: Reals
+    """A row for each atom and ghost. In a forward exchange the ghosts' are zero."""
+
+
+class _Call(ctypes.Structure):
+    _fields_ = (
+        *((name, c_int) for name in ("owned", "count", "tally", "is_last", "answered")),
+        *((name, c_void_p) for name in _ARRAYS),
+        *(("virial", c_double), ("asked", c_int), ("width", c_int)),
+    )
+
+
+class Shim:
+    """Takes over an instance that has done `run 0`. It obeys no more commands afterwards."""
+
+    def __init__(self, lammps: Any) -> None:
+        self._lammps, self._native = lammps, _load(lammps)
+        self._native.lockstep_evaluate.restype = ctypes.c_char_p
+        self._widest: int = self._native.lockstep_widest(lammps.lmp)
+        self._native.lockstep_attach(lammps.lmp)
+
+    @staticmethod
+    def cutoff_of(lammps: Any) -> float:
+        function = _load(lammps).lockstep_cutoff
+        function.restype = c_double
+        return float(function(lammps.lmp))
+
+    def ask(self, atoms: Atoms, answers: Sequence[Reals]) -> Question | None:
+        """The first exchange that `answers` does not cover."""
+        count = len(atoms.positions)
+        values = np.zeros(count * self._widest)
+        call = self._evaluate(atoms, answers, _Call(question=values.ctypes.data))
+        rows = values[: count * call.width].reshape(count, call.width)
+        return Question(call.asked == _FORWARD, rows) if call.asked else None
+
+    def forces(self, atoms: Atoms, answers: Sequence[Reals]) -> Forces:
+        forces, energies = np.empty_like(atoms.positions), np.zeros(len(atoms.positions))
+        call = _Call(is_last=True, tally=atoms.tally)
+        call.forces, call.energies = forces.ctypes.data, energies.ctypes.data
+        return Forces(energies, forces, self._evaluate(atoms, answers, call).virial)
+
+    def _evaluate(self, atoms: Atoms, answers: Sequence[Reals], call: _Call) -> _Call:
+        tags = ((atoms.ids - 1) % _TAGS + 1).astype(np.int32)
+        answers = [np.ascontiguousarray(each) for each in answers]
+        pointers = (c_void_p * len(answers))(*(each.ctypes.data for each in answers))
+        call.owned, call.count, call.answered = atoms.owned, len(tags), len(answers)
+        call.positions, call.types = atoms.positions.ctypes.data, atoms.types.ctypes.data
+        call.tags, call.box = tags.ctypes.data, atoms.box.ctypes.data
+        call.answers = ctypes.addressof(pointers)
+        if failure := self._native.lockstep_evaluate(self._lammps.lmp, ctypes.byref(call)):
+            raise StyleFailed(f"LAMMPS: {failure.decode(errors='replace').strip()}")
+        return call
+
+
+def _load(lammps: Any) -> ctypes.CDLL:
+    sizes = "BIGBIG" if lammps.extract_setting("tagint") == 8 else "SMALLBIG"
+    options = ["-O2", "-std=c++17", "-shared", "-fPIC", f"-DLAMMPS_{sizes}"]
+    options += ["-DMPICH_SKIP_MPICXX", "-DOMPI_SKIP_MPICXX"]
+    for prefix in (Path(library.load().__file__).parent, Path(sys.prefix)):
+        options += [f"-I{prefix / 'include/lammps'}", f"-I{prefix / 'include'}"]
+    built_for = (options, lammps.version(), lammps.installed_packages, _SOURCE.read_text())
+    name = f"pair-style-{xxhash.xxh3_64_hexdigest(repr(built_for).encode())}.so"
+    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "lockstep")
+    with contextlib.suppress(OSError):
+        return ctypes.CDLL(str(cache / name))
+    try:
+        cache.mkdir(mode=0o700, parents=True, exist_ok=True)
+        scratch = tempfile.TemporaryDirectory(dir=cache)
+    except OSError:  # Compute nodes may have no home to write to.
+        scratch = tempfile.TemporaryDirectory()
+    with scratch:
+        built = Path(scratch.name, name)
+        _compile([*options, str(_SOURCE), "-o", str(built)])
+        native = ctypes.CDLL(str(built))
+        with contextlib.suppress(OSError):
+            built.replace(cache / name)
+    return native
+
+
+def _compile(arguments: list[str]) -> None:
+    compiler = shlex.split(os.environ.get("CXX") or "c++")
+    try:
+        done = subprocess.run([*compiler, *arguments], capture_output=True, text=True)
+    except OSError:
+        raise ProgramError(
+            f"pair_style needs a C++ compiler once, and {compiler[0]} cannot be run here; "
+            "install one, or name it in CXX"
+        ) from None
+    if done.returncode:
+        raise ProgramError(
+            "pair_style needs LAMMPS's C++ headers and its mpi.h, which the PyPI package has; for "
+            f"another build, put their folders in CPATH. The compiler said:\n{done.stderr[:1500]}"
+        )

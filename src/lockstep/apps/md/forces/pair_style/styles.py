@@ -1,0 +1,75 @@
+"""What has to be known about LAMMPS's styles, beyond what LAMMPS says of them."""
+
+import math
+import re
+from collections.abc import Iterable
+from pathlib import Path
+
+from lockstep.apps.md.forces import Cost
+
+_REFUSED = {
+    r"reax.*|comb3?|smtbq|coul/(ctip|streitz)": "equilibrates charges over the whole system",
+    r".*/(long|msm)\b.*|amoeba|hippo": "needs a long-range solver",
+    r".*(coul|dipole|tip4p|thole).*|eff/cut": "needs charges",
+    r"bop": "needs ghosts beyond its cutoff",
+    r"(hbond|bpm|mesocnt|ox[dr]na2?|srp|hybrid/molecular)\b.*|list|e3b": "needs bonds",
+    r"([emt]?dpd|brownian|lubricateU?|gran|granular|sph|sdpd|dsmc)\b.*": "needs velocities",
+    r".*/(omp|gpu|kk|intel)\b.*": "uses threads or a GPU, and a task has one core",
+}
+
+# With energies, on one Zen 4 core. The default grid follows these, and a run resumes only on its
+# own grid, so a figure that has been released must stay.
+_PAIR = Cost(1e-7, 2e-8)
+_COSTS = {
+    r"sw.*|vashishta.*|edip.*|nb3b.*": Cost(5e-7, 5e-8),
+    r"tersoff.*|gw.*|extep|polymorphic|threebody/table|atm": Cost(1e-6, 5e-7),
+    r"eam.*|adp|eim|local/density": Cost(5e-7, 8e-8),
+    r"meam.*": Cost(2e-6, 1e-6),
+    r"a?i?rebo.*|lcbop|uf3|agni": Cost(5e-6, 1e-7),
+    r"ilp/.*|kolmogorov/.*|drip|aip/.*|saip/.*": Cost(5e-6, 3e-7),
+    r"pod": Cost(1e-5, 1e-6),
+    r"pace.*|quip|kim|hdnnp|rann|mgpt|deepmd|mace|nequip|allegro": Cost(5e-5, 4e-6),
+}
+_BISPECTRUM = Cost(4e-5, 4e-6)  # Of SNAP with twojmax 6 and one element.
+_C_MAX = 2.8  # MEAM's default.
+_PARAMETERS_BYTES_MAX = 1 << 20
+
+
+def refusal(words: Iterable[str]) -> str | None:
+    """Why `md` cannot run the arguments of a `pair_style` command, as far as the names tell."""
+    for word in words:
+        for pattern, reason in _REFUSED.items():
+            if re.fullmatch(pattern, word):
+                return f"{word} {reason}"
+    return None
+
+
+def cost(words: Iterable[str], files: Iterable[Path]) -> Cost:
+    parts, text = [_PAIR], _parameters(files)
+    for word in words:
+        parts += [each for pattern, each in _COSTS.items() if re.fullmatch(pattern, word)]
+        if word in ("snap", "mliap"):
+            # The expansion has about J^3 terms for each neighbour, and J^7 for each atom.
+            size = (max(_values(r"twojmax\s", text), default=6) + 2) / 8
+            elements = 2 if any(_values(r"chemflag\s", text)) else 1
+            atom_s = _BISPECTRUM.atom_s * math.prod([size] * 6) * elements * elements
+            parts.append(Cost(atom_s, _BISPECTRUM.pair_s * size * size * size))
+    return Cost(*map(math.fsum, zip(*parts, strict=True)))
+
+
+def reach(words: Iterable[str], files: Iterable[Path]) -> float:
+    """In cutoffs: how far away an atom can matter. One beyond it can screen a pair of MEAM."""
+    if not {"meam", "meam/c", "meam/ms"}.intersection(words):
+        return 1.0
+    limits = [_C_MAX, *_values(r"Cmax\s*\([\d,\s]*\)\s*=", _parameters(files))]
+    return max(each / (2 * math.sqrt(each - 1)) for each in limits if each > 1)
+
+
+def _parameters(files: Iterable[Path]) -> str:
+    short = [path for path in files if path.stat().st_size <= _PARAMETERS_BYTES_MAX]
+    return "\n".join(path.read_text("latin-1") for path in short)
+
+
+def _values(key: str, text: str) -> list[float]:
+    number = r"[+-]?(?:\d+\.?\d*|\.\d+)(?:[eE][+-]?\d+)?"
+    return [float(each) for each in re.findall(rf"^\s*{key}\s*({number})", text, re.MULTILINE)]

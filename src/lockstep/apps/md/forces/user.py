@@ -1,0 +1,60 @@
+"""A many-body potential that is written in Python: the user's own, or a bundled one."""
+
+import contextlib
+import inspect
+import math
+from collections.abc import Mapping
+from numbers import Real
+from typing import Any
+
+import numpy as np
+
+from lockstep import ProgramError
+from lockstep.apps.md.exact_numpy import exact_numpy
+from lockstep.apps.md.forces import Cost, Forces, ManyBody, atoms
+from lockstep.apps.md.forces.custom import find_function
+from lockstep.apps.md.forces.stillinger_weber import StillingerWeber
+
+BUNDLED = {"stillinger_weber": StillingerWeber}
+_COST = Cost(1e-6, 1e-7)
+
+
+class UserPotential(ManyBody):
+    def __init__(self, table: Mapping[str, Any]) -> None:
+        parameters = dict(table)
+        self.name = name = parameters.pop("name", None)
+        if not isinstance(name, str) or not (name in BUNDLED or ":" in name):
+            choices = " or ".join(f'"{each}"' for each in BUNDLED)
+            raise ProgramError(f'potential.name must be {choices}, or look like "mine.py:Mine"')
+        kind = BUNDLED.get(name) or find_function(name)
+        try:
+            inspect.signature(kind).bind(**parameters)
+        except TypeError as error:
+            raise ProgramError(f"the [potential] table does not suit {name}: {error}") from None
+        self._exact: Any = contextlib.nullcontext if name in BUNDLED else exact_numpy
+        with self._exact():
+            self._potential = kind(**parameters)
+        if not callable(getattr(self._potential, "forces", None)):
+            raise ProgramError(f"{name} needs a method forces(atoms)")
+        self.cutoff = self._positive("cutoff", None)
+        self.cost = Cost(*(self._positive(*each) for each in _COST._asdict().items()))
+
+    def load(self) -> None:
+        atoms.load()
+
+    def forces(self, atoms: atoms.Atoms) -> Forces:
+        with self._exact():
+            result = self._potential.forces(atoms)
+        shapes = [np.shape(each) for each in result] if isinstance(result, tuple) else None
+        if shapes != [(atoms.owned,), atoms.positions.shape]:
+            raise ProgramError(
+                f"{self.name} must return (energies, forces): an energy for each owned atom, and "
+                "a force for each position, ghosts included"
+            )
+        return Forces(*result)
+
+    def _positive(self, name: str, default: float | None) -> float:
+        value = getattr(self._potential, name, default)
+        if not isinstance(value, Real) or not 0 < float(value) < math.inf:
+            raise ProgramError(f"{self.name} needs a positive number as {name}, not {value!r}")
+        return float(value)

@@ -1,0 +1,77 @@
+"""Adds up a histogram over all partitions and acts on it, without any one core holding it all.
+
+A histogram is sparse: rows of a key and a weight. Its keys fall into parts. A team of consecutive
+partitions adds its histograms up a tree to its leader. The leaders trade, so that each has the
+whole of some parts. They work on those, pool the answers, and hand them down their trees.
+"""
+
+import itertools
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+import lockstep
+from lockstep.apps.md import grouping
+from lockstep.apps.md.kernel import Reals
+
+_TEAM = 1024
+_FAN_IN = 32
+
+
+def share_out(
+    step: lockstep.Step, name: int, histogram: Any, keys: tuple[int, int], work: Callable[..., Any]
+) -> Any:
+    """Gives every partition the rows of the task `work(histogram, name, parts)`, for all parts.
+
+    `keys` is the number of parts, and how many keys each has.
+    """
+    up, across, pooled, down = ((verb, name) for verb in ("up", "across", "pooled", "down"))
+    leader, rank = step.partition - step.partition % _TEAM, step.partition % _TEAM
+    end = min(leader + _TEAM, step.partitions)
+    children = range(leader + rank * _FAN_IN + 1, min(leader + (rank + 1) * _FAN_IN + 1, end))
+    if children:
+        histogram = add_histograms([histogram, *(step.receive(up, child) for child in children)])
+    if rank:
+        parent = leader + (rank - 1) // _FAN_IN
+        step.send(up, histogram, parent)
+        answers = step.receive(down, parent)
+    else:
+        leaders, (parts, keys_each) = range(0, step.partitions, _TEAM), keys
+        firsts = [parts * team // len(leaders) for team in range(len(leaders) + 1)]
+        split = split_histogram.options(outputs=len(leaders))
+        shares = split(histogram, [keys_each * first for first in firsts])
+        for other, share in zip(leaders, shares, strict=True):
+            step.send(across, share, other)
+        whole = add_histograms([step.receive(across, other) for other in leaders])
+        answer = work(whole, name, range(firsts[leader // _TEAM], firsts[leader // _TEAM + 1]))
+        for other in leaders:
+            step.send(pooled, answer, other)
+        answers = pool([step.receive(pooled, other) for other in leaders])
+    for child in children:
+        step.send(down, answers, child)
+    return answers
+
+
+def merged(histogram: Reals) -> Reals:
+    """With each key once."""
+    numbers, count = grouping.number(histogram[:, 0].astype(np.int64))
+    totals = grouping.add_up(histogram, 0, numbers, count)
+    totals[numbers, 0] = histogram[:, 0]
+    return totals
+
+
+@lockstep.task
+def add_histograms(histograms: list[Reals]) -> Reals:
+    return merged(np.concatenate(histograms))
+
+
+@lockstep.task
+def split_histogram(histogram: Reals, edges: list[int]) -> list[Reals]:
+    ordered = histogram[np.argsort(histogram[:, 0])]
+    return [ordered[a:b] for a, b in itertools.pairwise(np.searchsorted(ordered[:, 0], edges))]
+
+
+@lockstep.task
+def pool(answers: list[Reals]) -> Reals:
+    return np.concatenate(answers)
