@@ -24,7 +24,7 @@ class NodeState:
     link: LinkId | None
     heard_at: float
     report: Report
-    usable_at: float  # When it was last heard while it was not set aside.
+    usable_at: float = 0.0  # When it was last heard while it was not set aside.
     reported_at: float | None = None
     late_s: float = 0.0  # The recent mean, beyond the time between two reports.
     silent: bool = False
