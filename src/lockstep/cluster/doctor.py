@@ -5,6 +5,8 @@ import mmap
 import os
 import resource
 import shutil
+import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -14,9 +16,10 @@ from typing import Literal
 
 import msgspec
 
+from lockstep import linux
 from lockstep.client.access import Access
 from lockstep.client.leader import Leader
-from lockstep.cluster import remote
+from lockstep.cluster import probe, remote
 from lockstep.cluster.etcd_program import find_etcd
 from lockstep.cluster.host import folder_of
 from lockstep.cluster.hosts import ClusterFile, Share
@@ -31,7 +34,13 @@ from lockstep.words import count
 _MB = 1_000_000
 _TRIAL_BYTES = 64 << 20
 _REACH_S = 3.0
-_SHARED_FILE_SYSTEMS = ("nfs", "lustre", "gpfs", "beegfs", "ceph", "cifs", "smb", "fuse.sshfs")
+_SHARED_FILE_SYSTEMS = (
+    *("nfs", "lustre", "gpfs", "beegfs", "ceph", "cifs", "smb", "panfs", "wekafs", "dvs", "pvfs"),
+    *("fuse.sshfs", "fuse.glusterfs", "fuse.daos", "fuse.ceph"),
+)
+_LOCAL_FILE_SYSTEMS = ("ext", "xfs", "btrfs", "zfs", "f2fs", "bcachefs", "jfs", "overlay")
+_OPEN_FILES_MIN = 4096
+_ULIMITS = {"-v": resource.RLIMIT_AS, "-f": resource.RLIMIT_FSIZE}
 _LOCAL_DISK = "Choose a folder on the host's own disk"
 
 
@@ -44,7 +53,7 @@ class Finding(msgspec.Struct, frozen=True):
 
 
 def examine_machine(data: Path) -> list[Finding]:
-    return [_cores(), _shared_memory(), _open_files(), *_disk(data), _etcd(None, needed=False)]
+    return [_cores(), _shared_memory(), *_limits(), *_disk(data), _etcd(None, needed=False)]
 
 
 def examine_share(share: Share) -> list[Finding]:
@@ -52,7 +61,7 @@ def examine_share(share: Share) -> list[Finding]:
         Finding("machine", "ok", machine_name()),
         _cores(),
         _shared_memory(),
-        _open_files(),
+        *_limits(),
         *_disk(folder_of(share)),
     ]
     if Role.ETCD in share.credentials:
@@ -74,6 +83,10 @@ def examine_hosts(cluster: ClusterFile, shares: list[Share]) -> list[Finding]:
             mend = f"Allow ssh without a password, and install Lockstep in {cluster.python} there"
             found = [Finding("login", "problem", text, mend)]
         findings += [msgspec.structs.replace(each, host=name) for each in found]
+    try:
+        probe.examine(cluster, remote.over_ssh).require_own_disks()
+    except LockstepError as error:
+        findings.append(Finding("disk", "problem", str(error).rpartition(": ")[0], _LOCAL_DISK))
     return findings
 
 
@@ -112,10 +125,11 @@ def _cores() -> Finding:
 
 def _shared_memory() -> Finding:
     try:
-        with os.fdopen(os.memfd_create("lockstep-doctor"), "rb") as file:
-            os.posix_fallocate(file.fileno(), 0, _TRIAL_BYTES)
-            mmap.mmap(file.fileno(), _TRIAL_BYTES).close()
-    except OSError as error:
+        nbytes = _trial_bytes()
+        with os.fdopen(linux.shared_memory("lockstep-doctor", nbytes), "rb") as file:
+            os.posix_fallocate(file.fileno(), 0, nbytes)
+            mmap.mmap(file.fileno(), nbytes).close()
+    except (OSError, ValueError) as error:
         mend = "Free some memory, raise `ulimit -f` and `ulimit -v`, or allow memfd_create"
         return Finding("shared memory", "problem", str(error), mend)
     fields = dict(line.split(":") for line in Path("/proc/meminfo").read_text().splitlines())
@@ -126,36 +140,74 @@ def _shared_memory() -> Finding:
     return Finding("shared memory", "ok", found)
 
 
+def _limits() -> Iterator[Finding]:
+    """Slurm passes a login node's limits on to its jobs."""
+    from lockstep.node.boards import arena_bytes_max
+
+    for option, kind in _ULIMITS.items():
+        soft, hard = resource.getrlimit(kind)
+        check = f"ulimit {option}"
+        if soft == resource.RLIM_INFINITY:
+            yield Finding(check, "ok", "unlimited")
+            continue
+        mend = (
+            f"Run `{check} hard` before Lockstep"
+            if soft != hard
+            else "Ask for a higher limit, or under Slurm use `sbatch --propagate=NONE`"
+        )
+        found = f"{soft / _MB:,.0f} MB"
+        if kind == resource.RLIMIT_AS and not _libraries_load():
+            yield Finding(check, "problem", f"{found}, in which NumPy and Numba do not load", mend)
+            continue
+        found += (
+            f". Under the limits, a node holds at most {arena_bytes_max() / _MB:,.0f} MB of blocks"
+        )
+        if kind == resource.RLIMIT_FSIZE:
+            found += ", and no piece, result or file of results can be larger"
+        yield Finding(check, "warning", found, mend)
+    yield _open_files()
+
+
+def _libraries_load() -> bool:
+    """OpenBLAS reserves memory for each core, and ends the process if it cannot."""
+    command = [sys.executable, "-P", "-c", "import numba"]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
 def _open_files() -> Finding:
-    _, limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if limit < 4096:
-        mend = "A controller needs one for each node and client: raise `ulimit -Hn` to 4096"
-        return Finding("open files", "warning", f"at most {limit}", mend)
-    return Finding("open files", "ok", f"at most {limit:,}")
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    found = f"{hard:,} open files" + f", to which nodes raise the {soft:,} set here" * (soft < hard)
+    if hard < _OPEN_FILES_MIN:
+        mend = f"A controller needs one for each node and client: ask for {_OPEN_FILES_MIN:,}"
+        return Finding("ulimit -n", "warning", found, mend)
+    return Finding("ulimit -n", "ok", found)
+
+
+def _trial_bytes() -> int:
+    """Within `ulimit -f`, which is reported by itself and is no fault of the memory or disk."""
+    limit, _ = resource.getrlimit(resource.RLIMIT_FSIZE)
+    return _TRIAL_BYTES if limit == resource.RLIM_INFINITY else min(_TRIAL_BYTES, limit)
 
 
 def _disk(folder: Path) -> Iterator[Finding]:
     place = next(each for each in (folder, *folder.absolute().parents) if each.exists()).resolve()
-    mounts = [line.split()[1:3] for line in Path("/proc/mounts").read_text().splitlines()]
-    _, kind = max(
-        reversed([mount for mount in mounts if place.is_relative_to(mount[0])]),
-        key=lambda mount: len(mount[0]),
-        default=("", "unknown"),
-    )
+    kind = probe.file_system(place)
     if kind.startswith(_SHARED_FILE_SYSTEMS):
         found = f"{place} is on {kind}, so both copies would be on one server"
         yield Finding("disk", "problem", found, _LOCAL_DISK)
-    elif kind in ("tmpfs", "ramfs"):
-        yield Finding(
-            "disk", "warning", f"{place} is in memory, and a reboot empties it", _LOCAL_DISK
-        )
+    elif kind in probe.IN_MEMORY:
+        found = f"{place} is in memory, and a reboot empties it"
+        yield Finding("disk", "warning", found, _LOCAL_DISK)
+    elif not kind.startswith(_LOCAL_FILE_SYSTEMS):
+        found = f"{place} is on {kind}, which other hosts may share"
+        yield Finding("disk", "warning", found, _LOCAL_DISK)
     try:
-        with tempfile.TemporaryFile(dir=place, buffering=0) as file:
-            chunk, began = os.urandom(1 << 22), time.monotonic()
-            for _ in range(_TRIAL_BYTES // len(chunk)):
-                file.write(chunk)
+        with tempfile.TemporaryFile(dir=place) as file:
+            data, began = os.urandom(_trial_bytes()), time.monotonic()
+            file.write(data)
+            file.flush()
             os.fsync(file.fileno())
-            rate = _TRIAL_BYTES / (time.monotonic() - began)
+            rate = len(data) / (time.monotonic() - began)
     except OSError as error:
         found = f"cannot write in {place}: {error.strerror}"
         yield Finding("disk", "problem", found, "Free some space, or choose another folder")
