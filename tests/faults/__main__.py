@@ -1,5 +1,6 @@
 """Long campaigns of faults on real processes: python -m tests.faults --help"""
 
+import functools
 import itertools
 import random
 import shutil
@@ -11,7 +12,8 @@ from pathlib import Path
 
 import click
 
-from tests.faults import elsewhere, sandbox
+from lockstep.cluster.hosts import read_share
+from tests.faults import chaos, elsewhere, sandbox
 from tests.faults.catalogue import FAULTS, MOMENTS
 from tests.faults.loads import SLEEPING
 from tests.faults.scenario import LASTS_S, Scenario, play
@@ -56,6 +58,40 @@ def pairs(count, loads, seed, jobs):
 def replay(scenarios, jobs):
     """The same faults on the same victims. The timing is never quite the same."""
     _campaign(scenarios, jobs)
+
+
+@main.command("chaos")
+@click.argument("folder", type=Path)
+@click.argument("names", nargs=-1, type=click.Choice(sorted(FAULTS)))
+@click.option("--rounds", default=len(FAULTS), show_default=True)
+@click.option("--overlap", default=1, show_default=True, help="Faults in each round.")
+@click.option("--load", default="random", show_default=True)
+@click.option("--scale", default=1.0, show_default=True, help="Stretches the load's steps.")
+@click.option("--host", type=Path, help="A host's file: strike only there, until SIGTERM.")
+@click.option("--turn", type=(int, int), metavar="I N", help="With --host: it is the Ith of N.")
+@click.option("--every", default=45.0, show_default=True, help="With --host: seconds a turn.")
+@_seed
+def chaos_command(folder, names, host, turn, every, seed, **options):
+    """Fault after fault on one cluster. FOLDER gets the history.
+
+    By itself, it starts a cluster on this machine, and judges the run at the end. With --host, it
+    is one of the commands for a cluster on separate machines: see `watch`, `follow` and `judge`.
+    """
+    if host is None:
+        folder.mkdir(parents=True)
+        faults = names or tuple(FAULTS)
+        strike = functools.partial(
+            chaos.on_one_machine, folder.absolute(), faults, seed=seed, **options
+        )
+        record = sandbox.call(strike)
+        print(f"every promise held: {record.published + 1} steps; {record.totals}")
+        return
+    if names or not (turn and 1 <= turn[0] <= turn[1]):
+        raise click.UsageError("--host takes no fault's name, and needs a turn such as --turn 2 5")
+    share = read_share(host.read_bytes())
+    folder.mkdir(parents=True, exist_ok=True)
+    with elsewhere.recording(folder / f"chaos-{share.name}.jsonl") as note:
+        chaos.on_this_host(share, *turn, every, seed, note, elsewhere.until_sigterm())
 
 
 def _draw(faults, lasts_s, loads, rng):

@@ -117,6 +117,7 @@ class Lab:
         return self.network.cut(*ends, both_ways)
 
     def back_up(self, name):
+        shutil.rmtree(self.folder / f"backup-{name}", ignore_errors=True)
         with self.frozen(self.processes(name)):
             _copy(self.disk(name), self.folder / f"backup-{name}")
 

@@ -7,7 +7,9 @@ from dataclasses import dataclass
 from tests.faults import loads
 from tests.faults.catalogue import FAULTS, MOMENTS
 from tests.faults.lab import Lab, Shape
+from tests.faults.observers import now
 from tests.faults.trial import Trial
+from tests.promises import history as h
 
 LASTS_S = 5.0
 """Longer than every timeout that finds a fault."""
@@ -53,19 +55,28 @@ def play(scenario, folder):
     """Raises `AssertionError` unless every promise held. Returns the run's last record."""
     lab = Lab(folder, scenario.shape)
     with Trial(lab, scenario.load, scenario.seed) as trial:
-        if scenario.needs("backups"):
-            for name in (trial.sacrifice, *lab.members):
-                lab.back_up(name)
+        back_up(scenario, trial)
         trial.advance()
-        with contextlib.ExitStack() as trial.until_the_end:
-            _inflict(scenario, trial)
-        trial.settle()
+        inflict(scenario, trial)
         return trial.finish()
 
 
-def _inflict(scenario, trial):
+def back_up(scenario, trial):
+    for name in (trial.sacrifice, *trial.lab.members) if scenario.needs("backups") else ():
+        trial.lab.back_up(name)
+
+
+def inflict(scenario, trial):
+    """Returns once the faults are mended, and the run is back on every node."""
+    with contextlib.ExitStack() as trial.until_the_end:
+        _overlap(scenario, trial)
+    trial.settle()
+
+
+def _overlap(scenario, trial):
     stacks = [contextlib.ExitStack() for _ in scenario.faults]
     for number, name in enumerate(scenario.faults):
+        trial.note(h.Disturbed(now()))
         with MOMENTS["any_time" if number else scenario.moment](trial):
             trial.say(f"{name}, at saved {trial.record.saved}, published {trial.record.published}")
             stacks[number].enter_context(FAULTS[name].inject(trial))

@@ -206,6 +206,7 @@ class Trial:
         return record
 
     def judge(self, steps):
+        ended_at = now()
         eventually(lambda: min(reader.next_step for reader in self.readers) >= steps)
         self._observers.check()
         self._observers.__exit__()
@@ -214,7 +215,7 @@ class Trial:
         os.environ["DOT_S"] = "0"
         expected = loads.expected(self.load, self.lab.folder / "reference", steps, self._scale)
         contents = expected and [line_of(values_of(each)).content for each in expected]
-        self.note(h.Ended(now(), self.run.id, lines, complete=False, expected=contents))
+        self.note(h.Ended(ended_at, self.run.id, lines, complete=False, expected=contents))
         h.save(self.history, self.lab.folder / "history.jsonl")
         broken = checkers.violations(self.history) + lockstep.verify(self.out).problems
         assert not broken, "\n".join(broken[:10])
