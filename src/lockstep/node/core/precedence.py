@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 
 from lockstep.node.core.lane import GuestTask, Lane, Tenant
 from lockstep.protocol.policy import Policy
+from lockstep.protocol.record import RunRecord
 
 # These two are in shares of a node's core time in one step.
 _ALLOWED = 0.015
@@ -53,6 +54,11 @@ class Reserve:
             self._steps_left -= 1
 
 
+def is_overdue(record: RunRecord) -> bool:
+    """Whether readers have had no result since a recovery, which has already kept them waiting."""
+    return record.published >= 0 and record.era(record.published) != record.generation
+
+
 def arrange(
     lanes: Sequence[Lane],
     policy: Policy,
@@ -60,10 +66,12 @@ def arrange(
     owned: Mapping[Tenant, int],
     helped: bool,
     reserve: bool,
+    overdue: bool = False,
 ) -> None:
     """`behind` counts the steps that this node has simulated and not yet analysed.
 
-    `helped` says that other nodes are running some of its tasks. `reserve` is `Reserve.wanted`.
+    `helped` says that other nodes are running some of its tasks. `reserve` is `Reserve.wanted`,
+    and `overdue` is `is_overdue`.
     """
     simulation, analysis = lanes
     if policy.name == "turns":
@@ -73,16 +81,17 @@ def arrange(
         return
     if policy.name != "auto" or not policy.lends:
         return
-    if behind <= (1 if reserve else 0):
+    if behind >= (1 if overdue else 2):
+        # Even while others help: the analysis may own no core here, and wait for the lag limit.
+        simulation.loan = -owned[simulation.tenant]
+    elif behind <= (1 if reserve else 0):
         # Analysis that is not yet due goes slowly, and so is left to fill the simulation's waits.
         simulation.loan = (owned[analysis.tenant] + 1) // 2
     elif helped:
         simulation.loan = 0  # Others run the analysis, while this node feeds its neighbours.
-    elif behind == 1:
+    else:
         # The simulation keeps some cores, or its neighbours would run out of halos.
         simulation.loan = -((owned[simulation.tenant] + 1) // 2)
-    else:
-        simulation.loan = -owned[simulation.tenant]
     analysis.loan = -simulation.loan
 
 
