@@ -19,9 +19,8 @@ def with_attempt_ended(record: RunRecord, ended: Extent) -> RunRecord:
     return structs.replace(record, plan=plan)
 
 
-def contradictions(one: RunRecord, other: RunRecord) -> list[Extent]:
-    """What the earlier of two records saved or published, and the later one has put aside."""
-    earlier, later = sorted((one, other), key=lambda each: each.mark)
+def contradictions(later: RunRecord, earlier: RunRecord) -> list[Extent]:
+    """What a record with an earlier mark saved or published, and the later one has put aside."""
     past = later.plan.past
     if earlier.attempt == later.attempt or not past or later.phase is Phase.DELETED:
         return []

@@ -77,7 +77,12 @@ class Coordinator:
     @property
     def unsettled(self) -> str:
         """What keeps the leader from learning how far a stopped run got."""
-        return self._mender.waiting if self._mender and not self.record.settled else ""
+        return "" if self.record.settled else self.unmended
+
+    @property
+    def unmended(self) -> str:
+        """What keeps a stopped run's copies from being found and made again."""
+        return self._mender.waiting if self._mender else ""
 
     def edit(
         self, edit: Edit, done: Callable[[str, float], None] = lambda refusal, now: None
@@ -161,10 +166,9 @@ class Coordinator:
 
     def recall(self, node: str, theirs: RunRecord, ours: RunRecord) -> RunRecord:
         """An edit: takes in a record that a node will not exchange for the ledger's."""
-        if lineage.contradictions(theirs, ours):
-            return forks.stop(node, theirs, ours)
         if theirs.mark <= ours.mark and self.exists:
-            return ours
+            return forks.stop(node, theirs, ours) if lineage.contradictions(ours, theirs) else ours
+        # If ours is of another history, the nodes that took it will refuse this one, and say so.
         self._office.out.append(Note(f"run {ours.id} is rebuilt from a node's record"))
         record, self._mender = forks.recalled(theirs, ours), None
         self.accounts = Accounts(record.totals, self._office.unix_offset_s, record.open_core_s)

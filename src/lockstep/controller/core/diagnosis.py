@@ -52,7 +52,8 @@ def reason(run: Coordinator, roster: Roster, now: float) -> str:
             nodes = {name: roster.up[name] for name in names if name in roster.up}
             trouble = _halted(run, roster, nodes, now) or _lost_result(record, roster)
             return trouble or _delay(run, nodes, now) or _bottleneck(run, roster, nodes)
-    return record.error.partition("\n")[0].rstrip(":") or _lost_result(record, roster)
+    error = record.error.partition("\n")[0].rstrip(":")
+    return error or _lost_result(record, roster) or run.unmended
 
 
 def _lost_result(record: RunRecord, roster: Roster) -> str:

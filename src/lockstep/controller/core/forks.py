@@ -28,11 +28,11 @@ def doubt(record: RunRecord) -> RunRecord:
 def stop(node: str, theirs: RunRecord, ours: RunRecord) -> RunRecord:
     """Neither history is thrown away: the other one's nodes refuse this record until a resume."""
     rivals = lineage.branch(theirs, ours).union(ours.rivals)
-    if len(rivals) == len(ours.rivals) and ours.mark > theirs.mark:
+    if len(rivals) == len(ours.rivals):
         return ours
     error = (
-        f"the run has two histories: its ledger was lost or restored, and it went on without {node}"
-        f", which had saved up to step {theirs.saved} and published up to step {theirs.published}\n"
+        f"the run has two histories, since its ledger was lost or restored: {node} has the other, "
+        f"which is saved up to step {theirs.saved} and published up to step {theirs.published}\n"
         "Readers may have seen other results for the same steps. The nodes keep both histories "
         "until `lockstep resume` goes on with this one, or the run is deleted."
     )
@@ -42,5 +42,4 @@ def stop(node: str, theirs: RunRecord, ours: RunRecord) -> RunRecord:
         error=ours.error if ours.rivals else error,
         rivals=tuple(sorted(rivals)),
         generation=max(theirs.generation, ours.generation),
-        supersedes=max(ours.supersedes, theirs.mark.saved + 1),  # Clients follow the later mark.
     )
