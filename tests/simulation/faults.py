@@ -220,9 +220,13 @@ def lose_all_power(world, lasts_s):
 
 @fault
 def take_turns(world, lasts_s):
-    """Some machines are off while the rest go on. Then only they are on, with any ledger."""
-    machines = world.random.sample(world.machines, len(world.machines))
-    count = world.random.choice([len(machines) // 2, world.random.randrange(len(machines))])
+    """About one machine of each pair is off while the rest go on. Then the two halves swap."""
+    first = set()
+    for host in world.random.sample(world.hosts, len(world.hosts)):
+        spared = any(partner.machine in first for partner in _partners(world, host))
+        if world.random.random() < (0.1 if spared else 0.9):
+            first.add(host.machine)
+    machines, count = sorted(world.machines, key=lambda each: each not in first), len(first)
     ledger = world.random.choice([None, {}, dict(world.ledger.keys), dict(world.ledger.keys)])
     pairs = _power_off(world, machines[:count])
     yield world.random.uniform(3, 10)
@@ -306,6 +310,18 @@ def old_disk(world, lasts_s, host=None, image=None):
     world.note(Disturbed)
     if all(host.machine != machine for machine, _ in world.gone):
         yield from _return_with(world, lasts_s, host, image)
+
+
+@fault
+def lose_pair(world, lasts_s):
+    """While no leader listens, one holder goes off, and its partner restarts with any disk."""
+    silent = _host(world)
+    partner = world.random.choice(_partners(world, silent) or world.hosts)
+    image = world.random.choice([None, Disk(), partner.disk.image(), partner.disk.image()])
+    world.spawn(kill_controllers(world, 3))
+    yield world.random.uniform(0, 3)
+    world.spawn(old_disk(world, 1, partner, image) if image else kill_node(world, 1, partner))
+    yield from lose_power(world, lasts_s, silent)
 
 
 @fault

@@ -13,7 +13,8 @@ from tests.simulation.verdict import judge
 from tests.simulation.world import World
 
 _POLICIES = ["auto"] * 6 + ["static:1", "turns", "lend", "grants"]
-_LASTS_S = [0.05, 0.3, 1, 1, 2, 3, 3, 5, 5, 8, 15, 25, 40]
+_LASTS_S = [0.05, 0.3, 1, 1, 2, 3, 3, 5, 5, 8, 15]
+_OUTAGES_S = [1, 3, 25, 40, 40]  # For a quarter of the seeds: beyond any timeout.
 _LONG_S = 130
 _CUTS = ["cut_from_controllers", "cut_from_all"]
 _THEMES = [  # Faults that are dangerous together, and would seldom meet by chance.
@@ -22,7 +23,7 @@ _THEMES = [  # Faults that are dangerous together, and would seldom meet by chan
     "lose_ledger restore_ledger split_cluster cut_from_controllers kill_node kill_leader "
     "pause_leader pause_run empty_disk fill_disk",
     "cut_from_peer reset_links delay_packets pause_node kill_node drain_node join_node cut_leader",
-    "kill_controllers stop_ledger lose_power kill_node old_disk empty_disk",
+    "lose_pair kill_controllers stop_ledger lose_power old_disk empty_disk",
     "kill_controllers stop_ledger ruin_piece lose_power",
     "take_turns restore_ledger lose_ledger retire_node lose_all_power old_disk kill_leader",
     "pause_run cancel_run cut_from_peer empty_disk",
@@ -51,7 +52,7 @@ def heal(seed, nodes=None, faults=None):
         world.clock.run_for(random.uniform(5, 25))
         for _ in range(random.randint(1, 3)):
             for name in (random.choice(_CUTS), random.choice(faults or list(FAULTS))):
-                world.spawn(FAULTS[name](world, random.choice(_LASTS_S[2:-2])))
+                world.spawn(FAULTS[name](world, random.choice(_LASTS_S[2:])))
                 world.clock.run_for(6 * random.random() ** 2)
         world.run_until(lambda: not world.faults, every_s=0.25)
         world.clock.run_for(RESUME_S + 1)
@@ -127,11 +128,12 @@ def _mischief(world, steps, faults):
     random, records = world.random, world.audit.records
     names = faults or random.choice([*[list(FAULTS)] * 3, *(each.split() for each in _THEMES)])
     names = random.sample(names, min(len(names), random.choice([2, 4, 8, len(FAULTS)])))
+    durations_s = _OUTAGES_S if random.random() < 0.25 else _LASTS_S
     for step in sorted(random.randint(-2, steps - 1) for _ in range(random.randint(1, 3))):
         yield from _wait(lambda step=step: world.audit.published["run-0"] >= step, 30)
         yield random.uniform(0, 1.5)
         for _ in range(random.choice([1, 2, 2, 3, 4])):
-            lasts_s = _LONG_S if random.random() < 0.01 else random.choice(_LASTS_S)
+            lasts_s = _LONG_S if random.random() < 0.01 else random.choice(durations_s)
             world.spawn(FAULTS[random.choice(names)](world, lasts_s * random.uniform(0.7, 1.3)))
             if random.random() < 0.4:
                 yield from _wait(

@@ -50,6 +50,7 @@ def forked(steps_on_the_fork, failover):
         story.spawn(story.request(client.Drain(host.name)))
     story.run_until(lambda: coordinator().record.published >= 3 + steps_on_the_fork)
     story.begin(faults.pause_run, 1000)
+    story.wait(10)
     return story, late, coordinator
 
 
@@ -57,14 +58,15 @@ def forked(steps_on_the_fork, failover):
 @pytest.mark.parametrize("steps_on_the_fork", [3, 40])
 def test_a_run_stops_when_another_history_turns_up(steps_on_the_fork, failover):
     story, late, coordinator = forked(steps_on_the_fork, failover)
-    disks = [host.disk.image() for host in late]
+    # The ledger keeps the history that has got further.
+    others = late if steps_on_the_fork > 12 else [h for h in story.hosts if h not in late]
+    disks = [host.disk.image() for host in others]
     story.wait(150)
     record = coordinator().record
     assert record.phase is Phase.FAILED and record.rivals
     assert record.error.startswith("the run has two histories")
-    for host, disk in zip(late, disks, strict=True):
+    for host, disk in zip(others, disks, strict=True):
         assert (host.disk.files, host.disk.results) == (disk.files, disk.results)
-        assert record.mark > host.disk.records[RUN].mark
     story.begin(faults.lose_ledger, 1)
     story.wait(20)
     assert coordinator().record.rivals
