@@ -30,6 +30,6 @@ def test_a_run_starts_although_a_disk_fails_as_it_is_unpacked(lasts_s):
     story = Story()
     story.add_node("machine-4", 2)
     story.run_until(lambda: RUN in story.audit.records and story.record.plan.crew, every_s=0.0001)
-    with faults._changed(story.host(story.record.plan.crew[-1]).drive, "failing", True):
+    with faults.changed(story.host(story.record.plan.crew[-1]).drive, "failing", True):
         story.wait(lasts_s)
     story.finish()

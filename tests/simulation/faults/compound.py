@@ -1,0 +1,54 @@
+"""Faults of several parts at once, which would seldom meet by chance."""
+
+from tests.simulation.disk import Disk
+from tests.simulation.faults.control import (
+    kill_controllers,
+    kill_these_controllers,
+    rewind_ledger,
+    stop_ledger,
+)
+from tests.simulation.faults.disks import old_disk
+from tests.simulation.faults.nodes import kill_node, lose_power, power_off, power_on
+from tests.simulation.faults.script import fault, hosts_on, partners_of, victim_of
+
+
+@fault
+def lose_all_power(world, lasts_s):
+    """Machines come back one by one, some of them well after the controllers."""
+    for machine in world.machines:
+        host = hosts_on(world, [machine])[0]
+        world.spawn(lose_power(world, lasts_s + 6 * world.random.random() ** 3, host))
+    world.spawn(stop_ledger(world, lasts_s))
+    yield from kill_these_controllers(world, lasts_s, list(world.controllers.values()))
+
+
+@fault
+def take_turns(world, lasts_s):
+    """About one machine of each pair is off while the rest go on. Then the two halves swap."""
+    first = set()
+    for host in world.random.sample(world.hosts, len(world.hosts)):
+        spared = any(partner.machine in first for partner in partners_of(world, host))
+        if world.random.random() < (0.1 if spared else 0.9):
+            first.add(host.machine)
+    machines, count = sorted(world.machines, key=lambda each: each not in first), len(first)
+    ledger = world.random.choice([None, {}, dict(world.ledger.keys), dict(world.ledger.keys)])
+    pairs = power_off(world, machines[:count])
+    yield world.random.uniform(3, 10)
+    later_pairs = power_off(world, machines[count:])
+    if ledger is not None:
+        yield from rewind_ledger(world, 0.1, ledger)
+    power_on(world, machines[:count], pairs)
+    yield lasts_s
+    power_on(world, machines[count:], later_pairs)
+
+
+@fault
+def lose_pair(world, lasts_s):
+    """While no leader listens, one holder goes off, and its partner restarts with any disk."""
+    silent = victim_of(world)
+    partner = world.random.choice(partners_of(world, silent) or world.hosts)
+    image = world.random.choice([None, Disk(), partner.disk.image(), partner.disk.image()])
+    world.spawn(kill_controllers(world, 3))
+    yield world.random.uniform(0, 3)
+    world.spawn(old_disk(world, 1, partner, image) if image else kill_node(world, 1, partner))
+    yield from lose_power(world, lasts_s, silent)
