@@ -8,7 +8,7 @@ compresses its band, so all that is left for the end of the step is to join some
 import functools
 import itertools
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -32,6 +32,28 @@ _ATOM_S, _PIXEL_S = 8e-8, 1.6e-7  # Typical costs. The graph must not depend on 
 Box = tuple[Vector, Vector]
 
 
+class _Team(NamedTuple):
+    """The partitions that can appear in a band. Their ranks count round from the root."""
+
+    members: Array  # In order.
+    first: int  # The root's place among them.
+
+    @property
+    def root(self) -> int:
+        return self.member(0)
+
+    def member(self, rank: int) -> int:
+        return int(self.members[(self.first + rank) % len(self.members)])
+
+    def rank_of(self, partition: int) -> int:
+        return (int(self.members.searchsorted(partition)) - self.first) % len(self.members)
+
+
+class _Teams(NamedTuple):
+    of_band: list[_Team]
+    empty_bands: dict[int, list[int]]  # By the partition that finishes them.
+
+
 class Renderer:
     def __init__(self, system: System, settings: AnalysisSettings, distances: Distances) -> None:
         self._radii = tuple(distances.radii)
@@ -39,7 +61,7 @@ class Renderer:
         self.camera = aim(system, settings, max(self._radii))
         background = parse_colour("background", settings.background)
         self.look = Look(settings.samples, distances.occlusion, background, settings.fog)
-        rows = max(_BAND_PIXELS // settings.width // SQUARE, 1) * SQUARE
+        self._band_rows = rows = max(_BAND_PIXELS // settings.width // SQUARE, 1) * SQUARE
         self.bands = [
             Band(top, min(top + rows, settings.height), settings.width, settings.samples)
             for top in range(0, settings.height, rows)
@@ -49,21 +71,18 @@ class Renderer:
         areas = _screen_areas(self.camera, system, max(self._radii))
         tiles = self._declare_tiles(step, areas[step.partition], halo, colours)
         box = (system.origin, system.lengths) if self._outline else None
-        finished = []
-        for number, band in enumerate(self.bands):
-            [members] = ((areas[:, 0, 1] < band.bottom) & (areas[:, 1, 1] > band.top)).nonzero()
-            # Roots differ from band to band, to spread the work.
-            share = (number + 0.5) / len(self.bands)
-            members = np.roll(members, -int(share * len(members)))
-            team = members.tolist() or [int(share * step.partitions)]
-            if step.partition in team:
-                merged = _composite(step, band, team, tiles.get(band, []))
-                if step.partition == team[0]:
-                    done = finish_band(merged, band, self.camera, self.look, box)
-                    step.send(("finished", band.top), done, 0)
-            if step.partition == 0:
-                finished.append(step.receive(("finished", band.top), team[0]))
+        teams = _teams(self.camera, system, max(self._radii), self._band_rows)
+        top, bottom = areas[step.partition, :, 1].tolist()
+        crossed = range(top // self._band_rows, math.ceil(bottom / self._band_rows))
+        for number in [*crossed, *teams.empty_bands.get(step.partition, ())]:
+            band, team = self.bands[number], teams.of_band[number]
+            merged = _composite(step, band, team, tiles.get(band, []))
+            if step.partition == team.root:
+                done = finish_band(merged, band, self.camera, self.look, box)
+                step.send(("finished", band.top), done, 0)
         if step.partition == 0:
+            pairs = zip(self.bands, teams.of_band, strict=True)
+            finished = [step.receive(("finished", band.top), team.root) for band, team in pairs]
             step.publish("frame", join_bands(finished, self.camera))
 
     def cut(self, positions: Array, area: Array) -> list[int]:
@@ -132,18 +151,32 @@ def _screen_areas(camera: Camera, system: System, radius: float) -> Array:
     return areas
 
 
-def _composite(
-    step: lockstep.AnalysisStep, band: Band, team: list[int], tiles: list[Any]
-) -> list[Any]:
+@functools.lru_cache(maxsize=4)
+def _teams(camera: Camera, system: System, radius: float, rows: int) -> _Teams:
+    """Found once, so that unfolding a partition does not cost more when there are more of them."""
+    tops, bottoms = _screen_areas(camera, system, radius)[:, :, 1].T
+    teams, count = _Teams([], {}), math.ceil(camera.height / rows)
+    for number in range(count):
+        members = np.flatnonzero((tops < (number + 1) * rows) & (bottoms > number * rows))
+        share = (number + 0.5) / count  # Roots differ from band to band, to spread the work.
+        if not len(members):
+            members = np.array([int(share * system.grid.size)])
+            teams.empty_bands.setdefault(int(members[0]), []).append(number)
+        teams.of_band.append(_Team(members, int(share * len(members))))
+    return teams
+
+
+def _composite(step: lockstep.AnalysisStep, band: Band, team: _Team, tiles: list[Any]) -> list[Any]:
     """Declares this partition's node of a band's tree. Returns the tiles that meet in it."""
-    key, rank = ("band", band.top), team.index(step.partition)
-    children = team[rank * FAN_IN + 1 : (rank + 1) * FAN_IN + 1]
+    key, rank = ("band", band.top), team.rank_of(step.partition)
+    children = range(len(team.members))[rank * FAN_IN + 1 : (rank + 1) * FAN_IN + 1]
+    parent = team.member((rank - 1) // FAN_IN)
     if rank and not children and len(tiles) == 1:
-        step.send(key, tiles[0], team[(rank - 1) // FAN_IN])
+        step.send(key, tiles[0], parent)
         return tiles
-    tiles = tiles + [step.receive(key, child) for child in children]
+    tiles = tiles + [step.receive(key, team.member(child)) for child in children]
     if rank:
-        step.send(key, composite(tiles, band), team[(rank - 1) // FAN_IN])
+        step.send(key, composite(tiles, band), parent)
     return tiles
 
 
