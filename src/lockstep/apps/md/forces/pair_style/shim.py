@@ -68,6 +68,8 @@ class Shim:
 
     def ask(self, atoms: Atoms, answers: Sequence[Reals]) -> Question | None:
         """The first exchange that `answers` does not cover."""
+        if not self._widest:
+            return None
         count = len(atoms.positions)
         values = np.zeros(count * self._widest)
         call = self._evaluate(atoms, answers, _Call(question=values.ctypes.data))
