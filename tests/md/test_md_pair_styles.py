@@ -6,8 +6,10 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md import many_body
+from lockstep.apps.md import many_body, simulation
 from lockstep.apps.md.forces.pair_style import library, styles
+from lockstep.model.unfold import unfold
+from lockstep.protocol.graph import Side
 from tests.md.harness import INSTANT, error, lammps, lmp, load, potential_file, run, run_file
 
 SILICON, CARBIDE, CARBON = ("diamond", 5.431), ("diamond", 4.36), ("diamond", 3.567)
@@ -86,8 +88,7 @@ def test_forces_energies_and_pressure(tmp_path, monkeypatch, name, removed):
     setup, keys = system(name, 23 if removed > 0.5 else 20, removed)
     theirs = lammps(tmp_path, setup)
     if removed > 0.5:
-        monkeypatch.setattr(many_body, "_CHUNK_S", 1e-9)
-        monkeypatch.setattr(many_body, "_CHUNKS_MAX", 5)
+        monkeypatch.setattr(many_body, "_CHUNKS", [(1e-9, 5)])
     grid = [2, 1, 1] if name in ("vashishta", "adp", "eim", "airebo", "morse") else [2, 2, 1]
     [ours] = run(tmp_path, **keys, dt=INSTANT, grid=grid)
     forces = ours.velocities / INSTANT * theirs.masses * 1.0364269e-4
@@ -185,8 +186,14 @@ def test_a_changed_potential_file_changes_the_identity(tmp_path):
     assert load(tmp_path, **keys).identity != shipped
 
 
-@pytest.mark.parametrize(("cells", "least", "most"), [(16, 32, 128), (212, 16_384, 32_768)])
-def test_the_default_grid_of_snap_fills_the_cores(tmp_path, cells, least, most):
+@pytest.mark.parametrize(("cells", "nodes", "cores"), [(14, 4, 32), (212, 512, 16_384)])
+def test_the_default_grid_of_snap_fills_the_cores(tmp_path, cells, nodes, cores):
     lattice = {"kind": "bcc", "constant": 3.316, "cells": cells}
     program = load(tmp_path, lattice=lattice, masses=[181], pair_style=SNAP[0], pair_coeff=SNAP[1])
-    assert least <= program.partitions <= most
+    atoms = 2 * cells**3 / program.partitions
+    piece = dict.fromkeys([*simulation.STATE, "forces"])
+    piece["sums"] = lambda: np.array([atoms, 0, 0, 0, 10 * atoms])
+    tasks = unfold(program, Side.SIMULATION, 1, 1, piece, b"").tasks
+    at_once = sum("forces for" in task.name for task in tasks)
+    assert program.partitions >= 6 * nodes
+    assert program.partitions * at_once >= 1.5 * cores

@@ -15,8 +15,9 @@ _SIZES = ((500, 8), (4_000, 64), (20_000, 32_768))
 _IMAGES_MAX = 8
 
 # A many-body potential is sized by its cost: (core-seconds of a partition's step, up to this many).
-_COSTS = ((0.02, 64), (0.1, 60_000))
-_TIMESTEP_S_MIN = 0.004
+# A partition costs about 15 ms a step by itself, so chunks, not partitions, fill the cores.
+_COSTS = ((0.02, 32), (0.4, 60_000))
+_TIMESTEP_S_MIN = 0.008
 
 # With this few partitions in a cube, each neighbours most others, and every timestep is a barrier.
 # In a flat grid each has 8 neighbours, so there is work to do while borders travel.

@@ -4,7 +4,6 @@ A light partition evaluates each round in one task. A costly one cuts itself int
 carry all that they need, so any idle core of the cluster can take one.
 """
 
-import math
 from collections.abc import Sequence
 from typing import Any
 
@@ -19,8 +18,7 @@ from lockstep.apps.md.reverse_halo import Chunk, Points
 from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.stage import Use
 
-_CHUNK_S = 0.02
-_CHUNKS_MAX = 1024
+_CHUNKS = ((0.008, 4), (0.025, 1024))  # Core-seconds of a chunk, up to this many chunks.
 
 
 class ManyBodyStage:
@@ -43,7 +41,8 @@ class ManyBodyStage:
     ) -> list[lockstep.Block]:
         """`state` is what `Halo.send` returned."""
         name, rounds, partners = self._name, self._potential.rounds, 1 + len(place.others)
-        count = min(math.ceil(place.cost_s / (rounds + 1) / _CHUNK_S), _CHUNKS_MAX)
+        round_s = place.cost_s / (rounds + 1)
+        count = max(min(round(round_s / chunk_s), limit) for chunk_s, limit in _CHUNKS)
         given = (place.chart, state[0], place.exchange(step, state[1:]))
         for turn in range(rounds + 1):
             last = turn == rounds
