@@ -65,6 +65,7 @@ class Collector:
                 if not go_on(""):
                     break
         histories.note_fork(output, self.status.record, output.next_step > began)
+        downloader.require_all()
 
     def _append(self, batch: Batch) -> None:
         if batch:

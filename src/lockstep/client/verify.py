@@ -69,6 +69,7 @@ def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
         yield from _damage(out, line, seal)
         if step in kept:
             yield from _snapshot_damage(out, seal)
+    yield from snapshots.losses(out)
     if promised > expected:
         yield _missing(expected, promised)
 
