@@ -95,6 +95,11 @@ class VaultClient:
                 manifest = self._expect(bulk.Found, reply).manifest
                 yield manifest, self._chunks(manifest.nbytes)
 
+    def vouch(self, keys: list[Key]) -> list[Key]:
+        """Those of `keys` of which this vault is a home, with a good copy."""
+        self._send(bulk.Vouch(keys))
+        return list(itertools.compress(keys, self._expect(bulk.Vouched).each))
+
     def read_log(self, run: str, log: str, offset: int = 0) -> LogPart:
         """Up to 1 MiB of "output", "costs" or "trace". Go on from its `end` until it is empty."""
         self._send(bulk.ReadLog(run, log, offset))
@@ -108,9 +113,11 @@ class VaultClient:
             self._upload(bulk.PutBundle(run, digest, nbytes), read_chunks(file, nbytes), path)
         return digest
 
-    def download_bundle(self, run: str, digest: bytes, path: Path) -> None:
-        self._send(bulk.GetBundle(run, digest))
-        nbytes = self._expect(bulk.Bundle).nbytes
+    def download_bundle(self, run: str, digest: bytes, path: Path, patient: bool = False) -> None:
+        self._send(bulk.GetBundle(run, digest, patient))
+        while isinstance(reply := self._channel.receive(), Alive):
+            pass
+        nbytes = self._expect(bulk.Bundle, reply).nbytes
         self._download(path, b"", checked_bundle(self._chunks(nbytes), digest))
 
     def download_copy(self, key: Key, path: Path) -> Copy:

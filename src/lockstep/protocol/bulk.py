@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from lockstep.errors import LockstepError
 from lockstep.protocol.arena import aligned
+from lockstep.protocol.deletions import Serial
 from lockstep.protocol.graph import Blob, digest_of
 from lockstep.protocol.record import Copy, Key, Kind, Phase
 
@@ -95,6 +96,7 @@ class Offer(Message, frozen=True):
     generation: int
     manifests: list[Manifest]
     eager: bool
+    serial: Serial | None = None  # Of the run, which the receiver may have forgotten.
 
 
 class PutCopy(Message, frozen=True):
@@ -117,6 +119,12 @@ class GetCopies(Message, frozen=True):
     keys: list[Key]
 
 
+class Vouch(Message, frozen=True):
+    """From a node, for keys of one run. Answered by `Vouched`."""
+
+    keys: list[Key]
+
+
 class GetResult(Message, frozen=True):
     run: str
     step: int
@@ -132,6 +140,7 @@ class Follow(Message, frozen=True):
 class GetBundle(Message, frozen=True):
     run: str
     digest: bytes
+    patient: bool = False  # For as long as the vault is fetching it too, it answers `Alive`.
 
 
 class ReadLog(Message, frozen=True):
@@ -140,7 +149,7 @@ class ReadLog(Message, frozen=True):
     offset: int
 
 
-Request = Offer | PutCopy | PutBundle | GetCopies | GetResult | Follow | GetBundle | ReadLog
+Request = Offer | PutCopy | PutBundle | GetCopies | Vouch | GetResult | Follow | GetBundle | ReadLog
 
 
 # Replies.
@@ -153,6 +162,10 @@ class Welcome(Message, frozen=True):
 
 class Wanted(Message, frozen=True):
     each: list[bool]
+
+
+class Vouched(Message, frozen=True):
+    each: list[bool]  # The vault is a home of that copy, and has just read it back.
 
 
 class Verdict(IntEnum):
@@ -204,4 +217,4 @@ class Refused(Message, frozen=True):
     reason: str
 
 
-Reply = Welcome | Wanted | Verdicts | Found | Bundle | Alive | LogPart | Lacking | Refused
+Reply = Welcome | Wanted | Vouched | Verdicts | Found | Bundle | Alive | LogPart | Lacking | Refused

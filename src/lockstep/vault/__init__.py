@@ -7,7 +7,9 @@ In reading order:
     A copy's way to this disk  dispatch, gather, intake, store
     Pieces and carried state   shelf, segment
     Its way to a second disk   sender, wire, server, visit
-    Results, programs, logs    archive, bundles, logs
+    Results and kept pieces    archive, database, large_files
+    Their way to their homes   share, spreader, relay
+    Programs and logs          bundles, logs
     Finding and mending rot    scrub, fetcher
-    Parts                      files, lanes, meter, huddle
+    Parts                      files, lanes, links, meter, huddle
 """

@@ -16,6 +16,7 @@ import msgspec
 import xxhash
 
 from lockstep import durable
+from lockstep.protocol import homes
 from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest, describe
 from lockstep.protocol.record import Key, Kind, RunRecord
 from lockstep.protocol.result import Kept, receipt_of
@@ -67,6 +68,7 @@ class Archive(Store[Row | Draft]):
         self._file_bytes = 0
         self._lock = self._database.lock
         self._progress_read = False
+        self._spread = -1  # Up to this step, a keeper need have no result.
         self._eras: tuple[tuple[int, int], ...] = ()  # For which `complete` is known to hold.
         self._shared: weakref.WeakValueDictionary[Key, Row] = weakref.WeakValueDictionary()
         self._recent: deque[Row] = deque(maxlen=8)  # Viewers all ask for the newest steps.
@@ -171,7 +173,8 @@ class Archive(Store[Row | Draft]):
             if kept.eras != self._eras:
                 self.complete = rules.still_complete(kept, self.complete, self._has_row)
                 self._eras = kept.eras
-            self.complete = max(self.complete, kept.first_result - 1)
+            self._spread = homes.spread_through(kept)
+            self.complete = max(self.complete, kept.first_result - 1, self._spread)
             while self.complete < kept.published:
                 gaps, last = self.gaps(kept, self.complete + 1)
                 self.complete = gaps[0].step - 1 if gaps else last
@@ -186,6 +189,16 @@ class Archive(Store[Row | Draft]):
         self.remove(key for key in held if rules.may_delete(kept, key))
         wanted = (rules.result_key(kept, step) for step in range(first, last + 1))
         return [key for key in wanted if key and key not in held], last
+
+    def doubt(self, kept: RunRecord) -> None:
+        """Looks again for the results that `complete` counts."""
+        step = max(kept.first_result, homes.spread_through(kept) + 1)
+        while step <= min(self.complete, kept.published):
+            gaps, last = self.gaps(kept, step)
+            if gaps:
+                with self._lock:
+                    self._lose(gaps[0].step)
+            step = last + 1
 
     def uncache(self) -> None:
         self._database.uncache()
@@ -253,7 +266,7 @@ class Archive(Store[Row | Draft]):
         """For a copy that cannot be read, whether it is listed or not."""
         with self._lock, contextlib.suppress(OSError):
             listed = self._database.path.exists() and self._has_row(key)
-            if listed or key.step <= self.complete:
+            if listed or self._spread < key.step <= self.complete:
                 self._lose(key.step)
             if listed or self._files.nbytes(key):
                 log.warning("dropped %s in %s: it is damaged", describe(key), self._database.path)

@@ -47,6 +47,8 @@ class Bundles:
         self._unpacking = threading.Lock()
         self._fetching = threading.Lock()
         self._arriving = threading.Lock()
+        self._expected = threading.Condition()
+        self._expecting = 0
         for path in folder.glob(durable.DRAFTS):
             path.unlink()
 
@@ -77,6 +79,24 @@ class Bundles:
         except BadBundle:
             self._zip(digest).unlink()
             raise
+
+    @contextlib.contextmanager
+    def expecting(self) -> Iterator[None]:
+        """For the time in which this node looks for a bundle."""
+        with self._expected:
+            self._expecting += 1
+        try:
+            yield
+        finally:
+            with self._expected:
+                self._expecting -= 1
+                self._expected.notify_all()
+
+    def is_coming(self, digest: bytes, wait_s: float) -> bool:
+        """Waits for the bundle, even if the search has yet to begin. True if that goes on."""
+        with self._expected:
+            came = self._expected.wait_for(lambda: self.known(digest), wait_s)
+            return not came and self._expecting > 0
 
     def fetch(self, digest: bytes, download: Callable[[Path], None]) -> None:
         with self._fetching:

@@ -1,5 +1,6 @@
 """A node's data folder: its lock, its term, the cluster's settings and its runs."""
 
+import contextlib
 import fcntl
 import os
 import tempfile
@@ -11,8 +12,10 @@ from pathlib import Path
 from lockstep import durable
 from lockstep.errors import LockstepError
 from lockstep.protocol.bulk import RUN_ID
+from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.drains import Drains
 from lockstep.protocol.record import Term
+from lockstep.vault import rules
 from lockstep.vault.files import Register, is_full, make_folder
 from lockstep.vault.run import Run
 from lockstep.vault.space import Space
@@ -21,10 +24,10 @@ _LOCK_WAIT_S = 5.0
 
 
 class DataFolder:
-    def __init__(self, root: Path, node: str, on_gap: Callable[[Run], None]) -> None:
+    def __init__(self, root: Path, node: str, mend: Callable[[Run], None]) -> None:
         self.node = node
         self._root = root = root.absolute()
-        self._on_gap = on_gap
+        self._mend = mend
         for folder in (*reversed(root.parents), root):
             if not folder.exists():
                 make_folder(folder)
@@ -36,6 +39,8 @@ class DataFolder:
         self.term: Register[Term] = Register(root / "term", Term)
         self.revoked: Register[frozenset[str]] = Register(root / "revoked", frozenset[str])
         self.drains: Register[Drains] = Register(root / "drains", Drains)
+        self._deleted: Register[Deletions] = Register(root / "deletions", Deletions)
+        self.deletions = self._deleted.load() or Deletions()  # On disk.
         self._runs: dict[str, Run] = {}
         self._added = threading.Condition()
         for path in (*(root / "records").iterdir(), *(root / "runs").iterdir()):
@@ -52,6 +57,27 @@ class DataFolder:
             if not is_full(error):
                 raise
 
+    def keep_deletions(self, deletions: Deletions) -> None:
+        if (deletions := self.deletions | deletions) != self.deletions:
+            self._deleted.save(deletions, twice=True)
+            self.deletions = deletions
+
+    def forget_deleted(self) -> bool:
+        """Removes what is left of the runs among `deletions`. False if some of it must wait."""
+        done = True
+        for run in self.runs():
+            if (latest := run.latest) is None or latest.serial not in self.deletions:
+                continue
+            if not rules.is_deleted(run.kept):
+                run.keep(latest.tombstone(), lambda reply: None)
+            with contextlib.suppress(OSError):
+                if run.erase():
+                    with self._added:
+                        del self._runs[run.id]
+                    continue
+            done = False
+        return done
+
     def runs(self) -> list[Run]:
         with self._added:
             return list(self._runs.values())
@@ -64,7 +90,7 @@ class DataFolder:
             raise LockstepError(f"{name[:80]!r} is not a run id")
         with self._added:
             if name not in self._runs:
-                self._runs[name] = Run(name, self._root, self.node, self.space, self._on_gap)
+                self._runs[name] = Run(name, self._root, self.node, self.space, self._mend)
                 self._added.notify_all()
             return self._runs[name]
 

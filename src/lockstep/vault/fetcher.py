@@ -1,6 +1,7 @@
 """Gets from other vaults what this one lacks: a bundle to run, or what it must keep."""
 
 import contextlib
+import functools
 import logging
 import random
 import threading
@@ -8,9 +9,7 @@ import time
 from collections.abc import Iterable, Iterator
 
 from lockstep.errors import LockstepError
-from lockstep.net.credentials import Credential, WrongPeer
 from lockstep.net.frames import ProtocolError
-from lockstep.net.vault_client import VaultClient
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest, Verdict, describe
 from lockstep.protocol.record import Key, Member, Phase, RunRecord
 from lockstep.protocol.vault import Cause, Failed, Reply, Unpacked
@@ -20,6 +19,7 @@ from lockstep.vault.bundles import BadBundle
 from lockstep.vault.files import is_failing, is_full
 from lockstep.vault.intake import Intake
 from lockstep.vault.lanes import RETRY_S, spawn
+from lockstep.vault.links import Dialer, Links
 from lockstep.vault.rules import Urgency
 from lockstep.vault.run import Run
 
@@ -34,7 +34,7 @@ Found = tuple[Manifest, Iterable[Chunk]]
 log = logging.getLogger(__name__)
 
 
-def _rounds() -> Iterator[float]:
+def rounds() -> Iterator[float]:
     """Yields each round's timeout: short at first to pass a frozen node, then fit for busy ones."""
     timeout_s, pause_s = _TIMEOUT_S, RETRY_S / 2
     while True:
@@ -44,16 +44,15 @@ def _rounds() -> Iterator[float]:
 
 
 class Fetcher:
-    def __init__(self, credential: Credential, node: str, revoked: set[str]) -> None:
-        self._credential = credential
+    def __init__(self, dialer: Dialer, node: str) -> None:
+        self._dialer = dialer
         self._node = node
-        self._revoked = revoked
         self._lock = threading.Lock()
         self._healing: set[Run] = set()
         self.missing: dict[str, int] = {}  # By run: the first result that the last pass left out.
 
     def unpack(self, run: Run, digest: bytes) -> Reply:
-        for timeout_s in _rounds():
+        for timeout_s in rounds():
             record = run.latest
             if record and (record.spec.bundle != digest or rules.is_deleted(record)):
                 break
@@ -79,12 +78,12 @@ class Fetcher:
 
     def heal(self, run: Run) -> None:
         with self._lock:
-            if run not in self._healing:
+            if run not in self._healing and run.needs_healing():
                 self._healing.add(run)
                 spawn(self._heal, run)
 
     def _heal(self, run: Run) -> None:
-        for timeout_s in _rounds():
+        for timeout_s in rounds():
             try:
                 for key in run.rotten():
                     self._get_copy(run, key, timeout_s)
@@ -105,12 +104,14 @@ class Fetcher:
             return True
         has_bundle = self._get_bundle(run, latest, timeout_s)
         run.archive.advance(kept)
-        sources, step = self._sources(latest), run.archive.complete + 1
-        while step <= kept.published:
-            gaps, last = run.archive.gaps(kept, step)
-            self._get_results(run, gaps, sources, timeout_s)
-            run.archive.advance(kept)
-            step = last + 1
+        # Homes have some of these only if a lost ledger had got further.
+        sources, step = self._sources(latest, latest.plan.homes.nodes), run.archive.complete + 1
+        with Links(self._dialer, timeout_s) as links:
+            while step <= kept.published:
+                gaps, last = run.archive.gaps(kept, step)
+                get_copies(run, gaps, sources, links)
+                run.archive.advance(kept)
+                step = last + 1
         if complete := run.archive.advance(kept):
             self.missing.pop(run.id, None)
         else:
@@ -119,20 +120,29 @@ class Fetcher:
 
     def _get_bundle(self, run: Run, record: RunRecord, timeout_s: float) -> bool:
         digest = record.spec.bundle
-        if run.bundles.has(digest):
-            return True
+        with run.bundles.expecting():
+            if run.bundles.has(digest):
+                return True
+            for member, patient in self._bundle_sources(record):
+                try:
+                    with self._dialer.connect(member, timeout_s) as client:
+                        get = functools.partial(client.download_bundle, run.id, digest)
+                        run.bundles.fetch(digest, functools.partial(get, patient=patient))
+                except (OSError, LockstepError) as error:
+                    if isinstance(error, OSError) and is_full(error):
+                        run.space.refuse(run.id, Urgency.OLDEST)
+                if run.bundles.has(digest):
+                    return True
+        return False
+
+    def _bundle_sources(self, record: RunRecord) -> Iterator[tuple[Member, bool]]:
+        """Each with whether to wait while it fetches the bundle itself."""
+        if parent := record.plan.member.get(rules.bundle_parent(record, self._node) or ""):
+            yield parent, True
         sources = self._sources(record)
         others = [m for m in record.plan.members if m not in sources and m.name != self._node]
         for member in sources + random.sample(others, min(len(others), _OTHERS_MAX)):
-            try:
-                with self._connect(member, timeout_s) as client:
-                    run.bundles.fetch(digest, lambda to: client.download_bundle(run.id, digest, to))
-            except (OSError, LockstepError) as error:
-                if isinstance(error, OSError) and is_full(error):
-                    run.space.refuse(run.id, Urgency.OLDEST)
-            if run.bundles.has(digest):
-                return True
-        return False
+            yield member, False
 
     def _get_copy(self, run: Run, key: Key, timeout_s: float) -> None:
         """A piece or carried state, from its other holder."""
@@ -146,7 +156,7 @@ class Fetcher:
         for name in (set(names) - {self._node}).intersection(plan.member):
             with (
                 contextlib.suppress(OSError, LockstepError),
-                self._connect(plan.member[name], timeout_s) as client,
+                self._dialer.connect(plan.member[name], timeout_s) as client,
             ):
                 manifest, chunks = client.open_copy(key)
                 with Intake(run, record.generation, [manifest]) as intake:
@@ -154,34 +164,23 @@ class Fetcher:
                     intake.commit()
                 return
 
-    def _get_results(
-        self, run: Run, gaps: list[Key], sources: list[Member], timeout_s: float
-    ) -> None:
-        """Removes from `sources` those that fail, so each costs one timeout a pass."""
-        lacking = dict.fromkeys(gaps)
-        _store(run, lacking, _salvaged(run, gaps))
-        for member in list(sources):
-            if not lacking:
-                return
-            try:
-                with self._connect(member, timeout_s) as client:
-                    _store(run, lacking, client.open_copies(list(lacking)))
-            except (OSError, LockstepError):
-                sources.remove(member)
-
-    def _connect(self, member: Member, timeout_s: float) -> VaultClient:
-        client = VaultClient(self._credential, member, timeout_s)
-        if client.peer.serial in self._revoked:
-            client.close()
-            raise WrongPeer(f"the credential of node {member.name} has been revoked")
-        return client
-
-    def _sources(self, record: RunRecord) -> list[Member]:
+    def _sources(self, record: RunRecord, others: Iterable[str] = ()) -> list[Member]:
         """Keepers first, in random order to share the load. Then the latest archives."""
         keepers = random.sample(record.keepers, len(record.keepers))
-        names = dict.fromkeys([*keepers, *reversed(record.archives)])
+        names = dict.fromkeys([*keepers, *reversed(record.archives), *others])
         members = record.plan.member
         return [members[name] for name in names if name in members and name != self._node]
+
+
+def get_copies(run: Run, keys: list[Key], sources: Iterable[Member], links: Links) -> None:
+    """Stores those of `keys`, all of one kind, that one of the `sources` has."""
+    lacking = dict.fromkeys(keys)
+    with contextlib.suppress(Damaged):
+        _store(run, lacking, _salvaged(run, keys))
+    for member in sources:
+        if not lacking:
+            return
+        links.ask(member, lambda client: _store(run, lacking, client.open_copies(list(lacking))))
 
 
 def _salvaged(run: Run, keys: list[Key]) -> Iterator[Found]:

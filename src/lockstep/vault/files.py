@@ -94,6 +94,12 @@ class Register(Generic[T]):
                 self._listed.add(path)
             self._sequence = sequence
 
+    def erase(self) -> None:
+        """A crash may bring back either file."""
+        for path in self._paths:
+            path.unlink(missing_ok=True)
+        self._listed.clear()
+
     def _read(self, path: Path) -> tuple[int, bytes] | None:
         try:
             with path.open("rb") as file:

@@ -22,7 +22,7 @@ def share_of(record: RunRecord | None, node: str, job: Job) -> int:
     key = job.key
     if record is None or not record.plan.layouts or key.generation != record.generation:
         return 1
-    if key.kind is Kind.RESULT or job.blobs is None:
+    if key.kind in (Kind.RESULT, Kind.KEPT) or job.blobs is None:
         return 1
     return len(record.plan.layout(key.step).partitions_of.get(node, ()))
 

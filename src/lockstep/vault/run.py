@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import functools
 import logging
 import shutil
 import threading
@@ -10,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from lockstep import durable
+from lockstep.protocol import homes
 from lockstep.protocol.bulk import Damaged, Manifest
 from lockstep.protocol.record import Key, Kind, Phase, RunRecord
 from lockstep.protocol.vault import Cause, Done, Failed, Reply, Surveyed
@@ -19,6 +21,7 @@ from lockstep.vault.bundles import Bundles
 from lockstep.vault.files import Register, make_folder
 from lockstep.vault.lanes import Lanes
 from lockstep.vault.logs import Logs
+from lockstep.vault.share import Share
 from lockstep.vault.shelf import Shelf
 from lockstep.vault.space import Space
 from lockstep.vault.store import Store
@@ -34,15 +37,15 @@ log = logging.getLogger(__name__)
 
 class Run:
     def __init__(
-        self, run: str, root: Path, node: str, space: Space, on_gap: Callable[["Run"], None]
+        self, run: str, root: Path, node: str, space: Space, mend: Callable[["Run"], None]
     ) -> None:
-        """`on_gap` is called when this node should keep something that it lacks."""
+        """`mend` is called whenever this node may have come to lack something."""
         self.id = run
         self.space = space
         self._node = node
         self._folder = folder = root / "runs" / run
         self._register: Register[RunRecord] = Register(root / "records" / run, RunRecord)
-        self._on_gap = on_gap
+        self._mend = mend
         self._making = threading.Lock()
         self._keeping: Lanes[Respond] = Lanes(self._keep)
         self._tidying: Lanes[None] = Lanes(self._tidy)
@@ -59,13 +62,22 @@ class Run:
 
         self.pieces = Shelf(folder / "pieces", self._make_folder, space, lambda: self.latest)
         self.carried = Shelf(folder / "carried", self._make_folder, space, lambda: self.latest)
-        self.archive = Archive(folder / "results", self._make_folder, space, self.tidy)
+        self.archive = Archive(folder / "results", self._make_folder, space, self.doubt)
+        self.archives = {
+            Kind.RESULT: self.archive,
+            Kind.KEPT: Archive(folder / "kept", self._make_folder, space, self.doubt),
+        }
+        self.shares = {
+            kind: Share(node, kind, functools.partial(archive.listed, run, kind))
+            for kind, archive in self.archives.items()
+        }
+        self._vouching = threading.Lock()  # It never vouches for a copy that it is deleting.
         self.bundles = Bundles(folder / "bundles", self._make_folder, space, self.tidy)
         self.logs = Logs(folder / "logs", self._make_folder)
         self.stores: dict[Kind, Store[Any]] = {
             Kind.PIECE: self.pieces,
             Kind.CARRY: self.carried,
-            Kind.RESULT: self.archive,
+            **self.archives,
         }
 
     @property
@@ -88,9 +100,64 @@ class Run:
             return []
         return self.pieces.dropped(kept) + self.carried.dropped(kept)
 
+    def needs_healing(self) -> bool:
+        """Whether a copy has rotted, or a keeper lacks the program or one of the latest results."""
+        kept = self.kept
+        if kept is None or not self.is_keeper or kept.phase is Phase.UPLOADING:
+            return bool(self.rotten())
+        whole = self.archive.complete >= kept.published and self.bundles.known(kept.spec.bundle)
+        return bool(self.rotten()) or not whole
+
+    def is_share_due(self, kept: RunRecord) -> bool:
+        """Whether it may lack a copy of which it is a home, or hold one of which it is not."""
+        return any(share.is_due(kept) for share in self.shares.values())
+
+    def filled(self) -> tuple[int, int] | None:
+        """For `Disk.filled`."""
+        kept = self.kept
+        if kept is None or kept.plan.homes.filling is None:
+            return None
+        return kept.plan.homes.serial, min(share.filled(kept) for share in self.shares.values())
+
+    def has_left(self, record: RunRecord) -> bool:
+        """Whether the homes that a record names have been replaced."""
+        return self.latest is None or not rules.same_homes(self.latest, record)
+
+    def vouch(self, key: Key) -> bool:
+        """Whether this node is a home of the copy, and has just read it."""
+        with self._vouching:
+            if not all(rules.is_home(each, self._node, key) for each in (self.kept, self.latest)):
+                return False
+        try:
+            self.stores[key.kind].verify(key)
+        except (Damaged, OSError):
+            self.miss(key)
+            return False
+        return True
+
+    def let_go(self, keys: list[Key], record: RunRecord) -> None:
+        """Deletes copies for which both of their homes in `record` have vouched."""
+        with self._vouching:
+            if not self.has_left(record):
+                self.archives[keys[0].kind].remove(keys)
+
+    def miss(self, key: Key) -> None:
+        """A read found no such copy."""
+        kept, share = self.kept, self.shares.get(key.kind)
+        if kept and share and rules.is_home(kept, self._node, key):
+            counted = min(share.filled(kept), homes.due_through(kept, key.kind))
+            if key.step <= counted and key == kept.key(key.kind, key.step, key.partition):
+                self.doubt()
+
+    def doubt(self) -> None:
+        """Has the archives compared with the record again, from their first step."""
+        for share in self.shares.values():
+            share.doubt()
+        self.tidy()
+
     def keep(self, record: RunRecord, respond: Respond) -> None:
         with self.changed:
-            if rules.supersedes(record, self.latest):
+            if rules.supersedes(record, self.latest) and not rules.is_deleted(self.latest):
                 if self.latest is None or self.latest.plan.serial != record.plan.serial:
                     self._step_bytes = rules.step_bytes(record, self._node)
                 fences = self.latest is None or rules.is_fenced(record, self.latest.generation)
@@ -113,12 +180,26 @@ class Run:
 
     def look_after(self, short_of_space: bool) -> None:
         """For a timer."""
-        self.archive.rest(_IDLE_S if self.id in self.space.claims else 0)
+        self.rest(_IDLE_S if self.id in self.space.claims else 0)
         if self.id in self.space.claims:
             with contextlib.suppress(OSError):
                 self.logs.rotate("output")
             if short_of_space:
                 self.tidy()
+
+    def rest(self, idle_s: float) -> None:
+        for archive in self.archives.values():
+            archive.rest(idle_s)
+
+    def erase(self) -> bool:
+        """Removes a deleted run's last trace, its tombstone. False while anything else is left."""
+        if not rules.is_deleted(self.kept):
+            return False
+        if self.committing or self._folder.exists():
+            self.tidy()
+            return False
+        self._register.erase()
+        return True
 
     def drop_old_bundles(self) -> None:
         def needed() -> set[bytes]:
@@ -186,7 +267,8 @@ class Run:
             respond(Failed(Cause.DAMAGED, str(failure)) if failure else Done())
 
     def _remove(self) -> None:
-        self.archive.close()
+        for archive in self.archives.values():
+            archive.close()
         self.pieces.forget()
         self.carried.forget()
         with self._making, contextlib.suppress(OSError):  # The next start tries again.
@@ -208,14 +290,11 @@ class Run:
             if kept.attempt != self._attempt_tidied:
                 self._attempt_tidied = kept.attempt
                 self.drop_old_bundles()
-            if self.rotten():
-                self._on_gap(self)
             if self.is_keeper and kept.phase is not Phase.UPLOADING:
-                complete = self.archive.advance(kept)
-                if not complete or not self.bundles.known(kept.spec.bundle):
-                    self._on_gap(self)
+                self.archive.advance(kept)
+            self._mend(self)
             if kept.phase.stopped:
-                self.archive.rest(0)
+                self.rest(0)
         except OSError as error:
             log.warning("could not tidy run %s: %s", self.id, error)
             return []
@@ -227,4 +306,5 @@ def _chores(record: RunRecord | None) -> object:
     if record is None:
         return None
     steps = record.published, record.released
-    return steps, record.phase, record.attempt, record.keepers, record.spec.bundle
+    holders = record.keepers, record.plan.homes.serial
+    return steps, holders, record.phase, record.attempt, record.spec.bundle

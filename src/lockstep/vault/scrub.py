@@ -19,6 +19,7 @@ FIRST_AFTER_S = 600.0
 EVERY_S = 86_400.0
 BYTES_PER_S = 16 << 20
 _READ_BYTES_MIN = 1 << 16  # A small read costs a disk about as much as this.
+_STRETCH_STEPS = 64
 
 log = logging.getLogger(__name__)
 
@@ -64,10 +65,12 @@ def _read_back(run: Run) -> Iterator[int]:
     if run.is_keeper:
         with contextlib.suppress(Damaged, OSError):
             yield from run.bundles.read_back(kept.spec.bundle)
-        steps = range(kept.first_result, kept.published + 1)
-        start = random.randrange(len(steps) or 1)
-        run.archive.uncache()
-        for index in range(start - len(steps), start):
-            if key := rules.result_key(run.kept, steps[index]):
-                yield from run.archive.read_back(key)
-    run.tidy()
+    for kind, archive in run.archives.items():
+        archive.uncache()
+        stretches = range(kept.first_result, kept.published + 1, _STRETCH_STEPS)
+        for first in random.sample(stretches, len(stretches)):
+            for key in archive.listed(run.id, kind, first, first + _STRETCH_STEPS - 1):
+                yield from archive.read_back(key)
+    if run.is_keeper and run.kept:
+        run.archive.doubt(run.kept)
+    run.doubt()  # A row that has vanished is not listed, and so was not read.

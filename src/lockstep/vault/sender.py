@@ -152,7 +152,8 @@ class Sender:
         manifests = [job.manifest for job in jobs if job.manifest]
         is_new = all(job.blobs is not None and not job.offered for job in jobs)
         eager = is_new and sum(job.nbytes for job in jobs) <= _EAGER_BYTES
-        link.write(frame(bulk.Offer(self.generation, manifests, eager)))
+        serial = self.run.latest.serial if self.run.latest else None
+        link.write(frame(bulk.Offer(self.generation, manifests, eager, serial)))
         wanted = [True] * len(jobs)
         if not eager:
             link.flush()

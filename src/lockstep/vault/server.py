@@ -15,6 +15,7 @@ from lockstep.protocol import bulk
 from lockstep.protocol.record import Copy
 from lockstep.vault.disk import DataFolder
 from lockstep.vault.lanes import RETRY_S, spawn
+from lockstep.vault.links import Dialer
 from lockstep.vault.visit import Visit
 from lockstep.vault.wire import Wire
 
@@ -39,6 +40,7 @@ class Server:
     ) -> None:
         self._secure = streams.opener(credential, server=True)
         self._disk = disk
+        self._dialer = Dialer(credential, revoked)
         self._revoked = revoked
         self._announce = announce
         self._on_request = on_request
@@ -83,7 +85,8 @@ class Server:
         try:
             tls.tune(wire.socket, _TIMEOUT_S)
             wire.stream.set_timeout(_TIMEOUT_S)
-            visit = Visit(wire, wire.stream.shake_hands(), self._disk, self._announce)
+            peer = wire.stream.shake_hands()
+            visit = Visit(wire, peer, self._disk, self._dialer, self._announce)
             self._admit(visit)
             wire.send(bulk.Welcome(self._disk.node))
             while True:

@@ -30,12 +30,14 @@ from lockstep.vault.fetcher import Fetcher
 from lockstep.vault.huddle import Huddle
 from lockstep.vault.job import Job
 from lockstep.vault.lanes import Lanes, spawn
+from lockstep.vault.links import Dialer
 from lockstep.vault.meter import Meter
 from lockstep.vault.outbox import Outbox
 from lockstep.vault.run import FENCED, Respond, Run
 from lockstep.vault.scrub import Scrubber
 from lockstep.vault.sender import Outlet
 from lockstep.vault.server import Server
+from lockstep.vault.spreader import Spreader
 
 _TICK_S = 0.5
 _IDLE_TICK_S = 5.0
@@ -61,8 +63,10 @@ class Service:
         self._huddle = Huddle()
         self._stirred = threading.Event()
         self._revoked: set[str] = set()
-        self._fetcher = Fetcher(credential, node, self._revoked)
-        self._disk = disk = DataFolder(folder, node, self._fetcher.heal)
+        dialer = Dialer(credential, self._revoked)
+        self._fetcher = Fetcher(dialer, node)
+        self._spreader = Spreader(dialer, node)
+        self._disk = disk = DataFolder(folder, node, self._mend)
         self._revoked.update(disk.revoked.load() or ())
         self._outlet = Outlet(credential, self._revoked, Meter())
         self._server = Server(address, credential, disk, self._revoked, self._announce, self._stir)
@@ -84,11 +88,12 @@ class Service:
                 with contextlib.suppress(OSError):
                     run.archive.advance(run.kept)
                 run.archive.close()
-        records = [run.kept for run in disk.runs() if run.kept]
+        kept = filter(None, (run.kept for run in disk.runs()))
+        records = [record for record in kept if record.serial not in disk.deletions]
         state = self._state()
-        term = disk.term.load() or Term()
+        term, drains = disk.term.load() or Term(), disk.drains.load() or {}
         opened = messages.Opened(self._server.port, term, records, state, sorted(self._revoked))
-        self._tell(structs.replace(opened, drains=disk.drains.load() or {}))
+        self._tell(structs.replace(opened, drains=drains, deletions=disk.deletions))
         spawn(self._outbox.serve)
         spawn(self._server.serve)
         spawn(self._watch, state)
@@ -131,6 +136,9 @@ class Service:
             case messages.KeepTerm(term):
                 save = functools.partial(self._disk.term.save, term, twice=True)
                 self._registering.put((lambda: self._register(save), respond))
+            case messages.KeepDeletions(deletions):
+                save = functools.partial(self._disk.keep_deletions, deletions)
+                self._registering.put((lambda: self._register(save), respond))
             case messages.KeepDrains(drains):
                 save = functools.partial(self._disk.drains.save, drains, twice=True)
                 self._registering.put((lambda: self._register(save), respond))
@@ -141,12 +149,17 @@ class Service:
                 save = functools.partial(self._disk.revoked.save, frozenset(self._revoked), True)
                 self._registering.put((lambda: self._register(save), respond))
 
+    def _mend(self, run: Run) -> None:
+        self._fetcher.heal(run)
+        self._spreader.tend(run)
+
     def _check(self) -> Reply:
         self._disk.check()
         return Done()
 
     def _register(self, save: Callable[[], None]) -> Reply:
         self._disk.space.insist("", save)
+        self._stir()
         return Done()
 
     def _load_all(self, batch: list[Loading]) -> None:
@@ -179,7 +192,7 @@ class Service:
         space = self._disk.space
         while True:
             time.sleep(_TICK_S)
-            busy = self._dispatcher.tick()
+            busy = self._dispatcher.tick() | (not self._disk.forget_deleted())
             self._server.evict()
             self._huddle.tick()
             self._scrubber.tick()
@@ -187,6 +200,7 @@ class Service:
             starved = space.starved()
             for run in self._disk.runs():
                 busy |= run.id in space.claims or self._fetcher.is_healing(run)
+                busy |= self._spreader.is_busy(run)
                 run.look_after(bool(starved))
             state = self._state()
             if _differs(state, told):
@@ -205,8 +219,9 @@ class Service:
             round(self._outlet.sending.read(), 2),
             {run.id: run.archive.complete for run in self._disk.runs() if run.is_in_place},
             tuple(run.id for run in self._disk.runs() if run.latest is None),
-            self._fetcher.missing.copy(),
-            volume=space.volume,
+            self._fetcher.missing.copy() | self._spreader.missing.copy(),
+            {run.id: filled for run in self._disk.runs() if (filled := run.filled())},
+            space.volume,
         )
 
     def _stir(self) -> None:

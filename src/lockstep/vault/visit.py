@@ -6,7 +6,7 @@ from collections.abc import Callable
 from lockstep.errors import LockstepError
 from lockstep.net.credentials import Identity, Role
 from lockstep.net.frames import frame
-from lockstep.protocol import bulk
+from lockstep.protocol import bulk, homes
 from lockstep.protocol.bulk import Damaged, Lacking, Manifest, Verdict, describe
 from lockstep.protocol.record import Copy, Key, Kind, Phase, RunRecord
 from lockstep.protocol.result import RESULT_BYTES_MAX
@@ -14,6 +14,8 @@ from lockstep.vault import rules
 from lockstep.vault.disk import DataFolder
 from lockstep.vault.files import is_full
 from lockstep.vault.intake import Intake
+from lockstep.vault.links import Dialer
+from lockstep.vault.relay import Relay
 from lockstep.vault.rules import Urgency
 from lockstep.vault.run import Run
 from lockstep.vault.wire import Wire
@@ -33,12 +35,14 @@ class Visit:
         wire: Wire[bulk.Request],
         peer: Identity,
         disk: DataFolder,
+        dialer: Dialer,
         announce: Callable[[list[Copy]], None],
     ) -> None:
         self.wire = wire
         self.peer = peer
         self._disk = disk
         self._announce = announce
+        self._relay = Relay(wire, dialer, disk.node)
         self._streaming: tuple[Run, int] | None = None
 
     def is_stale(self) -> bool:
@@ -56,16 +60,20 @@ class Visit:
                     self._take_bundle(request)
                 case bulk.GetCopies():
                     self._give_copies(request.keys)
+                case bulk.Vouch():
+                    self._vouch(request.keys)
                 case bulk.GetResult():
                     self._give_result(self._find(request.run), request.step)
                 case bulk.Follow():
                     self._follow(self._find(request.run), request.step)
                 case bulk.GetBundle():
-                    self._give_bundle(self._find(request.run), request.digest)
+                    self._give_bundle(self._find(request.run), request.digest, request.patient)
                 case bulk.ReadLog():
                     self._give_log(request)
         except _Lacks as lack:
             self.wire.write(frame(Lacking(str(lack))))
+        finally:
+            self._relay.close()
         self.wire.flush()
 
     def _find(self, name: str, wait_s: float = _READ_WAIT_S) -> Run:
@@ -86,7 +94,9 @@ class Visit:
             raise LockstepError("only nodes may offer copies")
         _check(offer.manifests)
         key = offer.manifests[0].key
-        announce = None if key.kind is Kind.RESULT else self._announce
+        if offer.serial and offer.serial in self._disk.deletions:
+            raise LockstepError(f"run {key.run} has been deleted")
+        announce = self._announce if key.kind in (Kind.PIECE, Kind.CARRY) else None
         self._take(self._disk.run(key.run), offer, announce)
 
     def _take_checkpoint(self, manifest: Manifest) -> None:
@@ -148,7 +158,18 @@ class Visit:
     def _give_result(self, run: Run, step: int) -> None:
         if (key := rules.result_key(_kept(run), step)) is None:
             raise _Lacks(f"knows of no published result for step {step}")
-        self._give(run, key)
+        try:
+            self._give(run, key)
+        except _Lacks:
+            kept = _kept(run)
+            if step > homes.spread_through(kept) or not self._relay.give(kept, key):
+                raise
+
+    def _vouch(self, keys: list[Key]) -> None:
+        if self.peer.role is not Role.NODE or len({key.run for key in keys}) != 1:
+            raise LockstepError("only a node may ask a home to vouch, and for one run at a time")
+        run = self._find(keys[0].run)
+        self.wire.write(frame(bulk.Vouched([run.vouch(key) for key in keys])))
 
     def _give(self, run: Run, key: Key) -> None:
         store = run.stores[key.kind]
@@ -159,6 +180,7 @@ class Visit:
                 store.verify(key)  # No refusal fits in the middle of a copy.
                 manifest, chunks = stack.enter_context(store.read(key))
             except Damaged:
+                run.miss(key)
                 raise _Lacks(f"has no good copy of {describe(key)}") from None
             self.wire.write(frame(bulk.Found(manifest)))
             for chunk in chunks:
@@ -179,8 +201,11 @@ class Visit:
                 self._give_result(run, step)
                 step += 1
             self.wire.flush()
+            self._relay.close()
 
-    def _give_bundle(self, run: Run, digest: bytes) -> None:
+    def _give_bundle(self, run: Run, digest: bytes, patient: bool) -> None:
+        while patient and run.bundles.is_coming(digest, bulk.ALIVE_EVERY_S):
+            self.wire.send(bulk.Alive(_kept(run).published, _kept(run).phase))
         if len(digest) != 16 or not run.bundles.has(digest):
             raise _Lacks(f"lacks the program of run {run.id}")
         with run.bundles.read(digest) as (nbytes, chunks):
