@@ -39,6 +39,7 @@ class Audit:
         self.lost = set()  # The keys whose last good copy a fault destroyed.
         self.ledgers = 0  # How often the ledger was lost or restored.
         self.ledger_of = {}  # By term: the last ledger that had it, counting rebuilds as new ones.
+        self.tombstones = set()  # The runs that some ledger has called deleted.
         self._lives = 0
         self._world = world
         self._machines = defaultdict(set)  # That have ever had a copy, by key.
@@ -78,7 +79,10 @@ class Audit:
 
     def deleted(self, host, key):
         """No later record of the ledger that allowed it may need the copy."""
-        if key.kind is Kind.PIECE and (allowed_by := host.disk.records.get(key.run)):
+        allowed_by = host.disk.records.get(key.run)
+        if allowed_by and allowed_by.phase is Phase.DELETED:  # A node may make its own tombstone.
+            assert key.run in self.tombstones, f"{host.name} deleted a run that nobody deleted"
+        elif key.kind is Kind.PIECE and allowed_by:
             record = self._last_in[key.run, self._written_to[key.run, allowed_by.mark]]
             live = [(each.step, each.generation) for each in record.live]
             needed = record.phase is not Phase.DELETED and (key.step, key.generation) in live
@@ -105,6 +109,8 @@ class Audit:
 
     def _committed(self, record):
         world, run = self._world, record.id
+        if record.phase is Phase.DELETED:
+            self.tombstones.add(run)
         self._written_to[run, record.mark] = self.ledgers
         self._last_in[run, self.ledgers] = record
         old = self.records.get(run)

@@ -7,7 +7,7 @@ from lockstep.controller.core.coordinator import RUNS_PREFIX
 from lockstep.errors import LockstepError
 from lockstep.protocol import client
 from lockstep.protocol.record import RECORD_FORMAT, Phase
-from tests.simulation import faults
+from tests.simulation import faults, storage
 from tests.simulation.stories import RUN, Story
 from tests.simulation.users import Client
 from tests.simulation.vault import Vault
@@ -62,7 +62,8 @@ def test_a_deleted_run_stays_deleted_when_a_node_that_missed_it_joins_first():
     for host in others:
         host.start()
     story.wait(20)
-    assert all(host.disk.records[RUN].phase is Phase.DELETED for host in story.hosts)
+    assert story.record.phase is Phase.DELETED
+    assert list(storage.traces(story, RUN)) == []
 
 
 @pytest.mark.parametrize("steps_later", [0, 1, 10])

@@ -65,6 +65,8 @@ class Owner(Client):
         submit = client.Submit(self.run, self._spec)
         while True:
             status = yield from self.ask(client.Inspect(self.run))
+            if isinstance(status, client.Refused) and self.run in self._world.audit.tombstones:
+                return
             if isinstance(status, client.Refused) and self._left_no_trace():
                 yield 0.7  # Submitting it again would make another run under the same name.
                 continue

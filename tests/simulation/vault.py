@@ -227,7 +227,8 @@ class Vault(Process):
         for run, record in list(self.latest.items()):
             busy = run in self._keeping or any(f.copy.key.run == run for f in self._committing)
             if record.serial in self.disk.deletions and not busy:
-                self._tidy(record.tombstone())
+                self.disk.records[run] = record.tombstone()
+                self._tidy(self.disk.records[run])
                 self._forgotten.add(run)
                 self.disk.bundles.discard(run)
                 self.disk.records.pop(run, None)

@@ -16,8 +16,9 @@ from lockstep.controller.core.effects import Close, LinkId, Tell
 from lockstep.controller.core.entry import Office
 from lockstep.controller.core.roster import Roster, machines
 from lockstep.controller.core.settings import Settings
+from lockstep.controller.core.tombstones import Tombstones
 from lockstep.protocol import client
-from lockstep.protocol.client import NotNow, Refused, RunStatus
+from lockstep.protocol.client import Delete, NotNow, Refused, RunStatus
 from lockstep.protocol.record import Phase, RunRecord
 
 _STATUS_EVERY_S = 0.2
@@ -45,6 +46,7 @@ class Desk:
         docket: Docket,
         settings: Settings,
         census: Census,
+        tombstones: Tombstones,
         users: Mapping[LinkId, User],
     ) -> None:
         self._name = name
@@ -53,6 +55,7 @@ class Desk:
         self._docket = docket
         self._settings = settings
         self._census = census
+        self._tombstones = tombstones
         self._users = users
         self._watchers: dict[LinkId, _Watcher] = {}
         self._status_at = 0.0
@@ -67,6 +70,9 @@ class Desk:
             self._reply(link, self._cluster_status(now))
         elif isinstance(request, client.Administration):
             self._administer(link, user, request)
+        elif self._tombstones.is_recent(request.run):
+            gone = Refused(f"run {request.run} was deleted")
+            self._reply(link, self._cluster_status(now) if isinstance(request, Delete) else gone)
         elif isinstance(request, client.Submit) and request.run not in self._docket.runs:
             self._submit(link, user, request, now)
         elif (run := self._docket.runs.get(request.run)) is None or not run.exists:
@@ -134,7 +140,9 @@ class Desk:
             self._reply(link, NotNow("fewer than two machines are up, so nothing can be saved"))
         else:
             submitted_at = now + self._office.unix_offset_s
-            run = self._docket.add(edits.new_record(request, user.name, submitted_at), None, now)
+            record = edits.new_record(request, user.name, submitted_at)
+            record = structs.replace(record, admitted_as=self._docket.next_serial())
+            run = self._docket.add(record, None, now)
             self._edit(link, run, functools.partial(self._with_live_keepers, run))
 
     def _can_keep(self, record: RunRecord, now: float) -> bool:

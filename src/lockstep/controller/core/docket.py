@@ -1,12 +1,14 @@
 """Every run that the leader knows: which are open, which need attention, and their crews."""
 
 import functools
+import itertools
 from collections.abc import Callable
 
 from lockstep.controller.core import queueing
 from lockstep.controller.core.coordinator import Coordinator
 from lockstep.controller.core.entry import Office
 from lockstep.controller.core.roster import Roster
+from lockstep.protocol.deletions import Serial
 from lockstep.protocol.record import Phase, RunRecord
 
 _STOPPED_EVERY_S = 1.0
@@ -16,6 +18,7 @@ class Docket:
     def __init__(self, office: Office, roster: Roster, now: float) -> None:
         self.runs: dict[str, Coordinator] = {}
         self.open: dict[str, Coordinator] = {}  # The runs that are queued or active.
+        self.deleted: dict[str, Coordinator] = {}  # Those whose record is still in the ledger.
         self.on_phase: Callable[[float], None] = lambda now: None
         self.queue = queueing.Queue()
         self._office = office
@@ -23,6 +26,9 @@ class Docket:
         self._touched: dict[str, Coordinator] = {}
         self._allocated: tuple[int, bool] | None = None
         self._stopped_at = self._allocate_at = now
+        # A term's holder is random, so not even a restored ledger gives a serial out twice.
+        self._series = f"{office.term.holder}-{round(now * 1000):x}"
+        self._numbers = itertools.count()
 
     def add(self, record: RunRecord, stored: bytes | None, now: float) -> Coordinator:
         run = self.runs[record.id] = Coordinator(self._office, self._roster, record, stored, now)
@@ -30,6 +36,18 @@ class Docket:
         if stored:
             self._file(run)
         return run
+
+    def next_serial(self) -> Serial:
+        return self._series, next(self._numbers)
+
+    def erase(self, run: Coordinator) -> None:
+        def landed(now: float) -> None:
+            run.settle(now)  # Answers the requests that came meanwhile.
+            del self.runs[run.record.id], self.deleted[run.record.id]
+            for node in self._roster.nodes.values():
+                node.plans.pop(run.record.id, None)
+
+        run.erase(landed)
 
     def may_be_behind(self, now: float) -> bool:
         """Any ledger may be a lost or an old one, until the nodes have said what they know."""
@@ -50,7 +68,7 @@ class Docket:
         everything = now >= self._stopped_at
         if everything:
             self._stopped_at = now + _STOPPED_EVERY_S
-        for run in (self.runs if everything else self.open).values():
+        for run in (self.runs if everything else self.open | self.deleted).values():
             run.tick(now)
             self.touch(run)
 
@@ -76,6 +94,8 @@ class Docket:
 
     def _file(self, run: Coordinator) -> None:
         record = run.record
+        if record.phase is Phase.DELETED:
+            self.deleted[record.id] = run
         is_open = record.phase.active or record.phase is Phase.QUEUED
         if is_open != (record.id in self.open):
             self._allocated = None

@@ -14,6 +14,7 @@ from lockstep.controller.core.entry import Office
 from lockstep.controller.core.grants import Split
 from lockstep.controller.core.roster import NodeState, Roster
 from lockstep.controller.core.settings import SETTINGS_KEY, Settings
+from lockstep.controller.core.tombstones import DELETIONS_KEY, Tombstones
 from lockstep.errors import LockstepError
 from lockstep.protocol import control
 from lockstep.protocol.record import RECORD_FORMAT, RunRecord
@@ -34,9 +35,9 @@ class Leader:
         self.docket = Docket(office, self.roster, now)
         self._settings = Settings(office, self.roster, ledger.get(SETTINGS_KEY))
         self._census = Census(office, self.roster, ledger.get(CENSUS_KEY))
-        self.desk = Desk(
-            name, office, self.roster, self.docket, self._settings, self._census, users
-        )
+        self._tombstones = Tombstones(office, self.roster, self.docket, ledger.get(DELETIONS_KEY))
+        parts = (self.roster, self.docket, self._settings, self._census, self._tombstones)
+        self.desk = Desk(name, office, *parts, users)
         self.docket.on_phase = self.desk.on_phase
         self._names: dict[LinkId, str] = {}
         for key, value in sorted(ledger.items()):
@@ -63,7 +64,7 @@ class Leader:
                 if run := self.docket.runs.get(message.run):
                     run.on_node(node.member.name, message, now)
                     self.docket.touch(run)
-            case control.Recalled(record=record):
+            case control.Recalled(record=record) if not self._tombstones.covers(record):
                 run = self.docket.runs.get(record.id) or self.docket.add(record, None, now)
                 run.audience.nodes.setdefault(node.member.name, record.spec.steps)
                 node.plans.pop(record.id, None)
@@ -82,12 +83,14 @@ class Leader:
         self.roster.tick(now)
         self._settings.tick(now)
         self._census.tick(now)
+        self._tombstones.tick(now)
         self.docket.tick(now)
         self.desk.tick(now)
 
     def settle(self, now: float) -> None:
         self._settings.settle(now)
         self.roster.settle()
+        self._tombstones.settle()
         self.docket.settle(now)
 
     def _on_hello(self, link: LinkId, hello: control.Hello, now: float) -> None:
@@ -97,6 +100,7 @@ class Leader:
             return
         self._names[link] = name
         self._settings.greet(hello)
+        self._tombstones.greet(hello)
         for run_id, theirs in hello.marks.items():
             if run_id not in self.docket.runs or theirs > self.docket.runs[run_id].record.mark:
                 self.roster.tell(name, control.Recall(epoch, run_id))

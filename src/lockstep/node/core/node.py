@@ -10,12 +10,13 @@ from lockstep.node.core.effects import AskVault, Effect, Execute, HangUp, ProbeP
 from lockstep.node.core.follower import Follower
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.lane import Lane, OwnTask, Shift
-from lockstep.node.core.precedence import arrange
-from lockstep.node.core.retries import Retries
+from lockstep.node.core.precedence import arrange, is_overdue
+from lockstep.node.core.retries import Retries, run_of
 from lockstep.node.core.run import Run
 from lockstep.node.core.table import CoreTable
 from lockstep.protocol import control, drains, lineage, vault
 from lockstep.protocol.control import REPORT_EVERY_S, Counters, Gauge, Meter
+from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Member, Phase, RunRecord
@@ -35,6 +36,8 @@ class Node:
         self._disk = opened.disk
         self._revoked = set(opened.revoked)
         self._drains = opened.drains
+        self._deletions = opened.deletions
+        self._leaving: set[str] = set()  # Deleted runs, until their last task has ended.
         self._out: list[Effect] = []
         self._live: list[Run] = []
         self._speedometer = Speedometer()
@@ -79,6 +82,10 @@ class Node:
     def on_tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - (self._ticked_at or now), now
         self._out += map(AskVault, self._retries.due(now))
+        for name in [name for name in self._leaving if self.table.forget(name)]:
+            self._leaving.remove(name)
+            self._retries.forget(name)
+            del self.runs[name]
         self.table.expecting.clear()
         for run in self._live:
             if attempt := run.attempt:
@@ -120,18 +127,19 @@ class Node:
         self._tell_leader(control.Reached(peer.name))
 
     def on_answer(self, request: vault.Request, reply: vault.Reply, now: float) -> None:
+        name = run_of(request)
+        if name and name not in self.runs:  # It has been deleted meanwhile.
+            return
         self._retries.note(request, reply, now)
         match request:
-            case vault.Write(key=key) | vault.Send(key=key):
-                self.runs[key.run].on_copied(request, reply, now)
-            case vault.Load():
-                self.runs[request.copy.key.run].on_copied(request, reply, now)
-            case vault.Survey(run=run, generation=generation):
-                self.runs[run].on_surveyed(generation, reply, self._speedometer.speed, now)
-            case vault.Unpack(run=run, bundle=bundle):
-                self.runs[run].on_unpacked(bundle, reply)
+            case vault.Write() | vault.Send() | vault.Load():
+                self.runs[name].on_copied(request, reply, now)
+            case vault.Survey(generation=generation):
+                self.runs[name].on_surveyed(generation, reply, self._speedometer.speed, now)
+            case vault.Unpack(bundle=bundle):
+                self.runs[name].on_unpacked(bundle, reply)
             case vault.Check(failure=failure):
-                self.runs[failure.run].on_checked(failure, reply)
+                self.runs[name].on_checked(failure, reply)
             case vault.KeepTerm(term=term):
                 if isinstance(reply, vault.Done) and self.follower.kept(term):
                     self._greet(now)
@@ -143,14 +151,17 @@ class Node:
             run.on_arrived(message.copy)
 
     def on_program_loaded(self, run: str) -> None:
-        self.runs[run].on_program_loaded()
-        self._report_at = 0.0
+        if run in self.runs:
+            self.runs[run].on_program_loaded()
+            self._report_at = 0.0
 
     def on_program_failed(self, run: str, error: str) -> None:
-        self.runs[run].on_program_failed(error)
+        if run in self.runs:
+            self.runs[run].on_program_failed(error)
 
     def on_program_died(self, run: str, cause: str) -> None:
-        self.runs[run].on_program_died(cause)
+        if run in self.runs:
+            self.runs[run].on_program_died(cause)
 
     def on_finished(self, row: int, reply: Reply, now: float) -> None:
         item, held_s = self.table.release(row, now)
@@ -164,7 +175,7 @@ class Node:
         if ended is None or run.attempt is None or not run.is_current(ended):
             return
         if isinstance(reply, Raised):
-            run.on_raised(ended, reply.error)
+            run.on_raised(ended, reply.error, reply.out_of_memory)
         else:
             assert not isinstance(reply, Served)
             run.attempt.on_done(ended, reply)
@@ -197,10 +208,12 @@ class Node:
 
     def _greet(self, now: float) -> None:
         hardware = self._hardware
-        marks = {name: run.record.mark for name, run in self.runs.items()}
+        marks = {
+            name: run.record.mark for name, run in self.runs.items() if name not in self._leaving
+        }
         sizes = (len(hardware.cpus), hardware.memory_bytes, self._disk.free_bytes)
         hello = control.Hello(self.me, hardware.version, *sizes, marks, sorted(self._revoked))
-        self._tell_leader(structs.replace(hello, drains=self._drains))
+        self._tell_leader(structs.replace(hello, drains=self._drains, deletions=self._deletions))
         for run in self._live:
             run.repeat_news(now)
         self._report_at = 0.0
@@ -208,18 +221,22 @@ class Node:
     def _obey(self, command: control.Command, now: float) -> None:
         match command:
             case control.Order(record=record, plan_serial=serial):
+                if record.serial in self._deletions:
+                    return
                 if serial is not None:
                     known = self.runs[record.id].record
                     if known.plan.serial != serial:  # The leader's last record was refused.
                         return
                     record = structs.replace(record, plan=known.plan)
                 self._take(record, now)
-            case control.Recall(run=run):
+            case control.Recall(run=run) if run in self.runs:
                 self._tell_leader(control.Recalled(self.runs[run].record))
-            case control.Duplicate(run=run):
+            case control.Duplicate(run=run) if run in self.runs:
                 self.runs[run].duplicate(command)
             case control.Probe(peer=peer):
                 self._out.append(ProbePeer(peer))
+            case control.Forget():
+                self._forget(self._deletions | command.deletions, now)
             case control.Drained():
                 if (merged := drains.merge(self._drains, command.drains)) != self._drains:
                     self._drains = merged
@@ -227,6 +244,17 @@ class Node:
             case control.Revoked(serials=serials):
                 self._revoked.update(serials)
                 self._out.append(AskVault(vault.Revoke(serials)))
+
+    def _forget(self, deletions: Deletions, now: float) -> None:
+        if deletions == self._deletions:
+            return
+        self._deletions = deletions
+        for name, run in self.runs.items():
+            if run.record.serial in deletions:
+                self._leaving.add(name)
+                if run.record.phase is not Phase.DELETED:
+                    self._take(run.record.tombstone(), now)
+        self._out.append(AskVault(vault.KeepDeletions(deletions)))
 
     def _take(self, record: RunRecord, now: float) -> None:
         run = self.runs.get(record.id) or self._add_run(record)
@@ -258,7 +286,8 @@ class Node:
                 attempt, policy = run.attempt, run.record.spec.policy
                 behind = attempt.simulation.computed_through() - attempt.analysis.computed_through()
                 helped, reserve = bool(attempt.shipping.away), attempt.reserve.wanted
-                arrange(attempt.lanes, policy, behind, self.table.owned, helped, reserve)
+                overdue = is_overdue(run.record)
+                arrange(attempt.lanes, policy, behind, self.table.owned, helped, reserve, overdue)
                 lanes += attempt.lanes
         return lanes
 

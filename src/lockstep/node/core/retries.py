@@ -2,18 +2,27 @@
 
 import math
 
-from lockstep.protocol.vault import (
-    Cause,
-    Failed,
-    KeepRecord,
-    KeepTerm,
-    Reply,
-    Request,
-    Survey,
-    Unpack,
-)
+from lockstep.protocol import vault
+from lockstep.protocol.vault import Cause, Failed, Reply, Request
 
 _RETRY_S = 0.5
+_ESSENTIAL = (vault.KeepTerm, vault.KeepDeletions, vault.KeepRecord, vault.Survey, vault.Unpack)
+
+
+def run_of(request: Request) -> str:
+    """Empty for a request about the whole node."""
+    match request:
+        case vault.Write(key=key) | vault.Send(key=key):
+            return key.run
+        case vault.Load():
+            return request.copy.key.run
+        case vault.Survey(run=run) | vault.Unpack(run=run) | vault.Append(run=run):
+            return run
+        case vault.KeepRecord():
+            return request.record.id
+        case vault.Check():
+            return request.failure.run
+    return ""
 
 
 class Retries:
@@ -26,20 +35,16 @@ class Retries:
 
     def note(self, request: Request, reply: Reply, now: float) -> None:
         """A later failure replaces an earlier one of its kind, so few requests ever wait."""
-        match request:
-            case KeepTerm():
-                run = ""
-            case KeepRecord():
-                run = request.record.id
-            case Survey() | Unpack():
-                run = request.run
-            case _:
-                return
-        key = (type(request), run)
+        if not isinstance(request, _ESSENTIAL):
+            return
+        key = (type(request), run_of(request))
         if isinstance(reply, Failed) and reply.cause is Cause.DAMAGED:
             self._failed[key] = (now + _RETRY_S, request)
         elif key in self._failed and self._failed[key][1] is request:
             del self._failed[key]
+
+    def forget(self, run: str) -> None:
+        self._failed = {key: each for key, each in self._failed.items() if key[1] != run}
 
     def due(self, now: float) -> list[Request]:
         due = {key: request for key, (at, request) in self._failed.items() if at <= now}

@@ -95,6 +95,14 @@ class CoreTable:
         row.rows = (index,)
         return item, held_s
 
+    def forget(self, run: str) -> bool:
+        """Drops a run's counts, unless it still holds a row."""
+        if any(self.running[run, side] for side in Side):
+            return False
+        for side in Side:
+            del self.running[run, side]
+        return True
+
     def validate(self) -> None:
         held = [each for row in self.rows if row.item for each in row.rows]
         assert sorted(held + [row.index for row in self.free]) == list(range(len(self.rows)))
