@@ -10,6 +10,7 @@ import threadpoolctl
 
 from lockstep.board import Job, Seat
 from lockstep.board import pack as pack_graph
+from lockstep.client import snapshots
 from lockstep.client.folder import Provenance, values_of
 from lockstep.client.output import Output
 from lockstep.errors import LockstepError, ProgramError
@@ -17,7 +18,9 @@ from lockstep.model import context, loading
 from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
 from lockstep.node.core.flow import Flow, Part
-from lockstep.protocol.graph import START, Blob, Side
+from lockstep.protocol.bulk import Manifest
+from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side
+from lockstep.protocol.record import Key, Kind
 from lockstep.protocol.result import Result, hash_of, pack, unpack
 from lockstep.worker import execute
 from lockstep.worker.values import Heap
@@ -39,16 +42,23 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
         if output.last:
             raise LockstepError(f"{out} holds results already: choose another output folder")
         program = loading.load(path)
+        identity = {str(name): str(value) for name, value in program.identity.items()}
         output.claim(
             Provenance(
                 run="inline",
                 name=path.stem,
                 partitions=program.partitions,
                 steps=program.steps,
-                identity=dict(program.identity),
+                identity=identity,
             )
         )
-        for result in inline_results(program):
+        program.check()
+        runner = _Runner(program)
+        for result in runner.results():
+            if program.keep_every and result.step % program.keep_every == 0:
+                with snapshots.writing(out, result.step) as writer:
+                    runner.write_pieces(result.step, writer)
+                    writer.finish(result.step, result.snapshot, path.stem, identity)
             output.append([(result, hash_of(pack(result)))])
             yield result
 
@@ -68,6 +78,7 @@ class _Runner(context.Context):
         self._seat = Seat(self._board.seat(0))
         self._heap = Heap(self._board.source)
         self._result: Blob | None = None
+        self._pieces: Pieces = {}
         self.empty = self._heap.empty  # type: ignore[method-assign]
 
     def results(self) -> Iterator[Result]:
@@ -79,10 +90,17 @@ class _Runner(context.Context):
         libraries = threadpoolctl.ThreadpoolController()
         for step in range(self._program.steps):
             with libraries.limit(limits=1):
-                pieces = self._step(Side.SIMULATION, step, pieces, {})
+                pieces = self._pieces = self._step(Side.SIMULATION, step, pieces, {})
                 carries = self._step(Side.ANALYSIS, step, pieces, carries)
             assert self._result is not None
             yield unpack(self._heap.read(self._result))
+
+    def write_pieces(self, step: int, writer: snapshots.Writer) -> None:
+        """Of the step whose result came last."""
+        for partition, blobs in sorted(self._pieces.items()):
+            manifest = Manifest.of(Key("", step, Kind.KEPT, partition, 0), blobs)
+            raw = (Blob(FORM_BYTES, -1, blob.offset, blob.nbytes) for blob in blobs.values())
+            writer.add(manifest, (self._heap.read(each) for each in raw if each.nbytes))
 
     def _step(self, side: Side, step: int, pieces: Pieces, carries: Pieces) -> Pieces:
         flow = Flow(self._board, side, step, "", len(pieces), lambda partition: "")

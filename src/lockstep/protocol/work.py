@@ -80,6 +80,7 @@ class Served(Message):
 
 class Raised(Message):
     error: str  # With the user's own traceback.
+    out_of_memory: bool = False
 
 
 class Marked(Message):

@@ -55,7 +55,7 @@ class Worker(context.Context):
             try:
                 reply = self._handle(request)
             except BaseException as error:  # sys.exit() in a task is its failure, too.
-                reply = work.Raised(_describe(error))
+                reply = work.Raised(_describe(error), isinstance(error, MemoryError))
             prints.flush()
             self._agent.reply(reply)
 

@@ -15,6 +15,7 @@ from lockstep.node.core.flow import Part
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.homecoming import Homecoming
 from lockstep.node.core.lane import GuestTask, Item, Lane, OwnTask, Unfolding
+from lockstep.node.core.lookahead import Lookahead
 from lockstep.node.core.pipeline import Pipeline, Stage
 from lockstep.node.core.precedence import Reserve
 from lockstep.node.core.shipping import Ring, Shipping
@@ -38,6 +39,7 @@ class Attempt:
         hardware: Hardware,
         record: RunRecord,
         ring: Ring,
+        lookahead: Lookahead,
         held: dict[Key, Copy],
         out: list[Effect],
         part_done: Callable[[Stage, int], None],
@@ -52,7 +54,7 @@ class Attempt:
         self.simulation = Pipeline(here, self.lanes[Side.SIMULATION], first, shifts)
         self.analysis = Pipeline(here, self.lanes[Side.ANALYSIS], record.published + 1, shifts)
         self.pipelines = (self.simulation, self.analysis)
-        self.copies = Copies(here, record, held, out, self._stored, self._loaded)
+        self.copies = Copies(here, record, held, lookahead, out, self._stored, self._loaded)
         self.shipping = Shipping(here, cores, record, ring, self.lanes, self._send)
         self.homecoming = Homecoming(here, self.lanes, self.shipping, self._send)
         self.reserve = Reserve(cores)
@@ -70,12 +72,15 @@ class Attempt:
         self._blocks: dict[str, peer.Blocks] = {}
         self._unposted: deque[Part] = deque()
         self._first_step = first
+        self._lookahead = lookahead
+        lookahead.begin_attempt(record.published)
         self._restore()
         self.update(record)
 
     def update(self, record: RunRecord) -> None:
         """Takes a later record of the same generation, with its credits."""
         self.record = record
+        self._lookahead.on_published(record.published)
         self.copies.update(record)
         self.shipping.update(record)
         self.homecoming.update(record)
@@ -89,6 +94,8 @@ class Attempt:
             self._open(self.analysis)
         while record.may_start(self.simulation.next_step) and not record.degraded:
             self._open(self.simulation)
+        for at in [at for at in self._pieces if at[0] < self.simulation.next_step]:
+            self._start(*at, self._pieces.pop(at))
 
     def ready_for(self, node: str, message: peer.PeerMessage) -> bool:
         """A peer may have heard of a credit or a newcomer first. Its messages wait for ours."""
@@ -176,8 +183,8 @@ class Attempt:
         return self.relied_on.get(member, -1) > self.record.published
 
     def held_back(self) -> bool:
-        """Whether the simulation has finished all that the lag limit allows."""
-        step = self.simulation.next_step
+        """Whether the simulation has finished all that the lag limit and memory allow."""
+        step = min(self.simulation.next_step, self.record.published + self._lookahead.steps + 1)
         return self.simulation.computed_through() == step - 1 and step <= self.record.last_step
 
     def stages(self) -> list[Stage]:
@@ -218,22 +225,24 @@ class Attempt:
                 if self._here not in before.holders(partition):
                     self._want(before.owner(partition), key)
                 self.copies.load(key)
-        if side is Side.SIMULATION:
-            for at in [at for at in self._pieces if at[0] == step]:
-                self._start(*at, self._pieces.pop(at))
 
     def _start(self, step: int, partition: int, piece: Blobs) -> None:
-        """Simulates a step from the piece before it, once the step has its credit."""
+        """Simulates a step from the piece before it, once the step has its credit and room."""
         if step >= self.simulation.next_step:
             self._pieces[step, partition] = piece
         elif step in self.simulation.stages and self._owns(step, partition):
-            lane = self.simulation.lane
-            lane.push(Unfolding(lane, step, partition, piece))
+            if self._lookahead.admit(step):
+                lane = self.simulation.lane
+                lane.push(Unfolding(lane, step, partition, piece))
+            else:
+                self._pieces[step, partition] = piece
 
     def _analyse(self, step: int, partition: int, piece: Blobs) -> None:
         if step in self.analysis.stages and self._owns(step, partition):
             lane = self.analysis.lane
             lane.push(Unfolding(lane, step, partition, piece))
+            if self.record.keeps(step):
+                self.copies.keep(step, partition, piece)
 
     def _carry(self, step: int, partition: int, blobs: Blobs) -> None:
         stage = self.analysis.stages.get(step)
@@ -276,6 +285,7 @@ class Attempt:
             self.copies.store(self.record.key(_KIND_OF[stage.flow.side], step, partition), blobs)
             self._part_done(stage, partition)
         if stage.flow.side is Side.SIMULATION:
+            self._lookahead.on_piece(step, partition, tally.nbytes)
             self._analyse(step, partition, blobs)
             self._start(step + 1, partition, blobs)
         else:

@@ -5,6 +5,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from lockstep.node.core.effects import AskVault, Effect
+from lockstep.node.core.lookahead import Lookahead
+from lockstep.protocol import homes
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import LAG_STEPS_MAX, Copy, Key, Kind, RunRecord
 from lockstep.protocol.vault import Load, Read, Reply, Send, Write
@@ -26,6 +28,7 @@ class Copies:
         here: str,
         record: RunRecord,
         held: dict[Key, Copy],
+        lookahead: Lookahead,
         out: list[Effect],
         stored: Callable[[Key], None],
         loaded: Callable[[Key, Blobs, float], None],
@@ -35,6 +38,7 @@ class Copies:
         self.bytes_moved = 0
         self._here = here
         self._held = held
+        self._lookahead = lookahead
         self._out = out
         self._stored = stored
         self._loaded = loaded
@@ -44,6 +48,9 @@ class Copies:
         self._early: list[Key] = []
         self._wanted: defaultdict[Key, list[str]] = defaultdict(list)
         self._turns: dict[tuple[str, int], deque[Key]] = {}  # By target and partition.
+        # By partition: the steps whose kept pieces are not yet safe, and the copies that wait.
+        self._keeping: defaultdict[int, set[int]] = defaultdict(set)
+        self._queued: defaultdict[int, list[tuple[Key, Blobs]]] = defaultdict(list)
 
     @property
     def busy(self) -> bool:
@@ -51,10 +58,21 @@ class Copies:
         exists = {Kind.PIECE: self.record.reach, Kind.CARRY: self.record.published}
         return self.requests > 0 or any(key.step <= exists[key.kind] for key in self._awaited)
 
+    def keep(self, step: int, partition: int, blobs: Blobs) -> None:
+        """Gets a piece to its homes. Until then, its partition stores no later carried state.
+
+        So wherever a recovery finds the carried state of a step, the kept pieces are safe too.
+        """
+        self._keeping[partition].add(step)
+        self.store(self.record.key(Kind.KEPT, step, partition), blobs)
+
     def store(self, key: Key, blobs: Blobs) -> None:
         record = self.record
-        if key.kind is Kind.RESULT:
-            holders = set(record.keepers)
+        if self._must_wait(key):
+            self._queued[key.partition].append((key, blobs))
+            return
+        if key.kind in (Kind.RESULT, Kind.KEPT):
+            holders = set(homes.first_holders(record, key))
         else:
             holders = set(record.plan.layout(key.step).holders(key.partition))
         self._saving[key] = saving = _Saving(holders, blobs)
@@ -64,8 +82,12 @@ class Copies:
 
     def load(self, key: Key) -> None:
         """Reads a copy into memory, now or when it arrives."""
+        if key.kind is Kind.PIECE and key in self._held:
+            self._lookahead.on_piece(key.step, key.partition, self._held[key].nbytes)
         if key.step > self.record.published + LAG_STEPS_MAX + 1:
             self._early.append(key)  # A lost ledger had given the credit for its step.
+        elif key.kind is Kind.PIECE and not self._lookahead.admit(key.step):
+            self._early.append(key)
         elif key in self._held:
             self._ask(Load(self._held[key], generation=self.record.generation))
         else:
@@ -102,6 +124,9 @@ class Copies:
             saving.waiting.remove(self._here if isinstance(request, Write) else request.target.name)
             if not saving.waiting:
                 del self._saving[key]
+                if key.kind is Kind.KEPT:
+                    self._kept(key)
+                    return
                 self._safe.add(key)
                 self._stored(key)
                 # Not earlier: a recovery relies on the two named holders being the first.
@@ -120,6 +145,24 @@ class Copies:
             self.load(key)
         for key, saving in sorted(self._saving.items(), key=lambda entry: entry[0]):
             self._send_if_allowed(key, saving)
+        for partition in list(self._queued):
+            self._dequeue(partition)
+
+    def _must_wait(self, key: Key) -> bool:
+        if key.kind is Kind.KEPT:  # Or its two homes would save the step, ahead of the lag limit.
+            return key.step > self.record.saved
+        keeping = self._keeping.get(key.partition) if key.kind is Kind.CARRY else None
+        return keeping is not None and min(keeping) <= key.step
+
+    def _dequeue(self, partition: int) -> None:
+        for key, blobs in self._queued.pop(partition, ()):
+            self.store(key, blobs)
+
+    def _kept(self, key: Key) -> None:
+        self._keeping[key.partition].remove(key.step)
+        if not self._keeping[key.partition]:
+            del self._keeping[key.partition]
+        self._dequeue(key.partition)
 
     def _send_if_allowed(self, key: Key, saving: _Saving) -> None:
         if saving.unsent is None:

@@ -10,6 +10,7 @@ from lockstep.node.core.effects import AskVault, Effect, StartProgram, StopProgr
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.lane import GuestTask, Item, OwnTask, Unfolding
 from lockstep.node.core.logs import RunLogs
+from lockstep.node.core.lookahead import Lookahead
 from lockstep.node.core.rebuilding import Duplication, Rebuild
 from lockstep.node.core.shipping import Ring
 from lockstep.protocol import vault
@@ -45,6 +46,7 @@ class Run:
         self._tell_leader = tell_leader
         self._ordered = False  # A record from the disk counts only once a leader confirms it.
         self._ring = Ring()
+        self._lookahead = Lookahead(hardware.memory_bytes)
         self._bundle = b""
         self._load_crashes = 0  # Since the last result.
         self._recorded_s = 0.0  # `busy_s` when the last record came.
@@ -69,6 +71,8 @@ class Run:
             self.attempt, self._rebuild, self._surveyed, self._news = None, None, False, []
             self._failures = []
             self.busy_s = self.paused_s = 0.0
+        if record.phase.stopped:
+            self._lookahead = Lookahead(self._hardware.memory_bytes)
         self._recorded_s = self.busy_s
         if fresh:
             self._duplication = None
@@ -208,10 +212,14 @@ class Run:
         else:
             item.lane.push(item)
 
-    def on_raised(self, item: Item, error: str) -> None:
+    def on_raised(self, item: Item, error: str, out_of_memory: bool = False) -> None:
         assert self.attempt is not None
         if isinstance(item, GuestTask):
             self.attempt.shipping.give_back(item, [], None)
+            return
+        if out_of_memory and self._lookahead.narrow():
+            cause = "ran out of memory, and will simulate fewer steps ahead of the analysis"
+            self._announce(Broken(self.record.id, self.record.generation, cause=cause))
             return
         if isinstance(item, Unfolding):
             verb = "simulate" if item.lane.side is Side.SIMULATION else "analyse"
@@ -279,6 +287,7 @@ class Run:
                 self._hardware,
                 start,
                 self._ring,
+                self._lookahead,
                 self._held,
                 self._out,
                 self.logs.part_done,
