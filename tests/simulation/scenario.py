@@ -24,7 +24,7 @@ _THEMES = [  # Faults that are dangerous together, and would seldom meet by chan
     "pause_leader pause_run empty_disk fill_disk",
     "cut_from_peer reset_links delay_packets pause_node kill_node drain_node join_node cut_leader",
     "lose_pair kill_controllers stop_ledger lose_power old_disk empty_disk",
-    "kill_controllers stop_ledger ruin_piece lose_power",
+    "kill_controllers stop_ledger ruin_piece lose_power lose_last_machine",
     "take_turns restore_ledger lose_ledger retire_node lose_all_power old_disk kill_leader",
     "pause_run cancel_run cut_from_peer empty_disk",
 ]

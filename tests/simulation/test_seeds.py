@@ -15,6 +15,7 @@ from tests.simulation.stories import RUN, Story
 from tests.simulation.verdict import judge
 
 _BATCH = 10
+_FATAL = ("ruin_piece", "lose_last_machine")  # They can destroy every copy of something.
 
 
 @pytest.mark.parametrize("first", range(0, 200, _BATCH))
@@ -23,7 +24,7 @@ def test_the_promises_hold(first):
     assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
 
 
-@pytest.mark.parametrize("name", [name for name in FAULTS if name != "ruin_piece"])
+@pytest.mark.parametrize("name", [name for name in FAULTS if name not in _FATAL])
 def test_each_fault_alone_at_the_lag_limit_loses_nothing(name):
     story = Story(steps=16).reach(4)
     story.begin(FAULTS[name], 6)

@@ -2,7 +2,12 @@
 
 # ruff: noqa: F401
 
-from tests.simulation.faults.compound import lose_all_power, lose_pair, take_turns
+from tests.simulation.faults.compound import (
+    lose_all_power,
+    lose_last_machine,
+    lose_pair,
+    take_turns,
+)
 from tests.simulation.faults.control import (
     cut_leader,
     kill_controllers,

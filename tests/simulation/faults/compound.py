@@ -7,7 +7,7 @@ from tests.simulation.faults.control import (
     rewind_ledger,
     stop_ledger,
 )
-from tests.simulation.faults.disks import old_disk
+from tests.simulation.faults.disks import empty_disk, old_disk
 from tests.simulation.faults.nodes import kill_node, lose_power, power_off, power_on
 from tests.simulation.faults.script import fault, hosts_on, partners_of, victim_of
 
@@ -52,3 +52,15 @@ def lose_pair(world, lasts_s):
     yield world.random.uniform(0, 3)
     world.spawn(old_disk(world, 1, partner, image) if image else kill_node(world, 1, partner))
     yield from lose_power(world, lasts_s, silent)
+
+
+@fault
+def lose_last_machine(world, lasts_s):
+    """One machine goes on alone for a while. It loses its disks as the others return."""
+    last = victim_of(world).machine
+    others = [each for each in world.machines if each != last]
+    pairs = power_off(world, others)
+    yield lasts_s
+    for host in hosts_on(world, [last]):
+        world.spawn(empty_disk(world, world.random.uniform(0, 3), host))
+    power_on(world, others, pairs)
