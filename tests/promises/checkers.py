@@ -113,11 +113,11 @@ def p1_saved(history):
         line = lines.get((run, step))
         if line and (None in (line.snapshot, snapshot.digest) or line.snapshot == snapshot.digest):
             continue
-        if not line and any(each.snapshot == snapshot.digest for each in gone.get((run, step), ())):
-            continue
         if snapshot.destroyed and (snapshot.saved_at is not None or line is None):
             excused.add(run)
         if run in excused or snapshot.saved_at is None:
+            continue
+        if not line and any(each.snapshot == snapshot.digest for each in gone.get((run, step), ())):
             continue
         if line:
             yield f"step {step} of {run} was saved, but another version of it was published"
