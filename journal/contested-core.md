@@ -78,6 +78,27 @@ Wrong guesses:
 - Ending the reserve as soon as the allowance had paid off the waste. The grid then did without in a fifth to a third of its steps, and lost
   1.5 to 2 points.
 
+## Third change: the oldest step first after a recovery
+
+With steps of 15 to 20 s on nodes of 2, 2, 2, 1 and 1 cores, a recording once showed no result for 47.7 s after a heal. A node that
+others helped lent its analysis nothing, however far behind that was. On one core the analysis owns none, so it waited for the lag limit.
+
+We reproduced it in the simulation with steps of 15 s: 40 cuts of 3 to 20 s for each cluster, on even loads and hot spots. Seconds from
+the heal to the next result, as median (worst):
+
+| | 2, 2, 2, 1, 1 cores | 6 × 2 cores |
+|---|---|---|
+| 0.2.0 | 17.9 (36.8) | 15.9 (27.0) |
+| Two steps behind goes first, also while others help | 15.1 (26.8) | 15.5 (28.4) |
+| Also: after a recovery, one step behind goes first, until a result is out | 10.0 (22.6) | 12.5 (20.0) |
+
+The second row looked like enough, and was not. With cuts that end just as the recovery begins, 3 of 16 still took over 30 s. Our
+explanation: every attempt begins with a reserve, which puts a whole second simulation step before the first result. With the third row
+the worst of 64 such cuts took 19.6 s. The second rule changed the time for 30 steps without faults by at most 0.4%, on even, hot
+and slow clusters. The third applies for one step after a recovery or a resume.
+
+A step that is simulated and analysed again takes its full length, so no order can keep this promise for steps near 30 s.
+
 ## What did not work
 
 Giving a slow node's cores to its analysis first, so that thieves get the simulation: idle cores went from 0.29

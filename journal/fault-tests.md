@@ -38,6 +38,38 @@ No promise broke. Six things did.
 
 The 7 s pause needs two faults in a row, so the benchmark's one fault for each cluster never showed it.
 
+## Directed losses
+
+Random faults never found the six losses of `test_saved_steps.py`. Each needs a state that lasts milliseconds, such as a step that is on
+two disks and not yet in the ledger.
+
+| Way to get there | Outcome |
+|---|---|
+| Freeze the controllers at a cheap moment of the load, and sleep | It can miss the state, and then passes for no reason. |
+| **A program with a gate before each step** | Chosen. All seven tests pass on two cores beside two busy loops, and all fail on 0.2.0. |
+
+- Our first test of a deleted snapshot passed on 0.2.0. The checker excuses everything after a `Destroyed` snapshot, and so hid that
+  three saved steps were replaced. The test now records no such event, and runs with the step known to the ledger and unknown to it.
+- Wiping keepers until two of them were not partners took 14 rounds. Draining one keeper gets there at once.
+- Turning two nodes off together with all controllers no longer sets up the restored ledger: the run rightly waits, as it cannot tell
+  that from the restore itself.
+
+## An exact check of the lag
+
+A recorder that compared the disks with `status` raised false alarms by tens of milliseconds, because a status may be 0.2 s old.
+Adding 0.2 s of slack would hide real violations of that length. The checker uses only a read of the ledger that began after the copy
+was seen, so it needs no slack. It can still miss a violation that ends before that read, about 0.1 s later. The directed tests
+and the faults that stop all controllers hold such a state open for seconds.
+
+## Chaos, and forged records
+
+One cluster took every fault of the catalogue in turn (709 steps, 35 recoveries), and another 30 overlapping pairs (504 steps). No promise
+broke. Forging those two records showed that they could not have shown too many threads, since their tasks sleep. Only the burning
+loads test P4.
+
+On separate machines, a driver would need a shell on every host, and would lose it in the very faults that it causes. So each host strikes
+its own processes, in turns by the clock. That mode has run only on hosts that share one machine.
+
 ## A miss
 
 With 15 s steps, 3 of 20 healed nodes took 6.7 to 7.7 s to finish work for both programs, against a goal

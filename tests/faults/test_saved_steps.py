@@ -174,8 +174,10 @@ def test_with_both_keepers_lost_fetch_names_the_gone_steps_and_gets_the_rest(tmp
     with trial_on(tmp_path, "gated", nodes=5) as trial:
         lab = trial.lab
         drained = trial.record.keepers[0]  # The first two are partners, and hold the same pieces.
-        admin.drain(access.find(lab.access), drained)
+        admin.drain(operator := access.find(lab.access), drained, wait=False)
+        trial.until("the move", lambda: drained not in trial.record.plan.holders)
         step = hold(trial)
+        admin.drain(operator, drained)
         lost = {drained, *trial.record.keepers}
         layout = trial.record.plan.layout(step - 1)
         assert not any(lost.issuperset(pair) for pair in layout.partner_of.items())

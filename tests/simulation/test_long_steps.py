@@ -1,0 +1,37 @@
+"""P5 for results, with steps as long as the longest that Lockstep is meant for."""
+
+import random
+
+import pytest
+
+from tests.promises.checkers import RESUME_S, first_results, p5_cut_off
+from tests.promises.history import Healed
+from tests.simulation import faults
+from tests.simulation.program import Program
+from tests.simulation.stories import RUN
+from tests.simulation.world import World
+
+STEP_S = 15
+PARTITIONS = 12
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("hot", [1, 5], ids=["even", "hot spot"])
+@pytest.mark.parametrize("cores", [(2, 2, 2, 1, 1), (1, 1, 1, 1)], ids=["mixed", "single"])
+def test_a_result_comes_within_30_s_of_a_heal(cores, hot, seed):
+    """The worst cut ends just as its recovery begins, so that the heal gains nothing."""
+
+    def cost_s(side, step, partition):
+        weight = hot if (partition - step // 9) % PARTITIONS < 2 else 1
+        return STEP_S * sum(cores) * (0.8, 0.2)[side] * weight / (PARTITIONS - 2 + 2 * hot)
+
+    world, rng = World(seed, cores), random.Random(seed)
+    world.submit(RUN, Program(PARTITIONS, 1000, cost_s, tasks=16), nodes_min=len(cores))
+    world.run_until(lambda: world.audit.published[RUN] >= 1, every_s=0.5)
+    world.clock.run_for(rng.uniform(0, STEP_S))
+    world.spawn(faults.cut_from_all(world, 3, host := rng.choice(world.hosts), "both"))
+    world.clock.run_for(3.01)
+    world.note(Healed, host.name, [RUN])
+    world.clock.run_for(RESUME_S + 1)
+    [(_, _, waited_s)] = first_results(world.history)
+    assert waited_s < RESUME_S and list(p5_cut_off(world.history)) == []
