@@ -1,0 +1,18 @@
+# Waiting for memory
+
+**Problem.** The lag limit lets a node hold four unpublished snapshots. A run is admitted by the size that it declares, so when its snapshots grew to 80 MB
+on nodes with 200 MB, and the analysis was slow, a task was refused its block and the run failed. Resuming failed at the same step.
+
+| Design | Why not |
+|---|---|
+| Make the allocation wait | The task keeps its core, which the analysis may need in order to free the memory. |
+| Put the refused task back | The refused task may be the oldest step's, while later steps hold the memory. Then nothing can go on. |
+| Drop pieces that are on disk, and load them again | A second path for every piece, for a rare case. |
+| **Forecast, and recover if the forecast was wrong** | Chosen. |
+
+A node expects each piece to grow as much as it last did. It begins or loads a step only if that many snapshots fit, and one more for the program's other blocks.
+The next step to publish is always allowed, so this cannot deadlock. The check is at each partition's start, not at the step's credit: the first four credits come
+together, before any size is known.
+
+The forecast knows nothing of scratch blocks or of other runs. If a task is refused memory in an attempt that has run ahead, the node asks for a recovery
+and allows itself fewer steps. It tries one more after 128 steps, and waits twice as long after each failure. Only a task that does not fit alone fails the run.
