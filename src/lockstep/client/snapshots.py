@@ -60,7 +60,7 @@ def read_snapshot(path: Place, step: int | None = None) -> "Snapshot":
             raise LockstepError(f"{path} is the snapshot of step {snapshot.step}, not of {step}")
         return snapshot
     if step is not None and (file := path_of(Path(path), step)).is_file():
-        return Snapshot(file)
+        return read_snapshot(file, step)
     if step is not None and (note := file.with_suffix(_LOST)).is_file():
         raise LockstepError(note.read_text().strip())
     if not (steps := kept_steps(path)):

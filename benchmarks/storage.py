@@ -1,0 +1,154 @@
+"""What runs leave on a cluster, and what that costs: python -m benchmarks.storage --help"""
+
+import contextlib
+import os
+import sqlite3
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import click
+import psutil
+
+import lockstep
+from lockstep.client import stores
+from lockstep.client.leader import Leader
+from lockstep.client.packing import pack
+from lockstep.client.remote import Cluster
+from lockstep.cluster.local import LocalCluster
+from lockstep.protocol.client import Submit
+
+_SETTLE_S = 8.0  # An idle vault looks every 5 s.
+
+
+@contextlib.contextmanager
+def _cluster(nodes: int) -> Iterator[tuple[LocalCluster, Path]]:
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        LocalCluster(Path(scratch, "cluster"), nodes, 2, virtual=True) as local,
+    ):
+        yield local, Path(scratch)
+
+
+def _job(folder: Path, steps: int, partitions: int, result_bytes: int) -> Path:
+    (path := folder / "job.toml").write_text(
+        f'app = "synthetic"\nmode = "sleep"\nrounds = 0\nsteps = {steps}\n'
+        f"partitions = {partitions}\nresult_bytes = {result_bytes}\n"
+        "[sim]\ncost = 0.001\n[analysis]\ncost = 0.001\n"
+    )
+    return path
+
+
+def _processes(local: LocalCluster) -> dict[str, psutil.Process]:
+    found = {name: psutil.Process(pid) for name, pid in local.pids().items()}
+    for name, process in list(found.items()):
+        for child in process.children():
+            with contextlib.suppress(psutil.Error):
+                if "lockstep.vault" in child.cmdline():
+                    found[f"{name}'s vault"] = child
+    return found
+
+
+def _files(folder: Path) -> list[Path]:
+    return [path for path in folder.rglob("*") if path.is_file() and path.name != "ballast"]
+
+
+@click.group(help=__doc__)
+def main() -> None:
+    pass
+
+
+@main.command()
+@click.option("--runs", default=10_000)
+@click.option("--run-every", default=20, help="The others are deleted once they are uploaded.")
+def deleted(runs: int, run_every: int) -> None:
+    """The cluster's size after 10 deleted runs, after a tenth of them, and after all."""
+    with _cluster(2) as (local, folder), ThreadPoolExecutor(4) as pool:
+        leader, packed = Leader(local.access), pack(_job(folder, 2, 2, 1000))
+
+        def come_and_go(number: int) -> None:
+            if number < 10 or number % run_every == 0:
+                (run := Cluster(leader).submit(packed)).wait()
+            else:
+                run = Cluster(leader).run(stores.new_run_id("job"))
+                stores.upload(leader, leader.ask(Submit(run.id, packed.spec())), packed)
+            run.delete()
+
+        for first, end in ((0, 10), (10, runs // 10), (runs // 10, runs)):
+            list(pool.map(come_and_go, range(first, end)))
+            time.sleep(_SETTLE_S)
+            with contextlib.closing(sqlite3.connect(local.state / "ledger.sqlite")) as ledger:
+                query = "SELECT count(*), sum(length(value)) FROM ledger"
+                keys, nbytes = ledger.execute(query).fetchone()
+            print(f"after {end:,} runs: the ledger has {keys} keys and {nbytes} bytes")
+            files = _files(local.folders)
+            print(f"  the nodes: {len(files)} files, {sum(f.stat().st_size for f in files)} bytes")
+            for name, process in _processes(local).items():
+                memory = process.memory_info()
+                private = f"{(memory.rss - memory.shared) / 1e6:.1f} MB"
+                counts = f"{process.num_fds()} descriptors, {process.num_threads()} threads"
+                print(f"  {name}: {private}, {counts}", flush=True)
+
+
+@main.command()
+@click.option("--nodes", default=8)
+@click.option("--steps", default=640)
+@click.option("--result-bytes", default=2_300_000)
+def spread(nodes: int, steps: int, result_bytes: int) -> None:
+    """How much of a run's results each node has, and how fast they can be read."""
+    with _cluster(nodes) as (local, folder):
+        job = _job(folder, steps, nodes, result_bytes)
+        (run := Cluster(Leader(local.access)).submit(job, nodes_min=nodes)).wait()
+        time.sleep(_SETTLE_S)
+        archives = sorted(local.folders.glob("*/runs/*/results"))
+        sizes = (sum(path.stat().st_size for path in _files(each)) for each in archives)
+        print("MB on each node:", *(round(size / 1e6) for size in sizes))
+        began = time.monotonic()
+        assert [each["step"] for each in run] == list(range(steps))
+        rate = steps / (time.monotonic() - began)
+        print(f"read {rate:,.0f} results a second, {rate * result_bytes / 1e6:.0f} MB/s")
+
+
+@lockstep.task
+def _fill(step: int, nbytes: int) -> object:
+    array = lockstep.empty(nbytes // 8, float)
+    array[:] = step
+    return array
+
+
+@main.command()
+@click.option("--mb", default=100, help="A snapshot's size.")
+@click.option("--steps", default=100)
+@click.option("--keep-every", default=10)
+@click.option("--pairs", default=3)
+def kept(mb: int, steps: int, keep_every: int, pairs: int) -> None:
+    """What a kept snapshot costs a run that computes nothing, and so only waits for its disks."""
+
+    def simulate(step: lockstep.SimulationStep) -> None:
+        step.save("x", _fill(step.number, mb * 10**6 // 16))
+
+    def measure(every: int) -> tuple[float, float]:
+        with _cluster(2) as (local, folder):
+            shape = {"partitions": 16, "steps": steps, "keep_every": every}
+            program = lockstep.Program(simulate=simulate, analyse=lambda step: None, **shape)
+            run = Cluster(Leader(local.access)).submit(program, nodes_min=2)
+            vaults = [each for name, each in _processes(local).items() if "vault" in name]
+            own = [*vaults, psutil.Process(os.getpid())]
+            before_s = sum(sum(each.cpu_times()[:2]) for each in own)
+            wall_s = run.fetch(folder / "out", follow=True)["wall_s"]
+            assert len(lockstep.kept_steps(folder / "out")) == (every and -(-steps // every))
+            return wall_s, sum(sum(each.cpu_times()[:2]) for each in own) - before_s
+
+    for _ in range(pairs):
+        (wall_s, cpu_s), (kept_wall_s, kept_cpu_s) = measure(0), measure(keep_every)
+        print(
+            f"{wall_s:.1f} s without and {kept_wall_s:.1f} s with. Every 100th would add "
+            f"{(kept_wall_s / wall_s - 1) * keep_every:.1f}% to the wall time, and "
+            f"{(kept_cpu_s / cpu_s - 1) * keep_every:.1f}% to the CPU time of saving"
+        )
+
+
+if __name__ == "__main__":
+    main()

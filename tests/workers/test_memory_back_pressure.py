@@ -1,0 +1,79 @@
+"""A simulation whose snapshots would not fit waits for its analysis."""
+
+import pytest
+
+import lockstep
+from lockstep.cluster import local
+from lockstep.node.core.lookahead import Lookahead
+
+MB = 1_000_000
+PROGRAM = """
+import time
+import numpy as np, lockstep
+
+@lockstep.task
+def grow(before, n):
+    return np.full(int(({}) * 1e6) // 8, float(n))
+
+@lockstep.task
+def look(piece):
+    time.sleep(0.2)
+    return piece[:1].copy(), np.zeros(int({} * 1e6) // 8)
+
+@lockstep.task
+def tell(seen):
+    return float(seen[0][0])
+
+program = lockstep.Program(
+    start=lambda step: step.save("x", None),
+    simulate=lambda step: step.save("x", grow(step.previous("x"), step.number)),
+    analyse=lambda step: step.publish("n", step.reduce(max, tell(look(step.snapshot("x"))))),
+    partitions=2,
+    steps=8,
+)
+"""
+
+
+@pytest.fixture
+def run(tmp_path, monkeypatch):
+    """On two nodes with 100 MB each."""
+
+    def start(piece_mb, scratch_mb=0):
+        (tmp_path / "grow.py").write_text(PROGRAM.format(piece_mb, scratch_mb))
+        options = {"nodes": 2, "cores": 3, "virtual_cores": True, "policy": "lend"}
+        return lockstep.run(tmp_path / "grow.py", out=tmp_path / "out", **options)
+
+    monkeypatch.setattr(local, "block_memory_bytes", lambda: 200 * MB)
+    return start
+
+
+@pytest.mark.parametrize("piece_mb", ["min(10 + 5 * n, 40)", "40"])
+def test_snapshots_that_grow_or_start_large_cost_no_recovery(run, piece_mb):
+    started = run(piece_mb)
+    assert [each["n"] for each in started] == list(range(8))
+    assert started.wait()["recoveries"] == 0
+
+
+def test_memory_that_no_forecast_saw_costs_time_and_not_the_run(run):
+    started = run("15", scratch_mb=55)
+    assert [each["n"] for each in started] == list(range(8))
+    assert started.wait()["recoveries"] <= 6
+
+
+def test_a_step_that_can_never_fit_fails_with_its_cause(run):
+    with pytest.raises(lockstep.RunFailed, match=r"grow failed in step 3(.|\n)*MemoryError"):
+        run("1 if n < 3 else 150").wait()
+
+
+def test_a_node_tries_more_steps_again_and_ever_less_often():
+    lookahead, published, waits = Lookahead(100 * MB), -1, []
+    for _ in range(3):
+        lookahead.begin_attempt(published)
+        assert lookahead.admit(published + 2) and lookahead.narrow()
+        lookahead.begin_attempt(began := published)
+        assert not lookahead.narrow()
+        while lookahead.steps == 1:
+            assert lookahead.admit(published + 1) and not lookahead.admit(published + 2)
+            lookahead.on_published(published := published + 1)
+        waits.append(published - began)
+    assert waits == [128, 256, 512]
