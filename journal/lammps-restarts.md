@@ -1,24 +1,63 @@
-# Cutting an unchanged LAMMPS script into steps
+# Carrying LAMMPS from one step to the next
 
-**Problem.** LAMMPS fixes its thread count at start, and a task must be able to run again on another node. So each step needs a new
-instance, and a restart file holds only part of a script's state.
+**Problem.** A task must be able to run again on another node, so each step has to start from saved state. Release 0.2.0 saved a restart file and a
+list of the commands that made settings. Of 85 of LAMMPS's examples, 6 then ran to the end with wrong physics, and 9 stopped midway. A tensile test ended at the wrong strain, an
+indenter never touched, and the heat in a conductivity measurement was 3.7 times too low. The root cause: a restart file holds what each style's author chose to
+write, and a new `run` sets up again. Sums, averages, random streams, `elapsed` and the reference box of `fix deform` are in neither.
 
-**Choice.** We feed the script to the library one command at a time and keep only its control flow. Commands that make settings go into
-a journal with their variables substituted; a new instance replays it, with `read_restart` in place of what made the atoms. Asking
-the lab for separate set-up and continue scripts would have been simpler, but is no longer their input. Replaying the raw text fails for the common
-`variable L0 equal $(lx)`. A restart of the 32,000-atom `lj` benchmark costs 70–95 ms on one core.
+## Options
 
-A list of commands can be wrong, so each restart checks itself: the potential energy must be what it was, and LAMMPS must report no unused fix state.
+| Option | Exact? | Cost of a step | Cost of a fault or a resume | Verdict |
+|---|---|---|---|---|
+| Restart files, with a mended list of commands and a strict allow-list | No. Green-Kubo, `ave running` and Langevin's tally have no way in from a script, so each would be written again in Python, or refused. | 5 timesteps of `lj` | One step | Everyday work would be refused. Not built further. |
+| Keep the instance alive in a worker, and replay from the start when it is lost | Yes, if every step gets the threads that it had before | None | The whole run so far. A run that is longer than one batch job never ends. | Not built as the main path. It is the fallback for snapshots of 0.2.0. |
+| Both: replay since the last point at which a restart is provably exact | Yes | None | Unbounded in just the long runs that matter, since a running average never has such a point | Not built. |
+| A checkpoint of the whole process (CRIU, DMTCP) | Yes | A process start | One step | Not tried. Neither comes with pip, CRIU needs privileges, and an image would hold Python, Lockstep and libc, so no upgrade could resume it. |
+| **An image of LAMMPS's own heap, at a fixed address** | Yes | 3 timesteps of `lj` | One step | Chosen. Charm++ moves MPI ranks in this way. |
+
+CPU seconds on one core of a busy machine, best of three. A restart is `write_restart`, `clear`, `read_restart`, the settings and `run 0`.
+
+| Benchmark | Atoms | One timestep | Save + load an image | Restart | Image, bytes an atom | Restart file |
+|---|---|---|---|---|---|---|
+| `lj` | 32,000 | 0.017 | 0.044 | 0.087 | 409 | 88 |
+| `eam` | 32,000 | 0.039 | 0.076 | 0.125 | 485 | 88 |
+| `rhodo` | 32,000 | 0.31 | 0.61 | 1.04 | 3,643 | 263 |
+| `lj` | 864,000 | 0.48 | 1.65 | 2.22 | 333 | 88 |
+
+So the image is faster, and 4 to 14 times as large, mostly because of the neighbour lists. Its other price is that it fits one build of LAMMPS.
+
+## How the image works
+
+- **Fixed addresses.** The heap points into LAMMPS's code. Shifting every word that looks like such a pointer would also shift pairs of atom indices now and then.
+  So the library is mapped a second time at a fixed address, and takes its imports from the copy that the system has linked. The same is done for the C++ library, which allocates for LAMMPS.
+- **Nothing else is in it.** `malloc` goes to a small allocator whose state is in the heap. A `FILE` lies at a fixed address and is opened again. With one rank, a new MPI communicator is the old one.
+- **No stack is in it.** We first meant to pause LAMMPS as a coroutine, but a stack holds return addresses into Lockstep and a random canary. Instead each step issues the same `run` command from the
+  run's first timestep, with the set-up and the clean-up switched off, and the integrator's loop told which timesteps to do. `run ... pre no` is no substitute: it resets `elapsed`, writes output again, calls every fix's clean-up, and refuses rRESPA.
+
+The script is still fed to LAMMPS one command at a time. That gives each error its line, and lets the allow-list see each command with its variables substituted.
+
+## Threads
+
+LAMMPS fixes its thread count before the box exists, and an image keeps that count.
+
+1. *Fixed threads that take turns on fewer cores* was built first. Four threads on three cores then take two rounds, as on two cores, so a core that the analysis needs would cost half the speed.
+   We also hoped for equal digits on any cores, but the `omp` styles add their virials in the order in which threads arrive.
+2. *Lowering LAMMPS's count, with allocations padded for the most threads* crashed: a two-dimensional array has row pointers only for the size that was asked for.
+3. *Setting up with the most threads, and lowering the count only within the timestep loop* works. When the atom arrays grow, the rest of that step has all threads again, so that every style grows its own arrays in full.
+
+`hbond/dreiding/lj/omp` doubles its energy, so `omp` is used only if every command and style of a script has been compared on a changing number of threads.
 
 ## What we got wrong
 
-- **Granular contacts.** `in.chute` ran, passed the energy check (its potential energy is zero) and was wrong in the fifth digit. We first blamed the
-  `omp` suffix. In fact the history's fix has an id made from a counter of the process, so only the first instance in a process finds it. The second check
-  came from this, and such scripts are refused at the start.
-- **"A restart is exact."** `lj` and `eam` match their logs to every digit, and a ramped `fix nvt` to 4e-16. But `fix npt` takes its barostat's mass from the
-  temperature at set-up (3e-4 in the temperature after 25 timesteps of a steep ramp), `fix deform` moves atoms after the last forces (5e-5), and PPPM retunes for the
-  new volume (1e-6 in `rhodo`'s total energy). We kept these, since any restart of LAMMPS has them.
+- The thermo line that Lockstep asks for in the middle of a run had the temperature of the last printed line, because LAMMPS caches computes until they are cleared. All differential tests passed,
+  since they compared the log and the final line. A test now compares every step's line.
+- The run-time check first compared the forces to a relative tolerance. In a crystal at rest they are nothing but rounding, and another thread count stopped a correct run.
+- Three examples differed from plain LAMMPS, and we suspected the image. They read memory that they never set: plain LAMMPS gives our result when `malloc` returns zeros, and another for other fillings.
+- Plain LAMMPS drops the last buffer of a `dump xtc` file. Lockstep's file is the longer one.
+- The rehearsal has no true results, so it refused a script that resizes its box to a measured mean. It now follows which variables depend on results, and undoes such a line if it fails, by loading an image.
 
-`fix langevin` starts its random stream again in each instance. With one seed, every step would get the same kicks, so replayed seeds are mixed with the step's number.
+## Left as it is
 
-The first pass over the script runs in a forked child, because workers later fork from the loading process and must not inherit a started MPI.
+A program's number of steps is fixed when it starts, so a script that ends early is padded with empty steps, and one that runs longer has a long last step.
+
+The rehearsal runs in a forked child, because workers later fork from the loading process and must not inherit a started MPI.

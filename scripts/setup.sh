@@ -7,7 +7,8 @@ requirements=$2
 
 stamp="$venv/.installed-$(basename "$requirements" .txt)"
 board=src/lockstep/board
-wanted=$( (pwd && cat pyproject.toml "$requirements" $board/*.pyx $board/*.pxi $board/*.h) | sha256sum)
+wanted=$( (pwd && cat pyproject.toml "$requirements" $board/*.pyx $board/*.pxi $board/*.h \
+    src/lockstep/apps/lammps/image/native.c) | sha256sum)
 if [ -x "$venv/bin/lockstep" ] && ls $board/native.*.so >/dev/null 2>&1 && [ "$(cat "$stamp" 2>/dev/null)" = "$wanted" ]; then
     exit 0
 fi
@@ -26,7 +27,7 @@ fi
 headers=$("$venv/bin/python" -c 'import sysconfig; print(sysconfig.get_path("include"))')
 compiler=${CC:-$("$venv/bin/python" -c 'import sysconfig; print(sysconfig.get_config_var("CC"))')}
 if ! command -v "${compiler%% *}" >/dev/null || [ ! -f "$headers/Python.h" ]; then
-    echo "Lockstep compiles one module, which needs ${compiler%% *} and $headers/Python.h." >&2
+    echo "Lockstep compiles two modules, which need ${compiler%% *} and $headers/Python.h." >&2
     echo "On Debian or Ubuntu: apt install gcc python3-dev. For another compiler, set CC." >&2
     exit 1
 fi

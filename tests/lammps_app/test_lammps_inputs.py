@@ -8,7 +8,8 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.lammps import build, commands, library
+from benchmarks.lammps import differential
+from lockstep.apps.lammps import build, library
 from lockstep.model import context, loading
 
 pytest.importorskip("lammps")
@@ -42,11 +43,7 @@ def script(tmp_path):
 
 
 def uninterrupted(path):
-    with library.instance({}, threads=1) as lammps:
-        lammps.command("suffix off")
-        shutil.copytree(path.parent, ".", dirs_exist_ok=True)
-        lammps.file(path.name)
-        return lammps.last_thermo()
+    return differential.unbroken(path).thermo
 
 
 def assert_same_thermo(result, expected, rel=1e-9):
@@ -73,15 +70,10 @@ def test_benchmarks_match_every_digit_of_their_logs(name, timesteps, monkeypatch
     assert_same_thermo(results[-1], last_row_of_reference(name), rel=1e-7)
 
 
-def test_rhodopsin_matches_its_log_across_a_restart():
+def test_rhodopsin_matches_its_log_across_a_step():
     path = library.shared_folder() / "bench" / "in.rhodo"
     result = run(path, timesteps_per_step=50, analysis={})[-1]
-    expected = last_row_of_reference("rhodo")
-    # A restart retunes PPPM for the new volume, which moves energy between these two terms.
-    assert result["E_coul"] + result["E_long"] == pytest.approx(
-        expected.pop("E_coul") + expected.pop("E_long"), rel=1e-6
-    )
-    assert_same_thermo(result, expected, rel=3e-6)
+    assert_same_thermo(result, last_row_of_reference("rhodo"), rel=3e-6)
     assert result["frame"].startswith(b"\x89PNG")
 
 
@@ -123,36 +115,6 @@ def test_loops_ramps_and_changing_fixes_match_uninterrupted_lammps(script):
     assert b"256 atoms" in results[-1]["final.data"]
 
 
-def test_a_deformation_spans_its_whole_run(script):
-    path = script(
-        CRYSTAL + "fix 1 all nve\nfix 2 all deform 1 x scale 1.05\n"
-        "thermo_style custom step temp lx\nrun 25"
-    )
-    result, expected = run(path, timesteps_per_step=10)[-1], uninterrupted(path)
-    assert result["Lx"] == pytest.approx(expected["Lx"], rel=1e-14)
-    # A restart computes forces after the last stretch, an unbroken run just before it.
-    assert_same_thermo(result, expected, rel=2e-4)
-
-
-@pytest.mark.parametrize(
-    "fixes",
-    ["fix 1 all npt temp 1 2 0.5 iso 1 3 5", "fix 1 all nve\nfix 2 all deform 1 x scale 1.05"],
-    ids=["ramped npt", "deform"],
-)
-def test_a_changing_box_matches_lammps_own_restarts(script, fixes):
-    setup = f"{fixes}\nthermo_style custom step temp pe press lx\n"
-    restart = "write_restart cut\nclear\nread_restart cut\nneigh_modify delay 0 every 1 check yes\n"
-    runs = [f"{setup}run {timesteps} start 0 stop 25\n" for timesteps in (10, 10, 5)]
-    expected = uninterrupted(script(CRYSTAL + restart.join(runs), "in.restarts"))
-    result = run(script(CRYSTAL + setup + "run 25"), timesteps_per_step=10)[-1]
-    assert_same_thermo(result, expected, rel=1e-12)
-
-
-def test_granular_history_is_refused():
-    with pytest.raises(lockstep.ProgramError, match="granular contact history"):
-        build({"input": str(library.shared_folder() / "bench" / "in.chute")})
-
-
 def test_the_analysis_agrees_with_lammps_own_computes(script):
     own = script("def energy(energies):\n return energies.mean()", "own.py")
     path = script(
@@ -189,10 +151,6 @@ def test_langevin_noise_is_new_in_every_step(script):
     )
     temperatures = [each["Temp"] for each in run(path, timesteps_per_step=10)]
     assert np.mean(temperatures[-10:]) == pytest.approx(1.1, abs=0.2)  # Repeated noise gives 26.
-    hybrid = ["pair_style", "hybrid", "dpd", "1.0", "2.5", "77", "lj/cut", "3"]
-    assert [a == b for a, b in zip(commands.reseeded(hybrid, 1), hybrid, strict=True)].index(
-        False
-    ) == 5
 
 
 def test_replicas_are_independent(script):
@@ -261,40 +219,26 @@ def test_files_whose_published_names_would_be_equal_are_all_kept(script):
 @pytest.mark.parametrize(
     ("tail", "settings", "message"),
     [
-        ("fix 1 all nvx\nrun 5", {}, r"in.test, line 12 \(fix 1 all nvx\): .*Unrecognized fix"),
-        ("fix 1 all nvé\nrun 5", {}, "line 12 .*Unrecognized fix.*garbles all but ASCII"),
+        ("fix 1 all nvx\nrun 5", {}, r"in.test, line 12 \(fix 1 all nvx\): .*has no `fix nvx`"),
+        ("fix 1 all nvé\nrun 5", {}, "line 12 .*has no `fix nvé`"),
         ("include absent.inc", {}, "line 12 .*absent.inc does not exist"),
         ("shell echo hello\nrun 5", {}, "`shell` is not supported"),
-        ("run 5\nclear", {}, "line 13 .*`clear` is not supported"),
         ("run five", {}, "whole numbers"),
         ("jump SELF nowhere", {}, "no label nowhere"),
-        ("run 0", {}, "never runs a timestep"),
-        ("change_box all triclinic xy final 1\nrun 5", {}, "tilted"),
-        ("run $n", {"variables": {"n": [100, 200]}}, "equally many steps, not 1, 2"),
+        ("print hello", {}, "computes nothing"),
+        ("change_box all triclinic xy final 1\nrun 5", {"analysis": {"dump_every": 1}}, "tilted"),
+        ("run 5\nfix 1 all nve/dot", {}, r'line 13 .*compared.*allow = \["fix nve/dot"\]'),
+        ("run 5\nvariable t equal cpu", {}, "line 13 .*`cpu` is not supported.*Remove it"),
+        ("timer timeout 0:10\nrun 5", {}, "line 12 .*`timeout` is not supported"),
+        ("dump 1 all dcd 5 a.dcd\nrun 5", {}, "line 12 .*Use `dump xtc`"),
+        ('run 5\nif "$(temp) < 1" then "shell ls"', {}, "line 13 .*`shell` is not supported"),
+        ("run 5\nfix 1 all nvt temp 1 1\nrun 5", {}, "line 13 .*ERROR"),
+        ("run 5\nread_dump absent 5 x\nrun 5", {}, "line 13 .*absent"),
+        ("fix 1 all nvk\nrun 5", {"threads": 2}, "line 12 .*Remove `threads`"),
+        ("dump 1 all atom 1 a\nrun 99999", {"timesteps_per_step": 99999}, "line 12 .*dump less"),
         ("run 5", {"variables": {"a": [1], "b": [1, 2]}}, "one value per replica"),
     ],
 )
 def test_what_cannot_work_is_refused_at_the_start(tail, settings, message, script):
     with pytest.raises(lockstep.ProgramError, match=message):
         build({"input": str(script(CRYSTAL + tail))} | settings)
-
-
-def test_a_script_whose_length_depends_on_its_results_is_not_cut_off_silently(script):
-    path = script(CRYSTAL + 'fix 1 all nve\nrun 20\nif "$(temp) < 1" then "run 20"')
-    with pytest.raises(lockstep.ProgramError, match="goes on beyond the 1 steps"):
-        run(path)
-    assert run(path, steps=2)[-1]["timestep"] == 40
-    with pytest.raises(lockstep.ProgramError, match="has ended after 2 steps"):
-        run(path, steps=3)
-
-
-def test_state_that_a_restart_loses_stops_the_run(script):
-    # Each new instance scales what the last one had already scaled.
-    path = script(
-        CRYSTAL.replace("units lj", "units lj\natom_style charge")
-        + "set type 1 charge 0.5\npair_style lj/cut/coul/cut 2.5\npair_coeff 1 1 1 1\n"
-        + "variable s equal 1+step\nfix 1 all adapt 1 atom charge v_s scale yes\nrun 20"
-    )
-    results = lockstep.run_inline(build({"input": str(path), "timesteps_per_step": 10}))
-    with pytest.raises(lockstep.ProgramError, match="after a restart, the potential energy is"):
-        list(results)

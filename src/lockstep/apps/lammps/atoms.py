@@ -12,11 +12,11 @@ from lockstep.apps.lammps import library
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.snapshot import Vector
 
-ENERGY_COMPUTE = "lockstep_energies"
 BLOCKS = (
     *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS),
     *(snapshot.VELOCITIES, snapshot.IMAGES, snapshot.ENERGIES),
 )
+_ENERGY_COMPUTE = "lockstep_energies"
 
 
 class Box(Struct, frozen=True):
@@ -25,12 +25,20 @@ class Box(Struct, frozen=True):
     periodic: tuple[bool, bool, bool]
 
 
-def read_box(lammps: Any) -> Box:
-    low, high, *tilts, periodic, _ = lammps.extract_box()
-    if any(tilts):
-        raise ProgramError("the analysis does not support a tilted (triclinic) box")
+def obstacle_to_analysis(lammps: Any) -> str | None:
+    if not lammps.extract_setting("box_exist") or not lammps.extract_setting("nlocal"):
+        return "there are no atoms"
     if lammps.extract_setting("dimension") != 3:
-        raise ProgramError("the analysis does not support `dimension 2`")
+        return "the system has two dimensions"
+    if any(lammps.extract_box()[2:5]):
+        return "the box is tilted"
+    if not read(lammps, "id").all():
+        return "the atoms have no ids"
+    return None
+
+
+def read_box(lammps: Any) -> Box:
+    low, high, *_, periodic, _ = lammps.extract_box()
     lengths = np.subtract(high, low).tolist()
     return Box(tuple(low), tuple(lengths), tuple(map(bool, periodic)))  # type: ignore[arg-type]
 
@@ -42,27 +50,35 @@ def read_masses(lammps: Any) -> tuple[float, ...]:
     return tuple(masses[kind] if masses else math.nan for kind in types)
 
 
+def read(lammps: Any, name: str) -> NDArray[Any]:
+    """A copy of a per-atom array, without the ghosts that LAMMPS appends."""
+    count = lammps.extract_setting("nlocal")
+    return np.array(lammps.numpy.extract_atom(name)[:count]) if count else np.empty(0)
+
+
+def ask_for_energies(lammps: Any, timestep: int) -> None:
+    """LAMMPS tallies energies and stresses only on timesteps for which it was told to."""
+    if lammps.extract_setting("box_exist"):
+        if not lammps.has_id("compute", _ENERGY_COMPUTE):
+            lammps.command(f"compute {_ENERGY_COMPUTE} all pe/atom")
+        lammps.addstep_compute_all(timestep)
+
+
 def read_energies(lammps: Any) -> NDArray[np.float64]:
+    """NaN where LAMMPS has tallied none, as on the timestep at which `fix halt` fires."""
     module, count = library.load(), lammps.extract_setting("nlocal")
-    if not count:
-        return np.empty(0)
-    energies = lammps.numpy.extract_compute(
-        ENERGY_COMPUTE, module.LMP_STYLE_ATOM, module.LMP_TYPE_VECTOR
-    )
-    return np.array(energies[:count])
+    try:
+        kind = (module.LMP_STYLE_ATOM, module.LMP_TYPE_VECTOR)
+        return np.array(lammps.numpy.extract_compute(_ENERGY_COMPUTE, *kind)[:count])
+    except Exception:  # LAMMPS raises no narrower one.
+        return np.full(count, np.nan)
 
 
 def read_atoms(lammps: Any, box: Box) -> list[NDArray[Any]]:
-    """The blocks in `BLOCKS`. LAMMPS lets atoms stray from the box, and appends its ghosts."""
-    count = lammps.extract_setting("nlocal")
-    if not count:
-        raise ProgramError("the system has no atoms")
+    """The blocks in `BLOCKS`. LAMMPS lets atoms stray from the box."""
     ids, types, positions, velocities, packed = (
-        np.array(lammps.numpy.extract_atom(name)[:count])
-        for name in ("id", "type", "x", "v", "image")
+        read(lammps, name) for name in ("id", "type", "x", "v", "image")
     )
-    if not ids.all():
-        raise ProgramError("the analysis needs atom ids; remove `atom_modify id no`")
     if not np.isfinite(positions).all():
         raise ProgramError("the simulation has blown up: some positions are not finite")
     bits = lammps.extract_setting("IMGBITS")

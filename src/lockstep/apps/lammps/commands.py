@@ -1,81 +1,101 @@
-"""What must be known about LAMMPS's commands to stop a script and go on in a new instance."""
+"""Decides which commands may run: those that have been compared with an unbroken LAMMPS."""
 
-import hashlib
+import functools
+import re
+import tomllib
+from collections.abc import Collection
+from importlib import resources
+from typing import Any
 
-MAKE_THE_BOX = frozenset({"create_box", "read_data", "read_restart"})
+from lockstep import ProgramError
 
-_ONCE = MAKE_THE_BOX | {
-    # The restart file holds what these did...
-    *("create_atoms", "create_bonds", "delete_atoms", "delete_bonds", "displace_atoms"),
-    *("change_box", "replicate", "read_dump", "set", "velocity", "reset_atoms"),
-    *("reset_timestep", "timestep", "special_bonds", "balance", "minimize", "run"),
-    # ...and these only report.
-    *("print", "info", "write_data", "write_restart", "write_dump", "write_coeff"),
-    *("pair_write", "bond_write", "angle_write", "dihedral_write", "dynamical_matrix"),
+_STYLE_PLACES = {
+    **dict.fromkeys(("fix", "compute", "dump"), 3),
+    **dict.fromkeys(("region", "variable"), 2),
+    **dict.fromkeys(("atom_style", "min_style", "run_style", "kspace_style", "pair_style"), 1),
+    **{f"{kind}_style": 1 for kind in ("bond", "angle", "dihedral", "improper")},
 }
+_CATEGORIES = {"min_style": "minimize", "run_style": "integrate"}
+_VARIANT = re.compile(r"/(omp|opt|gz)$")
 
-_WRITERS = {"dump": 5, "print": 2, "restart": 2, "write_dump": 3, "info": 2}
-_WRITERS |= dict.fromkeys(("log", "write_data", "write_restart", "write_coeff"), 1)
-_FIRST_FILE_PLACES = {
-    **_WRITERS,
-    **dict.fromkeys(("read_data", "read_restart", "read_dump"), 1),
-    **dict.fromkeys(("pair_style", "molecule", "python", "plugin", "create_atoms"), 2),
-    **{f"{kind}_coeff": 2 for kind in ("bond", "angle", "dihedral", "improper")},
-    "pair_coeff": 3,
-    "fix": 4,
-    "compute": 4,
-}
-
-UNSUPPORTED = {
+_OUTSIDE = "a step may run on any node, and more than once"
+_CLOCK = "the result would depend on the clock or the machine"
+_NEVER = {
     **dict.fromkeys(
         ("neb", "neb/spin", "prd", "tad", "partition", "temper", "temper/npt", "temper/grem"),
-        "it needs MPI partitions that talk to each other, and replicas here are independent",
+        "it needs MPI partitions that talk to each other, and replicas here are independent. "
+        "Run it in plain LAMMPS",
     ),
-    **dict.fromkeys(("hyper", "rerun", "mdi"), "it cannot be cut into steps"),
-    "shell": "a step may run on any node, and more than once (only `shell mkdir` is allowed)",
+    **dict.fromkeys(("hyper", "rerun"), "it cannot be cut into steps. Run it in plain LAMMPS"),
+    **dict.fromkeys(
+        ("shell", "geturl", "mdi", "fix imd", "fix ipi"),
+        f"{_OUTSIDE}. Do that before or after the run",
+    ),
+    **dict.fromkeys(
+        ("python", "plugin", "variable python", "fix external", "fix colvars"),
+        "it keeps state outside LAMMPS, where a snapshot cannot save it. Run it in plain LAMMPS",
+    ),
+}
+_REFUSED = {
+    **_NEVER,
+    **dict.fromkeys(("variable timer", "fix tune/kspace"), f"{_CLOCK}. Remove it"),
+    "variable getenv": f"{_OUTSIDE}. Set the value under [variables] in the run file",
+    "dump dcd": "each frame rewrites the start of its file. Use `dump xtc` or `dump custom`",
+}
+_CLOCK_WORDS = {
+    "variable": re.compile(r"\b(cpu|tpcpu|spcpu|cpuuse|cpuremain|timeremain)\b"),
+    "timer": re.compile(r"\b(timeout)\b(?! +(off|unlimited))"),
+    "fix halt": re.compile(r"\b(tlimit|diskfree)\b"),
 }
 
-_SEED_AFTER_STYLE = {
-    **dict.fromkeys(("langevin", "langevin/eff", "gjf", "gld", "nve/dotc/langevin"), 4),
-    **dict.fromkeys(("brownian", "brownian/sphere", "brownian/asphere"), 2),
-    **dict.fromkeys(("langevin/spin", "langevin/drude", "dpd", "dpd/ext"), 3),
-    **dict.fromkeys(("dpd/tstat", "dpd/ext/tstat"), 4),
-}
-"""How many words after a fix's or a pair style's name its seed stands."""
+
+@functools.cache
+def listed(*names: str) -> frozenset[str]:
+    """Tables of tested.toml, or all of them, as `features_of` names their entries."""
+    tables = tomllib.loads(resources.files(__package__).joinpath("tested.toml").read_text())
+    return frozenset(
+        f"{command} {style}".removeprefix("commands ")
+        for name in names or tables
+        for command, styles in tables[name].items()
+        for style in styles.split()
+    )
 
 
-def is_replayed(words: list[str]) -> bool:
-    """Whether a new instance needs this command again, as well as the restart file."""
-    if words[0] == "group":
-        return not {"dynamic", "static", "delete"}.isdisjoint(words[2:3])
-    return words[0] not in _ONCE
+def features_of(words: list[str], lammps: Any) -> list[str]:
+    """A command's name, or its name with each style that it chooses, such as `fix nve`."""
+    name, place = words[0], _STYLE_PLACES.get(words[0])
+    if name == "write_dump" and len(words) > 2:
+        return [name, *([] if words[2] == "dcd" else [f"dump {words[2]}"])]
+    if place is None:
+        return [name]
+    styles = words[place : place + 1]
+    if styles and styles[0].startswith("hybrid"):
+        styles += [word for word in words[place + 1 :] if _exists(name, word, lammps)]
+    return [f"{name} {_VARIANT.sub('', style)}" for style in styles if style != "none"]
 
 
-def moves_atoms_after_forces(words: list[str]) -> bool:
-    """Then a timestep's energy is not that of the positions in its restart file."""
-    return words[0] == "fix" and words[3].startswith(("deform", "press/berendsen"))
+def check(words: list[str], lammps: Any, allowed: Collection[str]) -> None:
+    """`allowed` are features that the run file has taken on trust."""
+    for feature in features_of(words, lammps):
+        if feature in allowed and feature not in _NEVER:
+            continue
+        if reason := _REFUSED.get(feature):
+            raise ProgramError(f"`{feature}` is not supported: {reason}")
+        pattern = _CLOCK_WORDS.get(feature) or _CLOCK_WORDS.get(words[0])
+        arguments = words[3:] if words[0] in _STYLE_PLACES else words
+        if pattern and (found := pattern.search(" ".join(arguments))):
+            raise ProgramError(f"`{found[1]}` is not supported: {_CLOCK}. Remove it")
+        if feature in listed() or "$" in feature:
+            continue
+        name, _, style = feature.partition(" ")
+        if style and not _exists(name, style, lammps):
+            raise ProgramError(f"this LAMMPS has no `{feature}`: check its spelling and package")
+        raise ProgramError(
+            f"`{feature}` is not among the commands and styles that have been compared with an "
+            f'unbroken LAMMPS. Check its spelling, or run it on trust with allow = ["{feature}"]'
+        )
 
 
-def first_file_place(words: list[str]) -> int:
-    """Words before this one are never files, even if a file has the name of an id or a style."""
-    if words[0] == "variable":
-        return 3 if words[2:3] in (["file"], ["atomfile"]) else len(words)
-    return _FIRST_FILE_PLACES.get(words[0], len(words))
-
-
-def is_output(words: list[str], place: int) -> bool:
-    """Whether a word would be a file that the command writes, if it is a file at all."""
-    is_after_keyword = words[0] == "fix" and words[place - 1] in ("file", "append", "outfile")
-    return words[0] in _WRITERS or is_after_keyword
-
-
-def reseeded(words: list[str], step: int) -> list[str]:
-    """Restart files lack these random streams. With one seed, every step would get one noise."""
-    words = list(words)
-    # Styles can stand anywhere: in a hybrid pair style, or as a keyword of `fix rigid`.
-    for at in range({"fix": 3, "pair_style": 1}.get(words[0], len(words)), len(words)):
-        place = at + _SEED_AFTER_STYLE.get(words[at].removesuffix("/omp"), len(words))
-        if place < len(words) and words[place].isdecimal():
-            digest = hashlib.sha256(f"{words[place]} {step}".encode()).digest()
-            words[place] = str(1 + int.from_bytes(digest[:8]) % 800_000_000)
-    return words
+def _exists(command: str, style: str, lammps: Any) -> bool:
+    category = _CATEGORIES.get(command, command.removesuffix("_style"))
+    return command == "variable" or bool(lammps.has_style(category, style))

@@ -1,76 +1,62 @@
-"""Feeds a script to LAMMPS one command at a time, so that it can stop within any `run`.
+"""Feeds a script to LAMMPS one command at a time, so that it can pause within any `run`.
 
 LAMMPS evaluates everything. Only the flow of control is kept here, in a `Cursor`.
 """
 
 import contextlib
 import itertools
-import re
-from collections.abc import Callable, Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
-from typing import Any, Self
+from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from lockstep import LockstepError, ProgramError
-from lockstep.apps.lammps import commands, library
+from lockstep.apps.lammps import atoms, commands
+from lockstep.apps.lammps.columns import Columns
+from lockstep.apps.lammps.image import Instance, ascii_name
 from lockstep.apps.lammps.script import Line, read_lines, unquoted, words_of
 
-COMMANDS_MAX = 100_000
+COMMANDS_MAX = 1_000_000
 """Between two runs. More is taken for a loop that never ends."""
 
-_FILE_NAME = re.compile(r"(?![-+.\d]+$)[^\n\0~][^\n\0]{0,250}")
-_IN_A_FOLDER = re.compile(r"([\w.-]{1,100}/)+[^\s/]+")
 
-FindFile = Callable[[str], Path | None]
-
-
-class Run(Struct):
+class Run(Struct, frozen=True):
     line: Line
-    end: int
-    start: int  # Ramps, such as a thermostat's, go from this timestep to `stop`.
-    stop: int
+    first: int
+    last: int
+    options: dict[str, str]
 
 
 class Cursor(Struct):
-    """With a restart file, all that is needed to go on."""
-
     pending: list[list[Line]]  # What is left of each open file, the innermost last, in reverse.
-    journal: list[Line] = []  # The settings made so far, with their variables substituted.
-    box_at: int | None = None  # Where in the journal the box was made.
-    run: Run | None = None  # The latest.
+    run: Run | None = None  # One that has timesteps left.
     skip_jump: bool = False
+    columns: Columns = field(default_factory=Columns)
+
+
+def start(instance: Instance, variables: dict[str, str], threads: int, has_omp: bool) -> None:
+    """With one thread, LAMMPS computes exactly what it does alone."""
+    arguments = ["-screen", "none", "-nocite"]
+    for name, value in variables.items():
+        arguments += ["-var", name, value]
+    if has_omp or threads > 1:
+        arguments += ["-package", "omp", str(threads)]
+    if threads > 1:
+        arguments += ["-suffix", "omp"]
+    instance.start(arguments, threads)
 
 
 class Interpreter:
-    def __init__(self, lammps: Any, cursor: Cursor, find_file: FindFile) -> None:
-        self.lammps = lammps
-        self.cursor = cursor
-        self._find_file = find_file
-
-    @classmethod
-    def at_start(cls, lammps: Any, script: str, find_file: FindFile) -> Self:
-        interpreter = cls(lammps, Cursor([]), find_file)
-        interpreter.cursor.pending.append(interpreter._read(script)[::-1])
-        return interpreter
+    def __init__(self, instance: Instance, cursor: Cursor, allowed: Collection[str]) -> None:
+        self.instance, self.cursor, self.allowed = instance, cursor, allowed
 
     @property
-    def timestep(self) -> int:
-        return int(self.lammps.extract_global("ntimestep"))
+    def lammps(self) -> Any:
+        return self.instance.lammps
 
-    def restore(self, restart: Path, step: int) -> None:
-        """Makes the settings again, with the restart file in place of what made the atoms."""
-        journal, box_at = self.cursor.journal, self.cursor.box_at
-        for line in journal[:box_at]:
-            self._replay(line, step)
-        self.lammps.command(f'read_restart "{restart}"')
-        # Pair styles that read potential files are not in a restart file.
-        lost = self.lammps.extract_global("pair_style") == "none"
-        for line in journal[:box_at]:
-            if line.text.startswith(("pair_style", "pair_modify") if lost else "pair_modify"):
-                self._replay(line, step)
-        for line in journal[box_at:]:
-            self._replay(line, step)
+    def include(self, name: str) -> None:
+        self.cursor.pending.append(self.read(name)[::-1])
 
     def advance(self) -> Run | None:
         """Executes commands up to a `run` that has timesteps to do; `None` at the script's end."""
@@ -78,37 +64,44 @@ class Interpreter:
         for count in itertools.count():
             while pending and not pending[-1]:
                 pending.pop()
-            if not pending:
+            if self.cursor.run or not pending:
                 break
             line = pending[-1].pop()
             with blamed_on(line):
                 if count > COMMANDS_MAX:
                     raise ProgramError(f"{COMMANDS_MAX:,} commands went by without a run")
-                words = words_of(self.lammps.expand(line.text) or "")
-                run = self._interpret(line, words) if words else None
-            if run:
-                self.cursor.run = run
-                return run
-        return None
+                self.interpret(line)
+        return self.cursor.run
 
-    def execute(self, words: list[str]) -> None:
-        words = list(words)
-        for place in range(commands.first_file_place(words), len(words)):
-            name = unquoted(words[place])
-            if commands.is_output(words, place):
-                if _IN_A_FOLDER.fullmatch(name) and _is_within(name):
-                    Path(name).parent.mkdir(parents=True, exist_ok=True)
-            elif _FILE_NAME.fullmatch(name) and (path := self._find_file(name)):
-                words[place] = library.word_for(path)
-        self.lammps.command(" ".join(words))
+    def run(self, timesteps: int, prints_thermo: bool = False) -> None:
+        """Does at most so many timesteps of the present run."""
+        run, now = self.cursor.run, self.instance.timestep
+        assert run is not None
+        timesteps = min(timesteps, run.last - now)
+        options = {k: v for k, v in run.options.items() if k != "pre" or now == run.first}
+        command = " ".join(["run", str(run.last - run.first), *itertools.chain(*options.items())])
+        with blamed_on(run.line):
+            atoms.ask_for_energies(self.lammps, now + timesteps)
+            if self.instance.run_part(
+                command, range(run.first, run.last), timesteps, prints_thermo
+            ):
+                self.cursor.run = None
 
-    def _interpret(self, line: Line, words: list[str]) -> Run | None:
-        cursor = self.cursor
-        match [unquoted(word) for word in words]:
+    def interpret(self, line: Line) -> None:
+        cursor, words = self.cursor, words_of(self.lammps.expand(line.text) or "")
+        plain = [unquoted(word) for word in words]
+        self.check(plain)
+        match plain:
+            case ["run", *_] if "every" in plain:
+                cursor.pending[-1] += self._split_run(line, words)[::-1]
             case ["run", *arguments]:
-                return self._plan_run(line, arguments)
+                run = self._plan_run(line, arguments)
+                if run.last > run.first:
+                    cursor.run = run
+                else:
+                    self.execute(words)
             case ["include", file]:
-                cursor.pending.append(self._read(file)[::-1])
+                self.include(file)
             case ["jump", file, *label]:
                 if not cursor.skip_jump:
                     cursor.pending[-1] = self._after_label(line, file, label)[::-1]
@@ -118,49 +111,64 @@ class Interpreter:
                 cursor.pending[-1] += chosen[::-1]
             case ["quit", *_]:
                 cursor.pending.clear()
-            case ["label", _] | ["package", "omp", *_]:
-                pass  # The thread count is the runtime's to set.
-            case ["clear"]:
-                raise ProgramError("`clear` is not supported: a run has one system")
-            case ["shell", "mkdir", *folders] if all(map(_is_within, folders)):
-                self._record(line, words)
-            case [name, *_] if name in commands.UNSUPPORTED:
-                raise ProgramError(f"`{name}` is not supported: {commands.UNSUPPORTED[name]}")
             case ["next", variable, *_]:
-                self._record(line, words)
+                self.execute(words)
                 cursor.skip_jump = not self.lammps.has_id("variable", variable)
-            case _:
-                self._record(line, words)
-        return None
+            case _ if not _is_ignored(plain):
+                self.execute(words)
 
-    def _record(self, line: Line, words: list[str]) -> None:
-        self.execute(words)
-        if words[0] in commands.MAKE_THE_BOX and self.cursor.box_at is None:
-            self.cursor.box_at = len(self.cursor.journal)
-        if commands.is_replayed(words):
-            self.cursor.journal.append(line._replace(text=" ".join(words)))
+    def check(self, words: list[str]) -> None:
+        if not _is_ignored(words):
+            commands.check(words, self.lammps, self.allowed)
 
-    def _replay(self, line: Line, step: int) -> None:
-        with blamed_on(line, "after a restart, "):
-            self.execute(commands.reseeded(words_of(line.text), step))
+    def execute(self, words: list[str]) -> None:
+        if words[0] == "dump" and len(words) > 5 and unquoted(words[5]).endswith(".gz"):
+            # zlib's state cannot be saved. The plain styles write the same through gzip.
+            words = [*words[:3], words[3].removesuffix("/gz"), *words[4:]]
+        elif words[0] == "minimize" and len(words) > 3 and words[3].isdecimal():
+            atoms.ask_for_energies(self.lammps, self.instance.timestep + int(words[3]))
+        elif words[0] == "run":
+            atoms.ask_for_energies(self.lammps, self.instance.timestep)
+        self.lammps.command(" ".join(map(self._passable, words)))
+        self.cursor.columns.note([unquoted(word) for word in words])
 
-    def _plan_run(self, line: Line, arguments: list[str]) -> Run | None:
-        if "every" in arguments:
-            raise ProgramError("`run ... every` is not supported; write the loop with `jump`")
+    def read(self, name: str) -> list[Line]:
+        path = self.instance.files.find(name)
+        if path is None:
+            raise ProgramError(f"the file {name} does not exist")
+        return read_lines(Path(path), name)
+
+    def _passable(self, word: str) -> str:
+        """LAMMPS garbles all but ASCII."""
+        is_file = (
+            not word.isascii() and len(word) < 250 and self.instance.files.find(unquoted(word))
+        )
+        return ascii_name(word) if is_file else word
+
+    def _plan_run(self, line: Line, arguments: list[str]) -> Run:
         options = [word for word in arguments[1:] if word != "upto"]
         values = dict(zip(options[::2], options[1::2], strict=False))
-        now = self.timestep
-        try:
-            end = int(arguments[0]) + (0 if "upto" in arguments else now)
-            run = Run(line, end, int(values.get("start", now)), int(values.get("stop", end)))
-        except (IndexError, ValueError):
-            raise ProgramError("`run` needs whole numbers of timesteps") from None
-        if len(options) % 2 or set(values) - {"start", "stop", "pre", "post"} or end < now:
+        now = self.instance.timestep
+        if not arguments or not arguments[0].removeprefix("+").isdecimal():
+            raise ProgramError("`run` needs whole numbers of timesteps")
+        last = int(arguments[0]) + (0 if "upto" in arguments else now)
+        if len(options) % 2 or set(values) - {"start", "stop", "pre", "post"} or last < now:
             raise ProgramError("this is no valid `run` command")
-        if end > now:
-            return run
-        self.execute(["run", *arguments])
-        return None
+        return Run(line, now, last, values)
+
+    def _split_run(self, line: Line, words: list[str]) -> list[Line]:
+        """`run ... every` is a series of runs. This gives the first, and the rest as one line."""
+        at = words.index("every")
+        run, (every, *between) = self._plan_run(line, words[1:at]), words[at + 1 :] or [""]
+        if not every.isdecimal() or not int(every) or not between:
+            raise ProgramError("`every` needs a number of timesteps and a command")
+        left = run.last - run.first - int(every)
+        options = list(itertools.chain(*run.options.items()))
+        texts = [" ".join(["run", str(int(every) + min(left, 0)), *options])]
+        texts += [unquoted(each) for each in between if each != "NULL"]
+        if left > 0:
+            texts.append(" ".join(["run", str(left), *options, *words[at:]]))
+        return [line._replace(text=text) for text in texts]
 
     def _choose(self, words: list[str]) -> list[str]:
         """The commands of the branch that LAMMPS takes."""
@@ -177,7 +185,7 @@ class Interpreter:
         return []
 
     def _after_label(self, line: Line, file: str, label: list[str]) -> list[Line]:
-        lines = self._read(line.file if file == "SELF" else file)
+        lines = self.read(line.file if file == "SELF" else file)
         if not label:
             return lines
         for index, each in enumerate(lines):
@@ -185,11 +193,15 @@ class Interpreter:
                 return lines[index + 1 :]
         raise ProgramError(f"there is no label {label[0]}")
 
-    def _read(self, name: str) -> list[Line]:
-        path = self._find_file(name)
-        if path is None:
-            raise ProgramError(f"the file {name} does not exist")
-        return read_lines(path, name)
+
+def _is_ignored(words: list[str]) -> bool:
+    """Threads are the runtime's to choose, and folders are made when a file is written there."""
+    match words:
+        case [] | ["label", _] | ["shell", "mkdir", *_] | ["package", "omp", *_]:
+            return True
+        case ["suffix", "omp" | "opt" | "on" | "off"]:
+            return True
+    return False
 
 
 @contextlib.contextmanager
@@ -201,15 +213,14 @@ def blamed_on(line: Line, when: str = "") -> Iterator[None]:
         message = _gist(error.object.decode(errors="replace"))
         raise ProgramError(f"{line}: {when}{message}; LAMMPS garbles all but ASCII") from None
     except Exception as error:
-        is_from_lammps = type(error) is Exception or type(error).__module__ == "lammps.core"
-        if not is_from_lammps and not isinstance(error, LockstepError):
+        if not is_from_lammps(error) and not isinstance(error, LockstepError):
             raise
         raise ProgramError(f"{line}: {when}{_gist(str(error))}") from None
 
 
+def is_from_lammps(error: Exception) -> bool:
+    return type(error) is Exception or type(error).__module__ == "lammps.core"
+
+
 def _gist(message: str) -> str:
     return " ".join(message.partition("Last input line")[0].split())
-
-
-def _is_within(name: str) -> bool:
-    return not Path(name).is_absolute() and ".." not in Path(name).parts

@@ -4,7 +4,6 @@ import contextlib
 import os
 import tempfile
 from collections.abc import Iterator, Mapping
-from pathlib import Path
 from typing import Any
 
 from lockstep.apps.md.forces.pair_style.library import load, remove_mpi_segments, shared_folder
@@ -12,19 +11,6 @@ from lockstep.apps.md.forces.pair_style.library import load, remove_mpi_segments
 __all__ = ["end_threads", "instance", "load", "remove_mpi_segments", "shared_folder"]
 
 _OMP_PAUSE_SOFT = 1
-
-SCREEN = Path("lockstep.screen")
-
-
-def word_for(path: Path) -> str:
-    """Names an input file in a command of the living instance. LAMMPS garbles all but ASCII."""
-    if str(path).isascii():
-        return f'"{path}"'
-    # Beside the working directory, where it would be published. LAMMPS reads the suffix.
-    folder = Path(tempfile.mkdtemp(dir="..")).name
-    link = Path("..", folder, path.name.encode("ascii", "replace").decode().replace("?", "_"))
-    link.symlink_to(path)
-    return f'"{link}"'
 
 
 def end_threads(lib: Any) -> None:
@@ -38,12 +24,12 @@ def instance(variables: Mapping[str, str], threads: int) -> Iterator[Any]:
     """While it lives, the working directory is an empty folder for whatever LAMMPS writes."""
     module = load()
     os.environ.setdefault("LAMMPS_POTENTIALS", str(shared_folder() / "potentials"))
-    arguments = ["-screen", str(SCREEN), "-nocite"]
+    arguments = ["-screen", "none", "-nocite"]
     for name, value in variables.items():
         arguments += ["-var", name, value]
     with (
         tempfile.TemporaryDirectory(prefix="lockstep-lammps-") as scratch,
-        contextlib.chdir(tempfile.mkdtemp(dir=scratch)),
+        contextlib.chdir(scratch),
     ):
         lammps = module.lammps(cmdargs=arguments)
         remove_mpi_segments()

@@ -3,6 +3,7 @@
 import dataclasses
 import hashlib
 import json
+import math
 from collections.abc import Mapping
 from pathlib import Path, PurePath
 from typing import Annotated, Any, cast
@@ -11,24 +12,29 @@ from msgspec import Meta, Struct, field
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import library, stepping
+from lockstep.apps.lammps import library, outputs, renumbering, stepping, upgrade
 from lockstep.apps.lammps.solo import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
-from lockstep.apps.lammps.survey import Survey, survey_all
+from lockstep.apps.lammps.survey import Request, Survey, survey_all
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
+from lockstep.apps.md.analysis.displacement import ORIGINS
 from lockstep.apps.md.snapshot import System
 
 Value = str | int | float
-_BYTES_PER_ATOM = 200  # The analysis's arrays, and a restart file without bonds.
+_BYTES_PER_ATOM = 80  # The analysis's arrays.
+_ATOMS_PER_THREAD = 500
 _SHORT_RANGE = {"lj": 2.5, "metal": 5.0, "real": 5.0}
+_SPACINGS = 2.3  # The same range in other units, in mean distances between atoms.
 
 
 class Settings(Struct, forbid_unknown_fields=True):
     input: str
     timesteps_per_step: Annotated[int, Meta(ge=1, lt=2**31)] = 100
     steps: Annotated[int, Meta(ge=1)] | None = None
+    threads: Annotated[int, Meta(ge=1, le=1024)] | None = None
     variables: dict[str, Value | Annotated[list[Value], Meta(min_length=1, max_length=1024)]] = {}
     files: list[str] = []
+    allow: list[str] = []
     analysis: AnalysisSettings = field(default_factory=AnalysisSettings)
 
 
@@ -36,64 +42,129 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     settings = lockstep.read_settings(table, Settings)
     lockstep.input_file(settings.input)
     variables = _variables_of_replicas(settings)
-    surveys = survey_all(settings.input, variables, settings.timesteps_per_step, settings.steps)
-    if len({survey.steps for survey in surveys}) > 1:
-        lengths = ", ".join(str(survey.steps) for survey in surveys)
-        raise ProgramError(f"replicas must have equally many steps, not {lengths}")
-    steps = surveys[0].steps
-
-    folder = PurePath(settings.input).parent
-    names = {name: str(folder / name) for name in settings.files}
-    for survey in surveys:
-        names |= survey.files
-    files = {name: lockstep.input_file(given) for name, given in sorted(names.items())}
-    script, may_stop_early = PurePath(settings.input).name, settings.steps is not None
-    replicas = [
-        Replica(script, each, files, settings.timesteps_per_step, steps, may_stop_early)
-        for each in variables
-    ]
+    replicas = _replicas(settings, variables)
+    surveys = [each.survey for each in replicas]
     analyses = [
         Analysis(_system_of(survey, settings), settings.analysis, len(surveys))
         for survey in surveys
     ]
 
     # Paths differ from node to node, so a task finds them in its own copy of the program.
-    @lockstep.task(outputs=len(stepping.BLOCKS), wide=True)
-    def run_lammps(replica: int, step: int, restart: Any, cursor: Any) -> list[Any]:
-        return stepping.take_step(replicas[replica], step, restart, cursor)
+    def run_lammps(replica: int, step: int, before: dict[str, Any]) -> list[Any]:
+        return stepping.take_step(replicas[replica], step, before)
+
+    # On one thread it holds one core, so that replicas and the analysis can have the others.
+    tasks = [
+        lockstep.task(outputs=len(stepping.BLOCKS), wide=wide)(run_lammps) for wide in (False, True)
+    ]
+
+    @lockstep.task(outputs=2)
+    def publish_files(replica: int, step: int, backlog: Any) -> list[Any]:
+        return stepping.publish(replicas[replica], step, backlog)
 
     def simulate(step: lockstep.SimulationStep) -> None:
-        before = [step.previous(name) if step.number else None for name in ("restart", "cursor")]
-        blocks = run_lammps(step.partition, step.number, *before)
-        for name, block in zip(stepping.BLOCKS, blocks, strict=True):
+        wanted = (*stepping.STATE, "report", *upgrade.BLOCKS)
+        before = {name: step.previous(name) for name in wanted if name in step.names}
+        if "state" in before and before["state"].value is None:  # The script has ended.
+            last: Report = before["report"].value
+            files = publish_files(step.partition, step.number, before["backlog"])
+            blocks = dict(zip(("backlog", "outputs"), files, strict=True))
+            blocks |= {"state": None, "report": Report(None, last.timestep, last.values)}
+        else:
+            is_wide = replicas[step.partition].threads > 1
+            made = tasks[is_wide](step.partition, step.number, before)
+            blocks = dict(zip(stepping.BLOCKS, made, strict=True))
+        for name, block in blocks.items():
             step.save(name, block)
-
-    def analyse(step: lockstep.AnalysisStep) -> None:
-        report: Report = step.snapshot("report").value
-        analysis, box, solo = analyses[step.partition], report.box, Solo(step)
-        system = dataclasses.replace(analysis.system, origin=box.origin, lengths=box.lengths)
-        solo.publish_all(report.values)
-        analysis.declare_in(
-            cast(lockstep.AnalysisStep, solo), system, box.periodic, report.timestep
-        )
-        solo.publish_all(step.snapshot("outputs"))
-        solo.finish()
 
     return lockstep.Program(
         simulate=simulate,
-        analyse=analyse,
+        analyse=lambda step: _analyse(step, analyses[step.partition]),
         partitions=len(replicas),
-        steps=steps,
+        steps=replicas[0].steps,
         warm_up=analyses[0].warm_up,
         identity={
-            "lammps format": str(stepping.FORMAT),
+            "lammps format": "1",  # Of the run. Each snapshot names its own.
             "lammps version": str(library.load().__version__),
             "timesteps_per_step": str(settings.timesteps_per_step),
             "variables": json.dumps(variables, sort_keys=True),
-            **{f"file {name}": _digest(path) for name, path in files.items()},
+            **{f"file {name}": _digest(path) for name, path in replicas[0].files.items()},
         },
-        snapshot_bytes=sum(survey.atoms for survey in surveys) * _BYTES_PER_ATOM,
+        snapshot_bytes=sum(each.memory_bytes + each.atoms * _BYTES_PER_ATOM for each in surveys),
     )
+
+
+def _analyse(step: lockstep.AnalysisStep, analysis: Analysis) -> None:
+    report: Report = step.snapshot("report").value
+    solo = Solo(step)
+    solo.publish_all(report.values)
+    if "renumbered" in step.names and step.snapshot("renumbered").value is not None:
+        solo.replace_carried(
+            ORIGINS, renumbering.renumber(step.carried(ORIGINS), step.snapshot("renumbered"))
+        )
+    if box := report.box:
+        system = dataclasses.replace(analysis.system, origin=box.origin, lengths=box.lengths)
+        analysis.declare_in(
+            cast(lockstep.AnalysisStep, solo), system, box.periodic, report.timestep
+        )
+    else:
+        step.carry(ORIGINS, solo.carried(ORIGINS))
+    solo.publish_all(step.snapshot("outputs"))
+    solo.finish()
+
+
+def _replicas(settings: Settings, variables: list[dict[str, str]]) -> list[Replica]:
+    output_bytes = outputs.bytes_per_step(len(variables))
+    request = Request(
+        settings.input, settings.timesteps_per_step, settings.steps, settings.allow, output_bytes
+    )
+    surveys = survey_all(request, variables)
+    folder = PurePath(settings.input).parent
+    names = {name: str(folder / name) for name in settings.files}
+    for survey in surveys:
+        _check(survey, settings)
+        names |= survey.files
+    files = {name: lockstep.input_file(given) for name, given in sorted(names.items())}
+    running = settings.steps or max(1, *(each.steps for each in surveys))
+    publishing = max(
+        each.steps + math.ceil(max(0, each.unpublished_bytes) / output_bytes) for each in surveys
+    )
+    is_whole = all(each.has_ended for each in surveys)
+    return [
+        Replica(
+            script=PurePath(settings.input).name,
+            variables=each,
+            files=files,
+            allowed=settings.allow,
+            survey=survey,
+            timesteps_per_step=settings.timesteps_per_step,
+            threads=settings.threads or _useful_threads(survey),
+            has_set_threads=settings.threads is not None,
+            last_step=(settings.steps or max(1, survey.steps)) - 1,
+            may_stop_early=settings.steps is not None,
+            steps=max(running, publishing * is_whole),
+            output_bytes=output_bytes,
+        )
+        for each, survey in zip(variables, surveys, strict=True)
+    ]
+
+
+def _useful_threads(survey: Survey) -> int:
+    return 1 if survey.obstacle_to_threads else max(1, survey.atoms // _ATOMS_PER_THREAD)
+
+
+def _check(survey: Survey, settings: Settings) -> None:
+    """Refuses what the run file asks for, if this script cannot have it."""
+    asked = settings.analysis
+    if survey.obstacle and (asked.measure or asked.total or asked.dump_every or asked.colour):
+        raise ProgramError(
+            f"{survey.obstacle}, and Lockstep analyses only upright boxes in three dimensions. "
+            "Remove measure, total, colour and dump_every from [analysis]"
+        )
+    if (settings.threads or 1) > 1 and (line := survey.obstacle_to_threads):
+        raise ProgramError(
+            f"{line}: this is not known to give the same result on threads. Remove `threads`"
+        )
 
 
 def _variables_of_replicas(settings: Settings) -> list[dict[str, str]]:
@@ -110,23 +181,20 @@ def _variables_of_replicas(settings: Settings) -> list[dict[str, str]]:
 
 
 def _system_of(survey: Survey, settings: Settings) -> System:
-    reach = _SHORT_RANGE.get(survey.units)
-    if reach is None:
-        if not (settings.analysis.radius and settings.analysis.neighbour_distance):
-            raise ProgramError(
-                f"with `units {survey.units}`, set analysis.radius and analysis.neighbour_distance"
-            )
-        reach = 5 / 3 * settings.analysis.neighbour_distance
+    sample = survey.sample
+    assert sample is not None
+    spacing = (math.prod(sample.box.lengths) / max(1, survey.atoms)) ** (1 / 3)
+    given = settings.analysis.neighbour_distance
     return System(
-        origin=survey.box.origin,
-        lengths=survey.box.lengths,
+        origin=sample.box.origin,
+        lengths=sample.box.lengths,
         grid=lockstep.Grid((1, 1, 1)),
         atoms=survey.atoms,
-        masses=survey.masses,
-        type_names=tuple(str(kind + 1) for kind in range(len(survey.masses))),
-        units=survey.units,
-        cutoff=reach,
-        dt=survey.dt,
+        masses=sample.masses,
+        type_names=tuple(str(kind + 1) for kind in range(len(sample.masses))),
+        units=sample.units,
+        cutoff=_SHORT_RANGE.get(sample.units) or (5 / 3 * given if given else _SPACINGS * spacing),
+        dt=sample.dt,
         timesteps_per_step=settings.timesteps_per_step,
     )
 

@@ -17,7 +17,14 @@ class Solo:
         self._published: list[Any] = []
         self._sent: dict[Hashable, Any] = {}
         self.number, self.names = step.number, step.names
-        self.snapshot, self.carried, self.carry = step.snapshot, step.carried, step.carry
+        self._carried: dict[str, Any] = {}
+        self.snapshot, self.carry = step.snapshot, step.carry
+
+    def carried(self, name: str) -> Any:
+        return self._carried[name] if name in self._carried else self._step.carried(name)
+
+    def replace_carried(self, name: str, block: Any) -> None:
+        self._carried[name] = block
 
     def exchange(self, block: Any, *, to: Sequence[int], sources: Sequence[int]) -> list[Any]:
         return [block] * len(sources)

@@ -1,160 +1,213 @@
-"""One step of one replica: a wide task that starts LAMMPS, runs it, and keeps its restart file."""
+"""One step of one replica: a wide task that loads LAMMPS's memory, runs it, and saves it again."""
 
-import re
+import contextlib
+import copy
+import math
+import os
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import atoms, commands, library
-from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
-from lockstep.apps.lammps.script import words_of
+from lockstep.apps.lammps import atoms, image, interpreter, outputs, renumbering, upgrade
+from lockstep.apps.lammps.image import Image, Instance, Piece
+from lockstep.apps.lammps.interpreter import Cursor, Interpreter
+from lockstep.apps.lammps.survey import Survey
 
-FORMAT = 1
-BLOCKS = ("restart", "cursor", "report", "outputs", *atoms.BLOCKS)
+FORMAT = 2
+STATE = ("pages", "state", "backlog")
+BLOCKS = (*STATE, "outputs", "renumbered", "report", *atoms.BLOCKS)
 
-_RESTART = Path("lockstep.restart")
-_ENERGY_TOLERANCE = 2e-3
-"""A restart changes the energy a little: long-range solvers retune, and constraints are reset."""
-_TIMING_COLUMNS = frozenset({"CPU", "T/CPU", "S/CPU", "CPULeft", "%CPU"})
+_THREADS_GROWTH = 4
+_AHEAD = 2
+_CHECK_EVERY = 100
+"""Timesteps: so many are computed twice, at most once in so many."""
 
 
 class Replica(Struct, frozen=True):
     script: str
     variables: dict[str, str]
     files: dict[str, Path]
+    allowed: list[str]
+    survey: Survey
     timesteps_per_step: int
-    steps: int
+    threads: int  # The most.
+    has_set_threads: bool
+    last_step: int  # In which the script runs.
     may_stop_early: bool
+    steps: int  # Any further ones only publish its files.
+    output_bytes: int
 
 
 class Report(Struct, frozen=True):
-    box: atoms.Box
+    box: atoms.Box | None  # None if there is nothing to analyse.
     timestep: int
     values: dict[str, Any]
 
 
-class _Saved(Struct):
+class _State(Struct):
+    format: int
+    contents: bytes
     cursor: Cursor
-    energy: float
-    energy_scale: float
+    ahead: list[float] | None  # The fingerprint that the saving instance had, `_AHEAD` later.
 
 
-def take_step(
-    replica: Replica, step: int, restart: NDArray[np.uint8] | None, cursor: bytes | None
-) -> list[Any]:
-    """The blocks in `BLOCKS`."""
-    threads = lockstep.cores()
-    with library.instance(replica.variables, threads) as lammps:
-        if restart is None or cursor is None:
-            interpreter = Interpreter.at_start(lammps, replica.script, replica.files.get)
+class _Live(Interpreter):
+    seen: list[Any]  # The blocks from `renumbered` on, as of the last run or minimisation.
+    renumbered: renumbering.Pairs | None = None
+    follows_atoms = False
+
+    def execute(self, words: list[str]) -> None:
+        if self.follows_atoms and words[0] in renumbering.COMMANDS:
+            before = renumbering.places_of(self.lammps)
+            super().execute(words)
+            after = renumbering.places_of(self.lammps)
+            self.renumbered = renumbering.follow(self.renumbered, before, after)
         else:
-            interpreter = _restore(lammps, replica, step, restart, cursor)
-        run = interpreter.cursor.run
-        if run is None or interpreter.timestep >= run.end:
-            run = interpreter.advance()
-            if run:
-                with blamed_on(run.line):
-                    _set_up(lammps, run)
-        if run is None:
-            raise ProgramError(f"{replica.script} has ended after {step} steps: set steps = {step}")
-        with blamed_on(run.line):
-            _run(interpreter, run, min(replica.timesteps_per_step, run.end - interpreter.timestep))
+            super().execute(words)
+        if words[0] in ("run", "minimize"):
+            self.look()
+
+    def look(self) -> None:
+        lammps, timestep = self.lammps, self.instance.timestep
+        values = {"timestep": timestep, "atoms": lammps.get_natoms(), **self.thermo()}
+        values["threads"] = self.instance.threads
+        if obstacle := atoms.obstacle_to_analysis(lammps):
+            report = Report(None, timestep, values | {"not_analysed": obstacle})
+            self.seen = _without_atoms(report, self.renumbered)
+        else:
             box = atoms.read_box(lammps)
-            arrays = atoms.read_atoms(lammps, box)
-            saved = _Saved(interpreter.cursor, _energy(lammps), float(np.abs(arrays[-1]).sum()))
-            thermo = {k: v for k, v in lammps.last_thermo().items() if k not in _TIMING_COLUMNS}
-            values = {"timestep": interpreter.timestep, "atoms": len(arrays[0]), **thermo}
-            values["threads"] = threads if lammps.has_package("OPENMP") else 1
-            report = Report(box, interpreter.timestep, values)
-            lammps.command(f"write_restart {_RESTART}")
-        cursor = msgspec.msgpack.encode(saved)
-        restart = np.fromfile(_RESTART, np.uint8)
-        _RESTART.unlink()
-        if step == replica.steps - 1:
-            _finish(interpreter, replica, run)
-        lammps.close()
-        library.SCREEN.unlink()
-        return [restart, cursor, report, _outputs(), *arrays]
+            self.seen = [
+                self.renumbered,
+                Report(box, timestep, values),
+                *atoms.read_atoms(lammps, box),
+            ]
+
+    def thermo(self) -> dict[str, Any]:
+        return self.cursor.columns.values(self.lammps.last_thermo() or {})
 
 
-def _restore(
-    lammps: Any, replica: Replica, step: int, restart: NDArray[np.uint8], cursor: bytes
-) -> Interpreter:
-    saved = msgspec.msgpack.decode(cursor, type=_Saved)
-    run = saved.cursor.run
-    assert run is not None
-    interpreter = Interpreter(lammps, saved.cursor, replica.files.get)
-    restart.tofile(_RESTART)
-    interpreter.restore(_RESTART, step)
-    with blamed_on(run.line, "after a restart, "):
-        _set_up(lammps, run)
-        lammps.flush_buffers()
-        screen = library.SCREEN.read_text(errors="replace")
-        if unused := re.search(r"Unused restart file.*\s+(.*)", screen):
-            raise ProgramError(f"LAMMPS did not restore the state of {unused[1]}")
-        energy = _energy(lammps)
-        differs = abs(energy - saved.energy) > _ENERGY_TOLERANCE * (
-            saved.energy_scale + abs(energy)
-        )
-        journal = (words_of(line.text) for line in saved.cursor.journal)
-        if differs and not any(map(commands.moves_atoms_after_forces, journal)):
-            raise ProgramError(
-                f"the potential energy is {energy:.9g}, not {saved.energy:.9g}: the script has "
-                "state that a restart file lacks, or its neighbour lists miss pairs"
-            )
-    return interpreter
+def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[Any]:
+    """The blocks in `BLOCKS`, from those in `STATE` and the last report."""
+    with image.session(replica.files.get, lockstep.cores()) as instance:
+        live, ahead = _resume(instance, replica, step, before)
+        live.follows_atoms = step > 0
+        live.seen = _without_atoms(before.get("report") or Report(None, 0, {}), None)
+        _run_one_step(live, replica, ahead)
+        is_last = step >= replica.last_step
+        while is_last and not replica.may_stop_early and live.advance():
+            _run_one_step(live, replica, None)  # Its length depends on its results.
+        pieces = [*before.get("backlog", ()), *instance.files.take_pieces()]
+        is_between_runs, seen, state = live.cursor.run is None, live.seen, [None, None]
+        if not is_between_runs or any(live.cursor.pending):
+            state = _save(live, replica)
+            if is_last and is_between_runs and live.advance() is None:  # As after `write_data`.
+                seen, state = live.seen, [None, None]
+                pieces += instance.files.take_pieces()
+    return [*state, *publish(replica, step, pieces), *seen]
 
 
-def _set_up(lammps: Any, run: Run) -> None:
-    if not lammps.has_id("compute", atoms.ENERGY_COMPUTE):
-        lammps.command(f"compute {atoms.ENERGY_COMPUTE} all pe/atom")
-    lammps.addstep_compute_all(lammps.extract_global("ntimestep"))
-    lammps.command(f"run 0 start {run.start} stop {run.stop} post no")
-
-
-def _run(interpreter: Interpreter, run: Run, timesteps: int) -> None:
-    end = interpreter.timestep + timesteps
-    interpreter.lammps.addstep_compute_all(end)  # Energies are only tallied when asked for.
-    interpreter.lammps.command(f"run {timesteps} start {run.start} stop {run.stop} pre no post no")
-    if interpreter.timestep < end:
+def publish(replica: Replica, step: int, pieces: list[Piece]) -> list[Any]:
+    """The blocks `backlog` and `outputs`."""
+    values, backlog = outputs.take(pieces, replica.output_bytes)
+    if backlog and step == replica.steps - 1:
+        more = math.ceil(sum(len(each.data) for each in backlog) / replica.output_bytes)
         raise ProgramError(
-            f"the run was halted at timestep {interpreter.timestep}; `fix halt` and "
-            "`timer timeout` are not supported"
+            f"{backlog[-1].name} is larger than it seemed, and needs further steps to be "
+            f"published: set steps = {replica.steps + more}, and resume"
         )
+    return [backlog, values]
 
 
-def _energy(lammps: Any) -> float:
-    module = library.load()
-    return float(
-        lammps.extract_compute("thermo_pe", module.LMP_STYLE_GLOBAL, module.LMP_TYPE_SCALAR)
-    )
+def _resume(
+    instance: Instance, replica: Replica, step: int, before: Mapping[str, Any]
+) -> tuple[_Live, list[float] | None]:
+    if "state" in before:
+        if (found := msgspec.msgpack.decode(before["state"])["format"]) > FORMAT:
+            raise ProgramError(f"the snapshot has format {found}: upgrade Lockstep")
+        state = msgspec.msgpack.decode(before["state"], type=_State)
+        instance.load(Image(before["pages"], state.contents))
+        return _Live(instance, state.cursor, replica.allowed), state.ahead
+    if before:
+        live = _start(instance, replica)
+        with contextlib.suppress(ProgramError):
+            upgrade.restore(live, before["restart"], before["cursor"], step)
+            return live, None
+    live = _start(instance, replica)
+    live.include(replica.script)
+    for _ in range(step):  # The steps that 0.2.0 took, where its snapshot does not serve.
+        _run_one_step(live, replica, None)
+        instance.files.take_pieces()
+    return live, None
 
 
-def _finish(interpreter: Interpreter, replica: Replica, run: Run) -> None:
-    """Executes what follows the last run, such as `write_data`."""
-    is_cut_short = interpreter.timestep < run.end or interpreter.advance() is not None
-    if is_cut_short and not replica.may_stop_early:
-        raise ProgramError(
-            f"{replica.script} goes on beyond the {replica.steps} steps that it seemed to have, "
-            "because its length depends on its results: set `steps`"
-        )
+def _start(instance: Instance, replica: Replica) -> _Live:
+    threads, cores = replica.threads, lockstep.cores()
+    if not replica.has_set_threads:  # Each thread that it may later use costs memory.
+        room = max(cores, min(_THREADS_GROWTH * cores, os.cpu_count() or 1))
+        threads = min(threads, room)
+    interpreter.start(instance, replica.variables, threads, replica.survey.names_omp)
+    return _Live(instance, Cursor([]), replica.allowed)
 
 
-def _outputs() -> dict[str, lockstep.File]:
-    """What the script wrote during this step, its log included."""
-    files = {}
-    for path in sorted(Path().rglob("*")):
-        if path.is_file() and path.stat().st_size:
-            suffix = path.suffix if re.fullmatch(r"\.\w{1,16}", path.suffix) else ".txt"
-            name = re.sub(r"^\W|[^\w .-]", "_", str(path))[-80:]
-            name += "" if "." in name else suffix
-            while name in files:  # They differed only in what was replaced or cut.
-                name = f"_{name}"
-            files[name] = lockstep.File(path.read_bytes(), suffix)
-    return files
+def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> None:
+    while run := live.advance():
+        begin = live.instance.timestep
+        if ahead:
+            live.run(_AHEAD)
+            # Other threads round otherwise, and in a crystal at rest all motion is rounding.
+            if not np.allclose(_fingerprint(live), ahead, rtol=1e-7, atol=1e-14 * ahead[1]):
+                raise ProgramError(
+                    f"{run.line}: the saved LAMMPS does not go on as the one that saved it did. "
+                    "A style of this script keeps state outside LAMMPS: run it in plain LAMMPS"
+                )
+            ahead = None
+        if live.cursor.run and (
+            left := begin + replica.timesteps_per_step - live.instance.timestep
+        ):
+            live.run(left)
+        if live.instance.timestep > begin:  # LAMMPS ignores runs after a `fix halt`.
+            live.look()
+            break
+
+
+def _without_atoms(report: Report, renumbered: renumbering.Pairs | None) -> list[Any]:
+    return [renumbered, Report(None, report.timestep, report.values), *[None] * len(atoms.BLOCKS)]
+
+
+def _save(live: _Live, replica: Replica) -> list[Any]:
+    """The blocks `pages` and `state`. What the instance does after saving is thrown away."""
+    instance, run, ahead = live.instance, live.cursor.run, None
+    saved, now = instance.save(replica.survey.read), instance.timestep
+    cursor = copy.copy(live.cursor)
+    if run and now > run.first:
+        has_thermo = live.lammps.last_thermo_step == now
+        is_due = (now - run.first - 1) % max(_CHECK_EVERY, replica.timesteps_per_step)
+        if (
+            is_due < replica.timesteps_per_step
+            and min(run.last - now, replica.timesteps_per_step) >= _AHEAD
+        ):
+            with contextlib.suppress(ProgramError):  # The next step will report it.
+                live.run(_AHEAD)
+                ahead = _fingerprint(live)
+            if not has_thermo:
+                instance.load(saved)
+        if not has_thermo:
+            live.cursor.run = run
+            # It fails if a column is an average that has no value now. The last line then stays.
+            with contextlib.suppress(ProgramError):
+                live.lammps.clearstep_compute()
+                live.run(0, prints_thermo=True)
+                live.seen[1].values.update(live.thermo())
+    return [saved.pages, msgspec.msgpack.encode(_State(FORMAT, saved.contents, cursor, ahead))]
+
+
+def _fingerprint(live: _Live) -> list[float]:
+    """The timestep, the size of the positions, and that of the moves in one timestep."""
+    x, v = (np.nan_to_num(np.linalg.norm(atoms.read(live.lammps, name))) for name in "xv")
+    return [live.instance.timestep, float(x), float(v * live.lammps.extract_global("dt"))]

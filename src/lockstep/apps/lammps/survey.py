@@ -1,69 +1,94 @@
-"""Goes through a script without its dynamics, to find its files, its system and its length."""
+"""Rehearses a script without its dynamics: checks it, and finds its files, system and length."""
 
+import itertools
+import math
+import mmap
 import multiprocessing
 import os
-from collections.abc import Mapping
+import re
+from collections import Counter
+from collections.abc import Callable, Collection
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path, PurePath
-from typing import Any
 
 from msgspec import Struct
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import atoms, library
-from lockstep.apps.lammps.interpreter import Interpreter, blamed_on
+from lockstep.apps.lammps import atoms, commands, image, interpreter, library
+from lockstep.apps.lammps.foresight import Foresight
+from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
+from lockstep.apps.lammps.script import Line, unquoted, words_of
 
-RUNS_MAX = 10_000
+RUNS_MAX = 100_000
+_TURNS_MAX = 20
+"""Of a loop that only a result can end. It is then taken to end there."""
+_MINIMISED_MAX = 2_000_000
+"""Atoms times iterations, where the length of a later `run ... upto` depends on them."""
+_BYTES_PER_NUMBER = 10  # In a dump.
+_GROWTH = 4  # Of a written file, once its numbers are no longer those of a lattice at rest.
+_READERS = re.compile(r"read_\w+|molecule|\w+_coeff|pair_style|include|jump")
+_STATELESS = ("variable", "print", "if", "jump", "include", "next")
+_latest_line = mmap.mmap(-1, 300)  # It outlives a crash of the child process.
 
 
-class Survey(Struct, frozen=True):
-    steps: int
-    files: dict[str, str]  # From the script's name for a file to the name for `input_file`.
+class Request(Struct, frozen=True):
+    script: str
+    timesteps_per_step: int
+    steps: int | None
+    allowed: list[str]
+    output_bytes: int
+
+
+class Sample(Struct, frozen=True):
+    """The system as it first runs."""
+
     box: atoms.Box
-    atoms: int
     masses: tuple[float, ...]
     units: str
     dt: float
 
 
-def survey_all(
-    script: str, replicas: list[dict[str, str]], timesteps_per_step: int, steps: int | None
-) -> list[Survey]:
-    """In a child process, because workers fork from this one, and MPI must not have started."""
-    library.load()
-    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
-        try:
-            return [
-                pool.submit(_survey, script, variables, timesteps_per_step, steps).result()
-                for variables in replicas
-            ]
-        except BrokenProcessPool:
-            raise ProgramError(f"LAMMPS crashed while it read {script}") from None
-
-
-class _Rehearsal(Interpreter):
-    skipped = 0  # Timesteps that a real run would have done since the counter was last set.
+class Survey(Struct):
+    steps: int = 0
+    has_ended: bool = False  # Within them.
+    unpublished_bytes: int = 0  # Of written files, after those steps.
+    files: dict[str, str] = {}  # From the script's name for a file to the name for `input_file`.
+    read: set[str] = set()  # Files that it reads, and may have written before.
+    sample: Sample | None = None
+    obstacle: str | None = None  # To the analysis, with its line.
+    atoms: int = 0  # The most.
+    memory_bytes: int = 0
+    features: dict[str, Line] = {}  # With the line that first uses each.
+    names_omp: bool = False
 
     @property
-    def timestep(self) -> int:
-        return super().timestep + self.skipped
-
-    def execute(self, words: list[str]) -> None:
-        if words[0] == "reset_timestep":
-            self.skipped = 0
-        # Setting up makes `pe` and the like available to the commands that follow.
-        super().execute(["run", "0", "post", "no"] if words[0] in ("run", "minimize") else words)
+    def obstacle_to_threads(self) -> Line | None:
+        serial = self.features.keys() - commands.listed("threaded")
+        return next((line for name, line in self.features.items() if name in serial), None)
 
 
-def _survey(
-    script: str, variables: Mapping[str, str], timesteps_per_step: int, steps: int | None
-) -> Survey:
-    files: dict[str, str] = {}
+def survey_all(request: Request, replicas: list[dict[str, str]]) -> list[Survey]:
+    """In a child process, because workers fork from this one, and MPI must not have started."""
+    image.prepare()
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        try:
+            return [pool.submit(_survey, request, variables).result() for variables in replicas]
+        except BrokenProcessPool:
+            line = _latest_line[:].partition(b"\0")[0].decode(errors="ignore")
+            raise ProgramError(
+                f"{line}: LAMMPS crashed while Lockstep checked the script with `run 0` in "
+                "place of each run. Run it in plain LAMMPS"
+            ) from None
+
+
+def _survey(request: Request, variables: dict[str, str]) -> Survey:
+    survey = Survey()
     # The wheel's own potentials are on every node. A lab's collection has to travel.
-    potentials = os.environ.get("LAMMPS_POTENTIALS", "").split(os.pathsep)
-    folders = [PurePath(script).parent, *map(PurePath, filter(None, potentials))]
+    potentials = map(PurePath, filter(None, os.environ.get("LAMMPS_POTENTIALS", "").split(":")))
+    folders = [PurePath(request.script).parent]
+    folders += [each for each in potentials if each != library.shared_folder() / "potentials"]
 
     def find_file(name: str) -> Path | None:
         for folder in folders:
@@ -71,35 +96,212 @@ def _survey(
                 path = lockstep.input_file(folder / name)
             except (ProgramError, OSError):
                 continue
-            files[name] = str(folder / name)
+            survey.files[name] = str(folder / name)
             return path
         return None
 
-    found, system = 0, None
-    with library.instance(variables, threads=1) as lammps:
-        rehearsal = _Rehearsal.at_start(lammps, PurePath(script).name, find_file)
+    with image.session(find_file, cores=1) as instance:
+        lammps_has_omp = instance.has_package("OPENMP")
+        rehearsal = _Rehearsal(instance, request, survey)
+        try:
+            rehearsal.perform(variables, has_omp=False)
+        except _NeedsOmp:
+            survey.names_omp = True
+            survey.steps = survey.unpublished_bytes = 0
+            _Rehearsal(instance, request, survey).perform(variables, has_omp=lammps_has_omp)
+        if not lammps_has_omp:
+            survey.features["no OPENMP package"] = Line(request.script, 1, "")
+        survey.read = instance.files.read
+    if survey.sample is None:
+        raise ProgramError(
+            f"{request.script} has no `run` and no `minimize`, so it computes nothing"
+        )
+    return survey
+
+
+class _NeedsOmp(BaseException):
+    """The script names an `omp` style, whose package must be set up before the box."""
+
+
+class _Rehearsal(Interpreter):
+    def __init__(self, instance: image.Instance, request: Request, survey: Survey) -> None:
+        super().__init__(instance, Cursor([]), request.allowed)
+        self._request, self._survey, self._foresight = request, survey, Foresight()
+        self._scripts: dict[str, list[Line]] = {}
+        self._line = Line(request.script, 1, "")
+        self._dumps: dict[str, tuple[Line, float]] = {}  # Bytes for each timestep.
+        self._turns: Counter[Line] = Counter()
+        self._has_skipped = False  # Dynamics, so that its results are not the true ones.
+        self._has_guessed = False  # A command has used such a result.
+        self._has_branched = False  # On such a result.
+
+    def perform(self, variables: dict[str, str], has_omp: bool) -> None:
+        request, survey = self._request, self._survey
+        interpreter.start(self.instance, variables, 1, has_omp)
+        self.include(PurePath(request.script).name)
         for _ in range(RUNS_MAX):
-            run = rehearsal.advance() if steps is None or found < steps else None
-            if run is None:
+            run = self.advance()
+            survey.unpublished_bytes += self._written() * (_GROWTH if self._has_skipped else 1)
+            if run is None or survey.steps >= (request.steps or math.inf):
                 break
-            with blamed_on(run.line):
-                rehearsal.execute(["run"])
-                if any(each.startswith("NEIGH_HISTORY") for each in lammps.available_ids("fix")):
-                    raise ProgramError(
-                        "granular contact history is not supported: LAMMPS finds it in a restart "
-                        "file only once per process"
-                    )
-                system = system or _system_of(lammps)
-            timesteps = run.end - rehearsal.timestep
-            rehearsal.skipped += timesteps
-            found += -(-timesteps // timesteps_per_step)
+            self._skip(run)
         else:
-            raise ProgramError(f"{script} has over {RUNS_MAX:,} runs; set `steps` to end it")
-    if system is None:
-        raise ProgramError(f"{script} never runs a timestep, so there is nothing to analyse")
-    return Survey(steps or found, files, *system)
+            raise ProgramError(
+                f"{request.script} has over {RUNS_MAX:,} runs; set `steps` to end it"
+            )
+        survey.has_ended = run is None and survey.steps <= (request.steps or math.inf)
+        if self._has_branched:
+            self._check_all_branches()
 
+    def read(self, name: str) -> list[Line]:
+        self._scripts[name] = super().read(name)
+        return self._scripts[name]
 
-def _system_of(lammps: Any) -> tuple[atoms.Box, int, tuple[float, ...], str, float]:
-    units, dt = lammps.extract_global("units"), lammps.extract_global("dt")
-    return atoms.read_box(lammps), lammps.get_natoms(), atoms.read_masses(lammps), units, dt
+    def interpret(self, line: Line) -> None:
+        self._line, words = line, words_of(line.text)
+        _latest_line[:] = str(line).encode().ljust(len(_latest_line), b"\0")[: len(_latest_line)]
+        if not words:
+            return None
+        if words[0] == "next":
+            self._turns.clear()
+        if not (self._foresight.depends_on_results(line.text) and self._has_skipped):
+            return super().interpret(line)
+        self._has_guessed |= words[0] not in _STATELESS
+        self._has_branched |= words[0] in ("if", "jump", "include")
+        self._turns[line] += words[0] == "if"
+        if self._turns[line] > _TURNS_MAX and self._request.steps is None:
+            return self.cursor.pending.clear()
+        self.check(words)
+        interpret = super().interpret
+        if not self._attempt(lambda: interpret(line), undo=words[0] not in _STATELESS):
+            if words[0] == "variable" and not self.lammps.has_id("variable", words[1]):
+                self.lammps.command(f"variable {words[1]} equal 1")
+            self._survey.steps += words[0] == "run"
+        return None
+
+    def check(self, words: list[str]) -> None:
+        super().check(words)
+        if words[:2] == ["suffix", "off"]:
+            self._survey.features.setdefault("suffix off", self._line)
+        elif words[:1] not in ([], ["suffix"], ["package"], ["shell"]):
+            for feature in commands.features_of(words, self.lammps):
+                self._survey.features.setdefault(feature, self._line)
+        if any(word.endswith("/omp") for word in words) and not self._survey.names_omp:
+            raise _NeedsOmp
+
+    def execute(self, words: list[str]) -> None:
+        match words:
+            case ["minimize", *tolerances, iterations, evaluations] if iterations.isdecimal():
+                lines = (line for each in self._scripts.values() for line in each)
+                matters = not self._has_skipped and any("upto" in line.text for line in lines)
+                most = matters * _MINIMISED_MAX // max(1, self.lammps.get_natoms())
+                shortened = ["minimize", *tolerances, str(min(most, int(iterations))), evaluations]
+                self._set_up(shortened)
+                self._has_skipped = True
+            case ["run", *_]:
+                self._set_up(words)
+            case _:
+                super().execute(words)
+                self._note_dumps(words)
+
+    def _skip(self, run: Run) -> None:
+        request, survey = self._request, self._survey
+        options = [f"{key} {run.options[key]}" for key in ("start", "stop") if key in run.options]
+        with blamed_on(run.line):
+            self._line = run.line
+            self._set_up(["run", "0", *options, "post", "no"])
+            self.instance.timestep, self.cursor.run, self._has_skipped = run.last, None, True
+            # Commands after a run may ask for the energy, which only a set-up makes current.
+            if any(self.cursor.pending):
+                self._attempt(lambda: Interpreter.execute(self, ["run", "0", "post", "no"]))
+        self._written()
+        timesteps = min(request.timesteps_per_step, run.last - run.first)
+        dumped = int(timesteps * sum(size for _, size in self._dumps.values()))
+        if dumped > request.output_bytes:
+            raise ProgramError(
+                f"{max(self._dumps.values(), key=lambda each: each[1])[0]}: dumps would write "
+                f"about {dumped:,} bytes in a step, and a step publishes {request.output_bytes:,}. "
+                "Lower timesteps_per_step, or dump less often"
+            )
+        steps = math.ceil((run.last - run.first) / request.timesteps_per_step)
+        survey.steps += steps
+        spare = steps * (request.output_bytes - dumped)
+        survey.unpublished_bytes = max(
+            -(request.output_bytes - dumped), survey.unpublished_bytes - spare
+        )
+
+    def _set_up(self, words: list[str]) -> None:
+        survey, lammps, execute = self._survey, self.lammps, super().execute
+        if self._has_skipped:
+            self._attempt(lambda: execute(words), only=None if self._has_guessed else "variable")
+            lammps = self.lammps
+        else:
+            execute(words)
+        if (obstacle := atoms.obstacle_to_analysis(lammps)) and lammps.get_natoms():
+            survey.obstacle = survey.obstacle or f"{self._line}: {obstacle}"
+        if lammps.get_natoms() > survey.atoms:
+            survey.atoms, survey.memory_bytes = lammps.get_natoms(), self.instance.image_bytes()
+        units, dt = lammps.extract_global("units"), lammps.extract_global("dt")
+        survey.sample = survey.sample or Sample(
+            atoms.read_box(lammps), atoms.read_masses(lammps), units, dt
+        )
+        masses = atoms.read_masses(lammps)
+        if len(masses) > len(survey.sample.masses):  # After a `clear`.
+            survey.sample = Sample(survey.sample.box, masses, units, dt)
+
+    def _attempt(self, act: Callable[[], None], undo: bool = True, only: str | None = None) -> bool:
+        """What fails on the rehearsal's wrong results may work on the true ones."""
+        saved = self.instance.save(self.instance.files.names()) if undo else None
+        try:
+            act()
+        except Exception as error:
+            is_about_values = interpreter.is_from_lammps(error) or "`run`" in str(error)
+            if not is_about_values or re.search("Cannot open|Unrecognized|Unknown", str(error)):
+                raise
+            if only and not re.search(
+                "(Divide|Modulo|Power) by 0|(Sqrt|Log) of|Invalid .* of", str(error)
+            ):
+                raise
+            if saved:
+                self.instance.load(saved)
+            return False
+        return True
+
+    def _written(self) -> int:
+        return sum(len(each.data) for each in self.instance.files.take_pieces())
+
+    def _note_dumps(self, words: list[str]) -> None:
+        match words:
+            case ["dump", name, group, style, every, _, *columns] if every.isdecimal() and int(
+                every
+            ):
+                numbers = {"image": 0, "xtc": 1}.get(style, len(columns) or 5)
+                frame = self.lammps.eval(f"count({group})") * numbers * _BYTES_PER_NUMBER
+                self._dumps[name] = (self._line, frame / int(every))
+            case ["undump", name]:
+                self._dumps.pop(name, None)
+            case ["clear"]:
+                self._dumps.clear()
+
+    def _check_all_branches(self) -> None:
+        """The true results may lead to any line, so each is checked, and its files travel."""
+        seen: set[str] = set()
+        while unseen := self._scripts.keys() - seen:
+            seen.add(name := min(unseen))
+            for line in self._scripts[name]:
+                self._line = line
+                with blamed_on(line):
+                    self._check_text(line.text, seen)
+
+    def _check_text(self, text: str, seen: Collection[str]) -> None:
+        words = [unquoted(word) for word in words_of(text)]
+        self.check(words)
+        if words[:1] == ["if"]:
+            for before, word in itertools.pairwise(words[1:]):
+                if word not in ("then", "elif", "else") and before != "elif":
+                    self._check_text(word, seen)
+        elif words and _READERS.fullmatch(words[0]):
+            for word in words[1:2] if words[0] in ("include", "jump") else words[1:]:
+                is_found = not re.fullmatch(r"[-+.*\d]+", word) and self.instance.files.find(word)
+                if is_found and words[0] in ("include", "jump") and word not in seen:
+                    self.read(word)

@@ -1,0 +1,1 @@
+"""Compares `app = "lammps"` with an unbroken LAMMPS."""

@@ -1,0 +1,192 @@
+"""Runs a script in plain LAMMPS and in Lockstep, and lists every difference.
+
+Lockstep's steps alternate between two processes that were started separately. So whatever a
+snapshot lacks is missing, and an address outside it is wrong, as on another machine.
+"""
+
+import ctypes
+import gzip
+import itertools
+import math
+import multiprocessing
+import os
+import re
+import shutil
+import tempfile
+from collections.abc import Iterator, Sequence
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from pathlib import Path
+from typing import Any, NamedTuple
+from unittest import mock
+
+import lockstep
+from lockstep.apps.lammps import build, columns, library, outputs, stepping
+from lockstep.model import context
+
+_M_PERTURB = -6
+_TIMING = columns.TIMINGS
+_NUMBER = re.compile(rb"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?")
+_THERMO = re.compile(
+    rb"^Per MPI rank memory[^\n]*\n(.*?)^Loop time", flags=re.DOTALL | re.MULTILINE
+)
+_SECONDS = re.compile(rb"CPU = *\S+")
+
+
+class Outcome(NamedTuple):
+    thermo: dict[str, Any]  # The last line.
+    files: dict[str, bytes]  # By their published names.
+
+
+def unbroken(script: Path, seconds: float = 300) -> Outcome:
+    """Raises `TimeoutError`, or `RuntimeError` with LAMMPS's message."""
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = Path(shutil.copytree(script.parent, Path(scratch, "run")))
+        for path in folder.rglob("*"):
+            os.utime(path, (0, 0))
+        ours, theirs = multiprocessing.Pipe()
+        fork = multiprocessing.get_context("fork")
+        child = fork.Process(target=_run_plain, args=(folder / script.name, theirs))
+        library.load()
+        child.start()
+        theirs.close()
+        try:
+            if not ours.poll(seconds):
+                raise TimeoutError
+            thermo = ours.recv()
+        except EOFError:
+            thermo = "LAMMPS quit or crashed"
+        finally:
+            child.kill()
+            child.join()
+        if isinstance(thermo, str):
+            raise RuntimeError(thermo)
+        written = [path for path in folder.rglob("*") if path.is_file() and path.stat().st_mtime]
+        names = outputs.published_names(sorted(str(each.relative_to(folder)) for each in written))
+        files = {name: (folder / path).read_bytes() for path, (name, _) in names.items()}
+        return Outcome(thermo, {name: data for name, data in files.items() if data})
+
+
+def _run_plain(script: Path, answer: Any) -> None:
+    os.chdir(script.parent)
+    os.environ["OMP_NUM_THREADS"] = "1"
+    os.environ["LAMMPS_POTENTIALS"] = str(library.shared_folder() / "potentials")
+    # A few styles read memory that they have not set. In Lockstep it is zero, so it is here too.
+    ctypes.CDLL(None).mallopt(_M_PERTURB, 255)
+    lammps = library.load().lammps(cmdargs=["-screen", "none", "-nocite"])
+    library.remove_mpi_segments()
+    try:
+        lammps.file(script.name)
+        thermo = lammps.last_thermo() or {}
+        lammps.close()
+        answer.send(thermo)
+    except Exception as error:
+        answer.send(str(error))
+
+
+class Machines:
+    """Two processes that take Lockstep's steps in turn."""
+
+    def __init__(self) -> None:
+        self._pools: list[ProcessPoolExecutor] = []
+
+    def close(self) -> None:
+        while self._pools:
+            self._pools.pop().shutdown()
+
+    def results(
+        self, program: lockstep.Program, cores: Sequence[int] = (1,)
+    ) -> Iterator[dict[str, Any]]:
+        """Steps get the numbers of `cores` in turn."""
+        counts = itertools.cycle(cores)
+
+        def take_step(*arguments: Any) -> Any:
+            while len(self._pools) < 2:
+                spawn = multiprocessing.get_context("spawn")
+                self._pools.append(ProcessPoolExecutor(1, spawn, _stop_spinning))
+            self._pools.reverse()
+            try:
+                return self._pools[0].submit(_take_step, next(counts), *arguments).result()
+            except BrokenExecutor:
+                self.close()
+                raise
+
+        with mock.patch.object(stepping, "take_step", take_step):
+            yield from lockstep.run_inline(program)
+
+    def run(
+        self, script: Path, cores: Sequence[int] = (1,), **settings: Any
+    ) -> list[dict[str, Any]]:
+        table = {"input": str(script), "analysis": {"frame_every": 0}} | settings
+        return list(self.results(build(table), cores))
+
+
+def _stop_spinning() -> None:
+    os.environ["OMP_WAIT_POLICY"] = "passive"  # As in a worker.
+
+
+def _take_step(cores: int, *arguments: Any) -> Any:
+    with mock.patch.object(context.Context, "cores", cores):
+        return stepping.take_step(*arguments)
+
+
+def joined(results: list[dict[str, Any]]) -> Outcome:
+    """Puts the pieces of each file together, as docs/lammps.md says."""
+    files: dict[str, bytes] = {}
+    for result in results:
+        for name, value in result.items():
+            if isinstance(value, bytes) and name != "frame":
+                files[name] = files.get(name, b"") * (name in result[outputs.CONTINUED]) + value
+    return Outcome(results[-1], files)
+
+
+def differences(expected: Outcome, found: Outcome, tolerance: float = 0) -> list[str]:
+    """Without a tolerance, numbers must be equal to the last bit, and files byte for byte."""
+    wrong = [
+        f"{name} is {found.thermo.get(name)}, not {value}"
+        for name, value in expected.thermo.items()
+        if name not in _TIMING
+        and not (name not in found.thermo and value in found.thermo.values())  # By `colname`.
+        and not _is_close(found.thermo.get(name), value, tolerance)
+    ]
+    wrong += [f"{name} is missing" for name in expected.files.keys() - found.files.keys()]
+    wrong += [f"{name} is too many" for name in found.files.keys() - expected.files.keys()]
+    for name in expected.files.keys() & found.files.keys():
+        pair = [_comparable(name, each.files[name]) for each in (expected, found)]
+        if name.endswith(".xtc"):  # Plain LAMMPS drops what is left in this file's buffer.
+            pair[1] = pair[1][: max(len(pair[0]), len(pair[1]) - 4096)]
+        if pair[0] != pair[1] and not (tolerance and _are_close(*pair, tolerance)):
+            wrong.append(f"{name} differs")
+    return wrong
+
+
+def _comparable(name: str, data: bytes) -> bytes:
+    """Of a log: every thermo line, without the timings."""
+    if name.endswith(".gz"):
+        return gzip.decompress(data)
+    if not name.startswith("log") and not name.endswith(".log") and not _THERMO.search(data):
+        return data
+    rows = []
+    for table in _THERMO.findall(data):
+        lines = [line.split() for line in _SECONDS.sub(b"", table).splitlines()]
+        header = next((line for line in lines if line and line[0] != b"WARNING:"), [])
+        timed = [at for at, word in enumerate(header) if word.decode() in _TIMING]
+        for line in lines:
+            if line[:1] != [b"run"]:  # LAMMPS echoes the command for each step.
+                rows.append(b" ".join(word for at, word in enumerate(line) if at not in timed))
+    return b"\n".join(rows)
+
+
+def _are_close(expected: bytes, found: bytes, tolerance: float) -> bool:
+    if b"\0" in expected:  # Binary: `tolerance` cannot be applied.
+        return len(expected) == len(found)
+    numbers = [list(map(float, _NUMBER.findall(each))) for each in (expected, found)]
+    printed = max(tolerance, 2e-5)  # Files have six digits.
+    return len(numbers[0]) == len(numbers[1]) and all(
+        _is_close(*pair, printed) for pair in zip(*numbers, strict=True)
+    )
+
+
+def _is_close(found: float | None, expected: float, tolerance: float) -> bool:
+    if found is None:
+        return not math.isfinite(expected)  # A result has null for those.
+    return math.isclose(found, expected, rel_tol=tolerance, abs_tol=tolerance)

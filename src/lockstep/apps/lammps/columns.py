@@ -1,0 +1,44 @@
+"""Names thermo columns as the log does. LAMMPS's library ignores `thermo_modify colname`."""
+
+from typing import Any
+
+from msgspec import Struct
+
+TIMINGS = frozenset({"CPU", "T/CPU", "S/CPU", "CPULeft", "%CPU", "TimeoutLeft"})
+_KEYWORDS = {
+    "one": "step temp epair emol etotal press vol",
+    "multi": "etotal ke temp pe ebond eangle edihed eimp evdwl ecoul elong press vol",
+    "yaml": "step temp ke pe evdwl ecoul elong ebond eangle edihed eimp press vol",
+}
+_TAKEN = ("step", "msd", "rdf", "frame", "threads")  # By the result's other values.
+_NAMED_AS_WRITTEN = ("c_", "f_", "v_")
+
+
+class Columns(Struct):
+    keywords: list[str] = []  # Of `thermo_style`, without those that are their column's name.
+    renamed: list[tuple[str, str]] = []  # A column's number or keyword, and its new name.
+
+    def note(self, words: list[str]) -> None:
+        match words:
+            case ["clear"]:
+                self.keywords, self.renamed = [], []
+            case ["thermo_style", style, *given]:
+                given = _KEYWORDS[style].split() if style in _KEYWORDS else given
+                self.keywords = [each for each in given if not each.startswith(_NAMED_AS_WRITTEN)]
+                self.renamed = []
+            case ["thermo_modify", *rest]:
+                for at in (at for at, word in enumerate(rest[:-1]) if word == "colname"):
+                    if rest[at + 1] == "default":
+                        self.renamed = []
+                    else:
+                        self.renamed.append((rest[at + 1], rest[at + 2]))
+
+    def values(self, thermo: dict[str, Any]) -> dict[str, Any]:
+        """From LAMMPS's `last_thermo`, without the timings."""
+        names = list(thermo)
+        plain = [name for name in names if not name.startswith(_NAMED_AS_WRITTEN)]
+        by_key = dict(zip(self.keywords or _KEYWORDS["one"].split(), plain, strict=False))
+        for number, name in enumerate(names):
+            by_key |= dict.fromkeys((name, str(number + 1), str(number - len(names))), name)
+        new = {by_key.get(key): name for key, name in self.renamed if name not in _TAKEN}
+        return {new.get(name) or name: thermo[name] for name in names if name not in TIMINGS}

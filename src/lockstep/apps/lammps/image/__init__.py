@@ -1,0 +1,17 @@
+"""A LAMMPS whose whole memory can be saved, and loaded again in any process on any machine.
+
+Its code and its heap lie at fixed addresses, so every pointer in a saved image stays valid.
+"""
+
+from lockstep.apps.lammps.image.files import FindFile, Piece, ascii_name
+from lockstep.apps.lammps.image.instance import Image, Instance, prepare, session
+
+__all__ = [
+    "FindFile",
+    "Image",
+    "Instance",
+    "Piece",
+    "ascii_name",
+    "prepare",
+    "session",
+]

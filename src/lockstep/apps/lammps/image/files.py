@@ -1,0 +1,195 @@
+"""The files of an instance: finds what it reads, keeps what it writes, and reopens both."""
+
+import ctypes
+import os
+import re
+import shlex
+from collections.abc import Callable, Collection
+from pathlib import Path, PurePath
+
+from msgspec import Struct
+
+from lockstep.apps.lammps.image.relocated import libc
+
+FindFile = Callable[[str], Path | None]
+
+STREAM_BYTES = 224  # A FILE of glibc, with its table of functions.
+STREAMS_MAX = 4096
+_HEAD_BYTES = 4096  # Of an open file. The keyword `overwrite` replaces all but the header.
+_UNBUFFERED = 2
+_SYSTEM = ("/dev/", "/proc/", "/sys/", "/etc/")
+_PIPE = re.compile(r'(?P<program>[^"]*?)(?P<writes>> *)?"(?P<name>.*)"')
+
+for _name in ("fopen", "popen", "ftell"):
+    getattr(libc, _name).restype = ctypes.c_int64
+
+
+class Piece(Struct):
+    """What was written to one file."""
+
+    name: str
+    data: bytes
+    continues: bool  # It follows the file's earlier pieces. Otherwise it replaces them.
+
+
+class Stream(Struct):
+    name: str
+    mode: str
+    program: str | None = None  # That compresses or expands the file.
+    position: int = 0
+
+    @property
+    def writes(self) -> bool:
+        return self.mode not in ("r", "rb")
+
+
+class SavedFiles(Struct):
+    streams: dict[int, Stream]  # By the address that LAMMPS knows.
+    contents: dict[str, tuple[bytes, int]]  # The start of a file, and its length.
+
+
+def ascii_name(name: str) -> str:
+    """A name that LAMMPS passes on unharmed, and that `Files` understands."""
+    return re.sub(r"[^\0-\x7f]", lambda match: f"+U{ord(match[0]):06x}", name)
+
+
+class Files:
+    """Whatever path the script names, it writes within the working directory."""
+
+    def __init__(self, base: int, find_file: FindFile, potentials: Path) -> None:
+        self.read: set[str] = set()
+        self._base, self._find_file, self._potentials = base, find_file, potentials
+        self._streams: dict[int, Stream] = {}
+        self._originals: dict[int, int] = {}
+        self._taken: dict[str, int] = {}  # Of files that go on: the bytes that are in pieces.
+
+    def open(self, name: str, mode: str, program: str | None = None) -> int:
+        free = (self._base + STREAM_BYTES * slot for slot in range(STREAMS_MAX))
+        address = next((each for each in free if each not in self._streams), 0)
+        name = re.sub(r"\+U([\da-f]{6})", lambda match: chr(int(match[1], 16)), name)
+        if not address:
+            return 0
+        local = _local(name)
+        if mode.startswith("w"):
+            self._taken.pop(local, None)
+        elif mode.startswith("a") and not os.path.lexists(local):
+            self._taken[local] = 0
+        return self._open_at(address, Stream(name, mode, program), mode)
+
+    def open_pipe(self, command: str, mode: str) -> int:
+        """LAMMPS reads and writes compressed files through programs such as gzip."""
+        match = _PIPE.fullmatch(command)
+        return self.open(match["name"], mode, match["program"]) if match else 0
+
+    def close(self, address: int) -> int:
+        stream, handle = self._streams.pop(address, None), ctypes.c_void_p(address)
+        if stream is None:  # It is from `tmpfile`, or LAMMPS closes it for the second time.
+            is_ours = 0 <= address - self._base < STREAM_BYTES * STREAMS_MAX
+            return -1 if is_ours else int(libc.fclose(handle))
+        failed = libc.fflush(handle) if stream.writes else 0
+        libc.setvbuf(handle, None, _UNBUFFERED, 0)  # Frees its buffer.
+        close = libc.pclose if stream.program else libc.fclose
+        return int(close(ctypes.c_void_p(self._originals.pop(address))) or failed)
+
+    def truncate(self, descriptor: int, length: int) -> int:
+        for address, stream in self._streams.items():
+            if libc.fileno(ctypes.c_void_p(address)) == descriptor:
+                self._taken.pop(_local(stream.name), None)
+        return int(libc.ftruncate(descriptor, ctypes.c_int64(length)))
+
+    def find(self, name: str) -> Path | None:
+        """What the script has written under a name, or else its input file."""
+        if name.startswith(_SYSTEM) or PurePath(name).is_relative_to(self._potentials):
+            return Path(name)
+        self.read.add(_local(name))
+        return Path(_local(name)) if os.path.lexists(_local(name)) else self._find_file(name)
+
+    def names(self) -> list[str]:
+        return sorted(str(path) for path in Path().rglob("*") if path.is_file())
+
+    def take_pieces(self) -> list[Piece]:
+        """What has been written since the last call."""
+        self._flush()
+        pieces = []
+        for name in self.names():
+            with Path(name).open("rb") as file:
+                file.seek(self._taken.get(name, 0))
+                if data := file.read():
+                    pieces.append(Piece(name, data, name in self._taken))
+                if file.tell() or name in self._taken:
+                    self._taken[name] = file.tell()
+        return pieces
+
+    def save(self, read_later: Collection[str]) -> SavedFiles:
+        """Of what is only written, little need be kept: the rest is in pieces."""
+        self._flush()
+        contents = {}
+        for name in {_local(each.name) for each in self._streams.values()} | set(read_later):
+            if os.path.isfile(name):  # noqa: PTH113 (a Path raises on a name that is too long)
+                with Path(name).open("rb") as file:
+                    start = file.read(-1 if name in read_later else _HEAD_BYTES)
+                    contents[name] = (start, file.seek(0, os.SEEK_END))
+        streams = {
+            address: Stream(
+                each.name, each.mode, each.program, libc.ftell(ctypes.c_void_p(address))
+            )
+            for address, each in self._streams.items()
+        }
+        return SavedFiles(streams, contents)
+
+    def load(self, saved: SavedFiles) -> None:
+        self.close_all()
+        for name in self.names():
+            Path(name).unlink()
+        self._taken = {name: length for name, (_, length) in saved.contents.items()}
+        for name, (start, length) in saved.contents.items():
+            Path(name).parent.mkdir(parents=True, exist_ok=True)
+            Path(name).write_bytes(start)
+            os.truncate(name, length)
+        for address, stream in saved.streams.items():
+            self._reopen(address, stream)
+
+    def close_all(self) -> None:
+        for address in list(self._streams):
+            self.close(address)
+
+    def _flush(self) -> None:
+        for address, stream in list(self._streams.items()):
+            if stream.program and stream.writes:  # Compressed files can be joined.
+                self.close(address)
+                self._reopen(address, stream)
+            elif stream.writes:
+                libc.fflush(ctypes.c_void_p(address))
+
+    def _reopen(self, address: int, stream: Stream) -> None:
+        mode = stream.mode
+        if mode.startswith("w"):
+            mode = "a" if stream.program else "r+"
+        if not self._open_at(address, stream, mode):
+            raise OSError(ctypes.get_errno(), f"cannot open {stream.name} again")
+        if not stream.program:
+            libc.fseek(ctypes.c_void_p(address), ctypes.c_int64(stream.position), os.SEEK_SET)
+
+    def _open_at(self, address: int, stream: Stream, mode: str) -> int:
+        path: Path | None = Path(stream.name)
+        if not stream.writes:
+            path = self.find(stream.name)
+        elif not stream.name.startswith(_SYSTEM):
+            path = Path(_local(stream.name))
+            path.parent.mkdir(parents=True, exist_ok=True)
+        if stream.program and path:
+            arrow = {"r": "<", "w": ">", "a": ">>"}[mode[0]]
+            command = f"{stream.program} {arrow} {shlex.quote(str(path))}"
+            original = libc.popen(os.fsencode(command), b"r" if arrow == "<" else b"w")
+        else:
+            original = libc.fopen(os.fsencode(path or ""), mode.encode())
+        if not original:
+            return 0
+        # LAMMPS keeps this pointer, so it gets a copy at an address that any process can give it.
+        ctypes.memmove(address, original, STREAM_BYTES)
+        self._streams[address], self._originals[address] = stream, original
+        return address
+
+
+def _local(name: str) -> str:
+    return str(PurePath(*("_" if part in ("/", "..") else part for part in PurePath(name).parts)))

@@ -1,0 +1,167 @@
+"""Relocates LAMMPS once for each process, and puts hooks between it and all outside state."""
+
+import ctypes
+import functools
+import importlib.util
+import os
+from ctypes import CFUNCTYPE, POINTER, c_char_p, c_int, c_int64, c_void_p
+from pathlib import Path
+from typing import Any
+
+from lockstep import ProgramError
+from lockstep.apps.lammps import library
+from lockstep.apps.lammps.image import relocated
+from lockstep.apps.lammps.image.files import STREAM_BYTES, STREAMS_MAX, Files
+from lockstep.apps.lammps.image.relocated import Relocated, address_of
+
+# A stored format. Linux puts nothing at 2 TiB, whatever the stack limit and the randomisation.
+STREAMS_AT = 0x200_0000_0000
+_LIBRARIES_AT, _LIBRARY_SPACING = 0x201_0000_0000, 1 << 32
+HEAP_AT = 0x210_0000_0000
+
+_ALLOCATORS = ("malloc", "calloc", "realloc", "free", "aligned_alloc", "posix_memalign", "strdup")
+_REPLACED = {
+    **{name: name for name in _ALLOCATORS},
+    "memalign": "aligned_alloc",
+    "omp_get_max_threads": "max_threads",
+    **dict.fromkeys(("omp_set_num_threads", "__cxa_atexit", "MPI_Comm_free"), "nothing"),
+}
+_WRAPPED = {f"GOMP_{name}": name for name in ("parallel", "barrier", "loop_end")}
+_METHODS = {
+    "6LAMMPS4initEv": "init",
+    "7AtomVec4growEi": "grow",
+    "3Min3runEi": "minimise",
+    "6Finish3endEi": "finish",
+    "6Thermo6headerEv": "thermo_header",
+    **{
+        f"{len(style)}{style.title()}{method}": f"{style}_{name}"
+        for style in ("verlet", "respa")
+        for method, name in (("5setupEi", "setup"), ("3runEi", "run"), ("7cleanupEv", "cleanup"))
+    },
+}
+_CALLED = {
+    "_ZN9LAMMPS_NS6Thermo7computeEi": "thermo_compute",
+    "_ZN9LAMMPS_NS6FinishC1EPNS_6LAMMPSE": "construct_finish",
+    "lammps_extract_global": "extract_global",
+}
+_CONSTRUCT_STREAMS = "_ZNSt8ios_base4InitC1Ev"
+
+
+class Part(ctypes.Structure):
+    """`part` in native.c."""
+
+    _fields_ = (
+        ("timestep", c_void_p),
+        *((name, c_int64) for name in ("begin", "end")),
+        *((name, c_int) for name in ("is_first", "is_last", "prints_thermo", "was_entered")),
+    )
+
+
+class Hooked:
+    """Stands in for the `ctypes.CDLL` of LAMMPS."""
+
+    files: Files  # Of the living instance.
+
+    def __init__(self) -> None:
+        self._original = ctypes.CDLL(str(library_path()))
+        if self._original.lammps_config_has_mpi_support() > ctypes.sizeof(c_int):
+            raise ProgramError(
+                "this LAMMPS is built with Open MPI, whose handles cannot be saved: use a serial "
+                'build, one with MPICH, or pip install "lammps[mpi]>=2025.7.22"'
+            )
+        spec = importlib.util.find_spec(f"{__package__}.native")
+        if spec is None:
+            raise ProgramError("Lockstep's compiled modules are out of date: install it again")
+        self.native = ctypes.CDLL(spec.origin)
+        self.part = Part.in_dll(self.native, "part")
+        # The C++ library allocates for LAMMPS, and FFTW's plans point into its code.
+        found = [relocated.loaded(name) for name in ("libstdc++.", library_path().name, "libfftw3")]
+        places = [place for each in found for place in sorted(each.items())]
+        relocated.reserve(STREAMS_AT, STREAM_BYTES * STREAMS_MAX)
+        copies = [
+            Relocated(path, original, _LIBRARIES_AT + number * _LIBRARY_SPACING)
+            for number, (path, original) in enumerate(places)
+        ]
+        self._lammps = next(each for each in copies if each.path == library_path())
+        self.saved = copies[len(found[0]) :]  # The libraries whose variables are in an image.
+        self._callbacks = self._make_callbacks()
+        for copy in copies:
+            copy.link(copies)
+            self._redirect(copy)
+        self._wrap_methods()
+        for copy in copies[: len(found[0])]:
+            copy.construct()
+            copy.function(ctypes.CDLL(str(copy.path))[_CONSTRUCT_STREAMS])(ctypes.byref(c_int64()))
+        self.initial = {copy: copy.variables().copy() for copy in copies}
+
+    def __getattr__(self, name: str) -> Any:
+        function = getattr(self._original, name)
+        if name.startswith("lammps_"):
+            function = self._lammps.function(function)
+        setattr(self, name, function)
+        return function
+
+    def _redirect(self, copy: Relocated) -> None:
+        for name, hook in _REPLACED.items():
+            copy.redirect(name, address_of(self.native[f"hook_{hook}"]))
+        for name, hook in _WRAPPED.items():
+            self._wrap(copy, name, hook)
+        for name, callback in self._callbacks.items():
+            copy.redirect(name, address_of(callback))
+
+    def _wrap_methods(self) -> None:
+        for method, hook in _METHODS.items():
+            if not self._wrap(self._lammps, f"_ZN9LAMMPS_NS{method}", hook):
+                raise ProgramError(
+                    f"{library_path()} cannot be paused within a run: build it without "
+                    '-Bsymbolic and link-time optimisation, or pip install "lammps[mpi]>=2025.7.22"'
+                )
+        for symbol, name in _CALLED.items():
+            function = self._lammps.function(self._original[symbol])
+            c_void_p.in_dll(self.native, f"real_{name}").value = address_of(function)
+
+    def _wrap(self, copy: Relocated, name: str, hook: str) -> bool:
+        if real := copy.redirect(name, address_of(self.native[f"hook_{hook}"])):
+            c_void_p.in_dll(self.native, f"real_{hook}").value = real
+        return bool(real)
+
+    def _make_callbacks(self) -> dict[str, Any]:
+        def opener(method: Any) -> Any:
+            def call(name: bytes, mode: bytes) -> int:
+                try:
+                    return int(method(self.files, os.fsdecode(name), mode.decode()))
+                except OSError as error:  # LAMMPS reports it.
+                    ctypes.set_errno(error.errno or 0)
+                    return 0
+
+            return CFUNCTYPE(c_void_p, c_char_p, c_char_p, use_errno=True)(call)
+
+        def same_communicator(*between: Any) -> Any:
+            """With one rank it serves as well as a new one, which another process would lack."""
+            kind = CFUNCTYPE(c_int, c_int, *between, POINTER(c_int))
+            return kind(lambda old, *rest: rest[-1].__setitem__(0, old) or 0)
+
+        close = CFUNCTYPE(c_int, c_void_p)(lambda stream: self.files.close(stream))
+        truncate = CFUNCTYPE(c_int, c_int, c_int64)(lambda *given: self.files.truncate(*given))
+        return {
+            **dict.fromkeys(("fopen", "fopen64"), opener(Files.open)),
+            **dict.fromkeys(("fclose", "pclose"), close),
+            **dict.fromkeys(("ftruncate", "ftruncate64"), truncate),
+            "popen": opener(Files.open_pipe),
+            "MPI_Comm_dup": same_communicator(),
+            "MPI_Comm_create": same_communicator(c_int),
+            "MPI_Comm_split": same_communicator(c_int, c_int),
+        }
+
+
+@functools.cache
+def library_path() -> Path:
+    """The file that the `lammps` module would load."""
+    beside = Path(library.load().__file__).with_name("liblammps.so")
+    if beside.is_file():
+        return beside.resolve()
+    ctypes.CDLL(beside.name)
+    return next(iter(relocated.loaded(beside.name)))
+
+
+hooked = functools.cache(Hooked)

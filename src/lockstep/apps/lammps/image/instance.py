@@ -1,0 +1,214 @@
+"""The relocated LAMMPS: starts it, runs it in parts, saves its memory and loads it again."""
+
+import contextlib
+import ctypes
+import functools
+import hashlib
+import mmap
+import os
+import tempfile
+from collections.abc import Collection, Iterator, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+import lockstep
+from lockstep import ProgramError
+from lockstep.apps.lammps import library
+from lockstep.apps.lammps.image import hooks
+from lockstep.apps.lammps.image.files import Files, FindFile, SavedFiles
+from lockstep.apps.lammps.image.relocated import words_at
+
+_PAGE_BYTES = 4096
+_PRESENT_OR_SWAPPED = np.uint64(62)  # The two highest bits of an entry of /proc/self/pagemap.
+
+
+class Image(NamedTuple):
+    pages: NDArray[np.int64]  # Those of the heap that are not all zero.
+    contents: bytes
+
+
+class _Contents(Struct):
+    build: str
+    handle: int
+    threads: int
+    heap_pages: int
+    numbers: bytes  # Of the pages.
+    variables: list[tuple[bytes, bytes]]  # For each library: which words changed, and to what.
+    files: SavedFiles
+
+
+def prepare() -> None:
+    """Does now what workers can share. MPI does not start, so it is safe to fork afterwards."""
+    build_id()
+
+
+@functools.cache
+def build_id() -> str:
+    """An image holds addresses of code, so it fits one build of the libraries."""
+    digest = hashlib.sha256()
+    for each in hooks.hooked().saved:
+        digest.update(each.build_id())
+    return digest.hexdigest()[:16]
+
+
+@contextlib.contextmanager
+def session(find_file: FindFile, cores: int) -> Iterator["Instance"]:
+    """While it lasts, the working directory is an empty folder for whatever LAMMPS writes."""
+    hooked, potentials = hooks.hooked(), library.shared_folder() / "potentials"
+    before = os.environ.get("LAMMPS_POTENTIALS")
+    with tempfile.TemporaryDirectory(prefix="lockstep-lammps-") as folder, contextlib.chdir(folder):
+        os.environ["LAMMPS_POTENTIALS"] = str(potentials)  # `find_file` knows a lab's own.
+        hooked.files = Files(hooks.STREAMS_AT, find_file, potentials)
+        hooked.lammps_mpi_init()
+        library.remove_mpi_segments()
+        try:
+            yield Instance(hooked, cores)
+        finally:
+            hooked.files.close_all()
+            hooked.native.heap_close()
+            library.end_threads(hooked)
+            del os.environ["LAMMPS_POTENTIALS"]
+            if before is not None:
+                os.environ["LAMMPS_POTENTIALS"] = before
+
+
+class Instance:
+    """`lammps` is the usual Python interface, from `start` or `load` on."""
+
+    lammps: Any
+    _threads_max: int
+
+    def __init__(self, hooked: hooks.Hooked, cores: int) -> None:
+        self._hooked, self._cores, self.files = hooked, cores, hooked.files
+
+    @property
+    def timestep(self) -> int:
+        return int(self._counter().value)
+
+    @timestep.setter
+    def timestep(self, value: int) -> None:
+        self._counter().value = value
+
+    @property
+    def threads(self) -> int:
+        """So many compute the timesteps. `start` sets the most that there can be."""
+        return min(self._threads_max, self._cores)
+
+    def image_bytes(self) -> int:
+        return len(_pages_in_use(self._heap())) * _PAGE_BYTES
+
+    def has_package(self, name: str) -> bool:
+        return bool(self._hooked.lammps_config_has_package(name.encode()))
+
+    def start(self, arguments: Sequence[str], threads: int) -> None:
+        self.files.load(SavedFiles({}, {}))
+        self._reset(threads, 0)
+        for each in reversed(self._hooked.saved):
+            each.construct()
+        words = [word.encode() for word in ("lammps", *arguments)]
+        open_ = self._hooked.lammps_open_no_mpi
+        open_.restype = ctypes.c_void_p
+        handle = open_(len(words), (ctypes.c_char_p * (len(words) + 1))(*words), None)
+        if not handle:
+            raise ProgramError(f"LAMMPS did not start with {' '.join(arguments)}")
+        self._attach(handle)
+        self._hooked.native.thread_count.restype = ctypes.POINTER(ctypes.c_int)
+        if threads > 1 and self._hooked.native.thread_count(self.lammps.lmp)[0] != threads:
+            raise ProgramError("this LAMMPS cannot change its number of threads: set threads = 1")
+
+    def save(self, read_later: Collection[str] = ()) -> Image:
+        heap = self._heap()
+        numbers = _pages_in_use(heap)
+        pages = lockstep.empty((len(numbers), heap.shape[1]), np.int64)
+        heap.take(numbers, axis=0, out=pages, mode="clip")
+        variables = []
+        for each in self._hooked.saved:
+            changed = np.flatnonzero(each.variables() != self._hooked.initial[each])
+            variables.append((changed.tobytes(), each.variables()[changed].tobytes()))
+        handle, files = self.lammps.lmp.value, self.files.save(read_later)
+        contents = _Contents(
+            build_id(), handle, self._threads_max, len(heap), numbers.tobytes(), variables, files
+        )
+        return Image(pages, msgspec.msgpack.encode(contents))
+
+    def load(self, image: Image) -> None:
+        contents = msgspec.msgpack.decode(image.contents, type=_Contents)
+        if contents.build != build_id():
+            raise ProgramError(
+                f"this run began with another build of LAMMPS ({contents.build}) than "
+                f"{hooks.library_path()} ({build_id()}): install that one on every node"
+            )
+        self._reset(contents.threads, contents.heap_pages)
+        self._heap(contents.heap_pages)[np.frombuffer(contents.numbers, np.int64)] = image.pages
+        for each, (changed, values) in zip(self._hooked.saved, contents.variables, strict=True):
+            each.variables()[np.frombuffer(changed, np.int64)] = np.frombuffer(values, np.int64)
+        self.files.load(contents.files)
+        self._attach(contents.handle)
+
+    def run_part(
+        self, command: str, span: range, timesteps: int, prints_thermo: bool = False
+    ) -> bool:
+        """Does more timesteps of a `run` command over `span`. Returns whether the run is over."""
+        part, now = self._hooked.part, self.timestep
+        part.timestep = ctypes.addressof(self._counter())
+        part.begin, part.end = now, now + timesteps
+        part.is_first, part.is_last = now == span.start, part.end == span.stop
+        part.prints_thermo, part.was_entered = prints_thermo, False
+        self.timestep = span.start
+        try:
+            self.lammps.command(command)
+        finally:
+            part.timestep = None
+            if not part.was_entered:  # After a `fix halt`, LAMMPS ignores runs.
+                self.timestep = now
+        if not part.was_entered and not part.is_first:
+            self._hooked.native.clean_up()
+        return bool(part.is_last or not part.was_entered)
+
+    def _counter(self) -> ctypes.c_int64:
+        extract = self._hooked.lammps_extract_global
+        extract.restype = ctypes.c_void_p
+        return ctypes.c_int64.from_address(extract(self.lammps.lmp, b"ntimestep"))
+
+    def _heap(self, pages: int = 0) -> NDArray[np.int64]:
+        pages = pages or -(-int(words_at(hooks.HEAP_AT, 8)[0]) // _PAGE_BYTES)  # Its first field.
+        return words_at(hooks.HEAP_AT, pages * _PAGE_BYTES).reshape(pages, -1)
+
+    def _reset(self, threads: int, pages: int) -> None:
+        native, self._threads_max = self._hooked.native, threads
+        if not native.heap_open(
+            ctypes.c_void_p(hooks.HEAP_AT), ctypes.c_size_t(pages * _PAGE_BYTES)
+        ):
+            raise MemoryError("there is no room for LAMMPS's heap")
+        native.set_threads(threads, self.threads)
+        for each, variables in self._hooked.initial.items():
+            each.variables()[:] = variables
+
+    def _attach(self, handle: int) -> None:
+        new_capsule = ctypes.PYFUNCTYPE(ctypes.py_object, *[ctypes.c_void_p] * 3)
+        capsule = new_capsule(("PyCapsule_New", ctypes.pythonapi))(handle, None, None)
+        self.lammps = _interface()(ptr=capsule)
+
+
+def _pages_in_use(heap: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Most of the heap may never have been touched, and reading that would take seconds."""
+    scale = mmap.PAGESIZE // _PAGE_BYTES
+    with Path("/proc/self/pagemap").open("rb", buffering=0) as file:
+        file.seek(hooks.HEAP_AT // mmap.PAGESIZE * 8)
+        entries = np.frombuffer(file.read(-(-len(heap) // scale) * 8), np.uint64)
+    is_used = (entries >> _PRESENT_OR_SWAPPED).astype(bool).repeat(scale)[: len(heap)]
+    for start, stop in np.flatnonzero(np.diff(is_used, prepend=False, append=False)).reshape(-1, 2):
+        is_used[start:stop] = np.bitwise_or.reduce(heap[start:stop], axis=1)
+    return np.flatnonzero(is_used)
+
+
+@functools.cache
+def _interface() -> Any:
+    """LAMMPS's Python class, on the relocated library in place of the one that it loads."""
+    lib = property(lambda _: hooks.hooked(), lambda *_: None)
+    return type("lammps", (library.load().lammps,), {"lib": lib})

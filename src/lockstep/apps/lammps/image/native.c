@@ -1,0 +1,246 @@
+// What the relocated LAMMPS calls in place of malloc, OpenMP and parts of its own `run` command.
+// It is C because LAMMPS calls it millions of times, and throws exceptions through it.
+// hooks.py is the Python side. No address of this file ever gets into an image.
+
+#define _GNU_SOURCE
+#include <errno.h>
+#include <semaphore.h>
+#include <stdatomic.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+
+// The heap. Its layout is a stored format. All that is not in use is zero, and is not saved.
+
+#define PAGE ((size_t)1 << 16)  // A multiple of every machine's.
+#define GROWTH ((size_t)64 << 20)
+#define RELEASED_FROM ((size_t)1 << 20)
+#define ROUND_UP(n, to) (((n) + (to) - 1) / (to) * (to))
+
+typedef struct {
+    size_t used;
+    void *lammps, *thermo, *integrator;  // LAMMPS's objects.
+    void (*clean_up)(void *);            // The integrator's method.
+    void *free[256];
+} Heap;
+
+typedef struct {
+    uint32_t size_class, offset;  // The offset is from the start of the block.
+    size_t size;
+} Header;
+
+static Heap *heap;
+static size_t mapped;
+static atomic_flag lock = ATOMIC_FLAG_INIT;
+
+// Four classes to each doubling: 64, 80, 96, 112, 128, 160...
+static size_t bytes_of(unsigned size_class) {
+    return (size_t)(4 + size_class % 4) << (4 + size_class / 4);
+}
+
+static unsigned class_of(size_t bytes) {
+    if (bytes <= 64) return 0;
+    unsigned shift = 61 - __builtin_clzl(bytes - 1);
+    return 4 * (shift - 4) + ((bytes - 1) >> shift) - 3;
+}
+
+static int reserve(size_t bytes) {
+    if (bytes <= mapped) return 1;
+    size_t more = ROUND_UP(bytes - mapped, GROWTH);
+    char *end = (char *)heap + mapped;
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+    void *got = mmap(end, more, PROT_READ | PROT_WRITE, flags, -1, 0);
+    if (got == end) mapped += more;
+    else if (got != MAP_FAILED) munmap(got, more);
+    return got == end;
+}
+
+void heap_close(void) {
+    if (heap) munmap(heap, mapped);
+    heap = NULL, mapped = 0;
+}
+
+int heap_open(void *address, size_t bytes) {
+    heap_close();
+    heap = address;
+    if (!reserve(bytes + PAGE)) return 0;
+    heap->used = PAGE;
+    return 1;
+}
+
+static int is_ours(void *p) { return (size_t)((char *)p - (char *)heap) < mapped; }
+
+void *hook_aligned_alloc(size_t alignment, size_t size) {
+    if (!heap) return aligned_alloc(alignment, ROUND_UP(size, alignment));
+    if (size >> 46) return NULL;
+    if (alignment < sizeof(Header)) alignment = sizeof(Header);
+    unsigned size_class = class_of(size + alignment);
+    while (atomic_flag_test_and_set(&lock)) {}
+    void **block = heap->free[size_class];
+    if (block) {
+        heap->free[size_class] = *block;
+        *block = NULL;
+    } else if (reserve(heap->used + bytes_of(size_class) + PAGE)) {
+        block = (void **)((char *)heap + heap->used);
+        heap->used += bytes_of(size_class);
+    }
+    atomic_flag_clear(&lock);
+    if (!block) return NULL;
+    char *p = (char *)ROUND_UP((size_t)block + sizeof(Header), alignment);
+    ((Header *)p)[-1] = (Header){size_class, p - (char *)block, size};
+    return p;
+}
+
+void hook_free(void *p) {
+    if (!is_ours(p)) return free(p);
+    Header header = ((Header *)p)[-1];
+    char *block = (char *)p - header.offset, *end = (char *)p + header.size;
+    if (header.size >= RELEASED_FROM) {
+        char *first = (char *)ROUND_UP((size_t)block, PAGE), *last = end - (size_t)end % PAGE;
+        madvise(first, last - first, MADV_DONTNEED);
+        memset(last, 0, end - last);
+        end = first;
+    }
+    memset(block, 0, end - block);
+    while (atomic_flag_test_and_set(&lock)) {}
+    *(void **)block = heap->free[header.size_class];
+    heap->free[header.size_class] = block;
+    atomic_flag_clear(&lock);
+}
+
+void *hook_malloc(size_t size) { return hook_aligned_alloc(16, size); }
+
+void *hook_calloc(size_t count, size_t size) {
+    void *p = hook_malloc(count * size);
+    return p ? memset(p, 0, count * size) : p;
+}
+
+void *hook_realloc(void *p, size_t size) {
+    if (!p) return hook_malloc(size);
+    if (!is_ours(p)) return realloc(p, size);
+    Header *header = (Header *)p - 1;
+    if (header->offset + size <= bytes_of(header->size_class)) {
+        if (size > header->size) header->size = size;
+        return p;
+    }
+    void *larger = hook_malloc(size);
+    if (larger) memcpy(larger, p, header->size), hook_free(p);
+    return larger;
+}
+
+int hook_posix_memalign(void **p, size_t alignment, size_t size) {
+    return (*p = hook_aligned_alloc(alignment, size)) ? 0 : ENOMEM;
+}
+
+char *hook_strdup(const char *text) {
+    char *copy = hook_malloc(strlen(text) + 1);
+    return copy ? strcpy(copy, text) : copy;
+}
+
+int hook_nothing(void) { return 0; }
+
+// Threads. LAMMPS sets up for the `most` that it will ever have, and so has arrays for them all.
+// Its timesteps are computed by `now` of them. While it sets up, they take turns on the cores.
+
+static struct { int most, now, team; } threads;
+static sem_t turns;
+void (*real_parallel)(void (*)(void *), void *, unsigned, unsigned);
+void (*real_barrier)(void), (*real_loop_end)(void);
+void (*real_grow)(void *, int), (*real_minimise)(void *, int);
+int *(*real_extract_global)(void *, const char *);
+
+void set_threads(int most, int now) {
+    threads.most = threads.team = most, threads.now = now;
+    sem_init(&turns, 0, now);
+}
+
+// The library gives out the address of the field after it. instance.py checks that this is so.
+int *thread_count(void *lammps) { return real_extract_global(lammps, "procgrid") - 1; }
+
+static void set_team(int count) {
+    if (count != threads.team) *thread_count(heap->lammps) = threads.team = count;
+}
+
+static void on_present_threads(void (*compute)(void *, int), void *self, int timesteps) {
+    set_team(threads.now);
+    compute(self, timesteps);
+    set_team(threads.most);
+}
+
+// When there is room for more atoms, every style enlarges its arrays the next time it computes.
+void hook_grow(void *self, int atoms) { set_team(threads.most), real_grow(self, atoms); }
+void hook_minimise(void *self, int iterations) { on_present_threads(real_minimise, self, iterations); }
+int hook_max_threads(void) { return threads.team; }
+
+static void begin_turn(void) { while (threads.now < threads.team && sem_wait(&turns)) {} }
+static void end_turn(void) { if (threads.now < threads.team) sem_post(&turns); }
+
+typedef struct { void (*body)(void *), *data; } Region;
+
+static void in_turn(void *region) {
+    begin_turn();
+    ((Region *)region)->body(((Region *)region)->data);
+    end_turn();
+}
+
+void hook_parallel(void (*body)(void *), void *data, unsigned count, unsigned flags) {
+    real_parallel(in_turn, &(Region){body, data}, count ? count : (unsigned)threads.team, flags);
+}
+
+void hook_barrier(void) { end_turn(), real_barrier(), begin_turn(); }
+void hook_loop_end(void) { end_turn(), real_loop_end(), begin_turn(); }
+
+// A `run` in parts. Each part issues the same command from the run's first timestep, so that
+// LAMMPS sees one run. Only the first part sets up, and only the last one cleans up.
+
+struct {
+    int64_t *timestep;  // LAMMPS's counter. NULL outside a part, where nothing is changed.
+    int64_t begin, end;
+    int is_first, is_last, prints_thermo;
+    int was_entered;
+} part;
+
+void (*real_init)(void *), (*real_finish)(void *, int), (*real_construct_finish)(void *, void *);
+void (*real_thermo_header)(void *), (*real_thermo_compute)(void *, int);
+
+static int sets_up(void) { return !part.timestep || part.is_first; }
+static int cleans_up(void) { return !part.timestep || part.is_last; }
+
+// For a run that `fix halt` ends exactly where a part ends: LAMMPS ignores the next part.
+void clean_up(void) {
+    void *finish[128];  // It holds only references to LAMMPS's parts.
+    heap->clean_up(heap->integrator);
+    real_construct_finish(finish, heap->lammps);
+    real_finish(finish, 0);
+}
+
+static void run_part(void (*run)(void *, int), void (*clean)(void *), void *self, int timesteps) {
+    if (!part.timestep) return run(self, timesteps);
+    heap->integrator = self, heap->clean_up = clean;
+    part.was_entered = 1;
+    *part.timestep = part.begin;
+    on_present_threads(run, self, part.end - part.begin);
+    if (*part.timestep < part.end) part.is_last = 1;  // By `fix halt`.
+    if (part.prints_thermo) real_thermo_compute(heap->thermo, 1);
+}
+
+void hook_init(void *self) { if (sets_up()) real_init(heap->lammps = self); }
+void hook_finish(void *self, int flag) { if (cleans_up()) real_finish(self, flag); }
+void hook_thermo_header(void *self) { real_thermo_header(heap->thermo = self); }
+
+#define INTEGRATOR(name)                                                         \
+    void (*real_##name##_setup)(void *, int), (*real_##name##_run)(void *, int); \
+    void (*real_##name##_cleanup)(void *);                                       \
+    void hook_##name##_setup(void *self, int flag) {                             \
+        if (sets_up()) real_##name##_setup(self, flag);                          \
+    }                                                                            \
+    void hook_##name##_run(void *self, int timesteps) {                          \
+        run_part(real_##name##_run, real_##name##_cleanup, self, timesteps);     \
+    }                                                                            \
+    void hook_##name##_cleanup(void *self) {                                     \
+        if (cleans_up()) real_##name##_cleanup(self);                            \
+    }
+
+INTEGRATOR(verlet)
+INTEGRATOR(respa)

@@ -1,0 +1,51 @@
+"""Publishes what the script wrote, over several steps if one result cannot hold it."""
+
+import re
+from pathlib import PurePath
+from typing import Any
+
+import lockstep
+from lockstep.apps.lammps.image import Piece
+
+CONTINUED = "continued"
+
+
+def bytes_per_step(replicas: int) -> int:
+    """The other half of a result is for frames and for the analysis's own dump."""
+    return lockstep.RESULT_BYTES_MAX // 2 // replicas
+
+
+def take(backlog: list[Piece], size: int) -> tuple[dict[str, Any], list[Piece]]:
+    """The values that publish the first `size` bytes, and the pieces that must wait."""
+    queue: dict[str, Piece] = {}
+    for piece in backlog:
+        if piece.continues and (earlier := queue.get(piece.name)):
+            piece = Piece(piece.name, earlier.data + piece.data, earlier.continues)
+        queue[piece.name] = piece
+    names = published_names(sorted(queue))
+    values: dict[str, Any] = {CONTINUED: []}
+    waiting = []
+    for piece in sorted(queue.values(), key=lambda each: len(each.data)):
+        if size > 0:
+            name, suffix = names[piece.name]
+            values[name] = lockstep.File(piece.data[:size], suffix)
+            values[CONTINUED] += [name] * piece.continues
+        if len(piece.data) > size:
+            waiting.append(Piece(piece.name, piece.data[size:], piece.continues or size > 0))
+        size = max(0, size - len(piece.data))
+    values[CONTINUED].sort()
+    return dict(sorted(values.items())), waiting
+
+
+def published_names(paths: list[str]) -> dict[str, tuple[str, str]]:
+    names, taken = {}, set()
+    for path in paths:
+        suffix = PurePath(path).suffix
+        suffix = suffix if re.fullmatch(r"\.\w{1,16}", suffix) else ".txt"
+        name = re.sub(r"^\W|[^\w .-]", "_", path)[-80:]
+        name += "" if "." in name else suffix
+        while name in taken:  # They differed only in what was replaced or cut.
+            name = f"_{name}"
+        taken.add(name)
+        names[path] = (name, suffix)
+    return names

@@ -1,0 +1,46 @@
+"""Follows atoms through the commands that give them new ids, so that `msd` pairs the right ones."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+import lockstep
+from lockstep.apps.lammps import atoms
+
+COMMANDS = frozenset({"delete_atoms", "reset_atoms", "reset_atom_ids", "reset_ids", "clear"})
+_CELLS = 1 << 32
+
+Pairs = NDArray[np.int64]
+"""Two rows: an atom's earlier id, and its later one. An atom that is gone has no column."""
+
+
+def places_of(lammps: Any) -> tuple[NDArray[Any], NDArray[np.int64]]:
+    """Each atom's place in the periodic box, which these commands keep, and its id."""
+    if atoms.obstacle_to_analysis(lammps):
+        return np.empty(0, "V24"), np.empty(0, np.int64)
+    box = atoms.read_box(lammps)
+    cells = np.rint((atoms.read(lammps, "x") - box.origin) / box.lengths * _CELLS) % _CELLS
+    return cells.astype(np.int64).view("V24").ravel(), atoms.read(lammps, "id").astype(np.int64)
+
+
+def follow(
+    pairs: Pairs | None, before: tuple[NDArray[Any], ...], after: tuple[NDArray[Any], ...]
+) -> Pairs:
+    """Extends `pairs` over one more command, given `places_of` on each side of it."""
+    _, was, now = np.intersect1d(before[0], after[0], return_indices=True)
+    latest = np.stack([before[1][was], after[1][now]])
+    if pairs is None:
+        return latest
+    _, earlier, later = np.intersect1d(pairs[1], latest[0], return_indices=True)
+    return np.stack([pairs[0][earlier], latest[1][later]])
+
+
+@lockstep.task
+def renumber(records: NDArray[Any] | None, pairs: Pairs) -> NDArray[Any] | None:
+    if records is None:
+        return None
+    _, rows, columns = np.intersect1d(records["id"], pairs[0], return_indices=True)
+    kept = records[rows]
+    kept["id"] = pairs[1][columns]
+    return kept
