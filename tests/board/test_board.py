@@ -12,12 +12,12 @@ from hypothesis import strategies as st
 from lockstep.board import Board, Queue, Seat, bytes_of, pack
 from lockstep.node.boards import shared_board
 from lockstep.node.core.flow import Flow, Part
+from lockstep.node.core.table import Terms
 from lockstep.protocol.graph import Blob, Export, Graph, Imports, Loop, Side, Task, View
 from lockstep.protocol.work import Usage
 from tests.board.fatal import Fatal
 
 USAGE = Usage(0.001, 0.001, 0.001)
-NOBODY = (0, 0)
 
 
 def number(value, offset=0):
@@ -65,8 +65,10 @@ def ring_expected(partitions, rounds):
     return values
 
 
-def post(board, graphs, pieces=None, short=True, step=0, owner=lambda partition: "here"):
-    flow = Flow(board, Side.SIMULATION, step, "here", len(graphs), owner)
+def post(
+    board, graphs, pieces=None, short=True, step=0, owner=lambda _: "here", side=Side.SIMULATION
+):
+    flow = Flow(board, side, step, "here", len(graphs), owner)
     for partition, graph in enumerate(graphs):
         piece = {"x": pieces[partition] if pieces else number(partition)}
         part = Part(flow, partition, pack(graph), piece)
@@ -78,9 +80,8 @@ def post(board, graphs, pieces=None, short=True, step=0, owner=lambda partition:
 
 
 def open_queue(board, keep=99, linger_s=0.0):
-    queue = Queue(board, Side.SIMULATION)
-    queue.steer(keep, 0, 0, 0, NOBODY, linger_s)
-    return queue
+    board.steer([Terms(keep, linger_s=linger_s), Terms()], False, 0)
+    return Queue(board, Side.SIMULATION)
 
 
 def serve(address, allocates=False):
@@ -172,9 +173,10 @@ def test_a_loop_takes_no_more_memory_for_more_turns():
     assert sizes[0] == sizes[1]
 
 
-@given(st.lists(st.integers(-20, 300_000), max_size=200))
+@given(st.lists(st.integers(-20, 1_000_000), max_size=200))
 def test_extents_never_overlap_and_all_come_back(moves):
     board, blobs = shared_board(0), []
+    start = placed(board, Blob(b"", -1, 0, 1 << 30)).offset
     for move in moves:
         if move > 0:
             blobs.append(placed(board, Blob(b"", -1, 0, move)))
@@ -184,7 +186,7 @@ def test_extents_never_overlap_and_all_come_back(moves):
         assert all(one[1] <= later[0] for one, later in itertools.pairwise(spans))
     blobs.clear()
     assert board.used == 0
-    assert placed(board, Blob(b"", -1, 0, 1 << 30)).offset == 0
+    assert placed(board, Blob(b"", -1, 0, 1 << 30)).offset == start
 
 
 def test_an_output_keeps_only_the_bytes_that_it_fills():
@@ -231,14 +233,16 @@ def test_a_task_does_not_keep_a_block_that_it_only_waits_for():
     assert [job.name for job in board.collect()[0]] == ["last"]
 
 
-def test_blocks_for_and_from_another_node_pass_through_the_agent():
+def test_blocks_for_and_from_another_node_pass_through_its_link():
     board = Board(1)
     flow = post(board, [ring(0, 2, 1)], owner=lambda p: "there" if p else "here")
-    assert board.collect()[1] == [("there", (Side.SIMULATION, 0, 0, 0), number(0))]
+    assert board.collect()[1] == ["there"]
+    label = {"side": Side.SIMULATION, "step": 0, "address": 0, "turn": 0}
+    assert board.take("there") == [(label, number(0))]
     assert list(flow.waits()) == [
         "simulation step 0, partition 0: task mix waits for the halo from partition 1"
     ]
-    board.deliver([(Side.SIMULATION, 0, 1, 0)], [number(1)])
+    assert board.deliver([(label | {"address": 1}, number(1))])  # No worker is there to take it.
     assert serve(open_queue(board).seat(0)) == 1
     assert kept(board) == {0: ring_expected(2, 1)[0]}
 
@@ -246,10 +250,10 @@ def test_blocks_for_and_from_another_node_pass_through_the_agent():
 @pytest.mark.parametrize(
     ("terms", "tasks"),
     [
-        ((1, 0, 0, 0, NOBODY, 0.0), 12),
-        ((0, 0, 0, 0, NOBODY, 0.0), 1),  # The row is owed to another program.
-        ((1, 0, 0, 1, (-1, 0), 0.0), 1),  # The agent has a task of an older step.
-        ((1, 0, 0, 1, (1, 0), 0.0), 12),
+        (Terms(keep=1), 12),
+        (Terms(keep=0), 1),  # The row is owed to another program.
+        (Terms(keep=1, rivals=1, rival=(-1, 0)), 1),  # The agent has a task of an older step.
+        (Terms(keep=1, rivals=1, rival=(1, 0)), 12),
     ],
 )
 def test_a_worker_leaves_between_tasks_when_the_agent_says_so(terms, tasks):
@@ -257,9 +261,25 @@ def test_a_worker_leaves_between_tasks_when_the_agent_says_so(terms, tasks):
     post(board, [ring(p, 4, 3) for p in range(4)])
     queue = open_queue(board)
     seat = queue.seat(0)
-    queue.steer(*terms)
+    board.steer([terms, Terms()], False, 0)
     assert serve(seat) == tasks
     assert board.unseat(0) is None
+
+
+@pytest.mark.parametrize(
+    ("lending", "shares", "sides"),
+    [(False, (1, 0), "0000"), (True, (1, 0), "00001111"), (True, (0, 1), "01111000")],
+)
+def test_a_row_takes_the_other_programs_tasks_by_their_shares(lending, shares, sides):
+    board = Board(1)
+    for side in Side:
+        post(board, [ring(p, 2, 2) for p in range(2)], side=side)
+    seat, taken = Seat(Queue(board, Side.SIMULATION).seat(0)), ""
+    board.steer([Terms(keep=1, share=share) for share in shares], lending, 0)
+    while call := seat.next():
+        taken += str(seat.where()[0])
+        seat.finish(run(call), USAGE)
+    assert taken == sides
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])

@@ -7,11 +7,12 @@ from lockstep.node.core import effects
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.node import TICK_S, Node
 from lockstep.protocol import control
-from lockstep.protocol.peer import Parcel
+from lockstep.protocol.peer import HaloHello, Parcel
 from lockstep.protocol.record import Member
 from tests.promises.history import Granted
 from tests.simulation import controller
 from tests.simulation.clock import Shell
+from tests.simulation.halos import HaloLinks
 from tests.simulation.vault import Vault
 from tests.simulation.workers import Pool
 
@@ -33,6 +34,7 @@ class Agent(Shell):
         self._network = world.network
         self._controllers = {}
         self._peers = {}
+        self.halos = HaloLinks(self, world.network)
         self._network.listeners[host.machine, port] = self
         self.after(self.clock.random.uniform(0, TICK_S), self._tick)
         for name in world.controllers:
@@ -58,6 +60,8 @@ class Agent(Shell):
                     self.pools[effect.run].execute(effect)
                 case effects.ToPeer():
                     outbox.setdefault(effect.peer, []).append(effect.message)
+                case effects.CarryHalos():
+                    self.halos.connect(effect)
                 case effects.AskVault():
                     self.vault.after(0.0001, self.vault.ask, effect.request)
                 case effects.ToController():
@@ -75,6 +79,7 @@ class Agent(Shell):
                         pool.stop()
                 case _:
                     raise AssertionError(f"the simulated shell cannot perform {effect}")
+        self.halos.follow(self.node.boards())
         for peer, messages in outbox.items():
             link = self._peers.get(peer) or self._open(peer)
             link.send(Parcel(peer.incarnation, messages))
@@ -132,6 +137,9 @@ class Agent(Shell):
             self.wake()
 
     def _on_parcel(self, end, sender, parcel):
+        if isinstance(parcel, HaloHello):
+            self.halos.accept(end, parcel)
+            return
         if parcel.incarnation != self.node.me.incarnation:
             end.close()
             return

@@ -1,6 +1,7 @@
 """One run's simulated processes on a node. It mirrors `lockstep.node.pool` and the worker."""
 
 from lockstep.board import Seat, pack
+from lockstep.protocol.graph import Side
 from lockstep.protocol.work import Called, Raised, Serve, Served, Unfold, Unfolded, Usage
 from tests.simulation.program import code_of
 
@@ -26,7 +27,7 @@ class Pool:
         agent.after(self._agent.host.load_s * self._random.uniform(0.1, 1), self._on_loaded)
 
     def execute(self, effect):
-        worker = self.workers.setdefault((effect.side, effect.rows[0]), Worker())
+        worker = self.workers.setdefault(effect.rows[0], Worker())
         assert worker.effect is None
         worker.effect = effect
         worker.seat = Seat(effect.message.seat) if isinstance(effect.message, Serve) else None
@@ -83,12 +84,14 @@ class Pool:
             self._reply(worker, Raised("ValueError: the flaw"))
         else:
             outputs, receipt = self._program.call(message, self._random)
-            agent.host.worked(self._run, effect.side)
+            side = Side(worker.seat.where()[0]) if worker.seat else effect.side
+            agent.host.worked(self._run, side)
             if worker.seat is None:
                 self._reply(worker, Called(outputs, usage, receipt))
                 return
             if worker.seat.finish(outputs, usage):
                 agent.wake()
+            agent.halos.flush()
             agent.after(_LINGER_S * worker.seat.idle, self._go_on, worker, effect)
 
     def _go_on(self, worker, effect):

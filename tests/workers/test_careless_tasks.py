@@ -74,7 +74,7 @@ FATAL = {
     "line().sendall(frame(work.Served([])) * 3); time.sleep(9)": "its worker",
     f"line().sendall(frame(work.Called([], {USAGE}))); time.sleep(9)": "its worker",
     f"line().sendall(frame(work.Called([graph.Blob(b'', 1, 1 << 50, 8)], {USAGE})))": "its worker",
-    "line().sendall(frame(work.Marked(0.5, 1, (0, 999)))); 1 / 0": "ZeroDivisionError",
+    "line().sendall(frame(work.Marked(0.5, 1, (0, 0, 999)))); 1 / 0": "ZeroDivisionError",
     "os.kill(os.getppid(), 9); time.sleep(9)": "killed by signal 9",
 }
 

@@ -9,6 +9,7 @@ It is Cython. `native.pyi` says what each call does, and `native.pyx` joins thes
     In shared memory  layout, memory, arena, ready, cells, mail, replay
     For the agent     board, posting, queue
     For a worker      packing, seat
+    Between nodes     links
     For all           window
 """
 
@@ -16,10 +17,13 @@ from lockstep.board.native import (
     BOARD_BYTES_MAX,
     Attachment,
     Board,
+    Broken,
     Job,
     Posting,
     Queue,
+    Receiver,
     Seat,
+    Sender,
     Window,
     board_of,
     bytes_of,
@@ -30,10 +34,13 @@ __all__ = [
     "BOARD_BYTES_MAX",
     "Attachment",
     "Board",
+    "Broken",
     "Job",
     "Posting",
     "Queue",
+    "Receiver",
     "Seat",
+    "Sender",
     "Window",
     "board_of",
     "bytes_of",

@@ -2,6 +2,7 @@
 # the extent freed last, whose pages are mapped and likely still in a cache.
 
 cdef int64_t ALIGNMENT = PROTOCOL_ALIGNMENT
+cdef int64_t SMALL_BYTES = 256 << 10, SMALL_ZONE_BYTES = 64 << 20
 
 
 cdef inline int64_t aligned(int64_t nbytes) noexcept nogil:
@@ -13,28 +14,50 @@ cdef inline int bin_of(int64_t nbytes) noexcept nogil:
     return 4 * power + (nbytes >> (power - 2) & 3)
 
 
+cdef void lay_out_arena(Arena *arena, int64_t size) noexcept nogil:
+    arena.size = arena.limit = arena.large.end = size
+    arena.small.end = arena.large.start = aligned(min(SMALL_ZONE_BYTES, size // 16))
+
+
+cdef inline Zone *zone_of(State *state, Extent *extent) noexcept nogil:
+    return &state.arena.small if extent.start < state.arena.small.end else &state.arena.large
+
+
 cdef Extent *take_extent(State *state, int64_t nbytes) except? NULL nogil:
     """An extent with one user, or NULL if the file has no room. `nbytes` is above 0."""
-    cdef Arena *arena = &state.arena
-    if nbytes > arena.size:
-        return NULL
-    nbytes = aligned(nbytes)
-    cdef Extent *extent = fitting(arena, nbytes)
-    cdef Extent *highest = arena.highest
-    cdef int64_t top = highest.start + highest.nbytes if highest else 0
+    cdef Extent *extent = NULL
+    if nbytes <= SMALL_BYTES:
+        extent = take_from(state, &state.arena.small, aligned(nbytes))
+    if not extent and nbytes <= state.arena.size:
+        extent = take_from(state, &state.arena.large, aligned(nbytes))
+    return extent
+
+
+cdef Extent *take_from(State *state, Zone *zone, int64_t nbytes) except? NULL nogil:
+    cdef Extent *extent = fitting(zone, nbytes)
+    cdef Extent *highest = zone.highest
+    cdef int64_t top = highest.start + highest.nbytes if highest else zone.start
     if extent:
-        unbin(arena, extent)
-    elif highest and not highest.users and highest.start + nbytes <= arena.size:
+        unbin(zone, extent)
+    elif highest and not highest.users and highest.start + nbytes <= zone.end:
         extent = highest
-        unbin(arena, extent)
+        unbin(zone, extent)
         extent.nbytes = max(nbytes, extent.nbytes)
-    elif top + nbytes <= arena.size:
+    elif top + nbytes <= zone.end:
         extent = insert_above(state, highest, top, nbytes)
     else:
         return NULL
     extent.users, extent.filled = 1, 0
-    arena.used += extent.nbytes
+    state.arena.used += extent.nbytes
     shrink(state, extent, nbytes)
+    return extent
+
+
+cdef Extent *need_extent(State *state, int64_t nbytes) except NULL nogil:
+    """For blocks from a peer or the disk, which cannot be refused."""
+    cdef Extent *extent = take_extent(state, nbytes)
+    if not extent:
+        spoil(state, ARENA_FULL)
     return extent
 
 
@@ -52,47 +75,47 @@ cdef void drop_extent(State *state, Extent *extent) noexcept nogil:
     extent.users -= 1
     if extent.users:
         return
-    cdef Arena *arena = &state.arena
-    arena.used -= extent.nbytes
+    cdef Zone *zone = zone_of(state, extent)
+    state.arena.used -= extent.nbytes
     if extent.above and not extent.above.users:
-        unbin(arena, extent.above)
+        unbin(zone, extent.above)
         absorb(state, extent)
     if extent.below and not extent.below.users:
         extent = extent.below
-        unbin(arena, extent)
+        unbin(zone, extent)
         absorb(state, extent)
     cdef int index = bin_of(extent.nbytes)
-    extent.newer, extent.older = NULL, arena.bins[index]
+    extent.newer, extent.older = NULL, zone.bins[index]
     if extent.older:
         extent.older.newer = extent
-    arena.bins[index] = extent
-    arena.stocked[index // 64] |= <uint64_t>1 << index % 64
+    zone.bins[index] = extent
+    zone.stocked[index // 64] |= <uint64_t>1 << index % 64
 
 
-cdef Extent *fitting(Arena *arena, int64_t nbytes) noexcept nogil:
+cdef Extent *fitting(Zone *zone, int64_t nbytes) noexcept nogil:
     cdef int index = bin_of(nbytes)
     cdef uint64_t larger
-    if arena.bins[index] and arena.bins[index].nbytes >= nbytes:
-        return arena.bins[index]
+    if zone.bins[index] and zone.bins[index].nbytes >= nbytes:
+        return zone.bins[index]
     index += 1
     while index < BINS:
-        larger = arena.stocked[index // 64] >> index % 64
+        larger = zone.stocked[index // 64] >> index % 64
         if larger:
-            return arena.bins[index + trailing_zeros(larger)]
+            return zone.bins[index + trailing_zeros(larger)]
         index += 64 - index % 64
     return NULL
 
 
-cdef void unbin(Arena *arena, Extent *extent) noexcept nogil:
+cdef void unbin(Zone *zone, Extent *extent) noexcept nogil:
     cdef int index = bin_of(extent.nbytes)
     if extent.older:
         extent.older.newer = extent.newer
     if extent.newer:
         extent.newer.older = extent.older
     else:
-        arena.bins[index] = extent.older
+        zone.bins[index] = extent.older
         if not extent.older:
-            arena.stocked[index // 64] &= ~(<uint64_t>1 << index % 64)
+            zone.stocked[index // 64] &= ~(<uint64_t>1 << index % 64)
 
 
 cdef Extent *insert_above(
@@ -100,25 +123,25 @@ cdef Extent *insert_above(
 ) except NULL nogil:
     cdef Extent *extent = <Extent *>allocate(state, sizeof(Extent))
     extent.start, extent.nbytes = start, nbytes
-    join(&state.arena, extent, below.above if below else NULL)
+    join(zone_of(state, extent), extent, below.above if below else NULL)
     if below:
-        join(&state.arena, below, extent)
+        join(zone_of(state, below), below, extent)
     return extent
 
 
 cdef void absorb(State *state, Extent *extent) noexcept nogil:
     cdef Extent *above = extent.above
     extent.nbytes += above.nbytes
-    join(&state.arena, extent, above.above)
+    join(zone_of(state, extent), extent, above.above)
     free(state, above)
 
 
-cdef inline void join(Arena *arena, Extent *below, Extent *above) noexcept nogil:
+cdef inline void join(Zone *zone, Extent *below, Extent *above) noexcept nogil:
     below.above = above
     if above:
         above.below = below
     else:
-        arena.highest = below
+        zone.highest = below
 
 
 cdef Extent *returned(Place *place, int64_t offset, int64_t nbytes) noexcept nogil:

@@ -26,7 +26,7 @@ cdef class Board:
     cdef readonly object source
     cdef object __weakref__
 
-    def __init__(self, int rows=0, source=None, double outbox_wait_s=0):
+    def __init__(self, int rows=0, source=None):
         cdef State *state
         cdef int row
         if source is None:
@@ -37,11 +37,11 @@ cdef class Board:
             self.fd, self.arena_fd, self.pid = source.board_fd, source.arena_fd, getpid()
             self.window, self.size = Window(source.arena, True), size_of(self.fd)
             state = <State *>map_far(self.size, self.fd)
-            state.arena.size = state.arena.limit = size_of(self.arena_fd)
+            lay_out_arena(&state.arena, size_of(self.arena_fd))
         self.state, self.source, self.dropped = state, source, []
         self.postings, self.outboxes, self.nodes = {}, {}, {}
         lock_init(&state.lock)
-        state.rows, state.places, state.outbox_wait_s = rows, <Place *>(state + 1), outbox_wait_s
+        state.rows, state.places = rows, <Place *>(state + 1)
         state.top, state.end = <char *>(state.places + rows), <char *>state + self.size
         state.closed[0] = state.closed[1] = -INT64_MAX
         for row in range(rows):
@@ -84,40 +84,72 @@ cdef class Board:
 
     def collect(self):
         cdef State *state = self.state
-        cdef Outbox *outbox
-        cdef Link *link
         # A worker that adds news after this look nudges the agent, or leaves that to the next.
         cdef bint quiet = not (state.handed.first or state.outboxes.first or state.done.first)
         if (quiet and not state.nudged and not self.dropped) or not self.lock():
             return None
-        ready, sent, done = [], [], []
+        ready, peers, done = [], [], []
         try:
             while state.handed.first:
                 ready.append(self.job(<Task *>shift(&state.handed)))
             while state.outboxes.first:
-                outbox = <Outbox *>shift(&state.outboxes)
-                outbox.announced, node = False, self.nodes[<size_t>outbox]
-                while outbox.links.first:
-                    link = <Link *>shift(&outbox.links)
-                    label = (link.label.side, link.label.step, link.label.address, link.label.turn)
-                    sent.append((node, label, self.blob(link.block)))
-                    drop_block(state, link.block)
-                    free(state, link)
+                peers.append(self.nodes[<size_t>shift(&state.outboxes)])
             while state.done.first:
                 done.append((<Posting>self.postings[<size_t>shift(&state.done)]).owner)
-            state.nudged, state.outbox_age_s = False, 0.0
+            state.nudged = False
         finally:
             unlock(state)
-        return ready, sent, done
+        return ready, peers, done
 
-    def deliver(self, list labels, list blobs):
+    def steer(self, list terms, bint lending, double brief_s):
+        cdef State *state = self.state
+        cdef Ready *ready
+        cdef int side, row
         if not self.lock():
             return
         try:
-            for (side, step, address, turn), blob in zip(labels, blobs, strict=True):
-                deliver(self.state, Label(side, step, address, turn), self.block(blob))
-        except Broken:
-            pass
+            state.lending, state.brief_s = lending, brief_s
+            for side in range(SIDES):
+                ready = &state.ready[side]
+                ready.keep, ready.want, ready.share, ready.low = terms[side][:4]
+                ready.rivals, rival, ready.rival.predicted_s, ready.linger_s = terms[side][4:]
+                ready.rival.step, ready.rival.order = rival
+                ready.rival.serial = 0
+            for row in range(state.rows):
+                if state.places[row].idle:
+                    rouse(&state.places[row])
+        finally:
+            unlock(state)
+
+    def unlink(self, node, bint whole):
+        cdef Outbox *outbox = <Outbox *><size_t>self.outboxes[node]
+        if self.lock():
+            outbox.announced = outbox.sleeping = False
+            if not whole:
+                drop_links(self.state, &outbox.links)
+            if outbox.links.first:
+                announce(self.state, outbox)
+            unlock(self.state)
+
+    def take(self, node):
+        cdef Outbox *outbox = <Outbox *><size_t>self.outboxes[node]
+        cdef Link *link = <Link *>outbox.links.first
+        blocks = []
+        if link and self.lock():
+            while link:
+                blocks.append((<object>link.label, self.blob(link.block)))
+                link = <Link *>link.node.next
+            drop_links(self.state, &outbox.links)
+            unlock(self.state)
+        return blocks
+
+    def deliver(self, list blocks):
+        if not self.lock():
+            return False
+        try:
+            for label, blob in blocks:
+                deliver(self.state, label, self.block(blob))
+            return nudges(self.state, NULL)
         finally:
             unlock(self.state)
 
@@ -158,9 +190,7 @@ cdef class Board:
             for blob in blobs:
                 blob.offset, blob.hold = 0, None
                 if blob.nbytes:
-                    extent = take_extent(self.state, blob.nbytes)
-                    if not extent:
-                        spoil(self.state, ARENA_FULL)
+                    extent = need_extent(self.state, blob.nbytes)
                     blob.offset, blob.hold = extent.start, self.hold(extent)
                     extent.users -= 1
         except Broken:
@@ -179,6 +209,9 @@ cdef class Board:
 
     def seat(self, int row):
         return <size_t>self.place(row)
+
+    def idle_s(self, rows):
+        return sum([self.place(row).idle_s for row in rows])
 
     def running(self, int row):
         cdef Place *place = self.place(row)
@@ -227,8 +260,8 @@ cdef class Board:
         if not self.lock():
             return
         # They are in use meanwhile, so that nobody waits for the lock that long.
-        while (extent := fitting(arena, WINDOW_BYTES_MIN >> 6)) != NULL:
-            unbin(arena, extent)
+        while (extent := fitting(&arena.large, 1 << 20)) != NULL:
+            unbin(&arena.large, extent)
             arena.used += extent.nbytes
             taken.append((extent.start, extent.nbytes, self.hold(extent)))
         unlock(self.state)

@@ -18,6 +18,12 @@ cdef struct List:  # First in, first out. All zeros is empty.
     Node *last
 
 
+cdef struct Bell:  # A futex.
+    Node node
+    uint32_t rung
+    bint due
+
+
 cdef struct Extent:  # A run of the arena's bytes. Without users it is free.
     Node node
     Extent *below  # Its neighbours in the arena.
@@ -28,11 +34,16 @@ cdef struct Extent:  # A run of the arena's bytes. Without users it is free.
     int64_t filled  # How much of it a task has returned.
 
 
-cdef struct Arena:
-    int64_t used, limit, size  # Bytes in use, the most that tasks may take, and the file's.
+cdef struct Zone:
+    int64_t start, end
     Extent *highest
     Extent *bins[BINS]
     uint64_t stocked[3]  # A bit for each bin.
+
+
+cdef struct Arena:
+    int64_t used, limit, size  # Bytes in use, the most that tasks may take, and the file's.
+    Zone small, large  # A small block in the gap of a large one would keep that from being reused.
 
 
 cdef struct Block:  # A `Blob`. The bytes of its form and of its digest follow it.
@@ -70,7 +81,9 @@ cdef struct Link:  # A cell's block goes on to another cell, or else to another 
 cdef struct Outbox:  # The blocks for one other node.
     Node node
     List links
-    bint announced  # The agent has been told of it.
+    Bell bell
+    bint announced  # The agent has been told of it, and has a link opened.
+    bint sleeping
 
 
 cdef struct Box:  # One address in one turn of a loop.
@@ -165,7 +178,7 @@ cdef struct Ready:  # One program's short ready tasks, and the terms on which wo
     int64_t count, room, serial, shippable
     double ready_s
     int seated, idle
-    int keep, want, low, rivals
+    int keep, want, low, rivals, share
     Entry rival
     double linger_s
 
@@ -176,8 +189,10 @@ cdef struct Place:  # A row of the core table.
     Task *task
     int64_t serial  # Changes with its task.
     List extents  # What its task may write to.
-    uint32_t bell
-    bint idle, to_ring
+    Ready *known  # Where the agent thinks it is.
+    Bell bell
+    bint idle
+    double idle_s
 
 
 cdef struct State:  # Its places follow it.
@@ -185,8 +200,9 @@ cdef struct State:  # Its places follow it.
     bint broken
     Fault fault
     bint nudged  # The agent has been told to collect.
-    bint to_ring
-    double outbox_age_s, outbox_wait_s
+    bint lending  # A row goes to the run's other program without the agent.
+    double brief_s
+    List bells
     List handed, outboxes, done  # For the agent: tasks, outboxes and parts.
     Ready ready[SIDES]
     Mail *mail

@@ -126,10 +126,25 @@ cdef int enqueue(State *state, Link *link) except -1 nogil:
     if mail:
         mail.in_flight += 1
     append(&outbox.links, link)
+    announce(state, outbox)
+    if outbox.sleeping:
+        outbox.sleeping = False
+        ring(state, &outbox.bell)
+    return 0
+
+
+cdef inline void announce(State *state, Outbox *outbox) noexcept nogil:
     if not outbox.announced:
         outbox.announced = True
         append(&state.outboxes, outbox)
-    return 0
+
+
+cdef void drop_links(State *state, List *links) noexcept nogil:
+    cdef Link *link
+    while links.first:
+        link = <Link *>shift(links)
+        drop_block(state, link.block)
+        free(state, link)
 
 
 cdef int deliver(State *state, Label label, Block *block) except -1 nogil:

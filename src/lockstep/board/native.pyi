@@ -5,8 +5,8 @@ from lockstep.protocol.arena import Source
 from lockstep.protocol.graph import Blob, Graph, Packed, Side
 from lockstep.protocol.work import Call, Usage
 
-_Label = tuple[int, int, int, int]
-"""Names a block between partitions: by program, step, address and turn."""
+_Block = tuple[dict[str, int], Blob]
+"""After its label: its program, step, address and turn."""
 
 BOARD_BYTES_MAX: int
 
@@ -15,6 +15,9 @@ def board_of(blob: Blob) -> Board | None:
     """In the agent: whose arena has the blob's bytes."""
 
 def bytes_of(blob: Blob) -> memoryview: ...
+
+class Broken(Exception):
+    """The board is broken. Only calls that cannot just do nothing raise it."""
 
 class Board:
     source: Source
@@ -26,21 +29,29 @@ class Board:
     nbytes: int
     used: int
     """Bytes of the arena."""
-    def __init__(
-        self, rows: int = 0, source: Source | None = None, outbox_wait_s: float = 0
-    ) -> None:
-        """It takes over both files. Without them it has no arena, and serves one process.
-
-        Blocks for other nodes gather for `outbox_wait_s` before a busy worker says so."""
+    def __init__(self, rows: int = 0, source: Source | None = None) -> None:
+        """It takes over both files. Without them it has no arena, and serves one process."""
 
     def limit(self, nbytes: int) -> None:
         """A task that would take the arena's use above this gets a `MemoryError`."""
 
-    def collect(self) -> tuple[list[Job], list[tuple[str, _Label, Blob]], list[Any]] | None:
-        """Ready tasks that are not short; each block that leaves, after its node and label;
-        and the owners of the postings that have ended."""
+    def collect(self) -> tuple[list[Job], list[str], list[Any]] | None:
+        """Ready tasks that are not short, nodes to which a link must be opened, and the owners of
+        the postings that have ended."""
 
-    def deliver(self, labels: list[_Label], blobs: list[Blob]) -> None: ...
+    def steer(self, terms: list[Any], lending: bool, brief_s: float) -> None:
+        """Sets each program's `table.Terms`. With `lending`, a row takes the tasks of both: first
+        one below `brief_s`, and else one of the program that is furthest below its share."""
+
+    def unlink(self, node: str, whole: bool) -> None:
+        """The link to a node has ended. Unless it was `whole`, what waits for it is dropped."""
+
+    def take(self, node: str) -> list[_Block]:
+        """What a `Sender` would send. This and `deliver` are for boards without an arena."""
+
+    def deliver(self, blocks: list[_Block]) -> bool:
+        """Returns whether to nudge the agent."""
+
     def seal(self, side: Side, step: int) -> None:
         """No more graphs will come, so a block of this step now goes with its last reader."""
 
@@ -58,6 +69,9 @@ class Board:
 
     def seat(self, row: int) -> int:
         """The address of a row's `Seat`."""
+
+    def idle_s(self, rows: Iterable[int]) -> float:
+        """For how long workers have held these rows without a task."""
 
     def running(self, row: int) -> tuple[int, int, int, int, str] | None:
         """Of the short task on a row: its program, step and partition, a number that changes
@@ -128,6 +142,8 @@ class Queue:
 
     count: int
     shippable: int
+    idle: int
+    """Rows whose worker waits here for a task."""
     ready_s: float
     priority: tuple[int, int]
     """Of the first task: its step and order."""
@@ -138,13 +154,8 @@ class Queue:
     def seat(self, row: int) -> int:
         """Puts the first task on a row, and gives the address of that row's `Seat`."""
 
-    def steer(
-        self, keep: int, want: int, low: int, rivals: int, rival: tuple[int, int], linger_s: float
-    ) -> None:
-        """Between tasks, workers leave until `keep` are left. Below `want`, they tell the agent
-        of spare tasks, and they tell it when fewer than `low` tasks are left. Up to `rivals` leave
-        when the agent's own first task, with the priority `rival`, goes before theirs. One that
-        finds no task waits `linger_s` for one."""
+    def arrivals(self) -> list[int]:
+        """Rows that have come over from the other program since the last call."""
 
 class Attachment:
     """Keeps a board mapped in a worker."""
@@ -166,11 +177,22 @@ class Seat:
     def waits(self) -> int:
         """How often `allocate` has slept since the last call."""
 
-    def where(self) -> tuple[int, int, str]:
-        """The running task's step, partition and name."""
+    def where(self) -> tuple[int, int, int, str]:
+        """The running task's program, step, partition and name."""
 
     def finish(self, outputs: list[Blob], usage: Usage) -> bool:
         """Returns whether to nudge the agent."""
+
+class Sender:
+    def __init__(self, stream: Any, board: Board) -> None: ...
+    def send(self, node: str, idle_s: float, bytes_max: int) -> int:
+        """Writes the blocks for a node as they come, until none has come for `idle_s` or it has
+        written `bytes_max`. Returns how many bytes it wrote."""
+
+class Receiver:
+    def __init__(self, stream: Any, board: Board) -> None: ...
+    def receive(self, agent_fd: int) -> None:
+        """Puts blocks on the board until that or the link breaks. A byte nudges the agent."""
 
 class Window:
     """A process's view of an arena. A write to one that is not writable stays in that process."""

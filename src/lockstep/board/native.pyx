@@ -2,9 +2,11 @@
 """The compiled part of `lockstep.board`."""
 
 cimport cython
-from cpython.buffer cimport PyBuffer_FillInfo
+from cpython.buffer cimport PyBUF_WRITE, PyBuffer_FillInfo
 from cpython.exc cimport PyErr_SetFromErrno
-from libc.limits cimport INT_MAX
+from cpython.memoryview cimport PyMemoryView_FromMemory
+from libc.errno cimport EINTR, errno
+from libc.limits cimport INT_MAX, INT_MIN
 from libc.stdint cimport INT64_MAX, int64_t, uint32_t, uint64_t
 from libc.stdio cimport snprintf
 from libc.string cimport memcpy, memset
@@ -25,7 +27,7 @@ from posix.mman cimport (
     munmap,
 )
 from posix.stat cimport fstat, struct_stat
-from posix.unistd cimport _SC_PAGESIZE, close, getpid, sysconf
+from posix.unistd cimport _SC_PAGESIZE, close, getpid, sysconf, write
 
 from array import array
 
@@ -43,8 +45,11 @@ cdef extern from "sync.h" nogil:
     void lock_init(pthread_mutex_t *)
     bint lock_take(pthread_mutex_t *, int tenths_max)
     int pthread_mutex_unlock(pthread_mutex_t *)
-    void bell_wait(uint32_t *, uint32_t seen, double seconds)
+    bint bell_wait(uint32_t *, uint32_t seen, double seconds)
+    void bell_count(uint32_t *)
     void bell_ring(uint32_t *)
+    double seconds_now()
+    void set_errno(int)
 
 
 cdef extern from "pages.h" nogil:
@@ -78,3 +83,4 @@ include "board.pxi"
 include "posting.pxi"
 include "queue.pxi"
 include "seat.pxi"
+include "links.pxi"

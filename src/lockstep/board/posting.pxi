@@ -146,6 +146,7 @@ cdef class Posting:
             part.routes[index] = Route(here, len(nodes), outbox)
             for node in nodes:
                 outbox[0] = self.board.outbox(node)
+                announce(state, outbox[0])  # Its link opens while the first tasks run.
                 outbox += 1
         part.words = <int64_t *>memcpy(outbox, <char *>words, len(words))
         part.text = <char *>memcpy(<char *>outbox + len(words), <char *>text, len(text))

@@ -3,6 +3,7 @@
 cdef enum:
     AGENT_WAIT_TENTHS = 10  # A stopped worker must not stop the heartbeat.
     WORKER_WAIT_TENTHS = 1 << 30
+    BELLS_MAX = 64
 
 
 cdef bint lock(State *state, int tenths_max) noexcept nogil:
@@ -15,43 +16,73 @@ cdef bint lock(State *state, int tenths_max) noexcept nogil:
     return False
 
 
+cdef int insist(State *state) except -1 nogil:
+    """Takes the lock for a worker or a link, which can wait as long as it takes."""
+    if not lock(state, WORKER_WAIT_TENTHS):
+        with gil:
+            raise Broken
+    return 0
+
+
 cdef void unlock(State *state) noexcept nogil:
     """First gives ready tasks to the workers that wait for one."""
+    cdef uint32_t *bells[BELLS_MAX]
     cdef Place *place
-    cdef int row
+    cdef int row, count = 0
     for row in range(state.rows):
-        if not (has_match(&state.ready[0]) or has_match(&state.ready[1])):
+        if not has_match(state):
             break
         place = &state.places[row]
-        if place.idle and place.ready.count:
+        if place.idle and (state.lending or place.ready.count):
             rouse(place)
-            go_on(place)
-    cdef bint to_ring = state.to_ring
-    state.to_ring = False
+    while state.bells.first:
+        if count == BELLS_MAX:
+            count -= 1
+            bell_ring(bells[count])
+        bells[count] = take_bell(state)
+        count += 1
     pthread_mutex_unlock(&state.lock)
-    if to_ring:  # A system call takes too long to make under the lock.
-        for row in range(state.rows):
-            place = &state.places[row]
-            if place.to_ring:
-                place.to_ring = False
-                bell_ring(&place.bell)
+    for row in range(count):  # A system call takes too long to make under the lock.
+        bell_ring(bells[row])
 
 
-cdef inline bint has_match(Ready *ready) noexcept nogil:
-    return ready.idle and ready.count
+cdef inline void ring(State *state, Bell *bell) noexcept nogil:
+    """Its sleeper wakes when the lock is released."""
+    if not bell.due:
+        bell.due = True
+        append(&state.bells, bell)
+
+
+cdef inline uint32_t *take_bell(State *state) noexcept nogil:
+    cdef Bell *bell = <Bell *>shift(&state.bells)
+    bell.due = False
+    bell_count(&bell.rung)
+    return &bell.rung
+
+
+cdef inline bint has_match(State *state) noexcept nogil:
+    cdef Ready *one = &state.ready[0]
+    cdef Ready *other = &state.ready[1]
+    if state.lending:
+        return (one.idle or other.idle) and (one.count or other.count)
+    return (one.idle and one.count) or (other.idle and other.count)
 
 
 cdef void rouse(Place *place) noexcept nogil:
     place.idle = False
     place.ready.idle -= 1
-    place.bell += 1
-    place.to_ring = place.state.to_ring = True
+    go_on(place)
+    if not place.idle:
+        ring(place.state, &place.bell)
 
 
 cdef void go_on(Place *place) noexcept nogil:
     """A worker without a task takes one, waits for one, or gives its row back."""
+    cdef State *state = place.state
+    if state.lending:
+        cross(place, wanted_most(place))
     cdef Ready *ready = place.ready
-    if ready.seated > ready.keep:
+    if seated_with(state, ready) > ready.keep:
         leave(place)
     elif ready.rivals and (not ready.count or before(&ready.rival, &ready.heap[0])):
         ready.rivals -= 1
@@ -65,11 +96,55 @@ cdef void go_on(Place *place) noexcept nogil:
         leave(place)
 
 
+cdef inline int seated_with(State *state, Ready *ready) noexcept nogil:
+    """How many rows could take a task from this queue."""
+    return state.ready[0].seated + state.ready[1].seated if state.lending else ready.seated
+
+
+cdef Ready *wanted_most(Place *place) noexcept nogil:
+    """Of the programs that have a task: one with a brief one, or the furthest below its share."""
+    cdef Ready *best = place.ready
+    cdef Ready *ready
+    cdef int side, claim, best_claim = INT_MIN
+    for side in range(SIDES):
+        ready = &place.state.ready[side]
+        claim = ready.share - ready.seated + ready.idle + (ready == place.ready)
+        if ready.count and ready.heap[0].predicted_s < place.state.brief_s:
+            claim = INT_MAX
+        if ready.rivals and ready.rival.predicted_s < place.state.brief_s:
+            claim = INT_MAX
+        if (ready.count or ready.rivals) and claim > best_claim:
+            best, best_claim = ready, claim
+    return best
+
+
+cdef inline void cross(Place *place, Ready *ready) noexcept nogil:
+    place.ready.seated -= 1
+    place.ready = ready
+    ready.seated += 1
+
+
 cdef void leave(Place *place) noexcept nogil:
     if place.ready:
         place.ready.seated -= 1
         place.ready.idle -= place.idle
         place.ready, place.idle = NULL, False
+
+
+cdef bint nudges(State *state, Ready *own) noexcept nogil:
+    """Whether a worker at this queue, or else a link, must now wake the agent."""
+    cdef bint news = state.handed.first != NULL or state.done.first != NULL
+    cdef Ready *ready
+    cdef int side
+    if state.nudged:
+        return False
+    for side in range(SIDES):
+        ready = &state.ready[side]
+        if own == NULL or ready == own:
+            # `unlock` gives each idle row a task, and for the rest the agent may have rows.
+            news |= ready.count > ready.idle and seated_with(state, ready) < max(ready.want, 1)
+    state.nudged = news or state.outboxes.first != NULL or (own != NULL and own.count < own.low)
+    return state.nudged
 
 
 cdef int make_ready(State *state, Task *task) except -1 nogil:

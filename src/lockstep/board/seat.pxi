@@ -41,12 +41,17 @@ cdef class Seat:
 
     def next(self, bint wait=True):
         cdef Place *place = self.place
-        if self.linger_s:
-            if wait:
-                with nogil:
-                    bell_wait(&place.bell, self.bell, self.linger_s)
+        cdef double began, linger_s = self.linger_s
+        cdef bint rung
+        if linger_s:
+            with nogil:
+                began = seconds_now()
+                rung = bell_wait(&place.bell.rung, self.bell, linger_s * wait)
+                place.idle_s += (seconds_now() - began) * wait
             self.linger_s = 0
-            if lock(place.state, WORKER_WAIT_TENTHS):
+            if rung:
+                self.task = place.task
+            elif lock(place.state, WORKER_WAIT_TENTHS):
                 self.task = place.task
                 if not self.task:
                     leave(place)
@@ -64,8 +69,7 @@ cdef class Seat:
         cdef Extent *extent
         offsets = []
         cdef int64_t sleeps = lock_sleeps
-        if not lock(state, WORKER_WAIT_TENTHS):
-            raise Broken
+        insist(state)
         self.slept += lock_sleeps - sleeps
         try:
             for nbytes in sizes:
@@ -87,7 +91,7 @@ cdef class Seat:
 
     def where(self):
         cdef Task *task = self.running()
-        return task.part.step, task.part.partition, name_of(task)
+        return task.part.side, task.part.step, task.part.partition, name_of(task)
 
     def finish(self, list outputs, usage):
         cdef Place *place = self.place
@@ -102,8 +106,8 @@ cdef class Seat:
         cdef Block *block
         cdef int index
         try:
-            if state.outboxes.first:
-                state.outbox_age_s += wall_s / place.ready.seated
+            if place.task != task:  # The agent has taken the row back.
+                return False
             kind.count, kind.output_bytes = kind.count + 1, 0
             kind.wall_s += wall_s
             kind.cost_s += cost_s
@@ -116,12 +120,9 @@ cdef class Seat:
             retire(state, task)
             place.task, place.serial = NULL, place.serial + 1
             go_on(place)
-            self.task, self.bell = place.task, place.bell
+            self.task, self.bell = place.task, place.bell.rung
             self.linger_s = place.ready.linger_s if place.idle else 0.0
-            if not place.ready or state.nudged or not needs_agent(state, place.ready, place.task):
-                return False
-            state.nudged = True
-            return True
+            return place.ready != NULL and nudges(state, place.ready)
         except BaseException:
             state.broken = True
             raise
@@ -132,17 +133,6 @@ cdef class Seat:
         if not self.task:
             raise ValueError("no task is running on this seat")
         return self.task
-
-
-cdef bint needs_agent(State *state, Ready *ready, Task *next) noexcept:
-    if state.handed.first or state.done.first or ready.count < ready.low:
-        return True
-    if ready.count > ready.idle and ready.seated < ready.want:
-        return True
-    # Blocks for other nodes wait a little, to share one parcel, unless this core has time anyway.
-    return state.outboxes.first != NULL and (
-        not next or state.outbox_age_s + next.kind.predicted_s / ready.seated >= state.outbox_wait_s
-    )
 
 
 cdef str refusal(Arena *arena, nbytes):

@@ -42,10 +42,26 @@ static int lock_take(pthread_mutex_t *lock, int tenths_max) {
     return outcome == 0;
 }
 
-/* Returns at once if the bell has changed since it was `seen`. `seconds` is below 1. */
-static void bell_wait(uint32_t *bell, uint32_t seen, double seconds) {
+/* Whether the bell has rung since it was `seen`, after waiting for that. `seconds` is below 1. */
+static int bell_wait(uint32_t *bell, uint32_t seen, double seconds) {
     struct timespec timeout = {0, (long)(seconds * SECOND_NS)};
-    syscall(SYS_futex, bell, FUTEX_WAIT, seen, &timeout, NULL, 0);
+    if (seconds && __atomic_load_n(bell, __ATOMIC_ACQUIRE) == seen)
+        syscall(SYS_futex, bell, FUTEX_WAIT, seen, &timeout, NULL, 0);
+    return __atomic_load_n(bell, __ATOMIC_ACQUIRE) != seen;
+}
+
+static void bell_count(uint32_t *bell) {
+    __atomic_add_fetch(bell, 1, __ATOMIC_RELEASE);
+}
+
+static double seconds_now(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec + now.tv_nsec * 1e-9;
+}
+
+static void set_errno(int number) {
+    errno = number;
 }
 
 static void bell_ring(uint32_t *bell) {

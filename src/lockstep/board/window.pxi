@@ -106,11 +106,10 @@ cdef class Window:
         return bool(self.outgrown) or (self.mapping is not None and self.mapping.is_lent())
 
     cpdef Span span(self, size_t offset, size_t nbytes):
-        if self.mapping is None or offset + nbytes > self.mapping.guard.nbytes:
-            self.grow(offset + nbytes)
-        cdef Loan *head = &self.mapping.loans
+        cdef Mapping mapping = self.reach(offset + nbytes)
+        cdef Loan *head = &mapping.loans
         cdef Span span = Span.__new__(Span)
-        span.mapping, span.loan = self.mapping, Loan(head.older, head, offset, nbytes)
+        span.mapping, span.loan = mapping, Loan(head.older, head, offset, nbytes)
         head.older.newer = &span.loan
         head.older = &span.loan
         return span
@@ -136,6 +135,11 @@ cdef class Window:
         cdef Mapping mapping
         for mapping in filter(None, [self.mapping, *self.outgrown]):
             mprotect(mapping.guard.start, mapping.guard.nbytes, PROT_READ)
+
+    cdef inline Mapping reach(self, size_t end):
+        if self.mapping is None or end > self.mapping.guard.nbytes:
+            self.grow(end)
+        return self.mapping
 
     cdef int grow(self, size_t end) except -1:
         cdef Mapping each

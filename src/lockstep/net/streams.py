@@ -44,6 +44,12 @@ class Stream(Protocol):
 
     def close(self) -> None: ...
 
+    def native(self) -> tuple[int, ...] | None:
+        """For compiled code: the addresses of its BIO, `BIO_read`, `BIO_write` and `BIO_ctrl`."""
+
+    def count_written(self, nbytes: int) -> None:
+        """Renews the key when that is due. `write` calls it."""
+
 
 def opener(credential: Credential, server: bool) -> Callable[[socket.socket], Stream]:
     context = credential.server_context() if server else credential.client_context()
@@ -80,11 +86,18 @@ class NativeStream:
         self.flush()
         return libssl.identity_of(self._session)
 
-    def write(self, data: Chunk) -> None:
-        self._until_rekey -= len(data)
+    def native(self) -> tuple[int, ...] | None:
+        functions = (self._chain or 0, lib.BIO_read, lib.BIO_write, lib.BIO_ctrl)
+        return tuple(ctypes.cast(each, ctypes.c_void_p).value or 0 for each in functions)
+
+    def count_written(self, nbytes: int) -> None:
+        self._until_rekey -= nbytes
         if self._until_rekey < 0 and self._chain:
             self._until_rekey = _REKEY_BYTES
             lib.SSL_key_update(self._session, 0)
+
+    def write(self, data: Chunk) -> None:
+        self.count_written(len(data))
         self._transfer(lib.BIO_write, data)
 
     def flush(self) -> None:
@@ -139,6 +152,12 @@ class PortableStream:
 
     def flush(self) -> None:
         pass
+
+    def native(self) -> tuple[int, ...] | None:
+        return None
+
+    def count_written(self, nbytes: int) -> None:
+        pass  # Python's `ssl` cannot renew a key.
 
     def fill(self, buffer: memoryview) -> None:
         while buffer:

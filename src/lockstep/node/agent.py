@@ -24,6 +24,7 @@ from lockstep.node.config import NodeConfig
 from lockstep.node.core import effects
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.node import TICK_S, Node
+from lockstep.node.halo_links import HaloLinks
 from lockstep.node.peers import Peers
 from lockstep.node.pool import Host, Pool
 from lockstep.node.vault_link import VaultLink
@@ -60,7 +61,7 @@ def serve(config: NodeConfig) -> None:
 
 class Agent:
     def __init__(self, config: NodeConfig, rows: tuple[int, ...], core_locks: list[int]) -> None:
-        if config.virtual and os.nice(0) > 0:  # One of hundreds on this machine.
+        if crowded := config.virtual and os.nice(0) > 0:  # One of hundreds on this machine.
             linux.wait_in_turn()
         self._config = config
         self._rows = rows
@@ -72,6 +73,7 @@ class Agent:
         self._tasks = asyncio.TaskGroup()
         self._vault = VaultLink(config, self._board_for, self._wake)
         self._peers = Peers(self._credential, self._board_for, self._tasks, self._wake)
+        self._halos = HaloLinks(self._credential, self._wake, urgent=not crowded)
         self._controllers: dict[str, Link[control.ToNode]] = {}
         self._pools: dict[str, Pool] = {}
 
@@ -79,10 +81,9 @@ class Agent:
         config = self._config
         async with self._tasks as tasks:
             tasks.create_task(self._vault.watch())
-            server = await self._peers.listen(config.bind, config.port)
-            port = server.sockets[0].getsockname()[1]
+            port = self._peers.listen((config.bind, config.port), self._halos.accept)
             self._node = await self._vault.open(functools.partial(self._make_node, port))
-            self._peers.node = self._node
+            self._peers.node = self._halos.node = self._node
             log.info("%s is up with %d cores", config.name, len(self._rows))
             gc.freeze()
             gc.set_threshold(100_000)  # The task path makes no cycles, and many short-lived lists.
@@ -91,7 +92,7 @@ class Agent:
             tasks.create_task(self._keep_house())
             while True:
                 await asyncio.sleep(TICK_S)
-                self._node.memory_bytes = self._boards.share_out(self._node.boards())
+                self._node.memory_bytes = self._boards.share_out(self._node.boards().values())
                 self._node.on_tick(time.monotonic())
                 self._wake()
 
@@ -106,11 +107,13 @@ class Agent:
 
     def _board_for(self, run: str) -> Board:
         """Where a run's blocks arrive. An attempt that begins later copies them from there."""
-        attempt = self._node.runs[run].attempt if run in self._node.runs else None
-        return attempt.board if attempt and not attempt.board.broken else self._boards.make(0)
+        board = self._node.runs[run].board if run in self._node.runs else None
+        return board if board and not board.broken else self._boards.make(0)
 
     def _settle(self) -> None:
-        for effect in self._node.settle(time.monotonic()):
+        to_do = self._node.settle(time.monotonic())
+        self._halos.follow(self._node.boards())
+        for effect in to_do:
             self._perform(effect)
         for pool in self._pools.values():
             pool.flush()
@@ -122,6 +125,8 @@ class Agent:
                 self._pools[effect.run].execute(effect)
             case effects.ToPeer():
                 self._peers.send(effect.peer, effect.message)
+            case effects.CarryHalos():
+                self._halos.connect(effect)
             case effects.AskVault():
                 self._vault.ask(effect.request)
             case effects.ToController():

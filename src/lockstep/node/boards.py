@@ -17,9 +17,6 @@ _ARENA_BYTES_MAX = 1 << 41  # A page costs memory only once it is written.
 # Under `ulimit -v`. A worker maps an arena twice, and an agent maps the boards of all its runs.
 _ARENA_SHARE, _BOARD_SHARE = 4, 128
 
-_PARCEL_S = 0.001
-"""For how long busy workers let blocks for other nodes gather."""
-
 _serials = itertools.count()
 
 
@@ -37,7 +34,7 @@ def shared_board(rows: int) -> Board:
         raise
     # In a namespace, `getpid` need not be the name that /proc has for this process.
     source = Source(Path("/proc/self").readlink().name, next(_serials), board, arena)
-    return Board(rows, source, _PARCEL_S)
+    return Board(rows, source)
 
 
 class Boards:

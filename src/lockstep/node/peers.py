@@ -1,7 +1,7 @@
-"""Links between agents. Each carries one direction, and opens on first use."""
+"""Links between agents, for all but halos. Each carries one direction, and opens on first use."""
 
-import asyncio
 import functools
+import socket
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -11,6 +11,7 @@ from lockstep.net import dial
 from lockstep.net.credentials import Credential, Identity, Role
 from lockstep.net.frames import Codec
 from lockstep.net.link import Link
+from lockstep.net.tls import Address
 from lockstep.node.children import Tasks
 from lockstep.node.core.node import Node
 from lockstep.protocol.peer import Parcel, PeerMessage
@@ -39,8 +40,11 @@ class Peers:
         self._used_at: dict[Member, float] = {}
         self._outbox: defaultdict[Member, list[PeerMessage]] = defaultdict(list)
 
-    async def listen(self, bind: str, port: int) -> asyncio.Server:
-        return await dial.listen(self._credential, bind, port, lambda: Link(_CODEC), self._admit)
+    def listen(self, address: Address, divert: Callable[[socket.socket], None]) -> int:
+        """Returns the port. Halo links share it, and go to `divert`."""
+        port = dial.SharedPort(self._credential, address, lambda: Link(_CODEC), self._admit, divert)
+        self._tasks.create_task(port.serve())
+        return port.port
 
     def send(self, peer: Member, message: PeerMessage) -> None:
         self._outbox[peer].append(message)

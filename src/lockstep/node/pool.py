@@ -1,4 +1,4 @@
-"""One run's processes on a node: its fork server, and a worker for each program and row."""
+"""One run's processes on a node: its fork server, and a worker for each row."""
 
 import asyncio
 import contextlib
@@ -117,7 +117,7 @@ class Pool:
             slow = isinstance(effect.message, work.Unfold) and effect.side is Side.SIMULATION
             worker = self._worker(slow, 0)
         else:
-            worker = self._worker(effect.side, row)
+            worker = self._worker(False, row)
         worker.rows.append(row)
         board = self._item(row).lane.board
         if worker.source != board.source:
@@ -176,8 +176,8 @@ class Pool:
             case work.Loaded():
                 self._loaded = True
                 if self._timers:  # Any other worker starts on the row of its first task.
-                    for side in Side:
-                        self._worker(side, 0)
+                    for slow in (False, True):
+                        self._worker(slow, 0)
                 node.on_program_loaded(self._run)
             case work.Raised(error) if self._loaded:
                 self._last_words = f" after {error}"
@@ -244,7 +244,7 @@ class Pool:
         """Workers run user code, so the cores get only replies that fit what they asked."""
         item = self._item(row := worker.rows[0])
         outputs = reply.outputs if isinstance(reply, work.Called) else []
-        return _answers(item, reply) and item.lane.board.claim(row, outputs)
+        return _answers(item, row, reply) and item.lane.board.claim(row, outputs)
 
     def _on_reply(self, worker: _Worker, row: int, message: work.Reply) -> None:
         owed_s = 0.0
@@ -276,10 +276,10 @@ class Pool:
         return item
 
 
-def _answers(item: Item, reply: work.Reply) -> bool:
+def _answers(item: Item, row: int, reply: work.Reply) -> bool:
     match reply:
         case work.Served():
-            return isinstance(item, Shift)
+            return isinstance(item, Shift) and item.lane.board.running(row) is None
         case work.Called(outputs):
             own = isinstance(item, OwnTask) and len(outputs) == item.job.outputs
             return own or isinstance(item, GuestTask)

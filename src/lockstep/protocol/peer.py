@@ -13,12 +13,6 @@ class Message(Struct, tag=True, array_like=True):
     blobs: list[Blob]
 
 
-class Blocks(Message):
-    """Blocks that the receiver's partitions read."""
-
-    labels: list[tuple[int, int, int, int]]  # The program, step, address and turn of each.
-
-
 class Want(Message):
     """Asks for a copy, which goes from vault to vault as soon as it exists."""
 
@@ -66,7 +60,15 @@ class Returned(Message):
     usage: Usage | None
 
 
-PeerMessage = Blocks | Want | Offer | Steal | Volunteer | Shipment | Returned
+PeerMessage = Want | Offer | Steal | Volunteer | Shipment | Returned
+
+
+class HaloHello(Struct, array_like=True):
+    """Opens a link that carries blocks from one board to another."""
+
+    incarnation: int  # The receiver's.
+    run: str
+    generation: int
 
 
 class Parcel(Struct, array_like=True):

@@ -67,6 +67,7 @@ class Unfolded(Message):
 
 
 class Span(Struct, array_like=True, gc=False):
+    side: int
     step: int
     partition: int
     name: str
@@ -86,7 +87,7 @@ class Raised(Message):
 class Marked(Message):
     fraction: Annotated[float, Meta(ge=0, le=1)]
     wall_s: Seconds  # Core-seconds since the task's start or its last mark.
-    at: tuple[int, int] | None  # The step and partition of a task from a board.
+    at: tuple[Side, int, int] | None  # The program, step and partition of a task from a board.
 
 
 class Nudge(Message):

@@ -1,4 +1,4 @@
-"""A worker: runs one program's tasks on one core, and sleeps whenever it holds no row."""
+"""A worker: runs one run's tasks on one core, and sleeps whenever it holds no row."""
 
 import math
 import os
@@ -15,6 +15,7 @@ from lockstep.board import Attachment, Seat, pack
 from lockstep.model import context, tracebacks
 from lockstep.model.program import Program
 from lockstep.protocol import work
+from lockstep.protocol.graph import Side
 from lockstep.worker import execute, prints, threads
 from lockstep.worker.line import Line
 from lockstep.worker.values import Heap
@@ -71,7 +72,8 @@ class Worker(context.Context):
         with self._turn:  # A thread that a task has left behind may call this at any time.
             if self._in_task and not self._timers and 0 < fraction < math.inf:
                 since, self._marked_at = self._marked_at, time.monotonic()
-                at = self._seat.where()[:2] if self._seat else None
+                side, step, partition, _ = self._seat.where() if self._seat else (0, 0, 0, "")
+                at = (Side(side), step, partition) if self._seat else None
                 wall_s = (self._marked_at - since) * self.cores
                 self._agent.tell(work.Marked(min(float(fraction), 1.0), wall_s, at))
 

@@ -9,8 +9,9 @@ import itertools
 from collections import deque
 from collections.abc import Callable
 
+from lockstep.board import Board
 from lockstep.node.core.copies import Blobs, Copies
-from lockstep.node.core.effects import Effect, SettleAgain, ToPeer
+from lockstep.node.core.effects import CarryHalos, Effect, SettleAgain, ToPeer
 from lockstep.node.core.flow import Part
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.homecoming import Homecoming
@@ -21,7 +22,7 @@ from lockstep.node.core.precedence import Reserve
 from lockstep.node.core.shipping import Ring, Shipping
 from lockstep.protocol import peer
 from lockstep.protocol.control import Progress
-from lockstep.protocol.graph import START, Blob, Side, digest_of
+from lockstep.protocol.graph import START, Side, digest_of
 from lockstep.protocol.record import Copy, Key, Kind, Member, RunRecord
 from lockstep.protocol.result import Receipt
 from lockstep.protocol.work import Called, Unfolded
@@ -37,6 +38,7 @@ class Attempt:
         self,
         here: str,
         hardware: Hardware,
+        board: Board,
         record: RunRecord,
         ring: Ring,
         lookahead: Lookahead,
@@ -46,8 +48,9 @@ class Attempt:
     ) -> None:
         self.record = record
         cores = len(hardware.cpus)
-        self.board = hardware.make_board(cores)
-        self.lanes = [Lane(record, side, self.board) for side in Side]
+        self.board = board
+        self.lanes: list[Lane] = []
+        self.lanes += [Lane(record, side, board, self.lanes) for side in Side]
         # Timers hold the rows of sleeping tasks on virtual cores, and only the agent has those.
         shifts = not (hardware.virtual and record.spec.sleeping)
         first = START if record.saved < 0 else record.saved + 1
@@ -69,7 +72,8 @@ class Attempt:
         self._carries: dict[tuple[int, int], Blobs] = {}
         self._receipts: dict[int, Receipt] = {}
         self._results: set[int] = set()  # On both keepers.
-        self._blocks: dict[str, peer.Blocks] = {}
+        self._lingered_s = board.idle_s(range(cores))
+        self._cores = cores
         self._unposted: deque[Part] = deque()
         self._first_step = first
         self._lookahead = lookahead
@@ -106,8 +110,6 @@ class Attempt:
     def on_peer(self, node: str, message: peer.PeerMessage, speed: float, now: float) -> None:
         self.board.adopt(message.blobs)
         match message:
-            case peer.Blocks():
-                self.board.deliver(message.labels, message.blobs)
             case peer.Want():
                 self.copies.want(node, message.key)
             case peer.Offer():
@@ -146,12 +148,12 @@ class Attempt:
         """Acts on what has happened on the board, whether through the agent or a worker."""
         self._post_some()
         while news := self.board.collect():
-            ready, leaving, ended = news
+            ready, unlinked, ended = news
             for job in ready:
                 lane = self.lanes[job.part.flow.side]
                 lane.push(OwnTask(lane, job))
-            for node, label, blob in leaving:
-                self._gather(node, label, blob)
+            for node in unlinked:
+                self._link(node)
             for part in ended:
                 self._computed(part, now)
         for lane in self.lanes:
@@ -159,19 +161,15 @@ class Attempt:
         if self.homecoming.volunteers:
             self.homecoming.serve(now)
 
-    def flush(self) -> None:
-        """Sends what has gathered, as one message for each peer."""
-        for node, blocks in self._blocks.items():
-            self._send_reliably(node, blocks, max(label[1] for label in blocks.labels))
-        self._blocks.clear()
-
     def note_waste(self, free: int, now: float) -> None:
         """`free` cores have found nothing to run."""
         simulated = self.simulation.computed_through()
         # Keeping analysis back cannot help a simulation that waits for a credit.
-        idle = free if simulated + 1 < self.simulation.next_step else 0
+        counts = simulated + 1 < self.simulation.next_step
         traded = len(self.shipping.away) + self.shipping.guests
-        self.reserve.observe(simulated, idle, traded, now)
+        before_s, self._lingered_s = self._lingered_s, self.board.idle_s(range(self._cores))
+        self.reserve.add_idle((self._lingered_s - before_s) * counts)
+        self.reserve.observe(simulated, free * counts, traded, now)
 
     def progress(self, now: float) -> Progress:
         self.has_news = False
@@ -264,11 +262,11 @@ class Attempt:
         if self._unposted:
             self._out.append(SettleAgain())
 
-    def _gather(self, node: str, label: tuple[int, int, int, int], blob: Blob) -> None:
-        if (batch := self._blocks.get(node)) is None:
-            batch = self._blocks[node] = peer.Blocks(self.record.id, self.record.generation, [], [])
-        batch.labels.append(label)
-        batch.blobs.append(blob)
+    def _link(self, node: str) -> None:
+        if (member := self.record.plan.member.get(node)) is None:
+            self.board.unlink(node, whole=False)
+        else:
+            self._out.append(CarryHalos(self.record.id, self.record.generation, member))
 
     def _computed(self, part: Part, now: float) -> None:
         step, partition, pipeline = part.flow.step, part.partition, self.pipelines[part.flow.side]

@@ -25,6 +25,15 @@ class ToPeer:
 
 
 @dataclass(slots=True)
+class CarryHalos:
+    """Sends the board's blocks for a peer from now on, until the shell says that the link ended."""
+
+    run: str
+    generation: int
+    peer: Member
+
+
+@dataclass(slots=True)
 class ProbePeer:
     peer: Member
 
@@ -71,6 +80,7 @@ class Execute:
 Effect = (
     ToController
     | ToPeer
+    | CarryHalos
     | ProbePeer
     | HangUp
     | AskVault

@@ -23,10 +23,9 @@ class Part:
         self.counts = graph.counts
         self._carried, self._kept, self._result = graph.carried, graph.kept, graph.result
         routes = [*map(flow.route, graph.targets)]
-        self.peers = {node for _, nodes in routes for node in nodes}
         where, tail = (
             (flow.side, flow.step, partition),
-            _tail_of(graph, partition, bool(self.peers)),
+            _tail_of(graph, partition, any(nodes for _, nodes in routes)),
         )
         self.posting = Posting(flow.board, self, graph, where, tail, routes, piece)
         flow.parts[partition] = self

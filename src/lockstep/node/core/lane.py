@@ -88,13 +88,17 @@ class GuestTask(Item):
 
 
 class Shift(Item):
-    """A row's worker takes short tasks from the board by itself, for as long as it may."""
+    """A row's worker takes short tasks from the board by itself, for as long as it may.
 
-    __slots__ = ("seat",)
+    Where the programs lend each other cores, it takes those of both, and `lane` follows.
+    """
+
+    __slots__ = ("idle_before_s", "seat")
 
     def __init__(self, lane: "Lane") -> None:
         super().__init__(lane, "short tasks", lane.short.predicted_s, lane.short.priority)
         self.seat = 0
+        self.idle_before_s = 0.0
 
     def message(self) -> Serve:
         return Serve(self.seat, self.lane.traced)
@@ -102,14 +106,15 @@ class Shift(Item):
     def end(self, row: int) -> OwnTask | None:
         """The task that the worker left unfinished."""
         job = self.lane.board.unseat(row)
-        return None if job is None else OwnTask(self.lane, job)
+        return None if job is None else OwnTask(self.lane.siblings[job.part.flow.side], job)
 
 
 class Lane:
     """Short tasks wait on the board, in `short`. Everything else waits in `heap`."""
 
-    def __init__(self, record: RunRecord, side: Side, board: Board) -> None:
+    def __init__(self, record: RunRecord, side: Side, board: Board, siblings: list["Lane"]) -> None:
         self.side = side
+        self.siblings = siblings  # Both of the run's, by side.
         self.tenant: Tenant = (record.id, side)
         self.family = [(record.id, each) for each in Side]
         self.borrows = record.spec.policy.lends  # Its tasks may use cores that it does not own.
@@ -148,7 +153,7 @@ class Lane:
         if not self._short_first():
             return self.pop()
         shift = Shift(self)
-        shift.seat = self.short.seat(row)
+        shift.seat, shift.idle_before_s = self.short.seat(row), self.board.idle_s([row])
         return shift
 
     def pop(self, urgent: bool = True) -> Item:

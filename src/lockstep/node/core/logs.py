@@ -44,10 +44,10 @@ class RunLogs:
             partition = item.part.partition if isinstance(item, OwnTask) else -1
             name = f"{item.name} (for {item.owner})" if isinstance(item, GuestTask) else item.name
             wall_s = reply.usage.wall_s if isinstance(reply, Called) and not item.wide else held_s
-            spans = [Span(item.step, partition, name, now, wall_s)]
+            spans = [Span(item.lane.side, item.step, partition, name, now, wall_s)]
         for span in spans:
             times = [round(span.ended_at + unix_offset_s - span.wall_s, 6), round(span.wall_s, 6)]
-            where = [item.lane.side, span.step, span.partition, row]
+            where = [span.side, span.step, span.partition, row]
             self._lines["trace"].append([span.name, *where, *times])
 
     def flush(self) -> None:

@@ -6,7 +6,15 @@ from msgspec import structs
 
 from lockstep.board import Board
 from lockstep.node.core.costs import Speedometer
-from lockstep.node.core.effects import AskVault, Effect, Execute, HangUp, ProbePeer, ToController
+from lockstep.node.core.effects import (
+    AskVault,
+    CarryHalos,
+    Effect,
+    Execute,
+    HangUp,
+    ProbePeer,
+    ToController,
+)
 from lockstep.node.core.follower import Follower
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.lane import Lane, OwnTask, Shift
@@ -63,9 +71,8 @@ class Node:
             self._out.append(Execute(row.rows, *item.lane.tenant, message))
         for run in self._live:
             if attempt := run.attempt:
-                attempt.flush()
                 if run.program == "loaded":
-                    attempt.shipping.settle(len(self.table.free), self._speedometer.speed, now)
+                    attempt.shipping.settle(self.table.idle(lanes), self._speedometer.speed, now)
                 attempt.note_waste(len(self.table.free), now)
                 if attempt.has_news:
                     self._tell_leader(attempt.progress(now))
@@ -76,8 +83,10 @@ class Node:
         self._out.clear()
         return effects
 
-    def boards(self) -> list[Board]:
-        return [run.attempt.board for run in self._live if run.attempt]
+    def boards(self) -> dict[tuple[str, int], Board]:
+        """By run and generation."""
+        live = ((run.record, run.board) for run in self._live)
+        return {(record.id, record.generation): board for record, board in live if board}
 
     def on_tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - (self._ticked_at or now), now
@@ -118,6 +127,10 @@ class Node:
     def on_link_broken(self, peer: Member, now: float) -> None:
         for run in self._live:
             run.on_link_broken(peer, now)
+
+    def on_halo_link_ended(self, link: CarryHalos, whole: bool) -> None:
+        if run := self.runs.get(link.run):
+            run.on_halo_link_ended(link, whole)
 
     def relies_on(self, peer: Member) -> bool:
         """Whether a step that is not yet published needs something that was sent to a peer."""
@@ -192,11 +205,12 @@ class Node:
         item = self.table.rows[index].item
         assert item is not None
         run = self.runs[item.lane.tenant[0]]
-        at = (item.step, item.part.partition) if isinstance(item, OwnTask) else mark.at
+        own = isinstance(item, OwnTask) and (item.lane.side, item.step, item.part.partition)
+        at = own or mark.at
         if at and run.attempt and run.is_current(item):
-            stage = run.attempt.pipelines[item.lane.side].stages.get(at[0])
-            if stage is not None and at[1] in stage.tallies:
-                stage.tallies[at[1]].mark(mark.fraction, mark.wall_s * self._speedometer.speed)
+            stage = run.attempt.pipelines[at[0]].stages.get(at[1])
+            if stage is not None and at[2] in stage.tallies:
+                stage.tallies[at[2]].mark(mark.fraction, mark.wall_s * self._speedometer.speed)
 
     def _on_leading(self, controller: str, message: control.Leading, now: float) -> None:
         if self.follower.outranks(message.term):

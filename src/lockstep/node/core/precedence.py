@@ -36,6 +36,10 @@ class Reserve:
     def wanted(self) -> bool:
         return self._steps_left > 0
 
+    def add_idle(self, core_s: float) -> None:
+        """Workers have held their rows for this long without a task."""
+        self._wasted_s += core_s / self._cores
+
     def observe(self, simulated: int, idle: int, traded: int, now: float) -> None:
         """From now on, `idle` cores have no task, and `traded` tasks are away or guests here."""
         self._wasted_s += self._waste * (now - self._seen_at)

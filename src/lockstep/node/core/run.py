@@ -5,8 +5,9 @@ from typing import Literal
 
 from msgspec import structs
 
+from lockstep.board import Board
 from lockstep.node.core.attempt import Attempt
-from lockstep.node.core.effects import AskVault, Effect, StartProgram, StopProgram
+from lockstep.node.core.effects import AskVault, CarryHalos, Effect, StartProgram, StopProgram
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.lane import GuestTask, Item, OwnTask, Unfolding
 from lockstep.node.core.logs import RunLogs
@@ -37,6 +38,8 @@ class Run:
     ) -> None:
         self.record = record
         self.attempt: Attempt | None = None
+        # It lasts for the generation: a node can leave and come back, and halos may come first.
+        self.board: Board | None = None
         self.logs = RunLogs(record.id, out)
         self.program: Literal["absent", "unpacking", "loading", "loaded"] = "absent"
         self.busy_s = self.paused_s = 0.0
@@ -69,7 +72,7 @@ class Run:
         self._out.append(AskVault(vault.KeepRecord(record)))
         if fresh or not record.phase.active:
             self.attempt, self._rebuild, self._surveyed, self._news = None, None, False, []
-            self._failures = []
+            self.board, self._failures = None, []
             self.busy_s = self.paused_s = 0.0
         if record.phase.stopped:
             self._lookahead = Lookahead(self._hardware.memory_bytes)
@@ -122,6 +125,13 @@ class Run:
             self.attempt.shipping.lost(peer.name, now)
             if peer in self.attempt.relied_on and peer.name in self.record.plan.holders:
                 self._announce(Broken(self.record.id, self.record.generation, peer.name))
+
+    def on_halo_link_ended(self, link: CarryHalos, whole: bool) -> None:
+        """It is `whole` if it was closed for lack of use."""
+        if self.board and link.generation == self.record.generation:
+            self.board.unlink(link.peer.name, whole)
+            if self.attempt and not whole and link.peer.name in self.record.plan.holders:
+                self._announce(Broken(self.record.id, link.generation, link.peer.name))
 
     def on_arrived(self, copy: Copy) -> None:
         if not self.record.is_obsolete(copy.key):
@@ -199,10 +209,8 @@ class Run:
         return self.attempt.stuck(self.attempt.lanes if self.program == "loaded" else [])
 
     def is_current(self, item: Item) -> bool:
-        lane = item.lane
-        return bool(
-            self.attempt and lane is self.attempt.lanes[lane.side] and not lane.board.broken
-        )
+        lanes = self.attempt.lanes if self.attempt else []
+        return item.lane in lanes and not item.lane.board.broken
 
     def on_crashed(self, item: Item, cause: str | None) -> None:
         """`cause` is None for a task that was only waiting in the worker that died."""
@@ -277,14 +285,18 @@ class Run:
     def _proceed(self, speed: float, now: float) -> None:
         record = self.record
         if not self._named():
+            if self.attempt:
+                self.attempt.board.trim()
             self.attempt = None
         elif self.attempt:
             self.attempt.update(record)
         elif record.phase is Phase.RUNNING and self._surveyed:
             start = structs.replace(record, saved=record.reach)  # Adopted steps are not redone.
+            self.board = self.board or self._hardware.make_board(len(self._hardware.cpus))
             self.attempt = Attempt(
                 self._me.name,
                 self._hardware,
+                self.board,
                 start,
                 self._ring,
                 self._lookahead,

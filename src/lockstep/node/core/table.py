@@ -7,12 +7,13 @@ keeps its row from one short task to the next, until `steer` says that another p
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
 
-from lockstep.node.core.lane import Item, Lane, Shift, Tenant
+from lockstep.node.core.lane import Item, Lane, Priority, Shift, Tenant
 from lockstep.protocol.control import Share
 from lockstep.protocol.graph import Side
 
-LINGER_S = 0.001
+LINGER_S = 0.02
 """A worker on a shift waits this long for a task, unless another program wants its row."""
 
 BRIEF_SHARE = 0.02
@@ -20,6 +21,19 @@ BRIEF_SHARE = 0.02
 
 LONG_GUEST_S = 0.25
 """A core that is idle between two halo rounds is not lent for longer than this."""
+
+
+class Terms(NamedTuple):
+    """On which workers take one program's short tasks. With lending, rows count for both."""
+
+    keep: int = 0  # Between tasks, workers leave until this many are left.
+    want: int = 0  # With fewer rows than this, they tell the agent of spare tasks.
+    share: int = 0  # With lending: the rows that are this program's, when both have tasks.
+    low: int = 0  # They tell the agent when fewer tasks than this are left.
+    rivals: int = 0  # Up to so many leave, if the agent's own first task goes before theirs.
+    rival: Priority = (0, 0)
+    rival_s: float = 0.0
+    linger_s: float = 0.0  # How long one that finds no task waits for one.
 
 
 class Row:
@@ -47,6 +61,7 @@ class CoreTable:
 
     def assign(self, lanes: Sequence[Lane], now: float) -> Iterator[tuple[Row, Item]]:
         """Gives out free rows: to owners first, then on loan."""
+        self._follow_shifts()
         while self.free and (lane := self._next_lane(lanes)) is not None:
             row = self.free.pop()
             item = lane.start(row.index)
@@ -64,32 +79,29 @@ class CoreTable:
 
     def steer(self, lanes: Sequence[Lane]) -> None:
         """After `assign`: sets the terms on which workers go on without the agent."""
-        for lane, shifts in self._shifts.items():
-            if lane not in lanes or not lane.open or lane.supervised:
-                lane.short.steer(0, 0, 0, 0, (0, 0), 0.0)
-                continue
-            others = [each for each in lanes if each is not lane and each.waiting and each.open]
-            # If it waits already, the rows that it is owed are on their way.
-            more = 0 if lane.waiting else max(self._claim(lane), len(self.free) * lane.borrows)
-            lane.short.steer(
-                shifts - self._owed(lane, others),
-                shifts + more if more > 0 else 0,
-                lane.low,
-                len(lane.heap),
-                lane.heap[0][0] if lane.heap else (0, 0),
-                0.0 if others else LINGER_S,
-            )
+        for board, siblings in {lane.board: lane.siblings for lane in self._shifts}.items():
+            free = [lane in lanes and lane.open and not lane.supervised for lane in siblings]
+            wide = any(lane.heap and lane.heap[0][2].wide for lane in siblings)
+            lending = all(free) and siblings[0].borrows and not wide
+            terms = [
+                self._terms(lane, siblings if lending else [lane], lanes) if is_free else Terms()
+                for lane, is_free in zip(siblings, free, strict=True)
+            ]
+            board.steer(terms, lending, BRIEF_SHARE * self._typical_s)
+
+    def idle(self, lanes: Sequence[Lane]) -> int:
+        """How many rows have no task."""
+        return len(self.free) + sum(lane.short.idle for lane in lanes)
 
     def release(self, index: int, now: float) -> tuple[Item, float]:
         """Frees a row. Returns what ran on it, with the core-seconds that it held."""
         row = self.rows[index]
         item, row.item = row.item, None
         assert item is not None
-        if type(item) is Shift:
-            self._shifts[item.lane] -= 1
-            if not self._shifts[item.lane]:
-                del self._shifts[item.lane]
         held_s = (now - row.started_at) * len(row.rows)
+        if type(item) is Shift:
+            self._shifts -= Counter([item.lane])
+            held_s = max(0.0, held_s + item.idle_before_s - item.lane.board.idle_s([index]))
         self.running[item.lane.tenant] -= len(row.rows)
         self.free += [self.rows[each] for each in reversed(row.rows)]
         row.rows = (index,)
@@ -108,6 +120,32 @@ class CoreTable:
         assert sorted(held + [row.index for row in self.free]) == list(range(len(self.rows)))
         assert sum(self.running.values()) == len(held)
         assert sum(self.owned.values()) <= len(self.rows)
+
+    def _follow_shifts(self) -> None:
+        """Counts the rows that have gone over to their run's other program."""
+        for lane in [each for seated in self._shifts for each in seated.siblings]:
+            for index in lane.short.arrivals():
+                if (item := self.rows[index].item) is not None and item.lane is not lane:
+                    self._shifts += Counter({lane: 1, item.lane: -1})
+                    self.running.update({lane.tenant: 1, item.lane.tenant: -1})
+                    item.lane = lane
+
+    def _terms(self, lane: Lane, sharing: Sequence[Lane], lanes: Sequence[Lane]) -> Terms:
+        """`sharing` are the programs whose tasks its rows take."""
+        shifts, claim = sum(self._shifts[each] for each in sharing), sum(map(self._claim, sharing))
+        others = [each for each in lanes if each not in sharing and each.waiting and each.open]
+        # If it waits already, the rows that it is owed are on their way.
+        more = 0 if lane.waiting else max(claim, len(self.free) * lane.borrows)
+        rival = lane.heap[0][2] if lane.heap else None
+        return Terms(
+            shifts - self._owed(sharing, -claim, others),
+            shifts + more if more > 0 else 0,
+            self._claim(lane) + self._shifts[lane],
+            lane.low,
+            len(lane.heap),
+            *((rival.priority, rival.predicted_s) if rival else ((0, 0), 0.0)),
+            0.0 if others else LINGER_S,
+        )
 
     def _claim(self, lane: Lane) -> int:
         """How many more rows are a program's to take."""
@@ -161,17 +199,17 @@ class CoreTable:
             return own or run not in self.expecting or len(self.free) > 1
         return True
 
-    def _owed(self, lane: Lane, others: Sequence[Lane]) -> int:
-        """How many of a program's rows `assign` would give to others, if they came free."""
-        spare = -self._claim(lane)
-        if not lane.borrows and self.owned[lane.tenant]:
+    def _owed(self, sharing: Sequence[Lane], spare: int, others: Sequence[Lane]) -> int:
+        """How many of these programs' rows `assign` would give to others, if they came free."""
+        if not sharing[0].borrows and self.owned[sharing[0].tenant]:
             return max(0, spare)
         owed, outranked = 0, False
         for other in others:
             claim, head = self._claim(other), other.head()
             if claim > 0:
                 owed += claim if head.wide else min(claim, other.waiting)
-            outranked = outranked or self._is_brief(head) or self._outranks(other, lane)
+            outranks = all(self._outranks(other, lane) for lane in sharing if self._shifts[lane])
+            outranked = outranked or self._is_brief(head) or outranks
         return max(outranked, min(owed, spare))
 
     def _outranks(self, other: Lane, lane: Lane) -> bool:

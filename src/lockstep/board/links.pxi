@@ -1,0 +1,216 @@
+# Carries blocks between the boards of two nodes, on threads that need no GIL. The shell opens and
+# authenticates each stream, and says which board it serves.
+#
+# A batch is a count, that many `Heading`s, their forms and digests, and then their bytes.
+
+cdef enum:
+    BATCH_BLOCKS = 64
+    BATCH_BYTES = 1 << 20  # The first block of a larger one would wait for the last.
+    CALL_BYTES_MAX = 1 << 30
+    BIO_CTRL_FLUSH = 11
+
+ctypedef int (*Transfer)(void *, void *, int) noexcept nogil
+ctypedef long (*Control)(void *, int, long, void *) noexcept nogil
+
+
+cdef struct Heading:
+    Label label
+    int64_t rows, nbytes, form_bytes, digest_bytes
+
+
+cdef class Carrier:
+    """What both ends share: a stream, and a board's arena."""
+
+    cdef Board board
+    cdef Mapping mapping
+    cdef object stream
+    cdef void *chain  # NULL for a stream that only Python can call.
+    cdef Transfer read_some, write_some
+    cdef Control control
+    cdef Heading headings[BATCH_BLOCKS]
+    cdef int64_t count
+
+    def __init__(self, stream, Board board not None):
+        self.stream, self.board, self.mapping = stream, board, board.window.reach(0)
+        if (native := stream.native()) is not None:
+            self.chain, self.control = <void *><size_t>native[0], <Control><size_t>native[3]
+            self.read_some = <Transfer><size_t>native[1]
+            self.write_some = <Transfer><size_t>native[2]
+
+    @cython.final
+    cdef char *bytes_of(self, Block *block) except NULL nogil:
+        if <size_t>(block.offset + block.nbytes) > self.mapping.guard.nbytes:
+            with gil:
+                self.mapping = self.board.window.reach(block.offset + block.nbytes)
+        return self.mapping.guard.start + block.offset
+
+    @cython.final
+    cdef int move(self, void *data, int64_t nbytes, bint writing) except -1 nogil:
+        cdef Transfer transfer = self.write_some if writing else self.read_some
+        cdef int moved
+        if nbytes and not self.chain:
+            with gil:
+                view = PyMemoryView_FromMemory(<char *>data, nbytes, PyBUF_WRITE)
+                (self.stream.write if writing else self.stream.fill)(view)
+            return 0
+        while nbytes:
+            set_errno(0)
+            moved = transfer(self.chain, data, min(nbytes, CALL_BYTES_MAX))
+            if moved > 0:
+                data, nbytes = <char *>data + moved, nbytes - moved
+            elif errno != EINTR:
+                with gil:
+                    raise ConnectionResetError("the link broke")
+        return 0
+
+    @cython.final
+    cdef int flush(self) except -1 nogil:
+        if not self.chain:
+            with gil:
+                self.stream.flush()
+            return 0
+        while True:
+            set_errno(0)
+            if self.control(self.chain, BIO_CTRL_FLUSH, 0, NULL) > 0:
+                return 0
+            if errno != EINTR:
+                with gil:
+                    raise ConnectionResetError("the link broke")
+
+
+@cython.final
+cdef class Sender(Carrier):
+    def send(self, node, double idle_s, int64_t bytes_max):
+        cdef State *state = self.board.state
+        cdef Outbox *outbox = <Outbox *><size_t>self.board.outboxes[node]
+        cdef List batch = List(NULL, NULL)
+        cdef int64_t sent = 0
+        cdef uint32_t bell
+        cdef bint waited = False
+        with nogil:
+            try:
+                while sent < bytes_max:
+                    insist(state)
+                    drop_links(state, &batch)
+                    self.fill_batch(outbox, &batch)
+                    outbox.sleeping, bell = not self.count, outbox.bell.rung
+                    unlock(state)
+                    if self.count:
+                        sent, waited = sent + self.write_batch(&batch), False
+                    elif waited:
+                        break
+                    else:
+                        self.flush()
+                        waited = not bell_wait(&outbox.bell.rung, bell, idle_s)
+            finally:
+                if batch.first and lock(state, WORKER_WAIT_TENTHS):
+                    drop_links(state, &batch)
+                    unlock(state)
+        return sent
+
+    cdef void fill_batch(self, Outbox *outbox, List *batch) noexcept nogil:
+        cdef int64_t nbytes = 0
+        cdef Link *link
+        cdef Block *block
+        self.count = 0
+        while outbox.links.first and self.count < BATCH_BLOCKS and nbytes < BATCH_BYTES:
+            link = <Link *>shift(&outbox.links)
+            block = link.block
+            append(batch, link)
+            self.headings[self.count] = Heading(
+                link.label, block.rows, block.nbytes, block.form_bytes, block.digest_bytes
+            )
+            self.count, nbytes = self.count + 1, nbytes + block.nbytes
+
+    cdef int64_t write_batch(self, List *batch) except -1 nogil:
+        cdef int64_t nbytes = self.count * sizeof(Heading)
+        cdef Link *link = <Link *>batch.first
+        self.move(&self.count, sizeof(int64_t), True)
+        self.move(self.headings, nbytes, True)
+        while link:
+            self.move(form_of(link.block), link.block.form_bytes + link.block.digest_bytes, True)
+            self.move(self.bytes_of(link.block), link.block.nbytes, True)
+            link, nbytes = <Link *>link.node.next, nbytes + link.block.nbytes
+        return nbytes
+
+
+@cython.final
+cdef class Receiver(Carrier):
+    cdef Block *blocks[BATCH_BLOCKS]
+
+    def receive(self, int agent_fd):
+        cdef State *state = self.board.state
+        cdef char nudge = 0
+        with nogil:
+            while True:
+                self.read_headings()
+                self.make_room(state)
+                self.read_blocks(state)
+                if self.hand_in(state):
+                    write(agent_fd, &nudge, 1)
+
+    cdef int read_headings(self) except -1 nogil:
+        cdef int64_t count
+        self.move(&count, sizeof(int64_t), False)
+        cdef bint sound = 0 < count <= BATCH_BLOCKS
+        cdef Heading *heading = self.headings
+        self.move(heading, sound * count * sizeof(Heading), False)
+        while sound and heading < self.headings + count:
+            sound = heading.nbytes >= 0 and 0 <= heading.label.address < ADDRESSES
+            sound = sound and <uint64_t>(heading.form_bytes | heading.digest_bytes) >> 29 == 0
+            heading += 1
+        if not sound:
+            with gil:
+                raise ConnectionResetError("a malformed batch")
+        self.count = count
+        return 0
+
+    cdef int make_room(self, State *state) except -1 nogil:
+        cdef Heading *heading
+        cdef Extent *extent
+        cdef Block *block
+        cdef int index
+        insist(state)
+        try:
+            for index in range(self.count):
+                heading = &self.headings[index]
+                extent = need_extent(state, heading.nbytes) if heading.nbytes else NULL
+                block = new_block(state, extent, heading.form_bytes, heading.digest_bytes)
+                block.rows, block.nbytes = heading.rows, heading.nbytes
+                if extent:
+                    block.offset, extent.users = extent.start, 1
+                self.blocks[index] = block
+        finally:
+            unlock(state)
+        return 0
+
+    cdef int read_blocks(self, State *state) except -1 nogil:
+        cdef Block *block
+        cdef char *start
+        cdef int index
+        cdef bint whole = False
+        try:
+            for index in range(self.count):
+                block = self.blocks[index]
+                start = self.bytes_of(block)
+                prefault(self.mapping.guard.start, block.offset, block.nbytes)
+                self.move(form_of(block), block.form_bytes + block.digest_bytes, False)
+                self.move(start, block.nbytes, False)
+            whole = True
+        finally:
+            if not whole and lock(state, WORKER_WAIT_TENTHS):
+                for index in range(self.count):
+                    drop_block(state, self.blocks[index])
+                unlock(state)
+        return 0
+
+    cdef int hand_in(self, State *state) except -1 nogil:
+        """Returns whether to nudge the agent."""
+        cdef int index
+        insist(state)
+        try:
+            for index in range(self.count):
+                deliver(state, self.headings[index].label, self.blocks[index])
+            return nudges(state, NULL)
+        finally:
+            unlock(state)
