@@ -5,15 +5,13 @@
 
 Serial work is what LAMMPS needs on one core for a timestep with energies, plus the analysis of one
 undivided partition. Cores that share a chip slow each other, so a second figure takes the serial
-work as it is while every core is busy. `steady` leaves out the first and the last steps.
+work as LAMMPS's ranks find it under MPI. `steady` leaves out the first and the last steps.
 """
 
 import dataclasses
-import itertools
 import json
 import os
 import re
-import statistics
 import subprocess
 import sys
 import tempfile
@@ -40,6 +38,7 @@ _BALLS = {
 }
 _FILLED = 0.05
 _ENDS = 4
+_ENVIRONMENT = dict(os.environ)  # Before loading LAMMPS confines MPI to one process.
 
 
 def _crystal(cells: int) -> np.ndarray:
@@ -71,21 +70,28 @@ def _write(path: Path, positions: np.ndarray, side: float) -> Path:
     return path
 
 
-def _lammps(data: Path, timesteps: int, cpu: int) -> tuple[float, float]:
-    """Seconds for a timestep, and the last potential energy."""
+def _lammps(data: Path, timesteps: int, cpus: list[int], balanced: bool = False) -> list[float]:
+    """Seconds for a timestep, the ranks' mean seconds in forces, and the last potential energy."""
     lines = ["units metal", f"read_data {data}", f"pair_style {_STYLE}", "neighbor 0.3 bin"]
-    lines += [*(f"pair_coeff {each}" for each in _COEFFICIENTS), "thermo 1", "fix nve all nve"]
-    lines += ["timestep 0.0005", f"run {timesteps}"]
-    output = subprocess.run(
-        ["taskset", "-c", str(cpu), _BIN / "lmp", "-log", "none", "-nocite"],
-        input="\n".join([*lines, 'print "energy=$(pe)"']),
-        env=os.environ | {"LAMMPS_POTENTIALS": str(library.shared_folder() / "potentials")},
-        capture_output=True,
-        text=True,
-        check=True,
-    ).stdout
-    loop_s, energy = (re.findall(each, output)[-1] for each in (r"time of (\S+)", r"energy=(\S+)"))
-    return float(loop_s) / timesteps, float(energy)
+    lines += [f"pair_coeff {each}" for each in _COEFFICIENTS]
+    lines += ["comm_style tiled", "balance 1.02 rcb"] * balanced
+    lines += [
+        "thermo 1",
+        "fix nve all nve",
+        "timestep 0.0005",
+        f"run {timesteps}",
+        'print "E=$(pe)"',
+    ]
+    (script := data.with_suffix(f".{len(cpus)}.lmp")).write_text("\n".join(lines))
+    ranks = [_BIN / "mpiexec", "-n", len(cpus), "-bind-to", f"user:{','.join(map(str, cpus))}"]
+    command = [*ranks, _BIN / "lmp", "-log", "none", "-nocite", "-in", script]
+    variables = {"LAMMPS_POTENTIALS": str(library.shared_folder() / "potentials")}
+    output = subprocess.check_output(
+        list(map(str, command)), env=_ENVIRONMENT | variables, text=True
+    )
+    patterns = (r"time of (\S+)", r"Pair +\| \S+ +\| (\S+)", r"E=(\S+)")
+    loop_s, pair_s, energy = (float(re.findall(each, output)[-1]) for each in patterns)
+    return [loop_s / timesteps, pair_s / timesteps, energy]
 
 
 def _analysis_s(run_file: Path) -> float:
@@ -140,15 +146,13 @@ def main(scene, atoms, steps, cluster, extras, keep) -> None:
             ),
         )
         run_file.write_text(text)
-        small = _write(folder / "small.data", *uniform(2000))
-        with ThreadPoolExecutor(len(cpus)) as threads:
-            whole = threads.submit(_lammps, data, 1, cpus[-1])
-            analysis_s, alone_s = _analysis_s(run_file), _lammps(small, 8, cpus[0])[0]
-            forces_s, energy = whole.result()
-            together = threads.map(_lammps, itertools.repeat(small), itertools.repeat(12), cpus)
-            slowdown = statistics.harmonic_mean([each for each, _ in together]) / alone_s
-        share_s = (forces_s + analysis_s) / len(cpus)
+        with ThreadPoolExecutor() as threads:
+            alone = threads.submit(_lammps, data, 1, cpus[-1:])
+            analysis_s, (forces_s, _, energy) = _analysis_s(run_file), alone.result()
+        mpi_s, pair_s, _ = _lammps(data, 8, cpus, scene == "clusters")
+        slowdown, share_s = pair_s * len(cpus) / forces_s, (forces_s + analysis_s) / len(cpus)
         click.echo(f"serial {forces_s:.2f} + {analysis_s:.2f} s, x{slowdown:.3f} on busy cores")
+        click.echo(f"LAMMPS under MPI, without analysis or saving: {mpi_s:.3f} s a timestep")
         for number, extra in enumerate(extras):
             run_file.write_text(f"{extra}\n{text}")
             out, traced = folder / f"out{number}", ["--trace"] * bool(keep)

@@ -2,6 +2,8 @@
 
 import math
 
+import numpy as np
+
 import lockstep
 from lockstep.apps.md.forces import ManyBody, Potential
 from lockstep.apps.md.halo import WIDTH_MIN
@@ -14,9 +16,10 @@ from lockstep.apps.md.units import UNITS
 _SIZES = ((500, 8), (4_000, 64), (20_000, 32_768))
 _IMAGES_MAX = 8
 
-# A many-body potential is sized by its cost: (core-seconds of a partition's step, up to this many).
-# A partition costs about 15 ms a step by itself, so chunks, not partitions, fill the cores.
-_COSTS = ((0.02, 32), (0.4, 60_000))
+# A many-body potential is sized by its cost. A partition takes 10 to 25 ms a step by itself, so
+# chunks fill the cores, and partitions only the nodes. The costliest steps are for 512 nodes.
+_STEP_CORE_S = (0, 0.64, 25, 200, 1_600, 24_000)
+_PARTITIONS = (0, 32, 32, 256, 4_096, 60_000)
 _TIMESTEP_S_MIN = 0.008
 
 # With this few partitions in a cube, each neighbours most others, and every timestep is a barrier.
@@ -50,7 +53,7 @@ def choose_grid(
         pairs = 2 * math.pi / 3 * cutoff * cutoff * cutoff * density
         timestep_s = atoms * potential.cost.of(1, pairs)
         step_s = timestep_s * settings.timesteps_per_step
-        by_cost = max(min(step_s / size_s, limit) for size_s, limit in _COSTS)
+        by_cost = float(np.interp(step_s, _STEP_CORE_S, _PARTITIONS))
         wanted = max(wanted, min(by_cost, timestep_s / _TIMESTEP_S_MIN))
     flat = _divide(lengths, [*most[:2], 1], wanted)
     is_wide = all(lengths[axis] / flat[axis] >= _FLAT_WIDTH_MIN * cutoff for axis in range(2))

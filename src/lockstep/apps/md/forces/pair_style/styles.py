@@ -17,20 +17,22 @@ _REFUSED = {
     r".*/(omp|gpu|kk|intel)\b.*": "uses threads or a GPU, and a task has one core",
 }
 
-# With energies, on one Zen 4 core. The default grid follows these, and a run resumes only on its
-# own grid, so a figure that has been released must stay.
-_PAIR = Cost(1e-7, 2e-8)
+# With energies, on one core of an EPYC. The default grid follows these, and a run resumes only
+# on its own grid, so a figure that has been released must stay.
+_PAIR = Cost(3e-7, 4e-8)
 _COSTS = {
-    r"sw.*|vashishta.*|edip.*|nb3b.*": Cost(5e-7, 5e-8),
+    r"sw.*|vashishta.*|edip.*|nb3b.*": Cost(1e-6, 1e-7),
     r"tersoff.*|gw.*|extep|polymorphic|threebody/table|atm": Cost(1e-6, 5e-7),
-    r"eam.*|adp|eim|local/density": Cost(5e-7, 8e-8),
+    r"eam.*|local/density": Cost(5e-7, 8e-8),
+    r"adp|eim": Cost(1e-6, 3e-7),
     r"meam.*": Cost(2e-6, 1e-6),
-    r"a?i?rebo.*|lcbop|uf3|agni": Cost(5e-6, 1e-7),
+    r"rebo.*|lcbop": Cost(5e-6, 1e-7),
+    r"airebo.*|uf3|agni": Cost(5e-6, 4e-7),
     r"ilp/.*|kolmogorov/.*|drip|aip/.*|saip/.*": Cost(5e-6, 3e-7),
-    r"pod": Cost(1e-5, 1e-6),
+    r"pod": Cost(1e-5, 2.5e-6),
     r"pace.*|quip|kim|hdnnp|rann|mgpt|deepmd|mace|nequip|allegro": Cost(5e-5, 4e-6),
 }
-_BISPECTRUM = Cost(4e-5, 4e-6)  # Of SNAP with twojmax 6 and one element.
+_BISPECTRUM = Cost(5e-5, 4e-6)  # Of SNAP with twojmax 6 and one element.
 _C_MAX = 2.8  # MEAM's default.
 _PARAMETERS_BYTES_MAX = 1 << 20
 
