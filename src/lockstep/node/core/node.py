@@ -18,6 +18,7 @@ from lockstep.node.core.effects import (
 from lockstep.node.core.follower import Follower
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.lane import Lane, OwnTask, Shift
+from lockstep.node.core.long_tasks import LongTaskWatch
 from lockstep.node.core.precedence import arrange, is_overdue
 from lockstep.node.core.retries import Retries, run_of
 from lockstep.node.core.run import Run
@@ -49,6 +50,7 @@ class Node:
         self._out: list[Effect] = []
         self._live: list[Run] = []
         self._speedometer = Speedometer()
+        self._long_tasks = LongTaskWatch()
         self._retries = Retries()
         self._unclaimed: defaultdict[str, list[tuple[str, PeerMessage]]] = defaultdict(list)
         self._report_at = 0.0
@@ -315,11 +317,9 @@ class Node:
         meters = [self._meter(run) for run in self._live]
         nonce, refused = self.follower.ask(now), self.follower.grants_refused
         speed = self._speedometer.speed
-        self._tell_leader(
-            control.Report(
-                nonce, speed, meters, self._disk, self.memory_bytes, refused, self._retries.failing
-            )
-        )
+        state = (self._disk, self.memory_bytes, refused, self._retries.failing)
+        long_tasks = self._long_tasks.look(self.table, now)
+        self._tell_leader(control.Report(nonce, speed, meters, *state, long_tasks))
         for run in self._live:
             run.logs.flush()
 

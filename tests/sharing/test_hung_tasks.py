@@ -1,0 +1,77 @@
+"""A task that hangs is named to its owner, and to those who wait for its cores."""
+
+import re
+
+import pytest
+
+from benchmarks.sharing.lab import Job, running_lab
+from tests.sharing.waiting import until
+
+PROGRAM = """
+import time
+import lockstep
+
+@lockstep.task
+def stubborn(hangs):
+    time.sleep(600 if hangs else {usual_s})
+
+def simulate(step):
+    hangs = {where}
+    step.save("x", stubborn(hangs) if {side!r} == "simulation" else hangs)
+
+def analyse(step):
+    x = step.snapshot("x")
+    step.publish("x", step.reduce(lambda a, b: a, stubborn(x) if {side!r} == "analysis" else x))
+
+program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=4, steps=1000)
+"""
+
+pytestmark = pytest.mark.xdist_group("hung tasks")
+
+
+@pytest.fixture(scope="module")
+def lab():
+    with running_lab(2, 2) as lab:
+        yield lab
+
+
+def submit(lab, **settings):
+    (path := lab.folder / "hog.py").write_text(PROGRAM.format(**settings))
+    return lab.user("ada").submit(path)
+
+
+def reason(run, start):
+    return until(lambda: run.status().reason, lambda text: text.startswith(start))
+
+
+@pytest.mark.parametrize(
+    ("side", "step", "usual_s"),
+    [("simulation", 0, 0), ("analysis", 5, 0), ("simulation", 5, 0.15)],
+    ids=["in the first step", "a short task", "a long task"],
+)
+def test_its_owner_is_told_the_task_its_place_and_its_age(lab, side, step, usual_s):
+    where = f"(step.number, step.partition) == ({step}, 2)"
+    run = submit(lab, side=side, usual_s=usual_s, where=where)
+    try:
+        text = reason(run, f"long task: {side} task stubborn (step {step}, partition 2, on node-00")
+        assert re.search(r"has run for \d+ s", text) and "efficiency" not in text
+    finally:
+        run.cancel()
+
+
+def test_those_who_wait_are_told_too_and_go_on_once_it_is_cancelled(lab):
+    hog = submit(lab, side="simulation", usual_s=0.15, where="step.number == 3")
+    reason(hog, "long task")
+    until(lambda: all(node.busy == 1 for node in lab.admin.status().nodes))
+    waiting = lab.submit("bob", job := Job(4, 3, task_s=0.01))
+    text = reason(waiting, f"waiting for cores: run {hog.id} holds 2 of 2 cores on node-00")
+    assert "task stubborn (step 3, partition " in text
+    hog.cancel()
+    lab.check(waiting, job)
+
+
+def test_near_empty_steps_blame_no_node_that_is_slow():
+    with running_lab(2, 1, slow={1: 4}) as lab:
+        run = lab.submit("ada", Job(2, 100_000, task_s=1e-5))
+        until(lambda: run.status().record.published >= 300)
+        assert "slow node" not in run.status().reason
