@@ -7,6 +7,7 @@ store. Any other `LockstepError` is final. After an exception or a `follow`, ope
 import itertools
 import os
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -118,12 +119,16 @@ class VaultClient:
         while isinstance(reply := self._channel.receive(), Alive):
             pass
         nbytes = self._expect(bulk.Bundle, reply).nbytes
-        self._download(path, b"", checked_bundle(self._chunks(nbytes), digest))
+        with self._checking():
+            durable.replace_file(path, checked_bundle(self._chunks(nbytes), digest))
 
     def download_copy(self, key: Key, path: Path) -> Copy:
-        """Writes a piece, carried state or published result to a checksummed, fsynced file."""
+        """Writes a copy to a checksummed, fsynced file, in a folder that is itself a draft."""
         manifest, chunks = self.open_copy(key)
-        self._download(path, copy_head(manifest), manifest.checked(chunks))
+        path.unlink(missing_ok=True)  # What a download from another node left.
+        with self._checking():
+            data = itertools.chain([copy_head(manifest)], manifest.checked(chunks))
+            durable.write_file(path, data)
         return manifest.copy
 
     def open_copy(self, key: Key) -> tuple[Manifest, Iterator[Chunk]]:
@@ -163,14 +168,13 @@ class VaultClient:
             yield chunk
 
     def _whole(self, manifest: Manifest) -> bytes:
-        try:
+        with self._checking():
             return b"".join(manifest.checked(self._chunks(manifest.nbytes)))
-        except Damaged as error:
-            raise Unavailable(f"from node {self.member.name}, {error}") from None
 
-    def _download(self, path: Path, head: bytes, chunks: Iterable[Chunk]) -> None:
+    @contextmanager
+    def _checking(self) -> Iterator[None]:
         try:
-            durable.replace_file(path, itertools.chain([head], chunks))
+            yield
         except Damaged as error:
             raise Unavailable(f"from node {self.member.name}, {error}") from None
 
