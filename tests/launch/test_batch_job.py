@@ -7,12 +7,14 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
 import psutil
 import pytest
 
+from lockstep import connect
 from lockstep.cluster import job, probe
 from lockstep.node.cpus import usable_cpus
 from tests.launch.batch import Batch
@@ -56,6 +58,21 @@ def kill(processes):
         with contextlib.suppress(psutil.NoSuchProcess):
             process.kill()
     eventually(lambda: not alive(processes))
+
+
+def lead_from(site, name):
+    """A run that loses its leader with its second machine waits until that machine is drained."""
+    [access] = site.glob("my out.jobs/*/access.pem")
+    while (leader := connect(access).status().leader) != name:
+        words = {"controller", f"--name={leader}"}
+        kill([each for each in processes_in(site) if words <= set(each.cmdline())])
+
+
+def kill_host(site, name):
+    (site / f"{name}-is-down").touch()
+    [share] = site.glob(f"my out.jobs/*/hosts/{name}.json")
+    [host] = [each for each in processes_in(site) if str(share) in each.cmdline()]
+    kill([host, *host.children(recursive=True)])
 
 
 @pytest.fixture
@@ -121,10 +138,8 @@ def test_failed_hosts_do_not_fail_the_job(site, monkeypatch):
     batch = Batch(site)
     process = begin(batch, 100_000)
     eventually(lambda: len(batch.lines()) >= 3 or process.poll() is not None, 240)
-    (site / "n2-is-down").touch()
-    [share] = site.glob("my out.jobs/*/hosts/n2.json")
-    [host] = [each for each in processes_in(site) if str(share) in each.cmdline()]
-    kill([host, *host.children(recursive=True)])
+    lead_from(site, "n2")
+    kill_host(site, "n2")
     process.send_signal(signal.SIGUSR1)
     assert process.wait(240) == 0, batch.said()
     assert batch.checkpointed()[0] == len(batch.lines()) - 1
@@ -132,6 +147,25 @@ def test_failed_hosts_do_not_fail_the_job(site, monkeypatch):
     steps = (site / "steps").read_text().splitlines()
     [long_step] = [step for step in steps if "--no-kill" in step]
     assert "--oom-kill-step=0" in long_step and all("--mem=0" in step for step in steps)
+
+
+@pytest.mark.parametrize(
+    ("lost", "code", "said"), [("n2", 0, "ends early"), ("n1", 1, "no controller leads")]
+)
+def test_a_job_that_cannot_go_on_gives_its_hosts_back(site, lost, code, said):
+    """The ledger of two hosts is on the first."""
+    batch = Batch(site)
+    impatient = "from lockstep import cli, cluster; import lockstep.cluster.job; "
+    impatient += "cluster.job._STUCK_S = 15; cli.main()"
+    arguments = ["cluster", "job", *batch.command(100_000, "--stand-in")[1:]]
+    with batch.log.open("w") as log:
+        process = subprocess.Popen(
+            [sys.executable, "-c", impatient, *arguments], stdout=log, stderr=log
+        )
+    eventually(lambda: len(batch.lines()) >= 3 or process.poll() is not None, 240)
+    kill_host(site, lost)
+    assert process.wait(240) == code and said in batch.said(), batch.said()
+    assert code or batch.checkpointed()[0] == len(batch.lines()) - 1
 
 
 def test_hosts_that_see_each_others_data_are_refused(site):

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import shutil
-import signal
 import socket
 import subprocess
 import tempfile
@@ -102,7 +101,7 @@ def slurm(etcd_program):
         yield call
 
 
-def test_jobs_go_on_after_a_preemption_a_kill_and_the_time_limit(slurm, tmp_path):
+def test_jobs_go_on_after_a_preemption_a_cancel_and_a_failed_host(slurm, tmp_path):
     batch = Batch(tmp_path)
 
     def submit(nodes, steps, *more):
@@ -131,19 +130,21 @@ def test_jobs_go_on_after_a_preemption_a_kill_and_the_time_limit(slurm, tmp_path
     batch.check_that_it_went_on()
     assert [each.name for each in batch.data.iterdir()] == [f"lockstep-{job}.1"]
 
-    slurm("scancel", "--full", f"--signal={signal.SIGKILL}", job)
+    slurm("scancel", job)
     finish(job, "CANCELLED")
     batch.note_the_end()
-    job = submit(["n1", "n2"], 100_000, "--interface=lo")
+    job = submit(["n1", "n3"], 100_000, "--interface=lo")
     await_steps_beyond_a_new_checkpoint(job)
+    slurm("scontrol", "update", "NodeName=n3", "State=DOWN", "Reason=test")
     slurm("scancel", "--batch", "--signal=USR1", job)  # What the time limit's warning does.
     finish(job, "COMPLETED")
     batch.check_that_it_went_on()
-    assert "Submit the same job again" in batch.said() and not list(batch.data.glob("*/*"))
+    assert "Submit the same job again" in batch.said() and not list(batch.data.glob("*/n1"))
+    slurm("sh", "-c", "scontrol update NodeName=n3 State=RESUME; true")  # It may be back already.
 
     batch.note_the_end()
     steps = len(batch.lines()) + 10
     nodes = ["n1", "n2", "n3"] if len(usable_cpus()) >= 3 else ["n2", "n3"]
     finish(submit(nodes, steps), "COMPLETED")
     assert batch.check_that_it_went_on() == [] and len(batch.lines()) == steps
-    assert f"{len(nodes)} nodes" in batch.said()
+    assert f"{len(nodes)} nodes" in batch.said() and not list(batch.data.glob("*/n3"))

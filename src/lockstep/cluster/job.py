@@ -13,17 +13,18 @@ import shutil
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 
-from lockstep.client import checkpoint, continuing, folder, rewind
+from lockstep.client import access, checkpoint, continuing, folder, rewind
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import Observer, Progress, require_finished
 from lockstep.client.feed import TICK_S
+from lockstep.client.leader import Unreachable
 from lockstep.client.packing import Packed, pack
 from lockstep.client.remote import Cluster, Run, connect
-from lockstep.cluster import launch, remote
+from lockstep.cluster import admin, launch, remote
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.protocol.bulk import Damaged
@@ -35,6 +36,8 @@ KEPT = 2
 LOSS_S_MAX = 900.0
 _PERIOD_S = (60.0, 600.0)
 _DUTY = 0.01
+_LOOK_EVERY_S = 0.5
+_INQUIRE_AFTER_S = 5.0
 _STUCK_S = 600.0
 """Slurm gives a job no new hosts, so a run that waits this long for one only wastes the others."""
 
@@ -55,6 +58,7 @@ class Job:
     is_ending: Callable[[], bool]  # Whether the time limit is near.
     checkpoint_every_s: float | None = None
     accept_changed_inputs: bool = False
+    _drained: set[str] = field(default_factory=set, init=False)
 
     @property
     def checkpoints(self) -> Path:
@@ -75,7 +79,7 @@ class Job:
                     raise LockstepError("the job needs two machines, as each step is saved on two")
                 run = self._submit(connect(state / ACCESS_FILE), packed)
                 erase = False  # Until the last checkpoint, only the hosts have the last steps.
-                follower = self._accompany(run)
+                follower = self._accompany(run, state)
                 self._checkpoint_last(run)
                 erase = True
                 follower.finish()
@@ -137,32 +141,51 @@ class Job:
             self.say(str(moved))
         return run
 
-    def _accompany(self, run: Run) -> "_Follower":
-        """Fetches results and writes checkpoints, until it is time for the last checkpoint."""
+    def _accompany(self, run: Run, state: Path) -> "_Follower":
+        """Fetches results and writes checkpoints, until the run stops or the follower fails."""
         follower, over = _Follower(run, self.out, self.observe), threading.Event()
         follower.start()
         while follower.is_alive() and follower.progress is None:
             time.sleep(TICK_S)  # It must have the output folder before any checkpoint takes it.
         threading.Thread(target=self._checkpoint_often, args=(run, over), daemon=True).start()
-        well_at = time.monotonic()
         try:
-            while follower.is_alive() and (progress := follower.progress) and not self.is_ending():
-                record = progress.status.record
-                waits = progress.trouble or (record.phase is Phase.RECOVERING and record.attempt)
-                if not (waits or record.degraded):
-                    well_at = time.monotonic()
-                elif time.monotonic() - well_at > _STUCK_S:
-                    why = (
-                        f"the run cannot go on here ({progress.trouble or progress.status.reason})"
-                    )
-                    if waits:
-                        raise LockstepError(f"{why}: submit the same job again")
-                    self.say(f"The job ends early, as {why}.")
-                    break
-                time.sleep(TICK_S)
+            self._watch(run, state, follower, over)
         finally:
             over.set()
         return follower
+
+    def _watch(self, run: Run, state: Path, follower: "_Follower", over: threading.Event) -> None:
+        written, moved_at, inquired_at = -1, 0.0, 0.0
+        while follower.is_alive() and (progress := follower.progress):
+            record, now = progress.status.record, time.monotonic()
+            recovering = record.phase is Phase.RECOVERING
+            if progress.written != written:
+                written, moved_at = progress.written, now
+            if recovering and now - max(moved_at, inquired_at) > _INQUIRE_AFTER_S:
+                with suppress(Unreachable):
+                    self._drain_lost_hosts(state)
+                inquired_at = time.monotonic()
+            if now - moved_at > _STUCK_S:
+                why = f"the run cannot go on here ({progress.trouble or progress.status.reason})"
+                if progress.trouble or (recovering and record.attempt):
+                    raise LockstepError(f"{why}: submit the same job again")
+                if run.status().record.degraded:  # Otherwise the program itself is that slow.
+                    self.say(f"The job ends early, as {why}.")
+                    over.set()
+                moved_at = now
+            if self.is_ending() or over.is_set():
+                over.set()
+                run.pause(wait=False)
+            follower.join(_LOOK_EVERY_S)
+
+    def _drain_lost_hosts(self, state: Path) -> None:
+        """The job is its cluster's operator, and a host that Slurm has lost never comes back."""
+        nodes = connect(state / ACCESS_FILE).status().nodes
+        silent = {node.member.name for node in nodes if node.state == "silent"} - self._drained
+        for name, why in launch.lost_hosts(state, silent).items():
+            admin.drain(access.find(state / ACCESS_FILE), name, wait=False)
+            self._drained.add(name)
+            self.say(f"The job gives up on {name} ({why}).")
 
     def _checkpoint_often(self, run: Run, over: threading.Event) -> None:
         began, took_s, last = time.monotonic(), 0.0, None

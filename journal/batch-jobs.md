@@ -1,0 +1,73 @@
+# Batch jobs that can be killed at any moment
+
+## The problem
+
+Under Slurm, both copies of a step are on disks that go with the job. Release 0.2.0 wrote one checkpoint, before the time limit.
+A preempted job therefore lost everything since its start. The same command then failed, because the output folder was ahead of
+the checkpoint, or belonged to a run that no longer existed. A requeued job found its old disks, and ran the old run beside the new one.
+
+## Copying a step while the run goes on
+
+A checkpoint needs one step's pieces and carried state. Nodes delete those seconds later, and a copy takes longer than that.
+
+| Option | Verdict |
+|---|---|
+| Pause, copy and resume | The copy takes about 6 s for 1.5 GB, a pause drains up to four steps, and a resume is a recovery. Not built. |
+| Each vault pins the step for as long as a client asks | The client must reach 512 vaults before any of them deletes the step, so it has to guess a future one. A restart forgets the pin. Not built. |
+| The run's record names one held step | Chosen. One ledger write picks the last saved step, which no node can have deleted, and reaches every vault in order with the records that would delete it. |
+
+Only the pruning of files looks at the hold. Inventories and recovery still treat the copy as obsolete, so no promise depends on it.
+A client that dies leaves one step held until the next checkpoint or stop. That could starve a run on a tight disk, so a vault that is short of space ignores the hold.
+
+Six runs on 2 × 16 busy cores, with 1.5 GB a step and four steps to a window:
+
+| | | | | | | |
+|---|---|---|---|---|---|---|
+| The checkpoint took, s | 11.39 | 5.76 | 5.46 | 6.16 | 5.62 | 6.09 |
+| The run was delayed by, s | 0.64 | 0.09 | 0.13 | 0.29 | 0.09 | 0.18 |
+
+The writer used 3 core-seconds (7 in the first run, on a fresh disk). On 2 × 1 cores with 0.1 GB, a checkpoint took 0.9 s and delayed the run by 0.53 s.
+
+**The period** is 100 times the last checkpoint's duration, between 1 and 10 minutes. A fixed 10 minutes would meet the goal too, but a small job
+would lose ten minutes of work to save a second. Below the upper limit, the cost stays under 1% even if a checkpoint stopped the whole cluster.
+
+**Many partitions** make many files. With 4,096 partitions a checkpoint took 11 to 19 s on a busy disk, as each of its 8,192 files had a draft,
+a rename and two fsyncs. The folder is a draft already, so one fsync does: 6 to 8 s. One file for each node would be better on Lustre, and needs a new format.
+
+**Not solved:** with 1.5 GB a node, 512 nodes make 768 GB. That passes through one host, and a resume uploads it to two.
+Hosts would have to write and read their own pieces, and a new run would have to start from copies that are spread over all nodes.
+
+## Steps that are computed again
+
+The output folder is usually ahead of the checkpoint. Keeping its lines where the new ones have the same hashes would spare exact programs a duplicate.
+But the folder would then hold a future that the new run has yet to confirm, and there would be two paths to test. So later steps are always moved aside.
+
+The move is committed by one rename, and finished by whoever next opens the folder. Files are found by the step in their names, not by the seals,
+because a crash can leave files whose seal was never written. A plain `fetch` never moves anything for a checkpoint: repeating an old command
+from the shell's history must not take a folder back. Only the job and `submit --from --out` do, after comparing the checkpoint's hash with the folder's.
+
+## The job is a Python command
+
+The shell script would have needed a timer, a fallback to the older checkpoint, and a watch for lost hosts. As `lockstep cluster job`,
+those have types and tests, and reach users with an upgrade, which a script that they copied never does.
+
+**A wrong guess:** that a job need only tolerate `srun`'s errors to outlast a failed host. With real Slurm and two hosts, setting the leader's host to DOWN
+hung the job until it was cancelled: the run rightly waited for an operator to drain that host, and a batch job has none. The job now drains a host if the run waits,
+the host is silent, and a step on it fails too. The alternative was to lose all steps since the checkpoint. The first test had passed only because the other host led.
+
+**Another:** the job looked for "one machine is left" in the statuses that it follows. Those have no placement, so the condition was never true. A test found that.
+
+## Shared file systems
+
+A list of names missed PanFS, Weka, DVS, GlusterFS, DAOS and more. Now each host leaves a mark, and then looks for the others' marks.
+A mark counts only on the same device as the host's own data. That makes the relation mutual, so each host can delete its mark as soon as it has looked,
+and two rounds do in place of three. Each round starts one step for each host, because Slurm refuses a whole step if one of its hosts is down.
+
+## Slurm's variants
+
+| Variant | What we do | Checked against |
+|---|---|---|
+| `PrivateData=nodes` | `scontrol show hostnames`, and each host reports its address | Slurm 22.05, whose `sinfo` is refused to a user |
+| Before 22.05 | `--mem=0` on every step | The manual of 22.05's `srun`, under `--mem`. No older Slurm was run. |
+| GPUs before 22.05 | `--gres=none` on the short steps, only if the job has GPUs | Linaro Forge's notes report errors about GRES specifications in 21.08.0 to 21.08.4, so it is not given always. Not run. |
+| `OOMKillStep` | `--oom-kill-step=0` if `srun --help` lists it, and `SLURM_OOM_KILL_STEP=0` | The help text of a newer `srun`. No such Slurm was run. |
