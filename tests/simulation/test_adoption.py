@@ -63,13 +63,15 @@ def test_only_a_drain_of_the_silent_node_gives_it_up():
     """A drain that began while it was alive asked for its copies to be kept."""
     story = fast(nodes=5)
     silent, partner = story.holders()
-    story.spawn(story.request(client.Drain(silent.name)))
+    story.spawn(story.request(first := client.Drain(silent.name, was_alive=True)))
     story.run_until(lambda: story.leader.core.leader.roster.draining, every_s=0.001)
     ahead_of_the_ledger(story)
     story.begin(faults.destroy_machine, 0, silent)
     story.begin(faults.kill_node, 0, partner)
     partner.disk.files = {k: f for k, f in partner.disk.files.items() if k.step <= 4}
-    story.wait(60)
+    story.wait(30)
+    story.spawn(story.request(first))  # A client repeats a request whose reply was lost.
+    story.wait(30)
     assert silent.name in story.reason and "lockstep drain" in story.reason
     story.spawn(story.request(client.Drain(silent.name)))
     story.reach(29)

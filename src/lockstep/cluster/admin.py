@@ -86,16 +86,19 @@ def list_users(state: Path) -> list[User]:
 
 
 def drain(operator: Access, node: str, draining: bool = True, wait: bool = True) -> None:
-    """With `wait`, returns once the node may be switched off without any rollback."""
+    """With `wait`, returns once the node may be switched off without any rollback.
+
+    To drain a node that is silent gives up on whatever only it holds.
+    """
     leader = Leader(operator)
     present = any(n.member.name == node and n.state != "silent" for n in leader.survey().nodes)
-    leader.call(Drain(node, draining))
+    leader.call(request := Drain(node, draining, was_alive=present))
     while draining and wait and present:
         states = {each.member.name: each.state for each in leader.survey().nodes}
         if states.get(node) == "drained":
             return
         if states.get(node) == "up":
-            leader.call(Drain(node))  # A new leader has not heard of it.
+            leader.call(request)  # A new leader has not heard of it.
         elif states.get(node) != "draining":
             raise LockstepError(f"{node} went {states.get(node, 'away')} before it was drained")
         time.sleep(0.2)

@@ -87,6 +87,9 @@ class Drain(Message, frozen=True):
 
     node: str
     draining: bool = True
+    # It was alive when the administrator asked. So its copies are not given up, even if it has
+    # gone silent by the time that this request, or a repeat of it, arrives.
+    was_alive: bool = False
 
 
 class Forget(Message, frozen=True):

@@ -50,7 +50,8 @@ class Settings:
             self._edits.append((lambda stored: _merged(stored, [request.serial], {}), done))
             return
         # To drain a node that is alive asks for its copies to be moved, not to be given up.
-        drained = Service.DRAINING if self._roster.is_linked(request.node) else Service.GIVEN_UP
+        alive = request.was_alive or self._roster.is_linked(request.node)
+        drained = Service.DRAINING if alive else Service.GIVEN_UP
         self._decide(request.node, drained if request.draining else Service.IN_SERVICE, done)
 
     def greet(self, hello: Hello) -> None:
