@@ -29,6 +29,6 @@ def test_a_dead_node_is_listed_through_failovers_until_it_is_forgotten():
     for _ in range(2):
         fail_over(world)
         assert ask(world, client.Survey()) == up | {"node-2": ("silent", 3)}
-    assert ask(world, client.Forget(["node-1", "node-2"])) == up
+    assert ask(world, client.Unlist(["node-1", "node-2"])) == up
     fail_over(world)
     assert ask(world, client.Survey()) == up

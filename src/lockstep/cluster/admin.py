@@ -11,7 +11,7 @@ from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
 from lockstep.errors import LockstepError
 from lockstep.net.authority import Authority, read_identity
 from lockstep.net.credentials import Identity, Role
-from lockstep.protocol.client import ClusterStatus, Drain, Forget, Revoke
+from lockstep.protocol.client import ClusterStatus, Drain, Revoke, Unlist
 
 ACCESS_FILE = "access.pem"
 
@@ -111,14 +111,14 @@ def forget(operator: Access, node: str) -> None:
         raise LockstepError(f"there is no node {node!r}")
     if states[node] != "silent":
         raise LockstepError(f"{node} is still {states[node]}: drain it and switch it off first")
-    leader.call(Forget([node]))
+    leader.call(Unlist([node]))
 
 
 def forget_others(leader: Leader, status: ClusterStatus, names: Collection[str]) -> ClusterStatus:
     """For a cluster that has been started with these nodes, and had more before."""
     gone = [n.member.name for n in status.nodes if n.state == "silent"]
     if gone := [name for name in gone if name not in names]:
-        leader.call(Forget(gone))
+        leader.call(Unlist(gone))
         return leader.survey()
     return status
 

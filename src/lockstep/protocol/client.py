@@ -92,7 +92,7 @@ class Drain(Message, frozen=True):
     was_alive: bool = False
 
 
-class Forget(Message, frozen=True):
+class Unlist(Message, frozen=True):
     """For an administrator: these nodes are gone for good, and are no longer listed."""
 
     nodes: list[str]
@@ -104,7 +104,7 @@ class Revoke(Message, frozen=True):
     serial: str
 
 
-Administration = Drain | Forget | Revoke
+Administration = Drain | Unlist | Revoke
 Request = (
     Submit
     | Prepare

@@ -173,7 +173,7 @@ class Desk:
             self._reply(link, Refused("only an administrator may do that"))
         elif isinstance(request, client.Drain) and not self._is_known(request.node):
             self._reply(link, Refused(f"there is no node {request.node!r}"))
-        elif isinstance(request, client.Forget):
+        elif isinstance(request, client.Unlist):
             self._census.forget(request.nodes, functools.partial(self._administered, link))
         else:
             self._settings.change(request, functools.partial(self._administered, link))
