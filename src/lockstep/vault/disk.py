@@ -41,6 +41,7 @@ class DataFolder:
         self.drains: Register[Drains] = Register(root / "drains", Drains)
         self._deleted: Register[Deletions] = Register(root / "deletions", Deletions)
         self.deletions = self._deleted.load() or Deletions()  # On disk.
+        self.forgotten = 0  # Runs, since the service last freed their memory.
         self._runs: dict[str, Run] = {}
         self._added = threading.Condition()
         for path in (*(root / "records").iterdir(), *(root / "runs").iterdir()):
@@ -74,6 +75,7 @@ class DataFolder:
                 if run.erase():
                     with self._added:
                         del self._runs[run.id]
+                        self.forgotten += 1
                     continue
             done = False
         return done

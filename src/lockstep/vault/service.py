@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import gc
 import socket
 import threading
 import time
@@ -206,6 +207,9 @@ class Service:
             if _differs(state, told):
                 self._tell(messages.DiskChanged(told := state))
             elif not (busy or state.full or state.write_busy or state.send_busy):
+                if self._disk.forgotten:
+                    self._disk.forgotten = 0
+                    gc.collect()  # A run's parts refer to each other.
                 linux.return_freed_memory()
                 self._stirred.wait(_IDLE_TICK_S)
             self._stirred.clear()

@@ -43,6 +43,7 @@ class Docket:
     def erase(self, run: Coordinator) -> None:
         def landed(now: float) -> None:
             run.settle(now)  # Answers the requests that came meanwhile.
+            run.on_commit = lambda old, now: None  # A cycle would wait for a rare full collection.
             del self.runs[run.record.id], self.deleted[run.record.id]
             for node in self._roster.nodes.values():
                 node.plans.pop(run.record.id, None)
