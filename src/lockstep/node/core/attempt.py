@@ -5,6 +5,7 @@
 A recovery throws the whole attempt away, so nothing here has to undo anything.
 """
 
+import functools
 import itertools
 from collections import deque
 from collections.abc import Callable
@@ -238,9 +239,11 @@ class Attempt:
     def _analyse(self, step: int, partition: int, piece: Blobs) -> None:
         if step in self.analysis.stages and self._owns(step, partition):
             lane = self.analysis.lane
-            lane.push(Unfolding(lane, step, partition, piece))
-            if self.record.keeps(step):
-                self.copies.keep(step, partition, piece)
+            begin = functools.partial(lane.push, Unfolding(lane, step, partition, piece))
+            if self.record.keeps(step):  # So wherever its result is found, its pieces are kept.
+                self.copies.keep(step, partition, piece, begin)
+            else:
+                begin()
 
     def _carry(self, step: int, partition: int, blobs: Blobs) -> None:
         stage = self.analysis.stages.get(step)

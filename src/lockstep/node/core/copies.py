@@ -48,9 +48,8 @@ class Copies:
         self._early: list[Key] = []
         self._wanted: defaultdict[Key, list[str]] = defaultdict(list)
         self._turns: dict[tuple[str, int], deque[Key]] = {}  # By target and partition.
-        # By partition: the steps whose kept pieces are not yet safe, and the copies that wait.
-        self._keeping: defaultdict[int, set[int]] = defaultdict(set)
-        self._queued: defaultdict[int, list[tuple[Key, Blobs]]] = defaultdict(list)
+        self._keeping: dict[Key, Callable[[], None]] = {}
+        self._unsaved: list[tuple[Key, Blobs]] = []  # Pieces to keep, once their step is saved.
 
     @property
     def busy(self) -> bool:
@@ -58,18 +57,16 @@ class Copies:
         exists = {Kind.PIECE: self.record.reach, Kind.CARRY: self.record.published}
         return self.requests > 0 or any(key.step <= exists[key.kind] for key in self._awaited)
 
-    def keep(self, step: int, partition: int, blobs: Blobs) -> None:
-        """Gets a piece to its homes. Until then, its partition stores no later carried state.
-
-        So wherever a recovery finds the carried state of a step, the kept pieces are safe too.
-        """
-        self._keeping[partition].add(step)
-        self.store(self.record.key(Kind.KEPT, step, partition), blobs)
+    def keep(self, step: int, partition: int, blobs: Blobs, then: Callable[[], None]) -> None:
+        """Gets a piece to its homes, and `then` says so."""
+        key = self.record.key(Kind.KEPT, step, partition)
+        self._keeping[key] = then
+        self.store(key, blobs)
 
     def store(self, key: Key, blobs: Blobs) -> None:
         record = self.record
-        if self._must_wait(key):
-            self._queued[key.partition].append((key, blobs))
+        if key.kind is Kind.KEPT and key.step > record.saved:
+            self._unsaved.append((key, blobs))  # Its homes would save it, ahead of the lag limit.
             return
         if key.kind in (Kind.RESULT, Kind.KEPT):
             holders = set(homes.first_holders(record, key))
@@ -125,7 +122,7 @@ class Copies:
             if not saving.waiting:
                 del self._saving[key]
                 if key.kind is Kind.KEPT:
-                    self._kept(key)
+                    self._keeping.pop(key)()
                     return
                 self._safe.add(key)
                 self._stored(key)
@@ -145,24 +142,9 @@ class Copies:
             self.load(key)
         for key, saving in sorted(self._saving.items(), key=lambda entry: entry[0]):
             self._send_if_allowed(key, saving)
-        for partition in list(self._queued):
-            self._dequeue(partition)
-
-    def _must_wait(self, key: Key) -> bool:
-        if key.kind is Kind.KEPT:  # Or its two homes would save the step, ahead of the lag limit.
-            return key.step > self.record.saved
-        keeping = self._keeping.get(key.partition) if key.kind is Kind.CARRY else None
-        return keeping is not None and min(keeping) <= key.step
-
-    def _dequeue(self, partition: int) -> None:
-        for key, blobs in self._queued.pop(partition, ()):
+        unsaved, self._unsaved = self._unsaved, []
+        for key, blobs in unsaved:
             self.store(key, blobs)
-
-    def _kept(self, key: Key) -> None:
-        self._keeping[key.partition].remove(key.step)
-        if not self._keeping[key.partition]:
-            del self._keeping[key.partition]
-        self._dequeue(key.partition)
 
     def _send_if_allowed(self, key: Key, saving: _Saving) -> None:
         if saving.unsent is None:
