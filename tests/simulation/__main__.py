@@ -12,6 +12,7 @@ from lockstep.protocol.record import Phase
 from tests.promises import history
 from tests.simulation.faults import FAULTS
 from tests.simulation.scenario import heal, play
+from tests.simulation.storage import store
 
 
 def _seeds(text):
@@ -49,6 +50,13 @@ def main():
         const=heal,
         default=play,
         help="judge P5 in runs that never end",
+    )
+    parser.add_argument(
+        "--storage",
+        dest="play",
+        action="store_const",
+        const=store,
+        help="also spread results, keep snapshots and delete a run",
     )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--history", help="with one seed: the file to save its history in")

@@ -63,8 +63,8 @@ def watch_deletions(world):
         if key.run not in audit.tombstones and key in stored(audit.records[key.run]):
             left = len(audit.holders(key))
             assert left >= 2 - destroyed[key], f"{host.name} deleted {key}, and left {left}"
-            if not left:
-                audit.lost.add(key)
+            if not left:  # Both homes had vouched, and were destroyed in the moment since.
+                note_destroyed(host, [key])
 
     audit.destroyed, audit.deleted = on_destroyed, on_deleted
 
@@ -89,14 +89,13 @@ def settle(world, amiss):
 
 
 def misplaced(world, run):
-    record = world.audit.records[run]
-    lost_pieces = {key.step for key in world.audit.lost if (key.run, key.kind) == (run, Kind.PIECE)}
+    # The audit's record may be a write that a backup undid before any node had heard of it.
+    leader = world.leader and world.leader.core.leader
+    known = leader and leader.docket.runs.get(run)
+    record = known.record if known else world.audit.records[run]
     for key in stored(record):
         if not (machines := world.audit.holders(key)):
-            # A result is published as it is if its snapshot was lost before it could be kept.
-            if key not in world.audit.lost and not (
-                key.kind is Kind.KEPT and key.step in lost_pieces
-            ):
+            if key not in world.audit.lost:
                 yield f"{key} is nowhere, although no fault destroyed it"
         elif len(machines) < 2:
             yield f"{key} has only one copy"

@@ -2,6 +2,8 @@
 
 import re
 
+from msgspec import structs
+
 from lockstep.protocol.record import Kind, Phase
 from lockstep.vault import rules
 from tests.promises.checkers import violations
@@ -116,4 +118,7 @@ def _is_excused(world, record, program):
     if lost is None:
         return False
     kind = Kind.PIECE if lost[3] == "snapshot" else Kind.CARRY
-    return record.key(kind, int(lost[2]), int(lost[1])) in world.audit.lost
+    key = record.key(kind, int(lost[2]), int(lost[1]))
+    if key.step > record.reach:  # The ledger never heard of it, so the last attempt made it.
+        key = structs.replace(key, generation=record.attempt)
+    return key in world.audit.lost

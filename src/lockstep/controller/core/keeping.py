@@ -2,6 +2,7 @@
 
 from msgspec import structs
 
+from lockstep.controller.core.housing import archived
 from lockstep.controller.core.planner import Planner
 from lockstep.controller.core.roster import Roster
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
@@ -12,7 +13,7 @@ GRACE_S = 5.0
 
 def release(record: RunRecord, roster: Roster) -> RunRecord:
     """Lets nodes delete the snapshots whose results have two copies, all but the last saved."""
-    if record.thin >= 0 and not record.degraded and _archived(record, roster) >= record.thin:
+    if record.thin >= 0 and not record.degraded and archived(record, roster) >= record.thin:
         record = structs.replace(record, thin=-1)
     if record.thin >= 0 or record.fallback:
         return record
@@ -20,11 +21,22 @@ def release(record: RunRecord, roster: Roster) -> RunRecord:
 
 
 def tend(record: RunRecord, roster: Roster, planner: Planner, now: float) -> RunRecord:
-    """Replaces an idle run's keeper that is draining, or has been away for long."""
+    """Replaces an idle run's keeper or home that is draining, or has been away for long."""
+    record = _tend_keepers(record, roster, planner, now)
+    homes = record.plan.homes
+    if not homes.pairs or roster.warming_up(now):
+        return record
+    absent = (name for name in homes.nodes if name not in roster.up)
+    if all(roster.absent_s(name, now) >= GRACE_S for name in absent):
+        record = planner.end_filling(planner.with_homes(record))
+    return planner.amend(record)  # Homes find each other by the addresses in the record.
+
+
+def _tend_keepers(record: RunRecord, roster: Roster, planner: Planner, now: float) -> RunRecord:
     absent = [name for name in record.keepers if name not in roster.up]
     if any(roster.absent_s(name, now) < GRACE_S for name in absent):
         return planner.amend(record)  # The other may be looking for results, at old addresses.
-    if _archived(record, roster) >= record.published and not (
+    if archived(record, roster) >= record.published and not (
         absent or len(record.keepers) < 2 or roster.draining.intersection(record.keepers)
     ):
         return record
@@ -41,15 +53,14 @@ def needs(record: RunRecord, roster: Roster, node: str) -> bool:
         node in record.plan.holders and (record.phase.active or record.saved >= 0)
     ):
         return True
+    homes = record.plan.homes
+    if node in homes.nodes or (
+        homes.filling is not None and node in (*homes.former, *record.archives)
+    ):
+        return True
     if record.phase is Phase.QUEUED and node in record.archives:
         keepers = map(roster.up.get, record.keepers)
         if not all(each and record.id in each.report.disk.archived for each in keepers):
             return True  # Its successor is still fetching the program.
     behind = LAG_STEPS_MAX if record.phase.active else 0  # Reports trail the record.
-    return node in record.archives and _archived(record, roster) < record.published - behind
-
-
-def _archived(record: RunRecord, roster: Roster) -> int:
-    """The last step up to which both keepers have every result."""
-    nodes = [roster.up.get(name) for name in record.keepers]
-    return min((n.report.disk.archived.get(record.id, -1) if n else -1 for n in nodes), default=-1)
+    return node in record.archives and archived(record, roster) < record.published - behind

@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec import structs
 
-from lockstep.controller.core import placement
+from lockstep.controller.core import housing, placement
 from lockstep.controller.core.holders import choose_keepers, choose_partners
 from lockstep.controller.core.relief import Relief
 from lockstep.controller.core.roster import Roster
@@ -31,6 +31,7 @@ class Planner:
         self._relief = Relief()
         self._fitted: frozenset[str] | None = None  # The nodes that the last layout was made for.
         self._changes_seen = -1
+        self._housed: object = None  # What the homes were last found right for.
 
     def amend(self, record: RunRecord, **changes: Any) -> RunRecord:
         """Changes the plan, and lists every node that the record then names."""
@@ -38,9 +39,11 @@ class Planner:
         up, known = self._roster.up, record.plan.member
         # A silent holder may return with an empty disk, and must still be asked what it has.
         silent = (restore.silent for restore in plan.restores)
-        names = sorted(plan.holders.union(plan.crew, record.archives, *silent))
+        stores = (*record.archives, *plan.homes.nodes, *plan.homes.former)
+        names = sorted(plan.holders.union(plan.crew, stores, *silent))
         # A holder keeps its incarnation until a recovery: its return is no reason to trust it.
-        fixed = record.plan.holders.union(record.keepers) if record.phase is Phase.RUNNING else ()
+        running = record.phase is Phase.RUNNING
+        fixed = record.plan.holders.union(record.writes_to) if running else ()
         members = tuple(
             known[name] if name in known and (name in fixed or name not in up) else up[name].member
             for name in names
@@ -56,7 +59,23 @@ class Planner:
         wishes = (*record.keepers, *record.archives, *preferred)
         keepers = choose_keepers(wishes, self._roster.stores()) or record.keepers
         archives = tuple(dict.fromkeys((*keepers, *record.archives)))
-        return structs.replace(record, keepers=keepers, archives=archives)
+        replaced = record.plan.homes.pairs and set(keepers) != set(record.keepers)
+        record = structs.replace(record, keepers=keepers, archives=archives)
+        if replaced:
+            return self.amend(record, homes=housing.refill(record, record.plan.homes))
+        return record
+
+    def with_homes(self, record: RunRecord) -> RunRecord:
+        """Follows the roster and the latest layout."""
+        if not housing.are_needed(record):
+            return record
+        plan = record.plan
+        if self._housed != (self._roster.changes, plan.layouts[-1], plan.homes.pairs):
+            homes = housing.arrange(record, self._roster.stores())
+            if homes is not plan.homes:
+                return self.amend(record, homes=homes)
+            self._housed = (self._roster.changes, plan.layouts[-1], homes.pairs)
+        return record
 
     def afresh(
         self, record: RunRecord, crew: Sequence[str], restores: tuple[Restore, ...]
@@ -76,7 +95,10 @@ class Planner:
             owners, partners = placement.split([1.0] * record.spec.partitions, capacity), {}
         layout = self._layout(START, owners, partners)
         record = self.with_keepers(record, layout.holders(0))
-        return self.amend(record, crew=tuple(crew), layouts=(layout,), restores=restores)
+        record = structs.replace(record, keeping=housing.keeping(record))
+        return self.with_homes(
+            self.amend(record, crew=tuple(crew), layouts=(layout,), restores=restores)
+        )
 
     def rehouse(self, record: RunRecord, restores: tuple[Restore, ...]) -> RunRecord:
         """One layout for a stopped run. Nodes that can still store keep what they have."""
@@ -106,9 +128,17 @@ class Planner:
         step = published + LAG_STEPS_MAX + 1
         if ready and step <= record.last_step and not record.degraded:
             layouts += self._next_layout(record, step, ready)
-        if layouts == plan.layouts and restores == plan.restores:
+        if layouts != plan.layouts or restores != plan.restores:
+            record = self.amend(record, layouts=layouts, restores=restores)
+        if not ready:
             return record
-        return self.amend(record, layouts=layouts, restores=restores)
+        return self.end_filling(self.with_homes(record))
+
+    def end_filling(self, record: RunRecord) -> RunRecord:
+        homes = record.plan.homes
+        if homes.filling is None or not housing.are_filled(record, self._roster):
+            return record
+        return self.amend(record, homes=structs.replace(homes, filling=None))
 
     def _next_layout(
         self, record: RunRecord, step: int, ready: Sequence[str]

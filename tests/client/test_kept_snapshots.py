@@ -1,0 +1,145 @@
+"""Kept snapshots and spread results, through the commands that people use."""
+
+import shutil
+from collections import Counter
+from contextlib import suppress
+
+import psutil
+import pytest
+
+import lockstep
+from lockstep.net.vault_client import VaultClient
+from lockstep.protocol import homes
+from lockstep.protocol.record import Kind
+from tests.client.test_shared_cluster import running
+from tests.waiting import eventually
+
+PROGRAM = """
+import numpy as np, lockstep
+
+@lockstep.task
+def advance(atoms):
+    return atoms + 1
+
+@lockstep.task
+def first(atoms):
+    return float(atoms[0])
+
+def start(step):
+    step.save("atoms", np.full(200_000 if step.partition == 1 else 10, 1000.0 * step.partition))
+
+def simulate(step):
+    step.save("atoms", advance(step.previous("atoms")))
+
+def analyse(step):
+    step.publish("first", step.reduce(max, first(step.snapshot("atoms"))))
+
+program = lockstep.Program(
+    start=start, simulate=simulate, analyse=analyse, partitions=4, steps={}, keep_every={}
+)
+"""
+SHAPE = ("--cores", 1, "--virtual-cores")
+
+
+@pytest.fixture
+def program(tmp_path):
+    def write(steps, keep_every):
+        (path := tmp_path / "count.py").write_text(PROGRAM.format(steps, keep_every))
+        return path
+
+    return write
+
+
+def check(out, steps):
+    assert lockstep.kept_steps(out) == steps
+    for step in steps:
+        ends = [piece["atoms"][-1] for piece in lockstep.read_snapshot(out, step)]
+        assert ends == [1000 * partition + step + 1 for partition in range(4)]
+    assert lockstep.verify(out).problems == []
+
+
+def test_a_run_keeps_snapshots_and_a_resume_may_keep_others(program, cli, tmp_path):
+    out, inline = tmp_path / "out", tmp_path / "inline"
+    cli("run", program(8, 3), "--nodes", 3, *SHAPE, "--out", out)
+    check(out, [0, 3, 6])
+    cli("run", program(8, 3), "--inline", "--out", inline)
+    for step in (0, 3, 6):
+        one, other = (lockstep.read_snapshot(each, step).path for each in (out, inline))
+        assert one.read_bytes() == other.read_bytes()
+    cli("run", program(16, 5), "--nodes", 2, *SHAPE, "--out", out)
+    check(out, [0, 3, 6, 10, 15])
+    path = lockstep.read_snapshot(out, 3).path
+    shutil.copy(lockstep.read_snapshot(out, 0).path, path)
+    assert "snapshot of step 0, not of 3" in lockstep.verify(out).problems[0]
+
+
+def wipe(cluster, name):
+    """The node comes back with an empty disk."""
+    node = psutil.Process(cluster.pids()[name])
+    processes = [node, *node.children(recursive=True)]
+    for process in processes:
+        process.suspend()
+    shutil.rmtree(cluster.folders / name)
+    for process in processes:
+        process.kill()
+
+
+def large_copies(cluster):
+    """How many nodes have each kept copy of partition 1."""
+    return Counter(path.name for path in cluster.folders.glob("*/runs/*/kept/large/*"))
+
+
+def test_kept_snapshots_and_results_outlive_every_disk_in_turn(program, tmp_path):
+    with running(tmp_path / "state", 4) as cluster:
+        run = lockstep.connect().submit(program(100, 20), nodes_min=4)
+        run.wait()
+        for number in range(4):
+            eventually(lambda: run.status().record.plan.homes.filling is None)
+            eventually(lambda: list(large_copies(cluster).values()) == [2] * 5)
+            wipe(cluster, name := f"node-{number:03}")
+            eventually(lambda name=name: has_its_results(cluster, run, name))
+        run.fetch(tmp_path / "out")
+    check(tmp_path / "out", [0, 20, 40, 60, 80])
+
+
+def has_its_results(cluster, run, name):
+    record = run.status().record
+    keys = [*homes.due(record, name, Kind.RESULT, 0, homes.spread_through(record))]
+    keys += homes.due(record, name, Kind.KEPT, 0, 99)
+    if name in record.keepers:
+        keys += [
+            record.key(Kind.RESULT, n, 0) for n in range(homes.spread_through(record) + 1, 100)
+        ]
+    assert 0 < sum(key.kind is Kind.RESULT for key in keys) < 100
+    with suppress(OSError), VaultClient(cluster.credential, record.plan.member[name]) as vault:
+        return len(list(vault.copies(keys))) == len(keys)
+
+
+def test_a_checkpoint_takes_the_kept_snapshots_along(program, tmp_path):
+    out = tmp_path / "saved" / "results"
+    with running(tmp_path / "first", 2):
+        run = lockstep.connect().submit(program(6, 4))
+        run.wait()
+        run.checkpoint(tmp_path / "saved")
+    check(out, [0, 4])
+    with running(tmp_path / "second", 3):
+        run = lockstep.connect().submit(program(14, 4), checkpoint=tmp_path / "saved")
+        run.fetch(out, follow=True)
+    check(out, [0, 4, 8, 12])
+
+
+def test_a_lost_snapshot_is_reported_and_withholds_no_result(program, tmp_path):
+    out = tmp_path / "out"
+    with running(tmp_path / "state", 2) as cluster:
+        run = lockstep.connect().submit(program(6, 2))
+        run.wait()
+        for path in list(cluster.folders.glob("*/runs/*/kept/large/2-1-*")):
+            path.unlink()
+        lost = "partition 1 of the kept snapshot of step 2 is gone"
+        with pytest.raises(lockstep.LockstepError, match=lost):
+            run.fetch(out)
+    verdict = lockstep.verify(out)
+    assert (verdict.steps, lockstep.kept_steps(out)) == (6, [0, 4])
+    assert [problem.startswith(lost) for problem in verdict.problems] == [True]
+    with pytest.raises(lockstep.LockstepError, match=lost):
+        lockstep.read_snapshot(out, 2)

@@ -1,0 +1,130 @@
+"""What runs leave behind. `python -m tests.simulation --storage --seeds N` replays a seed."""
+
+from collections import Counter
+from unittest import mock
+
+import msgspec
+import pytest
+
+from lockstep.protocol import client
+from lockstep.protocol.control import Hello
+from lockstep.protocol.deletions import Deletions
+from lockstep.protocol.record import Kind, Phase
+from tests.simulation import faults, storage
+from tests.simulation.program import Program
+from tests.simulation.spreader import Spreader
+from tests.simulation.stories import RUN, Story
+
+_BATCH = 10
+
+
+@pytest.mark.parametrize("first", range(0, 40, _BATCH))
+def test_lasting_copies_stay_and_deleted_runs_go(first):
+    outcomes = {seed: storage.store(seed)[1] for seed in range(first, first + _BATCH)}
+    assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
+
+
+def test_the_seeds_catch_a_keeper_that_does_not_wait_for_the_homes():
+    with mock.patch.object(Spreader, "vouches", lambda self, key: True):
+        assert any("and left" in "".join(storage.store(seed)[1]) for seed in range(10))
+
+
+def settled(story):
+    assert storage.settle(story, lambda: storage.misplaced(story, RUN)) == []
+    held = Counter(host.name for host in story.hosts for _ in host.disk.results)
+    return [held[host.name] for host in story.hosts]
+
+
+def test_results_spread_over_the_run_s_nodes():
+    story = Story(nodes=8, costs_s=(0.01, 0.01), steps=400)
+    story.finish()
+    assert max(settled(story)) <= 2 * 400 / 8 + 32  # The keepers also have the latest.
+
+
+def test_a_node_is_drained_only_once_its_share_has_new_homes():
+    with storage.keeping_every(4):
+        story = Story(nodes=6, costs_s=(0.01, 0.01), steps=100)
+    story.finish()
+    leaving = story.host(story.record.plan.homes.pairs[2][0])
+    story.spawn(story.request(client.Drain(leaving.name)))
+
+    def is_drained():
+        nodes = story.leader.core.leader.desk._cluster_status(story.leader.now).nodes
+        return any(each.state == "drained" for each in nodes)
+
+    story.run_until(is_drained)
+    for key in storage.stored(story.record):
+        assert len(story.audit.holders(key) - {leaving.machine}) >= 2
+
+
+def test_kept_snapshots_outlive_one_machine_after_another():
+    with storage.keeping_every(3):
+        story = Story(nodes=6, steps=12).reach(7)
+    for host in story.hosts[:4]:
+        story.begin(faults.destroy_machine, 0, host)
+        story.wait(25)
+    story.finish()
+    settled(story)
+    kept = [key for key in storage.stored(story.record) if key.kind is Kind.KEPT]
+    assert len(kept) == 4 * 6 and not story.audit.lost.intersection(kept)
+
+
+def test_a_cluster_is_the_same_size_after_many_deleted_runs():
+    story, hellos = Story(nodes=3, steps=1).reach(0), []
+    story.on_upstream = lambda host, said: hellos.append(said) or said
+
+    def size_after(runs):
+        for run in runs:
+            story.submit(run, Program(2, 1, lambda *_: 0.01))
+            story.run_until(lambda run=run: story.audit.published[run] == 0)
+            story.wait(0.1)
+            story.spawn(story.request(client.Delete(run)))
+            story.wait(1)
+        story.hosts[0].stop()
+        story.hosts[0].start()
+        story.wait(3)
+        assert not [trace for run in runs for trace in storage.traces(story, run)]
+        hello = [each for each in hellos if isinstance(each, Hello)][-1]
+        kept = [value for key, value in story.ledger.keys.items() if not key.startswith("lead/")]
+        return len(msgspec.msgpack.encode(hello)) + sum(map(len, kept))
+
+    assert size_after([f"a{n:02}" for n in range(10)]) + 16 > size_after(
+        [f"b{n:02}" for n in range(50)]
+    )
+
+
+@pytest.mark.parametrize("loses_ledger", [False, True])
+def test_a_disk_from_before_a_deletion_revives_nothing(loses_ledger):
+    story = Story().reach(3)
+    host = story.holders()[0]
+    image = host.disk.image()
+    story.finish()
+    story.spawn(story.request(client.Delete(RUN)))
+    story.wait(5)
+    if loses_ledger:
+        story.begin(faults.lose_ledger, 1)
+    story.begin(faults.old_disk, 1, host, image)
+    story.wait(20)
+    assert list(storage.traces(story, RUN)) == []
+
+
+def test_a_run_that_the_ledger_has_lost_is_not_taken_for_deleted():
+    story = Story(steps=2).reach(1)
+    for run in ("second", "third"):
+        story.submit(run, Program(2, 1, lambda *_: 0.01))
+        story.wait(4)
+    for run in (RUN, "third"):
+        story.spawn(story.request(client.Delete(run)))
+    story.wait(3)
+    story.begin(faults.lose_ledger, 1)
+    story.wait(20)
+    runs = story.leader.core.leader.docket.runs
+    assert {name: run.record.phase for name, run in runs.items()} == {"second": Phase.FINISHED}
+    assert len(story.audit.holders(runs["second"].record.key(Kind.RESULT, 0, 0))) == 2
+
+
+def test_deletions_merge_into_ranges():
+    odd, even = (Deletions.of(("a", n) for n in range(first, 9, 2)) for first in (1, 0))
+    assert (odd | even | Deletions.of([("b", 3)])).ranges == {"a": ((0, 8),), "b": ((3, 3),)}
+    assert [n for n in range(-1, 10) if ("a", n) in odd] == [1, 3, 5, 7]
+    assert ("b", 1) not in odd
