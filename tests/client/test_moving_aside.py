@@ -4,6 +4,7 @@ import os
 import pytest
 
 import lockstep
+from lockstep.client import snapshots
 from lockstep.client.output import Output
 from lockstep.protocol.result import Result, hash_of, pack
 from tests.client.test_output_folder import Crash, results, visible, write
@@ -22,6 +23,9 @@ def test_another_trajectory_follows_the_steps_that_stay(tmp_path):
     write(tmp_path, results(6))
     (tmp_path / "summary.json").write_text('{"steps": 6}')
     (tmp_path / "files/unfinished-000006.tar.gz").touch()  # Written just before a crash.
+    for step in (2, 4):
+        snapshots.path_of(tmp_path, step).parent.mkdir(exist_ok=True)
+        snapshots.path_of(tmp_path, step).touch()
     with Output(tmp_path) as output:
         moved = output.move_aside(3)
         assert output.next_step == 3 and output.chain == output.hash_at(2) == [*results(3)][2][1]
@@ -31,6 +35,9 @@ def test_another_trajectory_follows_the_steps_that_stay(tmp_path):
     assert moved.path == tmp_path / "superseded/1-steps-3-5"
     assert str(moved).startswith("Steps 3 to 5 are computed again")
     assert (steps(tmp_path), steps(moved.path)) == ([0, 1, 2, 3], [3, 4, 5])
+    assert (snapshots.kept_steps(tmp_path), snapshots.kept_steps(moved.path)) == ([2], [4])
+    for each, step in ((tmp_path, 2), (moved.path, 4)):
+        snapshots.path_of(each, step).unlink()  # They are empty, which `verify` would report.
     assert len(list((tmp_path / "files").iterdir())) == 3
     assert len((tmp_path / "values.csv").read_text().splitlines()) == 1 + 4
     assert lockstep.verify(tmp_path).problems == lockstep.verify(moved.path).problems == []
