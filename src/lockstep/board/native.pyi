@@ -168,8 +168,9 @@ class Seat:
     idle: bool
     """It has no task yet, and `next` would wait a moment for one."""
     def __init__(self, address: int) -> None: ...
-    def next(self, wait: bool = True) -> Call | None:
-        """The task to run, or None when the row goes back to the agent."""
+    def next(self, wait: bool = True, spin_s: float = 0) -> Call | None:
+        """The task to run, or None when the row goes back to the agent. A wait begins with
+        `spin_s` in which the core stays awake."""
 
     def allocate(self, sizes: list[int]) -> list[int]:
         """Offsets of fresh bytes in the arena. What the task does not return is freed after it."""

@@ -46,6 +46,7 @@ cdef extern from "sync.h" nogil:
     bint lock_take(pthread_mutex_t *, int tenths_max)
     int pthread_mutex_unlock(pthread_mutex_t *)
     bint bell_wait(uint32_t *, uint32_t seen, double seconds)
+    bint bell_watch(uint32_t *, uint32_t seen, double until)
     void bell_count(uint32_t *)
     void bell_ring(uint32_t *)
     double seconds_now()

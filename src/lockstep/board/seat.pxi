@@ -39,14 +39,15 @@ cdef class Seat:
     def idle(self):
         return self.linger_s > 0
 
-    def next(self, bint wait=True):
+    def next(self, bint wait=True, double spin_s=0):
         cdef Place *place = self.place
         cdef double began, linger_s = self.linger_s
         cdef bint rung
         if linger_s:
             with nogil:
                 began = seconds_now()
-                rung = bell_wait(&place.bell.rung, self.bell, linger_s * wait)
+                rung = bell_watch(&place.bell.rung, self.bell, began + spin_s)
+                rung = rung or bell_wait(&place.bell.rung, self.bell, linger_s * wait)
                 place.idle_s += (seconds_now() - began) * wait
             self.linger_s = 0
             if rung:

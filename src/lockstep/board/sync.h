@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <linux/futex.h>
 #include <pthread.h>
+#include <sched.h>
 #include <stdint.h>
 #include <sys/syscall.h>
 #include <time.h>
@@ -58,6 +59,16 @@ static double seconds_now(void) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
     return now.tv_sec + now.tv_nsec * 1e-9;
+}
+
+/* Like `bell_wait`, but the core stays awake, and any other thread that wants it gets it. */
+static int bell_watch(uint32_t *bell, uint32_t seen, double until) {
+    while (__atomic_load_n(bell, __ATOMIC_ACQUIRE) == seen) {
+        if (seconds_now() >= until)
+            return 0;
+        sched_yield();
+    }
+    return 1;
 }
 
 static void set_errno(int number) {

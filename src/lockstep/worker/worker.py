@@ -21,6 +21,8 @@ from lockstep.worker.line import Line
 from lockstep.worker.values import Heap
 
 _ERROR_CHARS_MAX = 8000
+_SPIN_S = 0.0003
+"""Waking a core that sleeps takes up to 100 µs, and most waits for a halo are shorter than this."""
 
 
 class Worker(context.Context):
@@ -105,8 +107,8 @@ class Worker(context.Context):
 
     def _serve(self, request: work.Serve) -> work.Served:
         seat = self._seat = Seat(request.seat)
-        spans = []
-        while (call := seat.next()) is not None:
+        spans, spin_s = [], 0.0 if self._cpu is None else _SPIN_S
+        while (call := seat.next(True, spin_s)) is not None:
             called = self._call(call, seat)
             if request.traced:
                 spans.append(work.Span(*seat.where(), time.monotonic(), called.usage.wall_s))
