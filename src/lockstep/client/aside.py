@@ -65,7 +65,8 @@ def finish(out: Path) -> Aside | None:
     for name in (folder.RESULTS, folder.SEALS):
         _cut(out / name, first)
     for name in folder.FILE_FOLDERS:
-        numbered = ((path, _STEP_OF_FILE.fullmatch(path.name)) for path in (out / name).glob("*"))
+        ours = "step-*" if name == folder.SNAPSHOTS else "*"
+        numbered = ((path, _STEP_OF_FILE.fullmatch(path.name)) for path in (out / name).glob(ours))
         _move([path for path, step in numbered if step and int(step[1]) >= first], draft / name)
     for each in (out, draft):
         Table(each).rebuild()

@@ -194,7 +194,8 @@ class Output:
         if self.path.exists() and not self.path.is_dir():
             raise LockstepError(f"{self.path} is not a folder")
         for path in (self.path / name for name in (*_OURS, *folder.FILE_FOLDERS)):
-            if any(path.iterdir()) if path.is_dir() else path.exists() and path.stat().st_size:
+            ours = "step-*" if path.name == folder.SNAPSHOTS else "*"  # The name is a common one.
+            if any(path.glob(ours)) if path.is_dir() else path.exists() and path.stat().st_size:
                 raise LockstepError(
                     f"{path} exists, and is not from a run that Lockstep knows: "
                     "choose another output folder"
