@@ -5,6 +5,8 @@ import pytest
 import lockstep
 from lockstep.cluster import local
 from lockstep.node.core.lookahead import Lookahead
+from tests.client.test_shared_cluster import running
+from tests.waiting import eventually
 
 MB = 1_000_000
 PROGRAM = """
@@ -52,6 +54,14 @@ def test_snapshots_that_grow_or_start_large_cost_no_recovery(run, piece_mb):
     started = run(piece_mb)
     assert [each["n"] for each in started] == list(range(8))
     assert started.wait()["recoveries"] == 0
+
+
+def test_the_status_says_why_the_simulation_waits(tmp_path, monkeypatch):
+    monkeypatch.setattr(local, "block_memory_bytes", lambda: 200 * MB)
+    (tmp_path / "grow.py").write_text(PROGRAM.format(40, 0).replace("steps=8", "steps=10_000"))
+    with running(tmp_path / "state", 2):
+        run = lockstep.connect().submit(tmp_path / "grow.py", nodes_min=2)
+        eventually(lambda: run.status().reason, holds=lambda said: "memory-bound" in said)
 
 
 def test_memory_that_no_forecast_saw_costs_time_and_not_the_run(run):

@@ -84,6 +84,7 @@ class Meter(Struct, frozen=True, array_like=True):
     stuck: str | None  # Set when it has nothing to do or save: what waits for what.
     revision: int  # Of the record that it acts on.
     processor: str = ""  # The type that computes for the run here.
+    short_of_memory: bool = False  # So it runs fewer steps ahead than the lag limit allows.
 
 
 class Disk(Struct, frozen=True):

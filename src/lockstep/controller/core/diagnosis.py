@@ -48,7 +48,7 @@ def reason(run: Coordinator, roster: Roster, now: float) -> str:
                 "asking the nodes what they hold" if record.attempt else "starting"
             )
         case Phase.RUNNING:
-            names = sorted(record.plan.holders.union(record.keepers, record.plan.crew))
+            names = sorted(record.plan.holders.union(record.writes_to, record.plan.crew))
             nodes = {name: roster.up[name] for name in names if name in roster.up}
             trouble = _halted(run, roster, nodes, now) or _lost_result(record, roster)
             return trouble or _delay(run, nodes, now) or _bottleneck(run, roster, nodes)
@@ -172,6 +172,9 @@ def _transfers(nodes: dict[str, NodeState]) -> str:
 
 
 def _idleness(run: Coordinator, nodes: dict[str, NodeState], recent: _Recent) -> str:
+    meters = run.accounts.meters
+    if short := [name for name in nodes if name in meters and meters[name].short_of_memory]:
+        return f"memory-bound: the simulation waits for the analysis to make room on {short[0]}"
     if recent.step_s < _SHORT_STEP_S:
         return f"short steps: saving and publishing {1 / recent.step_s:.0f} a second is the limit"
     policy = run.record.spec.policy

@@ -24,7 +24,7 @@ from lockstep.node.core.shipping import Ring, Shipping
 from lockstep.protocol import peer
 from lockstep.protocol.control import Progress
 from lockstep.protocol.graph import START, Side, digest_of
-from lockstep.protocol.record import Copy, Key, Kind, Member, RunRecord
+from lockstep.protocol.record import LAG_STEPS_MAX, Copy, Key, Kind, Member, RunRecord
 from lockstep.protocol.result import Receipt
 from lockstep.protocol.work import Called, Unfolded
 
@@ -185,6 +185,9 @@ class Attempt:
         """Whether the simulation has finished all that the lag limit and memory allow."""
         step = min(self.simulation.next_step, self.record.published + self._lookahead.steps + 1)
         return self.simulation.computed_through() == step - 1 and step <= self.record.last_step
+
+    def is_short_of_memory(self) -> bool:
+        return self._lookahead.steps <= LAG_STEPS_MAX
 
     def stages(self) -> list[Stage]:
         return [stage for pipeline in self.pipelines for stage in pipeline.stages.values()]

@@ -346,9 +346,8 @@ class Node:
         stuck = None if any(running) else run.stuck()
         simulated = attempt.simulation.computed_through()
         in_flight = attempt.board.in_flight()
-        return Meter(
-            *head, simulated, gauges, counters, in_flight, stuck, record.revision, processor
-        )
+        tail = (record.revision, processor, attempt.is_short_of_memory())
+        return Meter(*head, simulated, gauges, counters, in_flight, stuck, *tail)
 
     def _tell_leader(self, message: control.FromNode) -> None:
         if self.follower.leader is not None:
