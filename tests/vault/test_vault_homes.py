@@ -82,6 +82,18 @@ def test_keepers_hand_old_results_over_and_still_serve_them(nodes):
         everything(b)
 
 
+def test_a_node_that_has_handed_its_rows_over_returns_their_space(lab):
+    a, b, c, d = nodes = [lab.node() for _ in range(4)]
+    for step in range(56):
+        a.write_result(step, nbytes=1_000_000)
+    homes = Homes(1, ((c.name, d.name),), 4)
+    plan = Plan(members=tuple(node.member for node in nodes), homes=homes)
+    for node in (a, c, d):
+        node.keep(55, nodes=[a, b], plan=plan, phase=Phase.FINISHED)
+    until(lambda: (a.folder / "runs" / RUN / "results/results.db").stat().st_size < 6_000_000)
+    assert follow(a, 51, 2) == [packed_result(step, nbytes=1_000_000) for step in (51, 52)]
+
+
 def test_a_keeper_lets_go_only_when_both_homes_have_a_good_copy(nodes):
     a, b, c, d = nodes
     house(nodes, [(c, d)], told=[a, b, c])

@@ -99,7 +99,7 @@ class VaultClient:
     def vouch(self, keys: list[Key]) -> list[Key]:
         """Those of `keys` of which this vault is a home, with a good copy."""
         self._send(bulk.Vouch(keys))
-        return list(itertools.compress(keys, self._expect(bulk.Vouched).each))
+        return [key for key in keys if self._expect(bulk.Vouched).good]
 
     def read_log(self, run: str, log: str, offset: int = 0) -> LogPart:
         """Up to 1 MiB of "output", "costs" or "trace". Go on from its `end` until it is empty."""

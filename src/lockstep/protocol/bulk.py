@@ -120,7 +120,7 @@ class GetCopies(Message, frozen=True):
 
 
 class Vouch(Message, frozen=True):
-    """From a node, for keys of one run. Answered by `Vouched`."""
+    """From a node, for keys of one run. Answered by `Vouched` for each."""
 
     keys: list[Key]
 
@@ -165,7 +165,7 @@ class Wanted(Message, frozen=True):
 
 
 class Vouched(Message, frozen=True):
-    each: list[bool]  # The vault is a home of that copy, and has just read it back.
+    good: bool  # The vault is a home of that copy, and has just read it back.
 
 
 class Verdict(IntEnum):

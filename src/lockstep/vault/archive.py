@@ -200,6 +200,9 @@ class Archive(Store[Row | Draft]):
                     self._lose(gaps[0].step)
             step = last + 1
 
+    def shrink(self) -> None:
+        self._database.shrink()
+
     def uncache(self) -> None:
         self._database.uncache()
 

@@ -20,6 +20,9 @@ ARCHIVE_FORMAT = 2
 JOURNAL_BYTES = 8 << 20
 WHERE_KEY = "WHERE step = :step AND generation = :generation AND partition = :partition"
 
+_SHRINK_FROM_BYTES = 32 << 20  # More than a keeper frees with each stripe.
+_COPIED_BYTES_MAX = 256 << 20
+
 _SETTINGS = f"""
 PRAGMA locking_mode = EXCLUSIVE;  -- No shared memory file, so network file systems work.
 PRAGMA journal_mode = WAL;
@@ -106,6 +109,17 @@ class Database:
                 query = f"SELECT checksum, manifest, data FROM results {where}"
                 rows += connection.execute(query, row_id(key)).fetchall()
         return rows
+
+    def shrink(self) -> None:
+        """Returns a mostly empty file's space. Commits wait while the rest is copied."""
+        if not self.path.exists():
+            return
+        with self.transaction() as connection:
+            names = ("page_size", "page_count", "freelist_count")
+            size, pages, free = (connection.execute(f"PRAGMA {n}").fetchone()[0] for n in names)
+            used_bytes, free_bytes = size * (pages - free), size * free
+            if free_bytes > max(used_bytes, _SHRINK_FROM_BYTES) and used_bytes < _COPIED_BYTES_MAX:
+                connection.executescript("VACUUM; PRAGMA wal_checkpoint(TRUNCATE);")
 
     def uncache(self) -> None:
         with self.lock:

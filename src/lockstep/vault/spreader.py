@@ -70,6 +70,10 @@ class Spreader:
                     self._let_go(run, kept, keys, links)
                 if run.has_left(kept):
                     return
+            if not share.is_due(kept):
+                run.archives[share.kind].shrink()
+        if kept.phase.stopped:
+            run.rest(0)
 
     def _fetch(self, run: Run, kept: RunRecord, keys: list[Key], links: Links) -> None:
         names = (name for name in homes.sources(kept, keys[0]) if name != self._node)

@@ -169,7 +169,8 @@ class Visit:
         if self.peer.role is not Role.NODE or len({key.run for key in keys}) != 1:
             raise LockstepError("only a node may ask a home to vouch, and for one run at a time")
         run = self._find(keys[0].run)
-        self.wire.write(frame(bulk.Vouched([run.vouch(key) for key in keys])))
+        for key in keys:  # One by one, as reading them all can outlast the asker's patience.
+            self.wire.send(bulk.Vouched(run.vouch(key)))
 
     def _give(self, run: Run, key: Key) -> None:
         store = run.stores[key.kind]

@@ -24,12 +24,19 @@ def tend(record: RunRecord, roster: Roster, planner: Planner, now: float) -> Run
     """Replaces an idle run's keeper or home that is draining, or has been away for long."""
     record = _tend_keepers(record, roster, planner, now)
     homes = record.plan.homes
-    if not homes.pairs or roster.warming_up(now):
+    if not homes.pairs or roster.warming_up(now) or planner.tended == _state(record, roster):
         return record
     absent = (name for name in homes.nodes if name not in roster.up)
-    if all(roster.absent_s(name, now) >= GRACE_S for name in absent):
-        record = planner.end_filling(planner.with_homes(record))
-    return planner.amend(record)  # Homes find each other by the addresses in the record.
+    waits = any(roster.absent_s(name, now) < GRACE_S for name in absent)
+    tended = record if waits else planner.end_filling(planner.with_homes(record))
+    tended = planner.amend(tended)  # Homes find each other by the addresses in the record.
+    if tended is record and not waits and homes.filling is None:
+        planner.tended = _state(record, roster)
+    return tended
+
+
+def _state(record: RunRecord, roster: Roster) -> tuple[int, int]:
+    return roster.changes, record.plan.serial
 
 
 def _tend_keepers(record: RunRecord, roster: Roster, planner: Planner, now: float) -> RunRecord:

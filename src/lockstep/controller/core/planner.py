@@ -27,6 +27,7 @@ _STEPS_BEFORE_MOVES = 2
 class Planner:
     def __init__(self, roster: Roster, partitions: int) -> None:
         self.costs = placement.Costs(partitions)
+        self.tended: object = None  # What a stopped run's homes last needed no change for.
         self._roster = roster
         self._relief = Relief()
         self._fitted: frozenset[str] | None = None  # The nodes that the last layout was made for.
