@@ -150,8 +150,11 @@ def _run(file: Path, out: Path, options: Options, as_json: bool) -> None:
 
 
 def _opening(progress: Progress, out: Path, options: Options) -> str:
-    spec, shape = progress.status.record.spec, options.shape(len(usable_cpus()))
+    spec = progress.status.record.spec
+    shape = options.shape(len(usable_cpus()), lambda: spec.partitions)
     cores = count(shape.cores, "virtual core" if shape.virtual else "core")
+    if shape.node_cores[-1] != shape.cores:
+        cores += f" and of {shape.last_cores}"
     return (
         f"{'Resuming' if progress.written else 'Running'} {spec.name} in {out} with policy "
         f"{spec.policy}, on {shape.nodes} local nodes of {cores} that stand in for machines.\n"

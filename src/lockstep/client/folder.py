@@ -53,6 +53,11 @@ class LocalShape(Struct, frozen=True):
     nodes: int
     cores: int
     virtual: bool
+    last_cores: int | None = None  # Of the last node, if it differs.
+
+    @property
+    def node_cores(self) -> list[int]:
+        return [*[self.cores] * (self.nodes - 1), self.last_cores or self.cores]
 
 
 class Provenance(Struct, frozen=True, kw_only=True):

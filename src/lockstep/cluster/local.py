@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from lockstep.client.access import Access
+from lockstep.client.folder import LocalShape
 from lockstep.cluster.daemon import claim
 from lockstep.cluster.supervisor import Service, Supervisor, Tier, arguments
 from lockstep.errors import LockstepError
@@ -30,7 +31,7 @@ class LocalCluster:
 
     `slow` gives nodes, by number, a factor by which they are slower. `data` takes the nodes'
     folders in place of `state`. `ledger` is the URL of one to use in place of the cluster's own.
-    The controllers listen on `ports`, if those are free.
+    The controllers listen on `ports`, if those are free. The last node has `last_cores`, if given.
     """
 
     controllers: list[Address]
@@ -47,6 +48,7 @@ class LocalCluster:
         data: Path | None = None,
         ledger: str | None = None,
         ports: tuple[int, int] = (0, 0),
+        last_cores: int | None = None,
     ) -> None:
         if nodes < 2:
             raise LockstepError(
@@ -66,6 +68,7 @@ class LocalCluster:
         self.state = state.absolute()
         self.folders = (data or state).absolute() / "nodes"
         self.nodes, self.cores, self.virtual = nodes, cores, virtual
+        self._node_cores = LocalShape(nodes, cores, virtual, last_cores).node_cores
         self._ledger = ledger
         self._ports = ports
         self._held = contextlib.ExitStack()
@@ -73,7 +76,7 @@ class LocalCluster:
     def __enter__(self) -> "LocalCluster":
         with contextlib.ExitStack() as held:
             held.enter_context(claim(self.state))
-            cpus = [] if self.virtual else _reserve_cpus(self.nodes, self.cores, held)
+            cpus = [] if self.virtual else _reserve_cpus(self._node_cores, held)
             self.authority = Authority(self.state / "authority")
             self.credential = Credential(self.authority.issue(Role.ADMIN, account_name()))
             self.controllers = [reserve_port(held, port) for port in self._ports]
@@ -133,11 +136,11 @@ class LocalCluster:
                 "credential": self.authority.issue(Role.NODE, name),
                 "controllers": ",".join(format_address(*each) for each in self.controllers),
                 "virtual-cores": self.virtual,
-                "cores": self.cores if name in working else 0,
+                "cores": self._node_cores[working[name]] if name in working else 0,
                 "memory-bytes": memory_bytes,
             }
             if (number := working.get(name)) is not None:
-                own = cpus[number * self.cores : (number + 1) * self.cores]
+                own = cpus[number * self.cores :][: self._node_cores[number]]
                 options["cpus"] = ",".join(map(str, own)) or None
                 options["slowdown"] = self.slow.get(number)
             niceness = crowd_niceness(self.nodes)
@@ -168,9 +171,10 @@ def reserve_port(held: contextlib.ExitStack, preferred: int = 0) -> Address:
     return LOOPBACK, keeper.getsockname()[1]
 
 
-def _reserve_cpus(nodes: int, cores: int, held: contextlib.ExitStack) -> list[int]:
+def _reserve_cpus(node_cores: list[int], held: contextlib.ExitStack) -> list[int]:
     """Nodes lock their cores only once they run, so launchers also tell each other."""
-    wanted, usable = nodes * cores, len(usable_cpus())
+    nodes, cores = len(node_cores), node_cores[0]
+    wanted, usable = sum(node_cores), len(usable_cpus())
     need = f"{nodes} nodes of {cores} {'core' if cores == 1 else 'cores'} need {wanted} cores"
     if wanted > usable:
         raise LockstepError(f"{need}, but this machine has {usable} that Lockstep may use")

@@ -42,12 +42,17 @@ class Options:
     trace: bool = False
     accept_changed_inputs: bool = False
 
-    def shape(self, usable: int) -> LocalShape:
-        """Fills the machine. One with a single core can only pretend to have two."""
-        nodes, cores = self.nodes, self.cores
+    def shape(self, usable: int, partitions: Callable[[], int] | None = None) -> LocalShape:
+        """Fills the machine. One with a single core can only pretend to have two.
+
+        A wide task stays on its partition's node, so few partitions get few and large nodes.
+        """
+        nodes, cores, last_cores = self.nodes, self.cores, None
         virtual = self.virtual or (usable < 2 and nodes is None and cores is None)
         if nodes is None and cores is None:
-            nodes = 4 if usable >= 16 else 2
+            nodes = min(4 if usable >= 16 else 2, partitions() if partitions else 4)
+            if nodes == 1:  # The other node keeps the second copies, and is shipped tasks.
+                nodes, cores, last_cores = 2, max(usable - 1, 1), 1
         elif nodes is None:
             nodes = max(usable // max(cores or 1, 1), 2)
         if cores is None:
@@ -59,7 +64,7 @@ class Options:
             )
         if self.slow and not virtual:
             raise LockstepError("only virtual cores can be slowed: add --virtual-cores")
-        return LocalShape(nodes, cores, virtual)
+        return LocalShape(nodes, cores, virtual, last_cores)
 
 
 def run_local(
@@ -71,8 +76,8 @@ def run_local(
     stop: threading.Event,
 ) -> dict[str, Any]:
     """Returns the summary once every step is in the folder, or once `stop` has ended the run."""
-    shape = options.shape(len(usable_cpus()))
     with packing(source, continuing.manifest_of(out)) as packed, Output(out) as output:
+        shape = options.shape(len(usable_cpus()), lambda: packed().manifest.partitions)
         if output.last:  # A refusal, or a run that is complete, needs no cluster.
             _check_continues(output, packed())
             if not options.accept_changed_inputs:
@@ -87,6 +92,7 @@ def run_local(
             slow=options.slow,
             data=data_link.make(out, options.data, resuming=output.last is not None),
             ledger=options.ledger,
+            last_cores=shape.last_cores,
         ) as cluster:
             own = cluster.credential.path.read_bytes()  # So that a dashboard can find it.
             access.write(cluster.state / ACCESS_FILE, cluster.controllers, own)
@@ -109,7 +115,7 @@ def run_local(
             collector.collect(follow=True, observe=observe_all, stop=stopped)
             _wind_up(Leader(cluster.access, _STOP_S), collector, out)
         prints.flush(status.record.id)
-        cores = shape.cores * sum(1 / options.slow.get(node, 1) for node in range(shape.nodes))
+        cores = sum(each / options.slow.get(node, 1) for node, each in enumerate(shape.node_cores))
         summary = collector.summarise(
             cores if options.slow else round(cores),
             loading_s=max(collector.status.record.totals.admitted_at - submitted_at, 0.0),

@@ -18,11 +18,13 @@ from lockstep.apps.lammps.stepping import Replica, Report
 from lockstep.apps.lammps.survey import Request, Survey, survey_all
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.displacement import ORIGINS
+from lockstep.apps.md.forces.pair_style import styles
 from lockstep.apps.md.snapshot import System
 
 Value = str | int | float
 _BYTES_PER_ATOM = 80  # The analysis's arrays.
 _ATOMS_PER_THREAD = 500
+_NOT_IN_MD = {f"{kind}_style" for kind in ("bond", "angle", "dihedral", "improper", "kspace")}
 _SHORT_RANGE = {"lj": 2.5, "metal": 5.0, "real": 5.0}
 _SPACINGS = 2.3  # The same range in other units, in mean distances between atoms.
 
@@ -51,6 +53,8 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
 
     # Paths differ from node to node, so a task finds them in its own copy of the program.
     def run_lammps(replica: int, step: int, before: dict[str, Any]) -> list[Any]:
+        if replica == step == 0 and (advice := _advice(surveys[0])):
+            print(advice, flush=True)
         return stepping.take_step(replicas[replica], step, before)
 
     # On one thread it holds one core, so that replicas and the analysis can have the others.
@@ -147,6 +151,23 @@ def _replicas(settings: Settings, variables: list[dict[str, str]]) -> list[Repli
         )
         for each, survey in zip(variables, surveys, strict=True)
     ]
+
+
+def _advice(survey: Survey) -> str | None:
+    used = [feature.split() for feature in survey.features]
+    pair = [style[0] for name, *style in used if name == "pair_style"]
+    if (
+        not pair
+        or survey.obstacle
+        or styles.refusal(pair)
+        or any(each[0] in _NOT_IN_MD for each in used)
+    ):
+        return None
+    return (
+        f'{survey.features[f"pair_style {pair[0]}"]}: this potential also runs under app = "md", '
+        "which spreads one system over all cores of all nodes, with thermostats but without "
+        "LAMMPS's fixes. See docs/potentials.md."
+    )
 
 
 def _useful_threads(survey: Survey) -> int:

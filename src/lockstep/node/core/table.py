@@ -55,6 +55,8 @@ class CoreTable:
         self.expecting: set[str] = set()  # Runs whose simulation will want its cores back soon.
         self._shifts: Counter[Lane] = Counter()
         self._typical_s = 0.0  # The mean of recent tasks.
+        # For runs with wide tasks: the analysis's core-seconds before the latest one, and since.
+        self._analysis_s: dict[str, list[float]] = {}
 
     def grant(self, shares: Iterable[Share]) -> None:
         self.owned = Counter({(s.run, side): s.cores[side] for s in shares for side in Side})
@@ -70,6 +72,8 @@ class CoreTable:
                 count = len(self.free) if unwanted else self._width(lane) - 1
                 extra = [self.free.pop().index for _ in range(count)]
                 row.rows = (row.index, *extra)
+                run = lane.tenant[0]
+                self._analysis_s[run] = [self._analysis_s.get(run, [0.0])[-1], 0.0]
             elif type(item) is Shift:
                 self._shifts[lane] += 1
             row.item, row.started_at = item, now
@@ -103,6 +107,8 @@ class CoreTable:
             self._shifts -= Counter([item.lane])
             held_s = max(0.0, held_s + item.idle_before_s - item.lane.board.idle_s([index]))
         self.running[item.lane.tenant] -= len(row.rows)
+        if item.lane.side is Side.ANALYSIS and (spent := self._analysis_s.get(item.lane.tenant[0])):
+            spent[1] += held_s
         self.free += [self.rows[each] for each in reversed(row.rows)]
         row.rows = (index,)
         return item, held_s
@@ -113,6 +119,7 @@ class CoreTable:
             return False
         for side in Side:
             del self.running[run, side]
+        self._analysis_s.pop(run, None)
         return True
 
     def validate(self) -> None:
@@ -154,6 +161,20 @@ class CoreTable:
     def _width(self, lane: Lane) -> int:
         return max(1, self.owned[lane.tenant])
 
+    def _awaits_analysis(self, lane: Lane, lanes: Sequence[Lane]) -> bool:
+        """Whether a wide task ends sooner if it lets the analysis finish, and takes its cores."""
+        run, side = lane.tenant
+        analysis = next((each for each in lanes if each.tenant == (run, Side.ANALYSIS)), None)
+        if side is Side.ANALYSIS or not lane.borrows or not analysis or not analysis.open:
+            return False
+        if not analysis.waiting and not self.running[analysis.tenant]:
+            return False
+        width, cost_s = self._width(lane), lane.head().predicted_s
+        gain_s = cost_s / width - cost_s / (width + self.owned[analysis.tenant])
+        before_s, since_s = self._analysis_s.get(run, (0.0, 0.0))
+        next_s = analysis.head().predicted_s if analysis.waiting else 0.0
+        return max(before_s, since_s + next_s) < gain_s  # As if the analysis could use one core.
+
     def _next_lane(self, lanes: Sequence[Lane]) -> Lane | None:
         best, best_standing, gathering = None, (False, False, 0), False
         for lane in lanes:
@@ -161,7 +182,7 @@ class CoreTable:
                 continue
             claim, head = self._claim(lane), lane.head()
             if head.wide:
-                if self.running[lane.tenant]:
+                if self.running[lane.tenant] or self._awaits_analysis(lane, lanes):
                     continue
                 if self.owned[lane.tenant]:
                     if len(self.free) >= self._width(lane):
