@@ -51,7 +51,7 @@ def _pieces(
 
 
 def _piece(rows: np.ndarray) -> dict[str, np.ndarray]:
-    kinetic = (rows[:, 3:6] ** 2).sum() / 2
+    kinetic = (rows[:, 3:6] ** 2).sum() / 2  # As in reduced units; no other is compared.
     return {
         snapshot.POSITIONS: rows[:, :3].copy(),
         snapshot.VELOCITIES: rows[:, 3:6].copy(),
@@ -76,7 +76,7 @@ def main(run_file: Path, setup: Path, out: Path) -> None:
         run 0 post no"""
     )
     WORLD.barrier()
-    began, simulating_s = time.monotonic(), 0.0
+    began, simulating_s, visible_s = time.monotonic(), 0.0, []
     for step in range(program.steps):
         before = time.monotonic()
         engine.command(f"run {timesteps} pre no post no")
@@ -84,9 +84,10 @@ def main(run_file: Path, setup: Path, out: Path) -> None:
         packed = analysis.run(step, _pieces(engine, program.neighbours.shape, analysis.partitions))
         if packed is not None:
             _publish(out, packed)
+            visible_s.append(time.monotonic() - began)
     if WORLD.rank == 0:
         summary = {"wall_s": time.monotonic() - began, "simulating_s": simulating_s}
-        (out / "summary.json").write_text(json.dumps(summary))
+        (out / "summary.json").write_text(json.dumps(summary | {"visible_s": visible_s}))
 
 
 def _publish(out: Path, packed: bytes) -> None:
