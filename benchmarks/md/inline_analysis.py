@@ -92,7 +92,7 @@ class _Part:
     def execute(self, task: Any) -> None:
         self._tasks.remove(task)
         inputs = [_frozen(self.values[slot]) for slot in task.inputs]
-        function, args, kwargs, outputs = open_call(task.call, inputs, task.turn)
+        function, args, kwargs, outputs = open_call(task.call, inputs, turn=0)
         result = function(*args, **kwargs)
         self.values.update(enumerate([result] if outputs is None else result, task.output))
 

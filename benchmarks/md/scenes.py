@@ -38,7 +38,8 @@ def without(table: Table, *keys: str) -> Table:
 def analysis_only(table: Table, identity: dict[str, str]) -> Table:
     """The same system and analysis, for a program that loads without LAMMPS."""
     kept = without(table, "pair_style", "pair_coeff", "keep_every")
-    return kept | {"units": "metal", "cutoff": json.loads(identity["cutoff"])}
+    cutoff = json.loads(identity["cutoff"])
+    return kept | {"units": "metal", "cutoff": cutoff, "lj": {"epsilon": 1, "sigma": 1}}
 
 
 def write(path: Path, table: Table) -> Path:

@@ -42,7 +42,7 @@ def drift(atoms=500_000):
         (0.74, 0.24, 0.78): 0.09,
         (0.80, 0.80, 0.82): 0.04,
     }
-    thin, dense, damping = 7.0, 3.4, 0.25
+    thin, dense, damping = 7.0, 3.3, 0.2
     side, centres, offsets = balls(atoms, shares, 0.16, FCC, thin)
     shaken = offsets + np.random.default_rng(1).uniform(-0.5, 0.5, offsets.shape)
     return side, centres + shaken, -offsets * (1 - dense / thin) / damping
