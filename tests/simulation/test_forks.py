@@ -42,6 +42,37 @@ def test_a_run_waits_for_the_nodes_that_may_know_a_later_state(failover, lost, c
     story.finish()
 
 
+def test_a_record_from_before_the_first_attempt_does_not_start_the_run_again():
+    story = Story(nodes=3, partitions=2)
+    story.run_until(lambda: all(RUN in host.disk.records for host in story.hosts), every_s=0.001)
+    images = {host: host.disk.image() for host in story.hosts}
+    silent, emptied = story.reach(5).holders()
+    [bystander] = set(story.hosts) - {silent, emptied}
+    assert not images[bystander].records[RUN].plan.layouts
+    story.begin(faults.lose_power, 60, silent)
+    story.begin(faults.empty_disk, 1, emptied)
+    story.begin(faults.old_disk, 1, bystander, images[bystander])
+    story.begin(faults.lose_ledger, 0.5)
+    story.wait(50)
+    assert f"{silent.name} may know a later state" in story.reason
+    story.finish()
+
+
+def test_two_machines_that_were_off_wait_for_the_one_that_may_have_gone_on_alone():
+    story = Story(nodes=3).reach(3)
+    story.run_until(lambda: story.record.saved == story.record.published + 3)
+    backup, layout = dict(story.ledger.keys), story.record.plan.layouts[-1]
+    alone = story.host(max(layout.partners, key=layout.partners.count))
+    for host in story.hosts:
+        if host is not alone:
+            story.begin(faults.lose_power, 12, host)
+    story.wait(10)
+    assert story.record.published == story.record.saved
+    story.begin(faults.lose_power, 60, alone)
+    story.begin(faults.restore_ledger, 0.5, backup)
+    story.finish()
+
+
 def forked(steps_on_the_fork, failover):
     """The operator wrongly gives up on the two nodes that know better."""
     story, late = old_ledger_meets_old_nodes(failover)

@@ -52,7 +52,7 @@ class Coordinator:
         self, office: Office, roster: Roster, record: RunRecord, stored: bytes | None, now: float
     ) -> None:
         """`stored` is the ledger's value, or None for a record that it does not have yet."""
-        self.record = record
+        self.record = record if stored else structs.replace(record, confirmed_in=office.term.epoch)
         self.exists = stored is not None
         self.crew: Sequence[str] = record.plan.crew  # What the queue wants it to be.
         self.rationed = ""  # Why the queue gives it less than it could use.

@@ -24,30 +24,44 @@ def may_know_more(record: RunRecord, held: Inventories, freshness: Freshness) ->
     A later attempt has fenced a holder of every piece, so one node of every pair. A pair of
     witnesses rules that out. A restarted node may have forgotten it, so that takes two pairs.
     """
-    if freshness is Freshness.CONFIRMED or not record.plan.layouts:
+    if freshness is Freshness.CONFIRMED:
         return []
     pairs = _whole_pairs(record, held)
     if any(all(held.has_lasted(name, record.attempt) for name in pair) for pair in pairs):
         return []
     if held.machines(name for pair in pairs for name in pair) >= 4:
         return []
-    return sorted(held.silent(record.plan.holders))
+    return sorted(held.silent(_concerned(record, freshness)))
 
 
-def is_one_loss(record: RunRecord, held: Inventories, freshness: Freshness) -> bool:
+def is_one_loss(record: RunRecord, held: Inventories, freshness: Freshness, up: int) -> bool:
     """Whether all is as after the loss of one machine, together with the leader or the power.
 
-    One machine cannot have saved a step. If the ledger is a backup after all, and that machine
-    had gone on with others that the record does not name, `lineage` shows it when they return.
+    `up` counts the cluster's machines that are up. One machine cannot have saved a step. If the
+    ledger is a backup after all, and that machine had gone on without these, `lineage` shows it.
     """
+    plan, suspects = record.plan, _concerned(record, freshness)
+    lasted = any(held.has_lasted(name, record.attempt) for name in suspects)
+    if not lasted and plan.layouts:
+        suspects = suspects.union(plan.crew, plan.away)
+    # It is no stretch that one or two restarted machines were off while it went on alone.
+    enough = up > (1 if lasted or _whole_pairs(record, held) else 2)
+    return freshness is Freshness.INHERITED and enough and held.machines(held.silent(suspects)) == 1
+
+
+def _concerned(record: RunRecord, freshness: Freshness) -> frozenset[str]:
+    """The nodes that a later attempt would have begun with."""
     plan = record.plan
-    lasted = any(held.has_lasted(name, record.attempt) for name in plan.holders)
-    suspects = plan.holders if lasted else plan.holders.union(plan.crew, plan.away)
-    return freshness is Freshness.INHERITED and held.machines(held.silent(suspects)) == 1
+    if plan.layouts:
+        return plan.holders
+    chosen = (*plan.crew, *plan.away) if freshness is Freshness.STALE else ()
+    return frozenset((*record.keepers, *chosen))
 
 
 def _whole_pairs(record: RunRecord, held: Inventories) -> list[tuple[str, ...]]:
     """The holders of each node's pieces, where all of them have answered with their copies."""
+    if not record.plan.layouts:  # The first attempt would have told the keepers.
+        return [record.keepers] * all(name in held.answers for name in record.keepers)
     partitions_of = record.plan.layout(record.saved).partitions_of
     keys = (record.key(Kind.PIECE, record.saved, each[0]) for each in partitions_of.values())
     return [

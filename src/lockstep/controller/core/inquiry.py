@@ -78,7 +78,7 @@ class Inquiry:
         up = {name: node.member for name, node in self._roster.up.items()}
         held = Inventories(record, heard, {n: up[n] for n in heard}, self._roster.given_up)
         silent = freshness.may_know_more(record, held, fresh)
-        ordinary = machines(up.values()) > 1 and freshness.is_one_loss(record, held, fresh)
+        ordinary = freshness.is_one_loss(record, held, fresh, machines(up.values()))
         awaited = [] if ordinary else silent
         if fresh is Freshness.STALE:
             awaited = awaited or self._may_have_served(record, held)
