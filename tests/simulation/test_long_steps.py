@@ -35,3 +35,15 @@ def test_a_result_comes_within_30_s_of_a_heal(cores, hot, seed):
     world.clock.run_for(RESUME_S + 1)
     [(_, _, waited_s)] = first_results(world.history)
     assert waited_s < RESUME_S and list(p5_cut_off(world.history)) == []
+
+
+@pytest.mark.parametrize("policy", ["static:1", "lend", "grants", "auto:no-lend"])
+def test_an_analysis_that_owns_no_core_does_not_wait_for_the_lag_limit(policy):
+    world, costs_s = World(0, (1, 1)), (0.8 * STEP_S / 2, 0.2 * STEP_S / 2)
+    world.submit(RUN, Program(4, 1000, lambda side, *_: costs_s[side], tasks=4), policy, 2)
+    world.clock.run_for(5)
+    world.spawn(faults.cut_from_all(world, 1, host := world.hosts[0], "both"))
+    world.clock.run_for(1.01)
+    world.note(Healed, host.name, [RUN])
+    world.clock.run_for(RESUME_S + 1)
+    assert list(p5_cut_off(world.history)) == []

@@ -83,9 +83,12 @@ def arrange(
         simulation.open = behind <= 0 or _has_guest(simulation)
         analysis.open = behind > 0 or _has_guest(analysis)
         return
+    late = behind >= (1 if overdue else 2)
     if policy.name != "auto" or not policy.lends:
-        return
-    if behind >= (1 if overdue else 2):
+        # An analysis that owns no core here would otherwise wait for the lag limit.
+        starved = late and not owned[analysis.tenant]
+        simulation.loan = -min(1, owned[simulation.tenant]) if starved else 0
+    elif late:
         # Even while others help: the analysis may own no core here, and wait for the lag limit.
         simulation.loan = -owned[simulation.tenant]
     elif behind <= (1 if reserve else 0):
