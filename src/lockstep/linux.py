@@ -7,7 +7,10 @@ import os
 import platform
 import resource
 import signal
+import socket
 import struct
+import sys
+import time
 import weakref
 
 PARENT_VARIABLE = "LOCKSTEP_PARENT"
@@ -16,6 +19,8 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
 _MFD_CLOEXEC = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_TCPI_MIN_RTT = slice(148, 152)
+_CPUCLOCK_SCHED = 2
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274, "ppc64le": 355}
 
 
@@ -99,6 +104,19 @@ def _schedule(policy: int, reset_on_fork: bool, slice_ns: int) -> None:
     if (number := _SCHED_SETATTR.get(platform.machine())) is not None:
         fields = (48, policy, reset_on_fork, os.nice(0), 0, slice_ns, 0, 0)
         _libc.syscall(number, 0, struct.pack("IIQiIQQQ", *fields), 0)
+
+
+def least_round_trip_s(connection: socket.socket) -> float:
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCPI_MIN_RTT.stop)
+    return int.from_bytes(info[_TCPI_MIN_RTT], sys.byteorder) / 1e6
+
+
+def cpu_time_s(pid: int) -> float:
+    """Of all threads of another process, or 0 once it has gone."""
+    try:
+        return time.clock_gettime(~pid << 3 | _CPUCLOCK_SCHED)
+    except OSError:
+        return 0.0
 
 
 def current_cpu() -> int:

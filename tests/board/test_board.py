@@ -242,7 +242,7 @@ def test_blocks_for_and_from_another_node_pass_through_its_link():
     assert list(flow.waits()) == [
         "simulation step 0, partition 0: task mix waits for the halo from partition 1"
     ]
-    assert board.deliver([(label | {"address": 1}, number(1))])  # No worker is there to take it.
+    assert board.deliver([(label | {"address": 1}, number(1))], "there", 0)  # No worker takes it.
     assert serve(open_queue(board).seat(0)) == 1
     assert kept(board) == {0: ring_expected(2, 1)[0]}
 

@@ -2,6 +2,7 @@
 
 import functools
 
+from lockstep.board import Board
 from lockstep.net.dial import SILENCE_S
 from lockstep.node.core import effects
 from lockstep.node.core.hardware import Hardware
@@ -28,7 +29,9 @@ class Agent(Shell):
         self.vault = Vault(world, host, self, port + 1)
         incarnation = self.clock.random.getrandbits(48)
         me = Member(host.name, host.machine, incarnation, host.machine, port, port + 1)
-        hardware = Hardware(tuple(range(host.cores)), _MEMORY_BYTES, controller.VERSION)
+        board = functools.partial(Board, clock=lambda: self.now)
+        cpus = tuple(range(host.cores))
+        hardware = Hardware(cpus, _MEMORY_BYTES, controller.VERSION, make_board=board)
         self.node = Node(me, hardware, self.vault.opened())
         self._world = world
         self._network = world.network

@@ -18,7 +18,8 @@ class HaloLinks:
         peer = order.peer
         end = self._network.dial(self._agent, (peer.host, peer.port), SILENCE_S, None, None)
         end.on_close = functools.partial(self._on_ended, end)
-        end.send(HaloHello(peer.incarnation, order.run, order.generation))
+        here = self._agent.node.me.name
+        end.send(HaloHello(peer.incarnation, order.run, order.generation, here))
         self._sending[end] = order
 
     def accept(self, end, hello):
@@ -45,10 +46,10 @@ class HaloLinks:
         for end, order in self._sending.items():
             board = self._boards.get((order.run, order.generation))
             if board and (blocks := board.take(order.peer.name)):
-                end.send(blocks)
+                end.send((blocks, self._agent.node.me.name, self._agent.clock.now))
 
-    def _on_blocks(self, end, blocks):
-        self._receiving[end][1].extend(blocks)
+    def _on_blocks(self, end, batch):
+        self._receiving[end][1].append(batch)
         self._deliver(end)
         self.flush()
 
@@ -56,7 +57,11 @@ class HaloLinks:
         generation, waiting = self._receiving[end]
         if waiting and (board := self._boards.get(generation)):
             self._receiving[end] = (generation, [])
-            if board.deliver(waiting):
+            now = self._agent.clock.now
+            nudges = [
+                board.deliver(blocks, node, now - sent_at) for blocks, node, sent_at in waiting
+            ]
+            if any(nudges):
                 self._agent.wake()
 
     def _on_ended(self, end):

@@ -6,7 +6,7 @@ run, and how many cores may run them.
 
 It is Cython. `native.pyi` says what each call does, and `native.pyx` joins these files:
 
-    In shared memory  layout, memory, arena, ready, cells, mail, replay
+    In shared memory  layout, memory, arena, ready, cells, mail, replay, waits
     For the agent     board, posting, queue
     For a worker      packing, seat
     Between nodes     links
@@ -24,6 +24,7 @@ from lockstep.board.native import (
     Receiver,
     Seat,
     Sender,
+    Stopwatch,
     Window,
     board_of,
     bytes_of,
@@ -41,6 +42,7 @@ __all__ = [
     "Receiver",
     "Seat",
     "Sender",
+    "Stopwatch",
     "Window",
     "board_of",
     "bytes_of",

@@ -23,23 +23,26 @@ cdef class Board:
     cdef dict outboxes  # By node.
     cdef dict nodes  # By `Outbox`.
     cdef list dropped  # Extents whose `Claim` has gone. That can happen at any time.
+    cdef dict origins  # By node.
     cdef readonly object source
+    cdef object clock
     cdef object __weakref__
 
-    def __init__(self, int rows=0, source=None):
+    def __init__(self, int rows=0, source=None, clock=None):
         cdef State *state
         cdef int row
         if source is None:
             self.size = BOARD_BYTES_MAX
             flags = MAP_PRIVATE | MAP_ANONYMOUS
             state = <State *>map_memory(0, self.size, PROT_READ | PROT_WRITE, flags, -1)
+            self.clock, state.clock = clock, <void *>clock if clock else NULL
         else:
             self.fd, self.arena_fd, self.pid = source.board_fd, source.arena_fd, getpid()
             self.window, self.size = Window(source.arena, True), size_of(self.fd)
             state = <State *>map_far(self.size, self.fd)
             lay_out_arena(&state.arena, size_of(self.arena_fd))
         self.state, self.source, self.dropped = state, source, []
-        self.postings, self.outboxes, self.nodes = {}, {}, {}
+        self.postings, self.outboxes, self.nodes, self.origins = {}, {}, {}, {}
         lock_init(&state.lock)
         state.rows, state.places = rows, <Place *>(state + 1)
         state.top, state.end = <char *>(state.places + rows), <char *>state + self.size
@@ -143,12 +146,14 @@ cdef class Board:
             unlock(self.state)
         return blocks
 
-    def deliver(self, list blocks):
+    def deliver(self, list blocks, node, double transit_s):
+        cdef Origin origin = self.origin(node)
         if not self.lock():
             return False
         try:
             for label, blob in blocks:
                 deliver(self.state, label, self.block(blob))
+            origin.explain(self.state, transit_s)
             return nudges(self.state, NULL)
         finally:
             unlock(self.state)
@@ -285,6 +290,9 @@ cdef class Board:
             self.outboxes[node] = <size_t>allocate(self.state, sizeof(Outbox))
             self.nodes[self.outboxes[node]] = node
         return <Outbox *><size_t>self.outboxes[node]
+
+    cdef Origin origin(self, node):
+        return self.origins.setdefault(node, Origin())
 
     cdef object hold(self, Extent *extent):
         cdef Claim claim = Claim.__new__(Claim)

@@ -169,6 +169,7 @@ cdef int retire(State *state, Task *task) except -1 nogil:
     (&task.older.newer if task.older else &part.oldest)[0] = task.newer
     (&task.newer.older if task.newer else &part.newest)[0] = task.older
     count_down(state, part)
+    task.kind.awaited_s += explained(state)
     free(state, task)
     return 0
 
@@ -177,6 +178,7 @@ cdef void count_down(State *state, Part *part) noexcept nogil:
     part.left -= 1
     if not part.left:
         append(&state.done, part)
+        state.readied |= part.side == state.watched
 
 
 cdef int check_outputs(Task *task, list outputs) except -1:

@@ -76,6 +76,7 @@ cdef struct Link:  # A cell's block goes on to another cell, or else to another 
     Outbox *outbox
     Label label
     Block *block  # While it is in the outbox.
+    double since  # When it got there.
 
 
 cdef struct Outbox:  # The blocks for one other node.
@@ -115,6 +116,7 @@ cdef struct Kind:  # One partition's tasks of one name.
     int64_t shippable_bytes  # Inputs up to this size are worth shipping.
     int64_t count, output_bytes  # Of those that workers took, since the agent last asked.
     double wall_s, cost_s, useful_s
+    double awaited_s  # Idle time that their ends have ended.
 
 
 cdef struct Route:  # Where a group of partitions is.
@@ -193,6 +195,14 @@ cdef struct Place:  # A row of the core table.
     Bell bell
     bint idle
     double idle_s
+    double since  # When it got its task.
+
+
+cdef struct Times:  # Core-seconds of the rows that take short tasks, by program.
+    double busy_s[SIDES]
+    double off_cpu_s[SIDES]  # These three are parts of it.
+    double blocked_s[SIDES]
+    double overhead_s[SIDES]
 
 
 cdef struct State:  # Its places follow it.
@@ -207,6 +217,13 @@ cdef struct State:  # Its places follow it.
     Ready ready[SIDES]
     Mail *mail
     int64_t closed[SIDES]  # Steps up to here take no more mail.
+    void *clock  # A Python function, in a simulation.
+    double now  # When the lock was last taken.
+    int cores, queued, watched  # See `Board.watch`.
+    int idle  # Until `now`, so many of `cores` had no task to take.
+    bint readied  # Since `now`, the watched program has got something new to do.
+    double unexplained_s, unserved_s
+    Times times
     Arena arena
     int rows
     Place *places

@@ -16,6 +16,7 @@ ctypedef long (*Control)(void *, int, long, void *) noexcept nogil
 cdef struct Heading:
     Label label
     int64_t rows, nbytes, form_bytes, digest_bytes
+    double since  # When it could have left, by the sender's clock.
 
 
 cdef class Carrier:
@@ -118,7 +119,7 @@ cdef class Sender(Carrier):
             block = link.block
             append(batch, link)
             self.headings[self.count] = Heading(
-                link.label, block.rows, block.nbytes, block.form_bytes, block.digest_bytes
+                link.label, block.rows, block.nbytes, block.form_bytes, block.digest_bytes, link.since
             )
             self.count, nbytes = self.count + 1, nbytes + block.nbytes
 
@@ -137,10 +138,14 @@ cdef class Sender(Carrier):
 @cython.final
 cdef class Receiver(Carrier):
     cdef Block *blocks[BATCH_BLOCKS]
+    cdef Origin origin
+    # The quickest delivery has taken `latency_s`. That gives the difference between the two clocks.
+    cdef double latency_s, quickest_s, heard_at
 
-    def receive(self, int agent_fd):
+    def receive(self, int agent_fd, node, double latency_s):
         cdef State *state = self.board.state
         cdef char nudge = 0
+        self.origin, self.latency_s, self.quickest_s = self.board.origin(node), latency_s, INFINITY
         with nogil:
             while True:
                 self.read_headings()
@@ -171,6 +176,11 @@ cdef class Receiver(Carrier):
         cdef Block *block
         cdef int index
         insist(state)
+        self.quickest_s = min(
+            self.quickest_s + DRIFT * (state.now - self.heard_at),
+            state.now - self.headings[self.count - 1].since,
+        )
+        self.heard_at = state.now
         try:
             for index in range(self.count):
                 heading = &self.headings[index]
@@ -206,11 +216,13 @@ cdef class Receiver(Carrier):
 
     cdef int hand_in(self, State *state) except -1 nogil:
         """Returns whether to nudge the agent."""
+        cdef double offset_s = self.quickest_s - self.latency_s
         cdef int index
         insist(state)
         try:
             for index in range(self.count):
                 deliver(state, self.headings[index].label, self.blocks[index])
+                self.origin.explain(state, state.now - offset_s - self.headings[index].since)
             return nudges(state, NULL)
         finally:
             unlock(state)

@@ -125,6 +125,7 @@ cdef int enqueue(State *state, Link *link) except -1 nogil:
     cdef Mail *mail = mail_of(state, link.label.side, link.label.step)
     if mail:
         mail.in_flight += 1
+    link.since = state.now
     append(&outbox.links, link)
     announce(state, outbox)
     if outbox.sleeping:

@@ -1,4 +1,4 @@
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 from lockstep.protocol.arena import Source
@@ -29,8 +29,11 @@ class Board:
     nbytes: int
     used: int
     """Bytes of the arena."""
-    def __init__(self, rows: int = 0, source: Source | None = None) -> None:
-        """It takes over both files. Without them it has no arena, and serves one process."""
+    def __init__(
+        self, rows: int = 0, source: Source | None = None, clock: Callable[[], float] | None = None
+    ) -> None:
+        """It takes over both files. Without them it has no arena, serves one process, and may have
+        a `clock` of its own."""
 
     def limit(self, nbytes: int) -> None:
         """A task that would take the arena's use above this gets a `MemoryError`."""
@@ -49,7 +52,7 @@ class Board:
     def take(self, node: str) -> list[_Block]:
         """What a `Sender` would send. This and `deliver` are for boards without an arena."""
 
-    def deliver(self, blocks: list[_Block]) -> bool:
+    def deliver(self, blocks: list[_Block], node: str, transit_s: float) -> bool:
         """Returns whether to nudge the agent."""
 
     def seal(self, side: Side, step: int) -> None:
@@ -131,6 +134,9 @@ class Posting:
         """What workers have run by themselves since the last call: the name, how many, the bytes
         that the last one wrote, and their summed `Usage`."""
 
+    def awaited(self) -> list[tuple[str, float]]:
+        """By name: the idle core-seconds that its tasks have explained since the last call."""
+
     def blocked(self) -> tuple[str, str, int] | None:
         """The first task that waits for another partition, the block's label, and its source."""
 
@@ -156,6 +162,28 @@ class Queue:
 
     def arrivals(self) -> list[int]:
         """Rows that have come over from the other program since the last call."""
+
+class Stopwatch:
+    """Times a board's rows. Each call gives the core-seconds since the last such call."""
+
+    def __init__(self, board: Board) -> None: ...
+    def watch(self, cores: int, queued: int, side: Side | None) -> float:
+        """From now on the run has `cores` for short tasks, and `queued` others wait in the agent.
+        Whatever makes a task of `side` ready, or ends a graph of it, explains the idle time before.
+
+        Returns the time that went unused though a task was ready.
+        """
+
+    def explain(self) -> float:
+        """The idle time that no task or block has explained."""
+
+    def times(self) -> dict[str, list[float]]:
+        """Of short tasks, by program: `busy_s`, and its parts `off_cpu_s`, `blocked_s` and
+        `overhead_s`."""
+
+    def senders(self) -> list[tuple[str, list[float], float]]:
+        """The idle time that each node's blocks have explained: until they were made, by program,
+        and while they were on their way."""
 
 class Attachment:
     """Keeps a board mapped in a worker."""
@@ -192,8 +220,9 @@ class Sender:
 
 class Receiver:
     def __init__(self, stream: Any, board: Board) -> None: ...
-    def receive(self, agent_fd: int) -> None:
-        """Puts blocks on the board until that or the link breaks. A byte nudges the agent."""
+    def receive(self, agent_fd: int, node: str, latency_s: float) -> None:
+        """Puts a node's blocks on the board until that or the link breaks. A byte nudges the
+        agent. `latency_s` is the least time that the network takes one way."""
 
 class Window:
     """A process's view of an arena. A write to one that is not writable stays in that process."""

@@ -7,6 +7,7 @@ from cpython.exc cimport PyErr_SetFromErrno
 from cpython.memoryview cimport PyMemoryView_FromMemory
 from libc.errno cimport EINTR, errno
 from libc.limits cimport INT_MAX, INT_MIN
+from libc.math cimport INFINITY
 from libc.stdint cimport INT64_MAX, int64_t, uint32_t, uint64_t
 from libc.stdio cimport snprintf
 from libc.string cimport memcpy, memset
@@ -75,6 +76,7 @@ include "layout.pxi"
 include "memory.pxi"
 include "arena.pxi"
 include "window.pxi"
+include "waits.pxi"
 include "ready.pxi"
 include "cells.pxi"
 include "mail.pxi"

@@ -82,6 +82,18 @@ cdef class Posting:
             unlock(self.board.state)
         return found
 
+    def awaited(self):
+        cdef Kind *kind
+        found = []
+        if self.lock():
+            for name in self.names:
+                kind = self.kind(name)
+                if kind.awaited_s:
+                    found.append((name, kind.awaited_s))
+                    kind.awaited_s = 0
+            unlock(self.board.state)
+        return found
+
     def blocked(self):
         if self.given is not None or not self.lock():
             return None

@@ -32,7 +32,7 @@ cdef class Queue:
         if self.board.lock():
             if self.ready.count:  # Or else a worker was quicker, and this one returns at once.
                 place.ready = place.known = self.ready
-                place.task = pop(self.ready, True)
+                place.task, place.since = pop(self.ready, True), self.board.state.now
                 self.ready.seated += 1
             self.unlock()
         return <size_t>place

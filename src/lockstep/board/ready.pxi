@@ -10,6 +10,7 @@ cdef bint lock(State *state, int tenths_max) noexcept nogil:
     """False once the board is broken: then it may be half changed, and nobody touches it again."""
     if not state.broken and lock_take(&state.lock, tenths_max):
         if not state.broken:
+            pass_time(state)
             return True
         pthread_mutex_unlock(&state.lock)
     state.broken = True
@@ -88,7 +89,7 @@ cdef void go_on(Place *place) noexcept nogil:
         ready.rivals -= 1
         leave(place)
     elif ready.count:
-        place.task = pop(ready, True)
+        place.task, place.since = pop(ready, True), state.now
     elif ready.linger_s:
         place.idle = True
         ready.idle += 1
@@ -152,6 +153,7 @@ cdef int make_ready(State *state, Task *task) except -1 nogil:
     cdef Kind *kind = task.kind
     cdef int64_t step = task.part.step
     cdef Entry entry = Entry(step, task.order, ready.serial, kind.predicted_s, False, task)
+    state.readied |= task.part.side == state.watched
     if kind.short and not task.agents_only:
         ready.serial += 1
         if kind.shippable_bytes >= 0 and not task.builtin:

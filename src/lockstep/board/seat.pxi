@@ -99,6 +99,7 @@ cdef class Seat:
         cdef State *state = place.state
         cdef Task *task = self.running()
         cdef double wall_s = usage.wall_s, cost_s = usage.cost_s, useful_s = usage.useful_s
+        cdef double blocked_s = usage.blocked_s
         check_outputs(task, outputs)
         self.task = NULL
         if not lock(state, WORKER_WAIT_TENTHS):
@@ -112,7 +113,9 @@ cdef class Seat:
             kind.count, kind.output_bytes = kind.count + 1, 0
             kind.wall_s += wall_s
             kind.cost_s += cost_s
-            kind.useful_s += 0.0 if task.builtin else useful_s
+            useful_s *= not task.builtin
+            kind.useful_s += useful_s
+            count_task(place, useful_s, wall_s - cost_s, blocked_s)
             for index, blob in enumerate(outputs):
                 block = block_of(state, blob, returned(place, blob.offset, blob.nbytes))
                 kind.output_bytes += block.nbytes

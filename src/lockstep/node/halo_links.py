@@ -100,7 +100,8 @@ class HaloLinks:
                 connection.sendall(SIDE_DOOR)
                 with contextlib.closing(self._secure[False](connection)) as stream:
                     _shake_hands(stream)
-                    stream.write(frame(HaloHello(peer.incarnation, order.run, order.generation)))
+                    generation = (order.run, order.generation)
+                    stream.write(frame(HaloHello(peer.incarnation, *generation, self.node.me.name)))
                     stream.flush()
                     # Bytes that waited unread for the peer's board would make TCP give up.
                     stream.fill(memoryview(bytearray(_WELCOME)))
@@ -125,7 +126,8 @@ class HaloLinks:
                 stream.write(_WELCOME)
                 stream.flush()
                 with contextlib.suppress(Broken):
-                    Receiver(stream, board).receive(self._nudge)
+                    latency_s = linux.least_round_trip_s(connection) / 2
+                    Receiver(stream, board).receive(self._nudge, hello.sender, latency_s)
                 self._loop.call_soon_threadsafe(self._wake)
                 _has_ended(connection, wait=True)  # A broken board is not the sender's to report.
 

@@ -69,6 +69,7 @@ class HaloHello(Struct, array_like=True):
     incarnation: int  # The receiver's.
     run: str
     generation: int
+    sender: str
 
 
 class Parcel(Struct, array_like=True):

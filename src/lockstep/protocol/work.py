@@ -54,6 +54,7 @@ class Usage(Struct, array_like=True, gc=False):
     cost_s: Seconds  # What `wall_s` would be on a core that nothing else takes time from.
     useful_s: Seconds  # CPU time inside the user's function, and its `lockstep.sleep`.
     owed_s: Seconds = 0.0  # Sleep that a virtual core has yet to serve.
+    blocked_s: Seconds = 0.0  # Of `cost_s`: the task waited for something of its own, like a file.
 
 
 class Called(Message):

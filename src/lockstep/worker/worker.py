@@ -132,9 +132,12 @@ class Worker(context.Context):
         owed_s = self._slept_s * self._timers
         wall_s = cost_s if self._timers else (time.monotonic() - began) * self.cores
         waits = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - waits
+        blocked_s = 0.0
         if waits > seat.waits() and not self._slept_s:
-            cost_s = wall_s  # It waited for something of its own, so the core is not to blame.
-        return work.Called(outputs, work.Usage(wall_s, cost_s, useful_s, owed_s), receipt)
+            # It waited for something of its own, so the core is not to blame.
+            cost_s, blocked_s = wall_s, max(0.0, wall_s - cost_s)
+        usage = work.Usage(wall_s, cost_s, useful_s, owed_s, blocked_s)
+        return work.Called(outputs, usage, receipt)
 
 
 def _describe(error: BaseException) -> str:
