@@ -7,15 +7,21 @@ from collections import Counter
 import pytest
 
 from lockstep.controller.core import placement
+from lockstep.controller.core.geometry import Geometry
 from lockstep.protocol.control import Work
 from lockstep.protocol.graph import Side
+from lockstep.protocol.record import Topology
 from tests.simulation.program import Program
 from tests.simulation.world import World
 
 
+def line(of):
+    return Geometry(Topology(), len(of))
+
+
 def cluster(nodes):
     capacity = {f"n{index}": 32.0 for index in range(nodes)}
-    return capacity, placement.split([1.0] * 8 * nodes, capacity)
+    return capacity, placement.split(line(costs := [1.0] * 8 * nodes), costs, capacity)
 
 
 def measured(*steps):
@@ -43,7 +49,7 @@ def test_a_spot_that_goes_round_leaves_no_scatter(nodes):
     for step in range(40):
         hot = {(step * nodes // 5 + each) % len(owners) for each in range(nodes)}
         costs = [(3 if p in hot else 1) * noise.uniform(0.95, 1.05) for p in range(len(owners))]
-        owners = placement.rebalance(owners, measured(costs, costs), capacity)
+        owners = placement.rebalance(line(costs), owners, measured(costs, costs), capacity)
         runs = runs_of(owners)
         assert max(runs.values()) <= 4
         assert runs.total() < 1.3 * nodes
@@ -53,7 +59,7 @@ def test_a_spot_that_goes_round_leaves_no_scatter(nodes):
 def test_nodes_in_balance_keep_their_partitions():
     capacity, before = cluster(512)
     costs = [2.0 if 100 <= p < 140 else 1.0 for p in range(len(before))]
-    after = placement.rebalance(before, measured(costs, costs), capacity)
+    after = placement.rebalance(line(costs), before, measured(costs, costs), capacity)
     assert peak(after, costs, capacity) < 1.25
     assert sum(a != b for a, b in zip(before, after, strict=True)) < len(before) / 10
 
@@ -61,20 +67,21 @@ def test_nodes_in_balance_keep_their_partitions():
 def test_nodes_of_unlike_sizes_get_their_shares():
     capacity = {f"n{index}": (8.0, 32.0)[index % 2] for index in range(40)}
     costs = [1.0] * 1600
-    owners = placement.fit(placement.split(costs, dict.fromkeys(capacity, 1)), costs, capacity)
+    owners = placement.split(line(costs), costs, dict.fromkeys(capacity, 1))
+    owners = placement.fit(line(costs), owners, costs, capacity)
     assert peak(owners, costs, capacity) < 1.13
 
 
-def test_a_lost_machine_leaves_its_runs_to_its_partners_and_gets_them_back():
+def test_a_lost_machines_partitions_are_spread_and_come_back():
     capacity, before = cluster(512)
-    partner_of = {f"n{index}": f"n{index ^ 16}" for index in range(512)}
+    costs = [1.0] * len(before)
     left = {name: 32.0 for index, name in enumerate(capacity) if index // 16 != 7}
-    during = placement.bequeath(before, partner_of, left)
-    assert during == [owner if owner in left else partner_of[owner] for owner in before]
-    after = placement.fit(during, [1.0] * len(before), capacity)
+    during = placement.repair(line(costs), before, costs, left)
+    assert all(new == old for new, old in zip(during, before, strict=True) if old in left)
+    assert Counter(during).keys() == left.keys()
+    assert max(Counter(during).values()) == 9
+    after = placement.fit(line(costs), during, costs, capacity)
     assert runs_of(after) == dict.fromkeys(capacity, 1)
-    del left[partner_of["n112"]]
-    assert placement.bequeath(before, partner_of, left) is None
 
 
 @pytest.mark.parametrize(("piece_bytes", "moves"), [(1000, False), (400_000_000, True)])

@@ -19,9 +19,9 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import msgspec
 
 from lockstep.errors import LockstepError, ProgramError
-from lockstep.model.manifest import MANIFEST_NAME, Input, Manifest, read_manifest
+from lockstep.model.manifest import MANIFEST_NAME, TOPOLOGY_NAME, Input, Manifest, read_manifest
 from lockstep.net.checked_files import file_digest
-from lockstep.protocol.record import RunSpec
+from lockstep.protocol.record import RunSpec, Topology
 from lockstep.scratch import OpenFile
 from lockstep.words import few
 
@@ -50,6 +50,13 @@ class Packed:
     def manifest(self) -> Manifest:
         with zipfile.ZipFile(self.file) as archive:
             return read_manifest(archive.read(MANIFEST_NAME))
+
+    @property
+    def topology(self) -> Topology:
+        with zipfile.ZipFile(self.file) as archive:
+            if TOPOLOGY_NAME not in archive.namelist():
+                return Topology()
+            return msgspec.json.decode(archive.read(TOPOLOGY_NAME), type=Topology)
 
     @property
     def from_file(self) -> bool:

@@ -247,7 +247,7 @@ class Run:
         copies = origin.copies() if origin else []
         status = self._leader.ask(ask.Submit(self.id, spec, origin.head.origin if origin else None))
         stores.upload(self._leader, status, packed, copies)
-        return self._leader.ask(ask.Resume(self.id))
+        return self._leader.ask(ask.Resume(self.id, topology=packed.topology))
 
     def restart(self, packed: Packed | None, spec: RunSpec) -> RunStatus:
         """The steps of `resume`, for a program that is already packed."""
@@ -255,7 +255,7 @@ class Run:
             self.cancel()
         if packed:
             stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
-        return self._leader.ask(ask.Resume(self.id, spec))
+        return self._leader.ask(ask.Resume(self.id, spec, packed.topology if packed else None))
 
     def _manifest(self) -> Manifest | None:
         with suppress(Unavailable):

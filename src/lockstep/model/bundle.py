@@ -23,12 +23,15 @@ from lockstep.model.imports import Imports, installed_version
 from lockstep.model.manifest import (
     BUNDLE_FORMAT,
     MANIFEST_NAME,
+    TOPOLOGY_NAME,
     Input,
     Manifest,
     digest_of,
     read_manifest,
 )
 from lockstep.model.program import Program
+from lockstep.model.topology import topology_of
+from lockstep.protocol.record import Topology
 from lockstep.scratch import OpenFile
 
 BUNDLE_BYTES_MAX = 4 << 30
@@ -177,6 +180,8 @@ def _pack(
     done, total = 0, sum(path.stat().st_size for path in files.values())
     with zipfile.ZipFile(output, "w") as archive:  # A bare ZipInfo has a fixed date.
         archive.writestr(zipfile.ZipInfo(MANIFEST_NAME), msgspec.json.encode(manifest))
+        if (topology := topology_of(program)) != Topology():
+            archive.writestr(zipfile.ZipInfo(TOPOLOGY_NAME), msgspec.json.encode(topology))
         archive.writestr(zipfile.ZipInfo(manifest.entry), content)
         for name, path in sorted(files.items()):
             entry_info = zipfile.ZipInfo(name)

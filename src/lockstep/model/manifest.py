@@ -12,6 +12,7 @@ from lockstep.errors import ProgramError
 
 BUNDLE_FORMAT = 1
 MANIFEST_NAME = "manifest.json"
+TOPOLOGY_NAME = "topology.json"
 
 
 class Preparation(Struct, frozen=True):

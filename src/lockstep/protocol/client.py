@@ -6,7 +6,7 @@ Every request can be repeated safely after a lost reply.
 
 from msgspec import Struct
 
-from lockstep.protocol.record import Member, RunRecord, RunSpec
+from lockstep.protocol.record import Member, RunRecord, RunSpec, Topology
 
 
 class Message(Struct, tag=True, frozen=True):
@@ -40,6 +40,7 @@ class Resume(Message, frozen=True):
 
     run: str
     spec: RunSpec | None = None
+    topology: Topology | None = None  # It comes with every program.
 
 
 class Pause(Message, frozen=True):

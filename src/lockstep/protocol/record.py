@@ -108,6 +108,13 @@ def unpack_indices(packed: bytes) -> Sequence[int]:
     return memoryview(packed).cast("H")
 
 
+class Topology(Struct, frozen=True, omit_defaults=True):
+    """Which partitions lie close together. Without either field, consecutive numbers do."""
+
+    grid: tuple[int, ...] = ()  # They are the cells of a periodic grid of this shape.
+    order: bytes = b""  # Or all their numbers, packed, in an order that keeps neighbours close.
+
+
 class Layout(Struct, frozen=True, dict=True):
     """Where each partition lives, from `first_step` until the next layout."""
 
@@ -189,6 +196,7 @@ class Plan(Struct, frozen=True, dict=True):
     away: tuple[str, ...] = ()  # Faults took them from the crew, and their seats are kept.
     homes: Homes = Homes()
     past: tuple[Extent, ...] = ()  # The attempts that have ended. See `protocol.lineage`.
+    topology: Topology = Topology()
 
     @functools.cached_property
     def member(self) -> dict[str, Member]:

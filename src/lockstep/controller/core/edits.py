@@ -1,5 +1,7 @@
 """The changes to a run's record that users and nodes ask for. A string says why one is refused."""
 
+import math
+
 from msgspec import structs
 
 from lockstep.protocol import client, lineage
@@ -11,6 +13,8 @@ from lockstep.protocol.record import (
     RunRecord,
     RunSpec,
     SavedStep,
+    Topology,
+    unpack_indices,
 )
 
 _IDENTITY_CHARS_MAX = 16_384
@@ -57,7 +61,10 @@ def steer(request: client.Request, record: RunRecord) -> RunRecord | str:
         return record if isinstance(request, client.Delete) else f"run {record.id} was deleted"
     match request:
         case client.Resume():
-            return _resume(record, request.spec or record.spec)
+            resumed = _resume(record, request.spec or record.spec)
+            if isinstance(resumed, str) or resumed is record or request.topology is None:
+                return resumed
+            return _with_topology(resumed, request.topology)
         case client.Pause() if phase.active:
             # Any step with a credit may reach two disks, and must then never be simulated again.
             begun = record.saved if record.degraded else record.published + LAG_STEPS_MAX + 1
@@ -109,6 +116,18 @@ def _resume(record: RunRecord, spec: RunSpec) -> RunRecord | str:
         lineage.without_rivals(_without_pledges(record)), quiescent=record.settled, held=None
     )
     return structs.replace(record, spec=spec, phase=phase, error="", stop_after=None)
+
+
+def _with_topology(record: RunRecord, topology: Topology) -> RunRecord | str:
+    grid, order, count = topology.grid, topology.order, record.spec.partitions
+    if grid and (order or min(grid) < 1 or math.prod(grid) != count):
+        return f"a {grid} grid does not have the run's {count} partitions"
+    if order and (len(order) % 2 or sorted(unpack_indices(order)) != list(range(count))):
+        return "the order of a run's partitions must name each of them once"
+    if topology == record.plan.topology:
+        return record
+    plan = structs.replace(record.plan, serial=record.revision + 1, topology=topology)
+    return structs.replace(record, plan=plan)
 
 
 def _without_pledges(record: RunRecord) -> RunRecord:

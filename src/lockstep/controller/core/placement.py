@@ -1,11 +1,13 @@
 """Decides which node owns each partition, from what partitions cost and what nodes can do."""
 
 import heapq
-import itertools
+import math
+import operator
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
+from lockstep.controller.core.geometry import Geometry
 from lockstep.protocol.control import Work
 from lockstep.protocol.graph import Side
 
@@ -25,6 +27,8 @@ CHEAP = 0.01
 _POOL_LEEWAY = 1.08
 _HORIZON_STEPS = 3
 _RESPLIT_SHARE = 0.3
+_FINE = 1 / 16  # Of a node's share. Bricks of such partitions come out level.
+_INHERITANCE = 0.04  # Of a node's share: it takes about so much of what was lost, or one partition.
 
 
 class Costs:
@@ -48,9 +52,6 @@ class Costs:
     def last(self) -> list[float]:
         return [a + b for a, b in zip(*self._last, strict=True)]
 
-    def ship_cheaply(self) -> bool:
-        return MOVE_BYTE_S * sum(self.nbytes) <= CHEAP * sum(self.last())
-
     def before(self) -> list[float]:
         return [a + b for a, b in zip(*self._before, strict=True)]
 
@@ -66,47 +67,43 @@ def capacities(cores: Mapping[str, int], speeds: Mapping[str, float]) -> dict[st
     }
 
 
-def split(costs: Sequence[float], capacity: Mapping[str, float]) -> list[str]:
-    """Consecutive runs of partitions, which keeps most neighbours on one node."""
-    names, scale = list(capacity), sum(costs) / sum(capacity.values())
-    ends = list(itertools.accumulate(scale * capacity[name] for name in names))
-    owners, index, reached = [], 0, 0.0
-    for cost in costs:
-        while index + 1 < len(names) and reached + cost / 2 > ends[index]:
-            index += 1
-        owners.append(names[index])
-        reached += cost
-    return owners
+def split(geometry: Geometry, costs: Sequence[float], capacity: Mapping[str, float]) -> list[str]:
+    """A compact region for each node, which keeps most neighbours together."""
+    owners = geometry.divide(range(len(costs)), costs, capacity)
+    return [owners[partition] for partition in range(len(costs))]
 
 
-def fit(owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]) -> list[str]:
+def fit(
+    geometry: Geometry, owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
+) -> list[str]:
     """Adapts a placement to another set of nodes."""
-    if len(capacity) > MESH_NODES and not _is_outgrown(owners, capacity):
-        return _recut(owners, costs, capacity)
-    return repair(owners, costs, capacity)
+    costs = _with_overheads(costs)
+    if _is_outgrown(owners, capacity) or _suits_bricks(costs, capacity):
+        return _recut(geometry, owners, costs, capacity, capacity)
+    if len(capacity) > MESH_NODES:
+        whole = _recut(geometry, owners, costs, capacity, capacity)
+        part = _recut(geometry, owners, costs, capacity, _pool(geometry, owners, costs, capacity))
+        # Cutting all anew gives the better shapes, and so is worth more moves.
+        return whole if moved(owners, whole) <= 2 * moved(owners, part) else part
+    return repair(geometry, owners, costs, capacity)
 
 
 def repair(
-    owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
+    geometry: Geometry, owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
 ) -> list[str]:
-    """Like `fit`, but moves as few partitions as it can, wherever they fall."""
+    """Like `fit`, but moves as few partitions as it can."""
+    costs = _with_overheads(costs)
     if _is_outgrown(owners, capacity):
-        return split(costs, capacity)
-    return _Levelling(owners, costs, capacity).run([True] * len(owners))
+        return _recut(geometry, owners, costs, capacity, capacity)
+    owners = _spread_orphans(geometry, owners, costs, capacity)
+    if len(capacity) > MESH_NODES or _suits_bricks(costs, capacity):
+        return owners
+    return _Levelling(geometry, owners, costs, capacity).run([True] * len(owners))
 
 
-def bequeath(
-    owners: Sequence[str], partner_of: Mapping[str, str], capacity: Mapping[str, float]
-) -> list[str] | None:
-    """Gives all that a lost node owned to its partner, if each has one left to take it.
-
-    That moves no piece and opens few links, and leaves the balance to shipping.
-    """
-    heirs = [owner if owner in capacity else partner_of[owner] for owner in owners]
-    return None if _is_outgrown(owners, capacity) or set(heirs) - capacity.keys() else heirs
-
-
-def rebalance(owners: Sequence[str], costs: Costs, capacity: Mapping[str, float]) -> list[str]:
+def rebalance(
+    geometry: Geometry, owners: Sequence[str], costs: Costs, capacity: Mapping[str, float]
+) -> list[str]:
     """Moves partitions off nodes that were overloaded twice running, where that repays the move."""
     last = costs.last()
     if set(owners) <= capacity.keys() and not (
@@ -114,9 +111,20 @@ def rebalance(owners: Sequence[str], costs: Costs, capacity: Mapping[str, float]
     ):
         return list(owners)
     repays = [n * MOVE_BYTE_S < c * _HORIZON_STEPS for n, c in zip(costs.nbytes, last, strict=True)]
-    if len(capacity) <= MESH_NODES:
-        return _Levelling(owners, last, capacity).run(repays)
-    return _recut(owners, last, capacity)
+    last = _with_overheads(last)
+    if len(capacity) > MESH_NODES or (_suits_bricks(last, capacity) and any(repays)):
+        return fit(geometry, owners, last, capacity)
+    owners = _spread_orphans(geometry, owners, last, capacity)
+    return _Levelling(geometry, owners, last, capacity).run(repays)
+
+
+def moved(before: Sequence[str], after: Sequence[str]) -> int:
+    return sum(map(operator.ne, before, after))
+
+
+def _suits_bricks(costs: Sequence[float], capacity: Mapping[str, float]) -> bool:
+    """Whether it is best to cut the whole run anew: a few nodes, each with many partitions."""
+    return len(capacity) <= MESH_NODES and max(costs) <= _FINE * sum(costs) / len(capacity)
 
 
 def _is_outgrown(owners: Sequence[str], capacity: Mapping[str, float]) -> bool:
@@ -126,50 +134,72 @@ def _is_outgrown(owners: Sequence[str], capacity: Mapping[str, float]) -> bool:
     return shares < 1 - _RESPLIT_SHARE or orphans > _RESPLIT_SHARE * len(owners)
 
 
-def _recut(
-    owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
+def _spread_orphans(
+    geometry: Geometry, owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
 ) -> list[str]:
-    """Pools the nodes that are out of balance, and cuts their partitions into new runs.
+    """Shares out what lost nodes owned: to spares, and in small parts to the nodes around it.
 
-    A run has a bounded number of neighbours, so links do not grow with the cluster.
+    Those have links to most of its neighbours already.
     """
-    costs = _with_overheads(costs)
-    pool = _pool(owners, costs, capacity)
+    orphans = [partition for partition, owner in enumerate(owners) if owner not in capacity]
+    if not orphans:
+        return list(owners)
+    load, lost = _loads(owners, costs), sum(costs[each] for each in orphans)
+    heirs = min(len(orphans), math.ceil(lost / sum(costs) * len(capacity) / _INHERITANCE))
+    anchors = {name: orphans[0] for name in capacity if name not in load}
+    for partition in geometry.outwards(orphans):
+        if len(anchors) >= min(max(heirs, MESH_NODES), len(capacity)):
+            break
+        anchors.setdefault(owners[partition], partition)
+    emptiest = sorted((load[name] / capacity[name], at, name) for at, name in enumerate(anchors))
+    shares: defaultdict[str, float] = defaultdict(float)
+    for cost in sorted((costs[each] for each in orphans), reverse=True):
+        level, at, name = emptiest[0]
+        shares[name] += cost
+        heapq.heapreplace(emptiest, (level + cost / capacity[name], at, name))
+    placed = geometry.divide(orphans, costs, shares, anchors)
+    return [placed.get(partition, owner) for partition, owner in enumerate(owners)]
+
+
+def _recut(
+    geometry: Geometry,
+    owners: Sequence[str],
+    costs: Sequence[float],
+    capacity: Mapping[str, float],
+    pool: Mapping[str, float],
+) -> list[str]:
+    """Cuts the partitions of the nodes in `pool`, and of lost nodes, into new regions.
+
+    A region has a bounded number of neighbours, so links do not grow with the cluster.
+    """
     loose = [p for p, owner in enumerate(owners) if owner in pool or owner not in capacity]
     if not loose:
         return list(owners)
-    cut = split([costs[each] for each in loose], pool)
-    # Nodes of one size can trade runs, so each takes the one of which it has most already.
+    cut = geometry.divide(loose, costs, pool)
+    # Nodes of one size can trade regions, so each takes the one of which it has most already.
     heirs: dict[str, str] = {}
     idle = dict(pool)
-    overlaps = Counter(zip(cut, (owners[each] for each in loose), strict=True))
-    for (run, owner), _ in overlaps.most_common():
-        if run not in heirs and idle.get(owner) == pool[run]:
-            heirs[run] = owner
+    for (region, owner), _ in Counter((cut[each], owners[each]) for each in loose).most_common():
+        if region not in heirs and idle.get(owner) == pool[region]:
+            heirs[region] = owner
             del idle[owner]
-    rest = sorted((run for run in pool if run not in heirs), key=pool.__getitem__)
+    rest = sorted((region for region in pool if region not in heirs), key=pool.__getitem__)
     heirs.update(zip(rest, sorted(idle, key=pool.__getitem__), strict=True))
-    placed = list(owners)
-    for partition, run in zip(loose, cut, strict=True):
-        placed[partition] = heirs[run]
-    return placed
+    return [heirs[cut[p]] if p in cut else owner for p, owner in enumerate(owners)]
 
 
 def _pool(
-    owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
+    geometry: Geometry, owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
 ) -> dict[str, float]:
     """The scattered, the overloaded and the idle, and as many more as they need to even out."""
     load, mean = _loads(owners, costs), sum(costs) / sum(capacity.values())
-    runs = [
-        (owner, sum(cost for _, cost in run))
-        for owner, run in itertools.groupby(zip(owners, costs, strict=True), lambda pair: pair[0])
-    ]
-    counts = Counter(owner for owner, _ in runs)
-    # A splinter can vanish only into the run beside it.
+    regions = list(geometry.regions(owners))
+    counts = Counter(owners[region[0]] for region in regions)
+    # A splinter can vanish only into a region beside it.
     beside = {
-        before
-        for (before, _), (owner, cost) in itertools.pairwise(runs)
-        if counts[owner] > 1 and cost < load[owner] / 3
+        owners[geometry.beside(region[0])[-1]]
+        for region in regions
+        if sum(costs[each] for each in region) < load[owners[region[0]]] / 3
     }
     grain = _loads(owners, [cost * cost for cost in costs])  # Over a load: its typical partition.
     pool, settled = set(), []
@@ -213,24 +243,24 @@ class _Levelling:
     """Gives one partition at a time from the fullest node to the emptiest."""
 
     def __init__(
-        self, owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
+        self,
+        geometry: Geometry,
+        owners: Sequence[str],
+        costs: Sequence[float],
+        capacity: Mapping[str, float],
     ) -> None:
-        self._costs = _with_overheads(costs)
+        self._geometry = geometry
+        self._costs = costs
         self._owners = list(owners)
         self._capacity = capacity
-        self._homes = split([1.0] * len(owners), capacity)
         self._held: dict[str, list[int]] = {name: [] for name in capacity}
         self._load = dict.fromkeys(capacity, 0.0)
         for partition, owner in enumerate(owners):
-            if owner in capacity:
-                self._held[owner].append(partition)
-                self._load[owner] += self._costs[partition] / capacity[owner]
+            self._held[owner].append(partition)
+            self._load[owner] += costs[partition] / capacity[owner]
         self._emptiest = sorted((load, name) for name, load in self._load.items())
 
     def run(self, movable: list[bool]) -> list[str]:
-        orphans = [p for p, owner in enumerate(self._owners) if owner not in self._capacity]
-        for partition in sorted(orphans, key=lambda each: -self._costs[each]):
-            self._give(partition, self._receiver())
         mean = sum(self._costs) / sum(self._capacity.values())
         fullest = sorted((-load, name) for name, load in self._load.items())
         while fullest:
@@ -239,12 +269,13 @@ class _Levelling:
             if -load < mean * 1.02 and self._held[receiver]:
                 break
             choices = [
-                (self._peak_after(each, donor, receiver), each)
+                (peak * (1 + 0.02 * self._faces_cut(each, donor, receiver)), each)
                 for each in self._held[donor]
                 if movable[each]
+                and (peak := self._peak_after(each, donor, receiver)) < 0.98 * self._load[donor]
             ]
-            if choices and (best := min(choices))[0] < 0.98 * self._load[donor]:
-                partition = best[1]
+            if choices:
+                _, partition = min(choices)
                 movable[partition] = False
                 self._held[donor].remove(partition)
                 self._change(donor, -self._costs[partition])
@@ -254,12 +285,15 @@ class _Levelling:
 
     def _peak_after(self, partition: int, donor: str, receiver: str) -> float:
         cost = self._costs[partition]
-        peak = max(
+        return max(
             self._load[donor] - cost / self._capacity[donor],
             self._load[receiver] + cost / self._capacity[receiver],
         )
-        # Going home undoes scatter, which costs halo traffic.
-        return peak * (0.99 if self._homes[partition] == receiver else 1.0)
+
+    def _faces_cut(self, partition: int, donor: str, receiver: str) -> float:
+        """The share of a partition's faces that its move would add to the halo traffic."""
+        around = [self._owners[each] for each in self._geometry.beside(partition)]
+        return (around.count(donor) - around.count(receiver)) / len(around)
 
     def _receiver(self) -> str:
         while self._emptiest[0][0] != self._load[self._emptiest[0][1]]:

@@ -7,6 +7,7 @@ from typing import Any
 from msgspec import structs
 
 from lockstep.controller.core import housing, placement
+from lockstep.controller.core.geometry import Geometry
 from lockstep.controller.core.holders import choose_keepers, choose_partners
 from lockstep.controller.core.relief import Relief
 from lockstep.controller.core.roster import Roster
@@ -30,6 +31,7 @@ class Planner:
         self.tended: object = None  # What a stopped run's homes last needed no change for.
         self._roster = roster
         self._relief = Relief()
+        self._geometry: Geometry | None = None
         self._fitted: frozenset[str] | None = None  # The nodes that the last layout was made for.
         self._changes_seen = -1
         self._housed: object = None  # What the homes were last found right for.
@@ -82,18 +84,18 @@ class Planner:
         self, record: RunRecord, crew: Sequence[str], restores: tuple[Restore, ...]
     ) -> RunRecord:
         """One layout for all of a new generation. Survivors keep their partitions."""
-        capacity = self._capacity(record, crew)
-        self._fitted = frozenset(crew)
+        geometry, capacity = self._geometry_of(record), self._capacity(record, crew)
         if record.plan.layouts:
             old = record.plan.layout(record.saved)
             owners, partners = _owners(old, record), old.partner_of
-            ships = _may_ship_instead(record, capacity) and self.costs.ship_cheaply()
-            if ships and (heirs := placement.bequeath(owners, partners, capacity)):
-                owners, self._fitted = heirs, frozenset(heirs)
-            else:
-                owners = placement.repair(owners, self._weights(record), capacity)
+            owners = placement.repair(geometry, owners, self._weights(record), capacity)
         else:
-            owners, partners = placement.split([1.0] * record.spec.partitions, capacity), {}
+            owners, partners = (
+                placement.split(geometry, [1.0] * record.spec.partitions, capacity),
+                {},
+            )
+        # A node that got nothing has its share once the run is under way.
+        self._fitted = frozenset(crew).difference(capacity.keys() - owners)
         layout = self._layout(START, owners, partners)
         record = self.with_keepers(record, layout.holders(0))
         record = structs.replace(record, keeping=housing.keeping(record))
@@ -146,12 +148,12 @@ class Planner:
     ) -> tuple[Layout, ...]:
         last = record.plan.layouts[-1]
         before = owners = _owners(last, record)
-        capacity = self._capacity(record, ready)
+        geometry, capacity = self._geometry_of(record), self._capacity(record, ready)
         relieved = self._is_relieved(record, last, capacity)
         if frozenset(ready) != (self._fitted or frozenset(last.nodes)):
-            owners = placement.fit(before, self._weights(record), capacity)
+            owners = placement.fit(geometry, before, self._weights(record), capacity)
         elif self._steers(record) and not relieved:
-            owners = placement.rebalance(before, self.costs, capacity)
+            owners = placement.rebalance(geometry, before, self.costs, capacity)
         self._fitted = frozenset(ready)
         if owners == before and self._changes_seen == self._roster.changes:
             return ()
@@ -165,6 +167,11 @@ class Planner:
             return False
         self._relief.observe(record, {name: self._roster.up[name] for name in capacity})
         return self._relief.suffices(capacity, not capacity.keys() >= set(last.nodes))
+
+    def _geometry_of(self, record: RunRecord) -> Geometry:
+        if self._geometry is None or self._geometry.topology != record.plan.topology:
+            self._geometry = Geometry(record.plan.topology, record.spec.partitions)
+        return self._geometry
 
     def _steers(self, record: RunRecord) -> bool:
         return record.spec.policy.moves and self.costs.steps_seen >= _STEPS_BEFORE_MOVES
