@@ -36,7 +36,7 @@ BONDED = (
     "bond_style harmonic; bond_coeff * 50 1; angle_style harmonic; angle_coeff * 5 100"
 )
 FILES = {
-    "chain.mol": Path(__file__).with_name("chain.mol").read_text(),
+    **{path.name: path.read_text() for path in Path(__file__).parent.glob("*.mol")},
     "numbers.txt": "".join(f"{n * n}\n" for n in range(99)),
     "atoms.txt": "2\n1 0.5\n2 0.7\n2\n1 0.1\n3 0.2\n",
     "soft.inc": "pair_coeff * * 0.9 1\n",

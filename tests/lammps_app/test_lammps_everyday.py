@@ -104,13 +104,18 @@ def test_msd_follows_atoms_that_get_new_ids(change, write):
         '"jump SELF again"; write_data end.data',
         "run 20; run $(round(30*temp)); write_data end.data",
         "variable t equal temp; fix 2 all halt 1 v_t < 0.9; run 100; write_data end.data",
+        "velocity all set 0 0 0; displace_atoms low move 0.1 0 0; run 20; "
+        "velocity all scale 1; run 20",
+        "change_box all z delta -1 1 boundary p p f; variable z equal 6.6-0.004*step; "
+        "fix 2 all wall/lj93 zhi v_z 1 1 2.5 zlo EDGE 1 1 2.5 units box; run 600; run 20",
+        "variable i loop 3; label top; run 20; print $(pe) append pe.txt; next i; jump SELF top",
         "minimize 0 0 9 99; write_data end.data",
         "run 20; minimize 0 0 9 99",
     ],
 )
 def test_a_script_whose_length_depends_on_its_results_runs_to_its_end(tail, write):
     path = write(f"{NVE}; {tail}")
-    found = differential.joined(run(path, analysis={"width": 32, "height": 32}))
+    found = differential.joined(run(path, analysis={"width": 32, "height": 32, "colour": "energy"}))
     assert differential.differences(differential.unbroken(path), found) == []
 
 
@@ -196,4 +201,4 @@ def test_a_snapshot_that_does_not_fit_is_refused(module, name, values, message, 
 def test_a_potential_that_md_can_run_is_pointed_out_once(name, is_advised, write, capsys):
     (write("").parent / "chain.mol").write_text(styles.FILES["chain.mol"])
     run(write(styles.THREADED[name]))
-    assert capsys.readouterr().out.count('app = "md"') == is_advised
+    assert capsys.readouterr().err.count('app = "md"') == is_advised

@@ -5,8 +5,11 @@ import pytest
 from benchmarks.lammps import differential
 from lockstep.apps.lammps import commands, program, survey
 from tests.lammps_app import styles
+from tests.lammps_app.rarer_styles import RARER
 
 pytest.importorskip("lammps")
+
+SERIAL = styles.SERIAL | RARER
 
 
 def write(folder, text):
@@ -15,9 +18,9 @@ def write(folder, text):
     return folder / "in.test"
 
 
-@pytest.mark.parametrize("name", styles.THREADED | styles.SERIAL)
+@pytest.mark.parametrize("name", styles.THREADED | SERIAL)
 def test_a_script_gives_what_an_unbroken_lammps_gives(name, machines, tmp_path, monkeypatch):
-    path = write(tmp_path, (styles.THREADED | styles.SERIAL)[name])
+    path = write(tmp_path, (styles.THREADED | SERIAL)[name])
     expected = differential.unbroken(path)
     results = machines.run(path, timesteps_per_step=10)
     assert len(results) >= 3
@@ -40,7 +43,7 @@ def test_the_lists_hold_what_these_scripts_use_and_no_more(tmp_path):
         return found
 
     assert commands.listed("threaded") == features(styles.THREADED)
-    assert commands.listed("serial") == features(styles.SERIAL) - commands.listed("threaded")
+    assert commands.listed("serial") == features(SERIAL) - commands.listed("threaded")
 
 
 @pytest.mark.parametrize(

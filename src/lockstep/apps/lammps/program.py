@@ -4,6 +4,7 @@ import dataclasses
 import hashlib
 import json
 import math
+import sys
 from collections.abc import Mapping
 from pathlib import Path, PurePath
 from typing import Annotated, Any, cast
@@ -54,7 +55,7 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     # Paths differ from node to node, so a task finds them in its own copy of the program.
     def run_lammps(replica: int, step: int, before: dict[str, Any]) -> list[Any]:
         if replica == step == 0 and (advice := _advice(surveys[0])):
-            print(advice, flush=True)
+            print(advice, file=sys.stderr, flush=True)
         return stepping.take_step(replicas[replica], step, before)
 
     # On one thread it holds one core, so that replicas and the analysis can have the others.

@@ -1,5 +1,6 @@
 """Rehearses a script without its dynamics: checks it, and finds its files, system and length."""
 
+import functools
 import itertools
 import math
 import mmap
@@ -29,6 +30,12 @@ _MINIMISED_MAX = 2_000_000
 _BYTES_PER_NUMBER = 10  # In a dump.
 _GROWTH = 4  # Of a written file, once its numbers are no longer those of a lattice at rest.
 _READERS = re.compile(r"read_\w+|molecule|\w+_coeff|pair_style|include|jump")
+_WRONG_NAME = "Unknown|Unrecognized|Could not find|not exist"
+_MISTAKE = (
+    f"{_WRONG_NAME}|Illegal|Expected|Incorrect|Invalid|Cannot use|[Mm]ust |requires|compatible|"
+    "not set|missing argument|syntax"
+)
+"""In LAMMPS's messages: the script is wrong whatever its results, or wherever its atoms are."""
 _STATELESS = ("variable", "print", "if", "jump", "include", "next")
 _latest_line = mmap.mmap(-1, 300)  # It outlives a crash of the child process.
 
@@ -132,7 +139,8 @@ class _Rehearsal(Interpreter):
         self._dumps: dict[str, tuple[Line, float]] = {}  # Bytes for each timestep.
         self._turns: Counter[Line] = Counter()
         self._has_skipped = False  # Dynamics, so that its results are not the true ones.
-        self._has_guessed = False  # A command has used such a result.
+        self._has_failed = False  # A command, which later ones may need.
+        self._rehearsed: set[tuple[Line, int]] = set()  # Runs, with their numbers of atoms.
         self._has_branched = False  # On such a result.
 
     def perform(self, variables: dict[str, str], has_omp: bool) -> None:
@@ -164,19 +172,20 @@ class _Rehearsal(Interpreter):
             return None
         if words[0] == "next":
             self._turns.clear()
-        if not (self._foresight.depends_on_results(line.text) and self._has_skipped):
+        depends = self._foresight.depends_on_results(line.text)
+        if not self._has_skipped:
             return super().interpret(line)
-        self._has_guessed |= words[0] not in _STATELESS
-        self._has_branched |= words[0] in ("if", "jump", "include")
-        self._turns[line] += words[0] == "if"
-        if self._turns[line] > _TURNS_MAX and self._request.steps is None:
-            return self.cursor.pending.clear()
-        self.check(words)
-        interpret = super().interpret
-        if not self._attempt(lambda: interpret(line), undo=words[0] not in _STATELESS):
+        if depends and words[0] in ("if", "jump", "include"):
+            self._has_branched = True
+            self._turns[line] += 1
+            if self._turns[line] > _TURNS_MAX and self._request.steps is None:
+                return self.cursor.pending.clear()
+        act, changes = functools.partial(super().interpret, line), words[0] not in _STATELESS
+        if not self._attempt(act, depends, undo=depends and changes):
+            self._has_failed |= changes and words[0] != "run"
+            self._survey.steps += words[0] == "run"
             if words[0] == "variable" and not self.lammps.has_id("variable", words[1]):
                 self.lammps.command(f"variable {words[1]} equal 1")
-            self._survey.steps += words[0] == "run"
         return None
 
     def check(self, words: list[str]) -> None:
@@ -207,13 +216,16 @@ class _Rehearsal(Interpreter):
     def _skip(self, run: Run) -> None:
         request, survey = self._request, self._survey
         options = [f"{key} {run.options[key]}" for key in ("start", "stop") if key in run.options]
+        is_new = (key := (run.line, self.lammps.get_natoms())) not in self._rehearsed
+        self._rehearsed.add(key)
         with blamed_on(run.line):
-            self._line = run.line
-            self._set_up(["run", "0", *options, "post", "no"])
+            if is_new:  # Setting up each turn of a loop would take long, and tell little.
+                self._set_up(["run", "0", *options, "post", "no"])
             self.instance.timestep, self.cursor.run, self._has_skipped = run.last, None, True
             # Commands after a run may ask for the energy, which only a set-up makes current.
-            if any(self.cursor.pending):
-                self._attempt(lambda: Interpreter.execute(self, ["run", "0", "post", "no"]))
+            if is_new and any(self.cursor.pending):
+                again = functools.partial(super().execute, ["run", "0", "post", "no"])
+                self._attempt(again, depends=True, undo=True)
         self._written()
         timesteps = min(request.timesteps_per_step, run.last - run.first)
         dumped = int(timesteps * sum(size for _, size in self._dumps.values()))
@@ -233,7 +245,7 @@ class _Rehearsal(Interpreter):
     def _set_up(self, words: list[str]) -> None:
         survey, lammps, execute = self._survey, self.lammps, super().execute
         if self._has_skipped:
-            self._attempt(lambda: execute(words), only=None if self._has_guessed else "variable")
+            self._attempt(lambda: execute(words), depends=False, undo=True)
             lammps = self.lammps
         else:
             execute(words)
@@ -249,18 +261,21 @@ class _Rehearsal(Interpreter):
         if len(masses) > len(survey.sample.masses):  # After a `clear`.
             survey.sample = Sample(survey.sample.box, masses, units, dt)
 
-    def _attempt(self, act: Callable[[], None], undo: bool = True, only: str | None = None) -> bool:
-        """What fails on the rehearsal's wrong results may work on the true ones."""
+    def _attempt(self, act: Callable[[], None], depends: bool, undo: bool) -> bool:
+        """What fails on atoms that never moved, or on results that `depends` on them, may work."""
         saved = self.instance.save(self.instance.files.names()) if undo else None
         try:
             act()
         except Exception as error:
-            is_about_values = interpreter.is_from_lammps(error) or "`run`" in str(error)
-            if not is_about_values or re.search("Cannot open|Unrecognized|Unknown", str(error)):
+            if not interpreter.is_from_lammps(error) and not (depends and "`run`" in str(error)):
                 raise
-            if only and not re.search(
-                "(Divide|Modulo|Power) by 0|(Sqrt|Log) of|Invalid .* of", str(error)
-            ):
+            message = str(error).partition("Last input line")[0]
+            if "Cannot open" in message:
+                raise ProgramError(
+                    f"{message}. Lockstep checks a script without its dynamics, so it can read "
+                    "back what `write_restart` or `write_dump` wrote, but not `restart` or `dump`"
+                ) from None
+            if re.search(_WRONG_NAME if depends else _MISTAKE, message) and not self._has_failed:
                 raise
             if saved:
                 self.instance.load(saved)

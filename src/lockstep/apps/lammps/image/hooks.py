@@ -19,6 +19,18 @@ STREAMS_AT = 0x200_0000_0000
 _LIBRARIES_AT, _LIBRARY_SPACING = 0x201_0000_0000, 1 << 32
 HEAP_AT = 0x210_0000_0000
 
+_LIBRARIES = (
+    "_ZSt9terminatev",  # The C++ library allocates for LAMMPS.
+    "lammps_version",
+    *(
+        "fftw_execute",
+        "fftw_init_threads",
+        "fftwf_execute",
+        "fftwf_init_threads",
+    ),  # Plans hold code.
+)
+"""A function of each library that is relocated, in the order of their addresses."""
+
 _ALLOCATORS = ("malloc", "calloc", "realloc", "free", "aligned_alloc", "posix_memalign", "strdup")
 _REPLACED = {
     **{name: name for name in _ALLOCATORS},
@@ -63,7 +75,8 @@ class Hooked:
     files: Files  # Of the living instance.
 
     def __init__(self) -> None:
-        self._original = ctypes.CDLL(str(library_path()))
+        beside = Path(library.load().__file__).with_name("liblammps.so")  # As its module looks.
+        self._original = ctypes.CDLL(str(beside) if beside.is_file() else beside.name)
         if self._original.lammps_config_has_mpi_support() > ctypes.sizeof(c_int):
             raise ProgramError(
                 "this LAMMPS is built with Open MPI, whose handles cannot be saved: use a serial "
@@ -74,22 +87,25 @@ class Hooked:
             raise ProgramError("Lockstep's compiled modules are out of date: install it again")
         self.native = ctypes.CDLL(spec.origin)
         self.part = Part.in_dll(self.native, "part")
-        # The C++ library allocates for LAMMPS, and FFTW's plans point into its code.
-        found = [relocated.loaded(name) for name in ("libstdc++.", library_path().name, "libfftw3")]
-        places = [place for each in found for place in sorted(each.items())]
         relocated.reserve(STREAMS_AT, STREAM_BYTES * STREAMS_MAX)
-        copies = [
-            Relocated(path, original, _LIBRARIES_AT + number * _LIBRARY_SPACING)
-            for number, (path, original) in enumerate(places)
-        ]
-        self._lammps = next(each for each in copies if each.path == library_path())
-        self.saved = copies[len(found[0]) :]  # The libraries whose variables are in an image.
+        copies: list[Relocated] = []
+        _, lammps_at = relocated.library_of(self._original.lammps_version)
+        for number, symbol in enumerate(_LIBRARIES):
+            if function := getattr(self._original, symbol, None):
+                path, original = relocated.library_of(function)
+                if all(each.original != original for each in copies):
+                    base = _LIBRARIES_AT + number * _LIBRARY_SPACING
+                    copies.append(Relocated(path, original, base))
+        self._lammps = next(each for each in copies if each.original == lammps_at)
+        self.path = self._lammps.path
+        standard = copies[: copies.index(self._lammps)]
+        self.saved = copies[len(standard) :]  # The libraries whose variables are in an image.
         self._callbacks = self._make_callbacks()
         for copy in copies:
             copy.link(copies)
             self._redirect(copy)
         self._wrap_methods()
-        for copy in copies[: len(found[0])]:
+        for copy in standard:
             copy.construct()
             copy.function(ctypes.CDLL(str(copy.path))[_CONSTRUCT_STREAMS])(ctypes.byref(c_int64()))
         self.initial = {copy: copy.variables().copy() for copy in copies}
@@ -113,7 +129,7 @@ class Hooked:
         for method, hook in _METHODS.items():
             if not self._wrap(self._lammps, f"_ZN9LAMMPS_NS{method}", hook):
                 raise ProgramError(
-                    f"{library_path()} cannot be paused within a run: build it without "
+                    f"{self.path} cannot be paused within a run: build it without "
                     '-Bsymbolic and link-time optimisation, or pip install "lammps[mpi]>=2025.7.22"'
                 )
         for symbol, name in _CALLED.items():
@@ -152,16 +168,6 @@ class Hooked:
             "MPI_Comm_create": same_communicator(c_int),
             "MPI_Comm_split": same_communicator(c_int, c_int),
         }
-
-
-@functools.cache
-def library_path() -> Path:
-    """The file that the `lammps` module would load."""
-    beside = Path(library.load().__file__).with_name("liblammps.so")
-    if beside.is_file():
-        return beside.resolve()
-    ctypes.CDLL(beside.name)
-    return next(iter(relocated.loaded(beside.name)))
 
 
 hooked = functools.cache(Hooked)

@@ -141,7 +141,7 @@ class Instance:
         if contents.build != build_id():
             raise ProgramError(
                 f"this run began with another build of LAMMPS ({contents.build}) than "
-                f"{hooks.library_path()} ({build_id()}): install that one on every node"
+                f"{self._hooked.path} ({build_id()}): install that one on every node"
             )
         self._reset(contents.threads, contents.heap_pages)
         self._heap(contents.heap_pages)[np.frombuffer(contents.numbers, np.int64)] = image.pages
@@ -198,10 +198,12 @@ class Instance:
 def _pages_in_use(heap: NDArray[np.int64]) -> NDArray[np.int64]:
     """Most of the heap may never have been touched, and reading that would take seconds."""
     scale = mmap.PAGESIZE // _PAGE_BYTES
-    with Path("/proc/self/pagemap").open("rb", buffering=0) as file:
-        file.seek(hooks.HEAP_AT // mmap.PAGESIZE * 8)
-        entries = np.frombuffer(file.read(-(-len(heap) // scale) * 8), np.uint64)
-    is_used = (entries >> _PRESENT_OR_SWAPPED).astype(bool).repeat(scale)[: len(heap)]
+    is_used, pagemap = np.ones(len(heap), bool), Path("/proc/self/pagemap")
+    if os.access(pagemap, os.R_OK):  # Some sandboxes have none.
+        count, offset = -(-len(heap) // scale), hooks.HEAP_AT // mmap.PAGESIZE * 8
+        with pagemap.open("rb") as file:
+            entries = np.frombuffer(os.pread(file.fileno(), 8 * count, offset), np.uint64)
+        is_used = (entries >> _PRESENT_OR_SWAPPED).astype(bool).repeat(scale)[: len(heap)]
     for start, stop in np.flatnonzero(np.diff(is_used, prepend=False, append=False)).reshape(-1, 2):
         is_used[start:stop] = np.bitwise_or.reduce(heap[start:stop], axis=1)
     return np.flatnonzero(is_used)

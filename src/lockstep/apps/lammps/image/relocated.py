@@ -5,6 +5,7 @@ The system's loader has linked the original, so the copy takes its imports from 
 
 import ctypes
 import mmap
+import os
 import struct
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -46,14 +47,11 @@ def reserve(address: int, size: int) -> None:
         raise ProgramError(f"LAMMPS needs the memory at {address:#x}, which this process lacks")
 
 
-def loaded(prefix: str) -> dict[Path, int]:
-    """The libraries of this process whose names begin so, and where each one starts."""
-    found: dict[Path, int] = {}
-    for line in Path("/proc/self/maps").read_text().splitlines():
-        span, *_, name = line.split(maxsplit=5)
-        if Path(name).name.startswith(prefix):
-            found.setdefault(Path(name), int(span.partition("-")[0], 16))
-    return found
+def library_of(function: Any) -> tuple[Path, int]:
+    """The file that a loaded function is from, and the address at which that file starts."""
+    info = (ctypes.c_size_t * 4)()
+    libc.dladdr(function, info)
+    return Path(os.fsdecode(ctypes.string_at(info[0]))), info[1]
 
 
 class Relocated:
