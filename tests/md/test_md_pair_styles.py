@@ -186,7 +186,7 @@ def test_a_changed_potential_file_changes_the_identity(tmp_path):
     assert load(tmp_path, **keys).identity != shipped
 
 
-@pytest.mark.parametrize(("cells", "nodes", "cores"), [(14, 4, 32), (212, 512, 16_384)])
+@pytest.mark.parametrize(("cells", "nodes", "cores"), [(14, 1, 32), (212, 512, 16_384)])
 def test_the_default_grid_of_snap_fills_the_cores(tmp_path, cells, nodes, cores):
     lattice = {"kind": "bcc", "constant": 3.316, "cells": cells}
     program = load(tmp_path, lattice=lattice, masses=[181], pair_style=SNAP[0], pair_coeff=SNAP[1])

@@ -18,9 +18,10 @@ _IMAGES_MAX = 8
 
 # A many-body potential is sized by its cost. A partition takes 10 to 25 ms a step by itself, so
 # chunks fill the cores, and partitions only the nodes. The costliest steps are for 512 nodes.
-_STEP_CORE_S = (0, 0.64, 25, 200, 1_600, 24_000)
-_PARTITIONS = (0, 32, 32, 256, 4_096, 60_000)
+_STEP_CORE_S = (0, 0.16, 6.4, 200, 1_600, 24_000)
+_PARTITIONS = (0, 8, 8, 250, 4_096, 60_000)
 _TIMESTEP_S_MIN = 0.008
+_COSTLY_ATOM_S = 2e-5  # Cutting such atoms into chunks takes under a hundredth of their work.
 
 # With this few partitions in a cube, each neighbours most others, and every timestep is a barrier.
 # In a flat grid each has 8 neighbours, so there is work to do while borders travel.
@@ -54,7 +55,8 @@ def choose_grid(
         timestep_s = atoms * potential.cost.of(1, pairs)
         step_s = timestep_s * settings.timesteps_per_step
         by_cost = float(np.interp(step_s, _STEP_CORE_S, _PARTITIONS))
-        wanted = max(wanted, min(by_cost, timestep_s / _TIMESTEP_S_MIN))
+        by_cost = min(by_cost, timestep_s / _TIMESTEP_S_MIN)
+        wanted = by_cost if timestep_s > atoms * _COSTLY_ATOM_S else max(wanted, by_cost)
     flat = _divide(lengths, [*most[:2], 1], wanted)
     is_wide = all(lengths[axis] / flat[axis] >= _FLAT_WIDTH_MIN * cutoff for axis in range(2))
     if int(wanted) in _FLAT and is_wide and lengths[2] <= 1.5 * max(lengths[:2]):

@@ -18,7 +18,7 @@ from lockstep.apps.md.reverse_halo import Chunk, Points
 from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.stage import Use
 
-_CHUNKS = ((0.008, 4), (0.025, 1024))  # Core-seconds of a chunk, up to this many chunks.
+_CHUNKS = ((0.008, 8), (0.025, 1024))  # Core-seconds of a chunk, up to this many chunks.
 
 
 class ManyBodyStage:
