@@ -203,6 +203,9 @@ class Seat:
     def allocate(self, sizes: list[int]) -> list[int]:
         """Offsets of fresh bytes in the arena. What the task does not return is freed after it."""
 
+    def store(self, window: Window, blobs: list[Blob], contents: list[list[Any]]) -> None:
+        """Copies each blob's contiguous parts into the arena, each aligned, and sets its offset."""
+
     def waits(self) -> int:
         """How often `allocate` has slept since the last call."""
 

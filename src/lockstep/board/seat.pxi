@@ -86,6 +86,28 @@ cdef class Seat:
             unlock(state)
         return offsets
 
+    def store(self, Window window not None, list blobs, list contents):
+        copies = [at for at in range(len(blobs)) if not self.has(window, blobs[at], contents[at])]
+        offsets = self.allocate([blobs[at].nbytes for at in copies]) if copies else []
+        for at, offset in zip(copies, offsets):
+            blobs[at].offset = offset
+            copy_in(window, offset, blobs[at].nbytes, contents[at])
+
+    cdef bint has(self, Window window, blob, list parts) except -1:
+        """Whether it is in place already, at the start of memory that this task has taken."""
+        cdef Py_buffer part
+        if not blob.nbytes:
+            return True
+        if len(parts) != 1 or window.mapping is None or not self.place.extents.first:
+            return False
+        PyObject_GetBuffer(parts[0], &part, PyBUF_SIMPLE)
+        cdef size_t offset = <char *>part.buf - window.mapping.guard.start
+        PyBuffer_Release(&part)
+        if offset >= window.mapping.guard.nbytes or not returned(self.place, offset, blob.nbytes):
+            return False
+        blob.offset = offset
+        return True
+
     def waits(self):
         slept, self.slept = self.slept, 0
         return slept
@@ -137,6 +159,22 @@ cdef class Seat:
         if not self.task:
             raise ValueError("no task is running on this seat")
         return self.task
+
+
+cdef int copy_in(Window window, size_t offset, size_t nbytes, list parts) except -1:
+    cdef char *start = window.reach(offset + nbytes).guard.start
+    cdef size_t count, at = offset, end = offset + nbytes
+    cdef Py_buffer part
+    prefault(start, offset, nbytes)
+    for each in parts:
+        PyObject_GetBuffer(each, &part, PyBUF_SIMPLE)
+        count = min(<size_t>part.len, end - at)
+        memcpy(start + at, part.buf, count)
+        PyBuffer_Release(&part)
+        at, count = at + count, min(aligned(count) - count, end - at - count)
+        memset(start + at, 0, count)  # The gap is part of the checksum.
+        at += count
+    return 0
 
 
 cdef str refusal(Arena *arena, nbytes):

@@ -21,7 +21,6 @@ _NO_VALUE = (
 )
 
 active: "Builder | None" = None
-_reading: tuple[Sequence[Any], int] = ((), 0)
 
 
 class Block:
@@ -107,22 +106,30 @@ class Turn:
         return "turn"
 
 
-def _input(index: int) -> Any:
-    return _reading[0][index]
+class _Inputs(list[Any]):
+    """The values of the call that is being unpickled. It is called for each, at C's speed."""
+
+    __call__ = list.__getitem__
+    turn = 0
+
+    def __reduce_ex__(self, protocol: object) -> str:
+        return "_input"
+
+
+_input = _Inputs()
 
 
 def _turn() -> int:
-    return _reading[1]
+    return _input.turn
 
 
 def open_call(call: bytes, inputs: Sequence[Any], turn: int) -> Any:
     """The function, arguments and output count of a call, with values in place of blocks."""
-    global _reading
-    _reading = (inputs, turn)
+    _input[:], _input.turn = inputs, turn
     try:
         return pickle.loads(call)
     finally:
-        _reading = ((), 0)
+        _input.clear()
 
 
 def current() -> "Builder":
@@ -178,7 +185,7 @@ class Builder:
     ) -> list[Block]:
         """Declares a task. With `outputs`, it returns a sequence of that many values."""
         self._used = []
-        call = pickling.dumps((function, args, kwargs or {}, outputs))
+        call = pickling.dumps((function, args, kwargs or {}, outputs), Block)
         inputs = [block.slot for block in self._used]
         waits = [self.own(block) for block in after]
         controls = [block.slot for block in waits]

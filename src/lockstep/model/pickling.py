@@ -26,7 +26,16 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     dispatch_table = _REDUCERS
 
 
-def dumps(value: Any) -> bytes:
-    file = io.BytesIO()
-    Pickler(file).dump(value)
+class _CallPickler(Pickler):
+    common: type
+
+    def reducer_override(self, value: Any) -> Any:
+        return value.__reduce__() if type(value) is self.common else super().reducer_override(value)
+
+
+def dumps(value: Any, common: type) -> bytes:
+    """Objects of the `common` type, which has a `__reduce__`, skip the search for their reducer."""
+    pickler = _CallPickler(file := io.BytesIO())
+    pickler.common = common
+    pickler.dump(value)
     return file.getvalue()

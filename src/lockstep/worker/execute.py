@@ -64,9 +64,7 @@ def _guarded(heap: Heap, function: Callable[..., T], *arguments: Any) -> T:
 
 
 def _compute(heap: Heap, call: Call, pid: int) -> Outcome:
-    function, args, kwargs, outputs = open_call(
-        call.call, [*map(heap.read, call.inputs)], call.turn
-    )
+    function, args, kwargs, outputs = open_call(call.call, heap.read_all(call.inputs), call.turn)
     began = time.process_time()
     try:
         value = (function.function if type(function) is Task else function)(*args, **kwargs)

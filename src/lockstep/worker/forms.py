@@ -19,17 +19,20 @@ from lockstep.protocol.graph import FORM_BYTES, FORM_NONE
 from lockstep.worker import padding
 
 _ARRAY, _PICKLE, _SPLIT = b"a", b"p", b"/"
+_NO_FORM = (None, False)
 
 
-def array_form(value: Any) -> bytes | None:
-    """For an array that comes back the same from its rows alone. Any other value is pickled."""
-    if type(value) is not np.ndarray or not value.ndim or value.dtype.metadata:
-        return None
-    if not value.flags.c_contiguous:
-        strides = [abs(s) for s, size in zip(value.strides, value.shape, strict=True) if size > 1]
-        if strides != sorted(strides, reverse=True):
-            return None  # Fortran's order, say, which a compiled kernel may rely on.
-    return _array_form(value.dtype, value.shape[1:])
+def array_form(value: Any) -> tuple[bytes | None, bool]:
+    """The form of an array that comes back the same from its rows alone, and whether its bytes
+    can be copied as they are. Any other value has no such form, and is pickled."""
+    if type(value) is not np.ndarray or not value.ndim or (dtype := value.dtype).metadata:
+        return _NO_FORM
+    found = _array_form(dtype, value.shape[1:])
+    if value.flags.c_contiguous:
+        return found
+    strides = [abs(s) for s, size in zip(value.strides, value.shape, strict=True) if size > 1]
+    # Any other order is kept, since a compiled kernel may rely on Fortran's.
+    return (found[0], False) if strides == sorted(strides, reverse=True) else _NO_FORM
 
 
 def parts_of(value: Any) -> tuple[bytes, list[memoryview]]:
@@ -83,13 +86,15 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 
 @functools.lru_cache(maxsize=4096)
-def _array_form(dtype: np.dtype[Any], tail: tuple[int, ...]) -> bytes | None:
+def _array_form(dtype: np.dtype[Any], tail: tuple[int, ...]) -> tuple[bytes | None, bool]:
     try:
         with warnings.catch_warnings(action="error"):
             form = _ARRAY + repr((dtype_to_descr(dtype), tail)).encode()
-        return form if not dtype.hasobject and _parse_array_form(form)[0] == dtype else None
+        if dtype.hasobject or _parse_array_form(form)[0] != dtype:
+            return _NO_FORM
     except (ValueError, TypeError, Warning):  # Its fields overlap, or are out of order.
-        return None
+        return _NO_FORM
+    return form, padding.unused_bytes(dtype) is None
 
 
 @functools.lru_cache(maxsize=4096)

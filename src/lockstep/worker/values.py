@@ -32,7 +32,6 @@ class Heap:
         self._inputs = Window(source.arena, writable=False)
         self._outputs = Window(source.arena, writable=True)
         self._seat: Seat | None = None
-        self._made: dict[int, tuple[NDArray[Any], int]] = {}
         self._turn = threading.Lock()  # A task's threads may call `empty`, even after its end.
         _heaps.add(self)
 
@@ -43,7 +42,6 @@ class Heap:
         """Must come before anyone else gets the task's outputs, or the memory of its inputs."""
         with self._turn:
             self._seat = None
-            self._made.clear()
         if self._inputs.lent or self._outputs.lent:
             gc.collect(1)  # Mostly it is only garbage that still refers to them.
         self._outputs.take_back()
@@ -63,66 +61,40 @@ class Heap:
             if self._seat is None:
                 return np.empty(sizes, kind)
             [offset] = self._seat.allocate([nbytes])
-            array: NDArray[Any] = np.ndarray(sizes, kind, self._outputs.fresh(offset, nbytes))
-            self._made[id(array)] = (array, offset)
-        return array
+            return np.ndarray(sizes, kind, self._outputs.fresh(offset, nbytes))
 
     def read(self, blob: Blob) -> Any:
         return forms.read(blob.form, blob.rows, self._inputs.span(blob.offset, blob.nbytes))
 
+    def read_all(self, blobs: Iterable[Blob]) -> list[Any]:
+        read, span = forms.read, self._inputs.span
+        return [read(blob.form, blob.rows, span(blob.offset, blob.nbytes)) for blob in blobs]
+
     def write(self, values: Iterable[Any]) -> list[Blob]:
-        blobs, copies = [], list[tuple[Blob, Any]]()
+        blobs, contents = [], list[list[Any]]()
         for value in values:
-            if (form := forms.array_form(value)) is None:
+            form, plain = forms.array_form(value)
+            if form is None:
                 form, parts = forms.parts_of(value)
                 sizes = [part.nbytes for part in parts]
-                blob = Blob(form, -1, 0, sum(map(aligned, sizes[:-1])) + sum(sizes[-1:]))
-                copies.append((blob, parts))
-            elif (offset := self._in_place(value)) is not None:
-                blob = Blob(form, len(value), offset, value.nbytes)
+                blobs.append(Blob(form, -1, 0, sum(map(aligned, sizes[:-1])) + sum(sizes[-1:])))
+                contents.append(parts)
             else:
-                blob = Blob(form, len(value), 0, value.nbytes)
-                copies.append((blob, value))
-            blobs.append(blob)
-        assert self._seat is not None
-        offsets = self._seat.allocate([blob.nbytes for blob, _ in copies]) if copies else []
-        for (blob, content), blob.offset in zip(copies, offsets, strict=True):
-            if blob.nbytes:
-                room = self._outputs.fresh(blob.offset, blob.nbytes)
-                (_copy_array if blob.rows >= 0 else _copy_parts)(content, room)
+                blobs.append(Blob(form, len(value), 0, value.nbytes))
+                contents.append([value if plain else self._plain_copy(value)])
+        with self._turn:
+            assert self._seat is not None
+            self._seat.store(self._outputs, blobs, contents)
         return blobs
 
     def add_checksum(self, blob: Blob) -> None:
         blob.digest = xxhash.xxh3_128_digest(self._inputs.span(blob.offset, blob.nbytes))
 
-    def _in_place(self, array: NDArray[Any]) -> int | None:
-        """The offset of an array from `empty`, or of its leading rows."""
-        made = self._made.get(id(array)) or self._made.get(id(array.base))
-        if made is None or not (array.nbytes and array.flags.c_contiguous):
-            return None
-        if array is not made[0] and array.ctypes.data != made[0].ctypes.data:
-            return None
-        if padding.unused_bytes(array.dtype) is not None:
-            if array.dtype != made[0].dtype or not array.flags.writeable:
-                return None  # What this view skips may be another output's fields.
-            padding.clear(array)
-        return made[1]
-
-
-def _copy_array(array: NDArray[Any], room: Any) -> None:
-    copy: NDArray[Any] = np.ndarray(array.shape, array.dtype, room)
-    copy[...] = array
-    padding.clear(copy)
-
-
-def _copy_parts(parts: list[memoryview], room: Any) -> None:
-    at, view = 0, memoryview(room)
-    for part in parts:
-        view[at : at + part.nbytes] = part
-        end = min(at + aligned(part.nbytes), len(view))
-        # The gap is part of the checksum, so it must not hold what was here before.
-        view[at + part.nbytes : end] = bytes(end - at - part.nbytes)
-        at = end
+    def _plain_copy(self, array: NDArray[Any]) -> NDArray[Any]:
+        copy = self.empty(array.shape, array.dtype)
+        copy[...] = array
+        padding.clear(copy)
+        return copy
 
 
 def _leave_to_parent() -> None:
