@@ -11,32 +11,35 @@ from tests.sharing.waiting import until
 pytestmark = pytest.mark.skipif(not sandbox.available(), reason="needs user namespaces")
 
 
-def reason_on_slow_links(folder, megabits, piece_bytes, cost_s):
+def reason_on_slow_links(folder, megabits, piece_bytes, halo_bytes, cost_s):
     with Lab(folder, Shape(ledger="sqlite", nodes=2)) as lab:
         for node in lab.nodes:
             with lab.network.on(lab.host[node]):
                 limit = f"tc qdisc add dev wire root tbf rate {megabits}mbit burst 64k latency 50ms"
                 subprocess.run(limit.split(), check=True)
         (path := folder / "run.toml").write_text(
-            'app = "synthetic"\nmode = "sleep"\nsteps = 1000\npartitions = 8\nrounds = 1\n'
-            "halo_bytes = 64\ntile_bytes = 64\nresult_bytes = 0\n"
+            'app = "synthetic"\nmode = "sleep"\nsteps = 1000\npartitions = 8\n'
+            f"rounds = {1 if piece_bytes else 20}\n"
+            f"halo_bytes = {halo_bytes}\ntile_bytes = 64\nresult_bytes = 0\n"
             f"[sim]\ncost = {cost_s}\n[analysis]\ncost = {cost_s}\n[piece]\nbytes = {piece_bytes}\n"
         )
         until(lambda: len(lab.cluster.status().nodes) == 2)
         run = lab.cluster.submit(path, policy="lend", nodes_min=2)
-        status = until(run.status, lambda status: status.record.published >= 8)
+        status = until(run.status, lambda s: s.record.published >= 8 and "efficiency" in s.reason)
         assert not status.record.totals.recoveries
         return status.reason
 
 
 @pytest.mark.parametrize(
-    ("megabits", "piece_bytes", "cost_s", "expected"),
+    ("megabits", "piece_bytes", "halo_bytes", "cost_s", "expected"),
     [
-        (400, 6_000_000, 0.01, "network-bound"),
-        (4, 50_000, 0.01, "network-bound"),  # These fit in the socket's buffer.
-        (4, 25_000, 0.15, "compute-bound"),
+        (400, 6_000_000, 64, 0.01, "network-bound: n"),
+        (4, 50_000, 64, 0.01, "network-bound: n"),  # These fit in the socket's buffer.
+        (4, 0, 10_000, 0.01, "network-bound: blocks from n"),
+        (4, 25_000, 64, 0.15, "compute-bound"),
     ],
 )
-def test_the_reason_on_slow_links(tmp_path, megabits, piece_bytes, cost_s, expected):
-    reason = sandbox.call(reason_on_slow_links, tmp_path, megabits, piece_bytes, cost_s)
+def test_the_reason_on_slow_links(tmp_path, megabits, piece_bytes, halo_bytes, cost_s, expected):
+    reason = sandbox.call(reason_on_slow_links, tmp_path, megabits, piece_bytes, halo_bytes, cost_s)
+    print(reason)
     assert reason.startswith(expected), reason

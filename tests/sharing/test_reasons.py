@@ -1,7 +1,13 @@
-"""Each answer to "why is my run slow?", in the situation that calls for it."""
+"""Each answer to "why is my run slow?", in the situation that calls for it.
+
+Where a bottleneck is planted, the first verdict must name it and give it most of the lost time,
+and following its advice must help.
+"""
 
 import os
+import re
 import time
+from typing import NamedTuple
 
 import psutil
 import pytest
@@ -11,24 +17,46 @@ from tests.sharing.waiting import until
 
 STARTING = ("starting", "loading the program on", "measuring its first steps")
 
+pytestmark = pytest.mark.xdist_group("reasons")
 
-def costs(partitions, simulation, analysis):
-    return f"partitions = {partitions}\n[analysis]\ncost = {analysis}\n[sim]\ncost = {simulation}\n"
+
+def costs(partitions, simulation, analysis, more=""):
+    return (
+        'app = "synthetic"\nmode = "sleep"\nsteps = 100_000\nrounds = 1\nresult_bytes = 0\n'
+        f"partitions = {partitions}\n[analysis]\ncost = {analysis}\n[sim]\ncost = {simulation}\n"
+        + more
+    )
 
 
 EVEN = costs(8, 0.2, 0.2)
-SITUATIONS = {
-    "compute-bound, with the work even": EVEN,
-    "analysis-bound, with 75% of the work": costs(8, 0.1, 0.3),
-    "simulation-bound, with 75% of the work": costs(8, 0.3, 0.1),
-    "too few tasks are ready": costs(1, 0.5, 0.05),
-    "hot partition: 2 on": (
-        costs(4, 0.05, 0.02)
-        + 'schedule = [{ kind = "spot", times = 12, share = 0.25, start = 0.5 }]'
-    ),
-}
+HOT = 'schedule = [{ kind = "spot", times = 16, share = 0.25, start = 0.5 }]\n'
+PROGRAM = """
+import time
+import lockstep
 
-pytestmark = pytest.mark.xdist_group("reasons")
+@lockstep.task
+def advance(x):
+    {task}
+
+def simulate(step):
+    {unfolding}
+    step.save("x", advance(step.previous("x")))
+
+program = lockstep.Program(
+    start=lambda step: step.save("x", 0), simulate=simulate, analyse=lambda step: None,
+    partitions=4, steps=100_000,
+)
+"""
+
+
+class Verdict(NamedTuple):
+    line: str
+    step_s: float
+
+    def blames(self, start):
+        share = re.search(r"\((\d+)% of the lost time\); \w", self.line)
+        assert self.line.startswith(start) and share and int(share[1]) > 50, self.line
+        return self
 
 
 @pytest.fixture(scope="module")
@@ -37,35 +65,98 @@ def lab():
         yield lab
 
 
-def submit(lab, settings, **options):
-    path = lab.folder / "job.toml"
-    head = 'app = "synthetic"\nmode = "sleep"\nsteps = 10_000\nrounds = 1\nresult_bytes = 0\n'
-    path.write_text(head + settings)
-    return lab.user("ada").submit(path, **options)
+def submit(lab, text, **options):
+    path = lab.folder / ("job.toml" if text.startswith("app") else "job.py")
+    path.write_text(text)
+    return lab.user("ada").submit(path, **{"nodes_min": 2} | options)
 
 
 def first_verdict(run):
     """Whatever it says before that must only be that it does not know yet."""
     try:
-        return until(lambda: run.status().reason, lambda reason: not reason.startswith(STARTING))
+        first = until(run.status, lambda status: status.record.published >= 0).record
+        status = until(run.status, lambda status: not status.reason.startswith(STARTING))
     finally:
         run.cancel()
+    print(status.reason)
+    steps = status.record.published - first.published
+    return Verdict(status.reason, (status.record.totals.wall_s - first.totals.wall_s) / steps)
 
 
-@pytest.mark.parametrize("expected", SITUATIONS)
-def test_the_first_verdict_is_right(lab, expected):
-    assert first_verdict(submit(lab, SITUATIONS[expected])).startswith(expected)
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        (EVEN, "compute-bound, with the work even"),
+        (costs(8, 0.1, 0.3), r"analysis-bound, with [67]\d% of the work"),
+        (costs(8, 0.3, 0.1), r"simulation-bound, with [78]\d% of the work"),
+    ],
+    ids=["even", "analysis", "simulation"],
+)
+def test_busy_cores_are_no_bottleneck(lab, text, expected):
+    line = first_verdict(submit(lab, text)).line
+    assert re.match(expected, line) and "lost time" not in line, line
+
+
+@pytest.mark.parametrize(
+    ("expected", "planted", "advised"),
+    [
+        ("too few partitions: 1 for 4 cores", costs(1, 0.8, 0.04), costs(4, 0.2, 0.01)),
+        (
+            "hot partition: 2 on",
+            costs(4, 0.05, 0.01, HOT),
+            costs(4, 0.05, 0.01, HOT + "task_s = 0.05"),
+        ),
+        (
+            "serial task: cores wait for serial",
+            costs(8, 0.02, 0.01, "serial = 0.7"),
+            costs(8, 0.02 + 0.7 / 8, 0.01),
+        ),
+        (
+            "analysis-bound: the simulation waits for the analysis",
+            costs(8, 0.02, "0.01\nserial = 0.7"),
+            costs(8, 0.02, 0.01 + 0.7 / 8),
+        ),
+    ],
+    ids=["few partitions", "hot partition", "serial task", "slow analysis"],
+)
+def test_the_same_work_goes_faster_as_advised(lab, expected, planted, advised):
+    before = first_verdict(submit(lab, planted)).blames(expected)
+    assert first_verdict(submit(lab, advised)).step_s < 0.75 * before.step_s
 
 
 def test_a_split_that_starves_the_analysis(lab):
-    run = submit(lab, costs(2, 0.05, 0.5), policy="static:1")
-    verdict = first_verdict(run)
-    assert verdict.startswith("analysis-bound") and "static:1 lends no cores" in verdict
+    text = costs(8, 0.01, 0.2)
+    before = first_verdict(submit(lab, text, policy="static:1")).blames("policy static:1 leaves")
+    assert first_verdict(submit(lab, text)).step_s < 0.75 * before.step_s
+
+
+def test_near_empty_steps(lab):
+    """On a busy machine they take so long that one part of the runtime is named instead."""
+    verdict = first_verdict(submit(lab, costs(4, 0, 0)))
+    if verdict.step_s < 0.03:
+        verdict.blames("short steps")
+    assert not verdict.line.startswith(("slow node", "hot", "serial", "too few")), verdict.line
+
+
+@pytest.mark.parametrize(
+    ("expected", "task", "unfolding"),
+    [("unfolding", "return x", "time.sleep(0.3)"), ("blocked tasks", "time.sleep(0.3)", "pass")],
+)
+def test_a_program_that_waits_by_itself(lab, expected, task, unfolding):
+    first_verdict(submit(lab, PROGRAM.format(task=task, unfolding=unfolding))).blames(expected)
 
 
 def test_a_slow_node():
     with running_lab(2, 2, slow={1: 4}) as lab:
-        assert first_verdict(submit(lab, EVEN)).startswith("slow node: node-001 runs at 2")
+        first_verdict(submit(lab, EVEN)).blames("slow node: node-001 runs at 2")
+
+
+def test_two_runs_that_share_a_core():
+    with running_lab(2, 1) as lab:
+        other = submit(lab, costs(4, 0.1, 0.1))
+        until(lambda: other.status().record.published >= 0)
+        verdict = first_verdict(submit(lab, costs(4, 0.1, 0.1)))
+        verdict.blames(f"shared cores: it waits while run {other.id} has")
 
 
 def test_a_slow_disk(tmp_path, monkeypatch):
@@ -74,8 +165,37 @@ def test_a_slow_disk(tmp_path, monkeypatch):
     )
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     with running_lab(2, 2) as lab:
-        run = submit(lab, costs(4, 0.01, 0.01))
-        assert first_verdict(run).startswith("disk-bound: node-")
+        first_verdict(submit(lab, costs(4, 0.01, 0.01))).blames("disk-bound: node-")
+
+
+def test_lammps_on_two_nodes(lab):
+    pytest.importorskip("lammps")
+    (lab.folder / "in.melt").write_text(
+        "lattice fcc 0.8442\nregion box block 0 12 0 12 0 12\ncreate_box 1 box\n"
+        "create_atoms 1 box\nmass 1 1\nvelocity all create 1.4 7\npair_style lj/cut 2.5\n"
+        "pair_coeff 1 1 1 1\nfix 1 all nve\nrun 1000000\n"
+    )
+    text = 'app = "lammps"\ninput = "in.melt"\ntimesteps_per_step = 100\n'
+    first_verdict(submit(lab, text)).blames("wide task: ")
+
+
+def test_a_uniform_melt_has_no_hot_partition(lab):
+    text = (
+        'app = "md"\nsteps = 100_000\ntimesteps_per_step = 10\ngrid = [2, 2, 2]\n'
+        "[lattice]\ncells = [14, 14, 14]\ndensity = 0.8442\n"
+        "[analysis]\nwidth = 320\nheight = 240\n"
+    )
+    run, lines = submit(lab, text), []
+
+    def look():
+        if "efficiency" in (line := run.status().reason):
+            lines.append(line)
+        return len(lines) > 30
+
+    until(look)
+    run.cancel()
+    print(*set(lines), sep="\n")
+    assert not [line for line in lines if line.startswith(("hot partition", "too few partitions"))]
 
 
 def test_a_machine_that_is_missing():

@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from lockstep.client import folder
+from lockstep.protocol import uses
 from lockstep.protocol.client import RunStatus, StepStats
 from lockstep.protocol.record import Phase
 
@@ -100,6 +101,8 @@ class Meter:
             "efficiency": totals.useful_core_s / (cores * wall_s) if cores * wall_s else 0.0,
         }
         figures |= msgspec.structs.asdict(totals) | {"wall_s": wall_s}
+        figures["spent"] = uses.by_name(totals.spent)
+        figures["services_cpu_s"] = dict(zip(uses.SERVICES, totals.services_cpu_s, strict=False))
         figures |= _delays(
             t for t in read_timings(self._path) if t.admitted_at == totals.admitted_at
         )

@@ -1,5 +1,6 @@
-"""Draws timeline.png: what each step cost, how the cores were split, and the lag."""
+"""Draws timeline.png: what each step cost, what the cores did, and the lag."""
 
+import functools
 import io
 import itertools
 from collections.abc import Iterator, Mapping
@@ -7,16 +8,19 @@ from pathlib import Path
 from statistics import fmean
 from typing import Any, NamedTuple
 
+from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator
 
 from lockstep import durable
-from lockstep.client import folder
+from lockstep.client import folder, spending
 from lockstep.client.meter import read_timings
+from lockstep.protocol import uses
+from lockstep.protocol.control import REPORT_EVERY_S
 from lockstep.protocol.record import LAG_STEPS_MAX
 
 POINTS_MAX = 400
-_COLOURS = {"simulation": "#2f6fb5", "analysis": "#e8923a"}
+_LISTED_FROM = 0.005  # A use with a smaller share is drawn, and left out of the legend.
 _UNITS = (("h", 3600), ("min", 60), ("s", 1))
 _GREY = "#6b7280"
 
@@ -29,28 +33,33 @@ class _Point(NamedTuple):
     analysis_cores: float
     lag: float
     resumed_s: float  # When its part of the run began.
+    spent: uses.Amounts
 
 
 def draw(path: Path, name: str, summary: Mapping[str, Any]) -> None:
     points = list(_thinned(path))
     if not points:
         return
-    ends, *columns, resumes = zip(*points, strict=True)
+    ends, *columns, resumes, _ = zip(*points, strict=True)
     # Each step's values hold from the result before it until its own.
     times = [0.0, *ends]
     *series, lags = ([column[0], *column] for column in columns)
     unit, unit_s = next((each for each in _UNITS if times[-1] >= 5 * each[1]), _UNITS[-1])
     times = [each / unit_s for each in times]
 
-    figure = Figure(figsize=(11, 7), dpi=110)
-    figure.subplots_adjust(left=0.08, right=0.98, top=0.87, bottom=0.08, hspace=0.14)
-    cost, cores, lag = figure.subplots(3, sharex=True, height_ratios=[3, 3, 2])
-    for (label, colour), values in zip(_COLOURS.items(), series[:2], strict=True):
-        cost.step(times, values, color=colour, label=label, linewidth=1.8)
+    figure = Figure(figsize=(12, 7), dpi=110)
+    figure.subplots_adjust(left=0.08, right=0.78, top=0.87, bottom=0.08, hspace=0.14)
+    cost, cores, lag = figure.subplots(3, sharex=True, height_ratios=[3, 5, 2])
+    for group, values in zip(spending.GROUPS[:2], series[:2], strict=True):
+        cost.step(times, values, color=group.colour, label=group.label, linewidth=1.8)
     cost.set_ylabel("cost of a step\n(core-seconds)")
-    cost.legend(loc="lower right", bbox_to_anchor=(1, 0.98), ncols=2, frameon=False)
-    cores.stackplot(times, *series[2:], step="pre", colors=list(_COLOURS.values()), alpha=0.85)
-    cores.set_ylabel("cores granted")
+    _draw_uses(cores, points, unit_s)
+    cores.step(times, series[2], "k--", label="granted to the simulation", linewidth=0.9)
+    cores.set_ylabel("cores")
+    for axes in (cost, cores):
+        axes.legend(
+            loc="center left", bbox_to_anchor=(1, 0.5), frameon=False, reverse=axes is cores
+        )
     lag.fill_between(times, lags, step="pre", color=_GREY, alpha=0.5, linewidth=0)
     lag.axhline(LAG_STEPS_MAX, color="#b91c1c", linestyle="--", linewidth=1)
     lag.annotate("limit ", (times[-1], LAG_STEPS_MAX + 0.08), color="#b91c1c", ha="right")
@@ -69,6 +78,37 @@ def draw(path: Path, name: str, summary: Mapping[str, Any]) -> None:
     png = io.BytesIO()
     figure.savefig(png, format="png")
     durable.replace_file(path / folder.TIMELINE, png.getvalue())
+
+
+def _draw_uses(axes: Axes, points: list[_Point], unit_s: float) -> None:
+    stretches = list(_stretches(points))
+    times = [0.0, *(each.end_s / unit_s for each in stretches)]
+    rows = [
+        [
+            share * (each.simulation_cores + each.analysis_cores)
+            for share in spending.shares(each.spent)
+        ]
+        for each in (stretches[0], *stretches)
+    ]
+    overall = spending.shares(functools.reduce(uses.add, (each.spent for each in points)))
+    labels = [
+        f"{share:.0%} {group.label}" if share >= _LISTED_FROM else "_"
+        for group, share in zip(spending.GROUPS, overall, strict=True)
+    ]
+    colours = [group.colour for group in spending.GROUPS]
+    axes.stackplot(times, *zip(*rows, strict=True), step="pre", colors=colours, labels=labels, lw=0)
+
+
+def _stretches(points: list[_Point]) -> Iterator[_Point]:
+    """Joins steps until every node has reported on them."""
+    began_s = 0.0
+    spent: uses.Amounts = ()
+    for point in points:
+        spent = uses.add(spent, point.spent)
+        if points[-1].end_s - point.end_s >= REPORT_EVERY_S <= point.end_s - began_s:
+            yield point._replace(spent=spent)
+            began_s, spent = point.end_s, ()
+    yield points[-1]._replace(spent=spent)
 
 
 def _caption(summary: Mapping[str, Any], resumed: bool) -> str:
@@ -92,14 +132,15 @@ def _points(path: Path) -> Iterator[_Point]:
             if stats := each.stats:
                 costs = stats.simulation_core_s, stats.analysis_core_s
                 cores = stats.simulation_cores, stats.analysis_cores
-                yield _Point(end_s, *costs, *cores, stats.lag, resumed_s)
+                yield _Point(end_s, *costs, *cores, stats.lag, resumed_s, stats.spent)
 
 
 def _thinned(path: Path) -> Iterator[_Point]:
-    """Means over runs of steps, but the worst lag."""
+    """Means over runs of steps, but the worst lag and all that was spent."""
     stride = 1 + sum(1 for _ in folder.whole_lines(path / folder.TIMINGS)) // POINTS_MAX
     points = _points(path)
     while group := list(itertools.islice(points, stride)):
-        means = _Point(*map(fmean, zip(*group, strict=True)))
-        worst, last = max(each.lag for each in group), group[-1]
-        yield means._replace(end_s=last.end_s, lag=worst, resumed_s=last.resumed_s)
+        ends, *columns, lags, resumes, spent = zip(*group, strict=True)
+        simulation_s, analysis_s, simulation, analysis = map(fmean, columns)
+        means = simulation_s, analysis_s, simulation, analysis
+        yield _Point(ends[-1], *means, max(lags), resumes[-1], functools.reduce(uses.add, spent))

@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from lockstep.client import spending
 from lockstep.client.outline import outline
 from lockstep.dashboard.history import History
 from lockstep.dashboard.offline import Offline
@@ -54,11 +55,17 @@ def cluster_view(status: ClusterStatus, trouble: str) -> dict[str, Any]:
 def run_view(
     status: RunStatus, stats: Mapping[int, StepStats], history: History, spent: bool
 ) -> dict[str, Any]:
+    shares = spending.shares(status.record.totals.spent)
     return _summary(status) | {
         "first": status.record.first_result,
         "error": status.record.error,
         "totals": status.record.totals,
-        "stats": [stats[step] for step in sorted(stats)],
+        "uses": [
+            {"label": group.label, "colour": group.colour, "share": round(share, 4)}
+            for group, share in zip(spending.GROUPS, shares, strict=True)
+            if share
+        ],
+        "stats": [msgspec.structs.replace(stats[step], spent=()) for step in sorted(stats)],
         "newest": history.newest,
         "read": history.count,
         "spent": spent,

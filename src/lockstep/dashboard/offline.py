@@ -39,9 +39,17 @@ def read_status(path: Path) -> Offline:
         saved=last,
         published=last,
         first_result=made.first_step,
-        totals=Totals(**{n: summary[n] for n in Totals.__struct_fields__ if n in summary}),
+        totals=_totals(summary),
     )
     return Offline(record, last, 0, (0, 0), reason, [], phase=phase)
+
+
+def _totals(summary: dict[str, Any]) -> Totals:
+    """The summary has names where a record has only the order."""
+    figures = {name: summary[name] for name in Totals.__struct_fields__ if name in summary}
+    for name in ("spent", "services_cpu_s"):
+        figures[name] = tuple(summary.get(name, {}).values())
+    return Totals(**figures)
 
 
 def _phase(path: Path, made: Provenance, summary: dict[str, Any], last: int) -> tuple[str, str]:

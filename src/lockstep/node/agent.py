@@ -93,6 +93,7 @@ class Agent:
             while True:
                 await asyncio.sleep(TICK_S)
                 self._node.memory_bytes = self._boards.share_out(self._node.boards().values())
+                self._node.services_cpu_s = self._services_cpu_s()
                 self._node.on_tick(time.monotonic())
                 self._wake()
 
@@ -104,6 +105,10 @@ class Agent:
         offset_s = time.time() - time.monotonic()
         parts = (self._rows, self._boards.memory_bytes, __version__, config.virtual, offset_s)
         return Node(me, Hardware(*parts, self._boards.make, cpus.processor_type()), opened)
+
+    def _services_cpu_s(self) -> tuple[float, float, float]:
+        agent_s = time.thread_time()
+        return agent_s, time.process_time() - agent_s, linux.cpu_time_s(self._vault.process.pid)
 
     def _board_for(self, run: str) -> Board:
         """Where a run's blocks arrive. An attempt that begins later copies them from there."""

@@ -130,6 +130,7 @@ class StepStats(Struct, frozen=True):
     simulation_cores: int  # As granted, over all nodes.
     analysis_cores: int
     lag: int  # Saved steps that were not published, just before this one was.
+    spent: tuple[float, ...] = ()  # Core-seconds reported since the step before, by `uses.Use`.
 
 
 class RunStatus(Message, frozen=True):

@@ -7,6 +7,7 @@ from lockstep.protocol.drains import Drains
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Copy, Key, Mark, Member, RunRecord, Term
 from lockstep.protocol.result import Kept, Receipt
+from lockstep.protocol.uses import Spent
 
 LONG_TASK_S = 2.0
 _LATE_FACTOR = 4
@@ -84,7 +85,7 @@ class Meter(Struct, frozen=True, array_like=True):
     stuck: str | None  # Set when it has nothing to do or save: what waits for what.
     revision: int  # Of the record that it acts on.
     processor: str = ""  # The type that computes for the run here.
-    short_of_memory: bool = False  # So it runs fewer steps ahead than the lag limit allows.
+    spent: Spent | None = None  # None without an attempt.
 
 
 class Disk(Struct, frozen=True):

@@ -259,6 +259,8 @@ class Totals(Struct, frozen=True):
     bytes_moved: int = 0
     recoveries: int = 0
     processors: tuple[str, ...] = ()  # Every type that has loaded the program, also before then.
+    spent: tuple[float, ...] = ()  # Core-seconds, by `uses.Use`.
+    services_cpu_s: tuple[float, ...] = ()  # By `uses.SERVICES`.
 
 
 class Mark(NamedTuple):

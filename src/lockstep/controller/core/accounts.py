@@ -5,10 +5,13 @@ from collections.abc import Sequence
 
 from msgspec import structs
 
+from lockstep.controller.core.breakdown import Breakdown
 from lockstep.controller.core.grants import Split
+from lockstep.protocol import uses
 from lockstep.protocol.client import StepStats
 from lockstep.protocol.control import Counters, Meter, Work
 from lockstep.protocol.record import RunRecord, Totals
+from lockstep.protocol.uses import Amounts, Use
 
 _HISTORY_STEPS = 2000
 _RECENT_STEPS = 4
@@ -20,7 +23,10 @@ class Accounts:
         self.meters: dict[str, Meter] = {}  # The latest from each node, of this generation.
         self.busy: dict[str, float] = {}  # Cores that the run recently kept busy, by node.
         self.splits: dict[str, Split] = {}
+        self.breakdown = Breakdown()
         self._base = totals
+        self._spent, self._services_cpu_s = totals.spent, totals.services_cpu_s
+        self._spent_on_step: Amounts = ()
         self._sums: Counter[str] = Counter()
         self._unix_offset_s = unix_offset_s
         self._metered_at: dict[str, float] = {}
@@ -47,15 +53,16 @@ class Accounts:
         self._sums[name] += amount  # type: ignore[assignment]  # A Counter adds floats, too.
 
     def admit(self, record: RunRecord, now: float) -> None:
+        self.reset()
         self._base = Totals(
             now + self._unix_offset_s, record.published + 1, processors=self._base.processors
         )
-        self._sums.clear()
         self.history.clear()
         self._moved_at = now
 
     def reset(self) -> None:
         self._base = Totals(processors=self._base.processors)
+        self._spent = self._services_cpu_s = self._spent_on_step = ()
         self._sums.clear()
 
     @property
@@ -67,6 +74,7 @@ class Accounts:
             self.add("recoveries", 1)
             self.add("repeated_core_s", max(0.0, self.open_core_s))
         self.meters.clear()
+        self.breakdown = Breakdown()
         self.open_core_s, self._inherited = 0.0, False
 
     def caught_up(self, node: str, unrecorded_s: float) -> None:
@@ -93,12 +101,19 @@ class Accounts:
         self.add("bytes_moved", max(0, new.bytes_moved - old.bytes_moved))
         if split := self.splits.get(node):
             self.add("core_s", split.cores * elapsed_s)
+        if meter.spent:
+            self.breakdown.add(node, meter.spent)
+            self._spend(meter.spent.core_s)
+            self._services_cpu_s = uses.add(self._services_cpu_s, meter.spent.services_cpu_s)
+        elif split:
+            self._spend([split.cores * elapsed_s * (use is Use.RECOVERY) for use in Use])
         if elapsed_s > 0.1:
             busy = (new.busy_s - old.busy_s) / elapsed_s
             self.busy[node] = (self.busy.get(node, busy) + busy) / 2
 
     def saved(self, step: int, works: Sequence[Work]) -> None:
         self._simulation_s[step] = self._accept(works)
+        self.breakdown.saved(works)
 
     def published(
         self, record: RunRecord, works: Sequence[Work], computed_at: float | None, now: float
@@ -108,8 +123,10 @@ class Accounts:
         costs = (self._simulation_s.pop(step, 0.0), analysis_s)
         lag = record.saved - step + 1
         self._moved_at = now
+        self.breakdown.published(now)
+        spent, self._spent_on_step = uses.rounded(self._spent_on_step), ()
         self.history.append(
-            StepStats(step, self._wall_s(now), latency_s, *costs, *self.cores(), lag)
+            StepStats(step, self._wall_s(now), latency_s, *costs, *self.cores(), lag, spent)
         )
 
     def saw_lag(self, record: RunRecord) -> None:
@@ -120,7 +137,13 @@ class Accounts:
         if not self.admitted:
             return self._base
         sums = {name: getattr(self._base, name) + amount for name, amount in self._sums.items()}
+        sums["spent"] = uses.rounded(self._spent)
+        sums["services_cpu_s"] = uses.rounded(self._services_cpu_s)
         return structs.replace(self._base, wall_s=self._wall_s(now), **sums)
+
+    def _spend(self, core_s: Sequence[float]) -> None:
+        self._spent = uses.add(self._spent, core_s)
+        self._spent_on_step = uses.add(self._spent_on_step, core_s)
 
     def _accept(self, works: Sequence[Work]) -> float:
         cost_s = sum(sum(work.costs_s) for work in works)

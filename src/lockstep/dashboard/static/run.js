@@ -5,6 +5,7 @@ import { $, count, duration, html, number, percent, show } from "./dom.js";
 import { Viewer, isCurve } from "./viewer.js";
 
 const LAG_STEPS_MAX = 3, RECENT_STEPS = 8, STALL_S = 3, CURVES_MAX = 12, CURVE_POINTS_MAX = 2000, ARRIVING_STEPS_MAX = 100;
+const LISTED_FROM = 0.005;
 
 let current = null;
 const viewer = new Viewer(() => showPlots(current));
@@ -23,6 +24,7 @@ export function showRun(run) {
   $("error").hidden = !run.error;
   viewer.follow(run);
   showProgress(run);
+  showUses(run.uses);
   showPlots(run);
 }
 
@@ -45,6 +47,18 @@ function showProgress(run) {
     [number(totals.recoveries), "recoveries"],
   ];
   show($("figures"), ...figures.map(([value, name]) => html("div", {}, html("b", {}, value), html("span", {}, name))));
+}
+
+function showUses(uses) {
+  const painted = (tag, { label, colour }, flex = "") => {
+    const element = html(tag, { title: label });
+    Object.assign(element.style, { background: colour, flex });
+    return element;
+  };
+  const listed = uses.filter((use) => use.share >= LISTED_FROM).toSorted((a, b) => b.share - a.share);
+  $("spending").hidden = !uses.length;
+  show($("shares"), ...uses.map((use) => painted("div", use, use.share)));
+  show($("uses"), ...listed.map((use) => html("span", {}, painted("i", use), html("b", {}, percent(use.share)), use.label)));
 }
 
 function stepSeconds(stats) {

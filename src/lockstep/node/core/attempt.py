@@ -21,11 +21,13 @@ from lockstep.node.core.lookahead import Lookahead
 from lockstep.node.core.pipeline import Pipeline, Stage
 from lockstep.node.core.precedence import Reserve
 from lockstep.node.core.shipping import Ring, Shipping
+from lockstep.node.core.waits import Waits
 from lockstep.protocol import peer
 from lockstep.protocol.control import Progress
 from lockstep.protocol.graph import START, Side, digest_of
-from lockstep.protocol.record import LAG_STEPS_MAX, Copy, Key, Kind, Member, RunRecord
+from lockstep.protocol.record import Copy, Key, Kind, Member, RunRecord
 from lockstep.protocol.result import Receipt
+from lockstep.protocol.uses import Use
 from lockstep.protocol.work import Called, Unfolded
 
 _KIND_OF = {Side.SIMULATION: Kind.PIECE, Side.ANALYSIS: Kind.CARRY}
@@ -62,6 +64,7 @@ class Attempt:
         self.shipping = Shipping(here, cores, record, ring, self.lanes, self._send)
         self.homecoming = Homecoming(here, self.lanes, self.shipping, self._send)
         self.reserve = Reserve(cores)
+        self.waits = Waits(board, self.pipelines)
         self.has_news = False  # The leader should get `progress`.
         # Peers that were sent what cannot be sent again, and the last step that needs it.
         self.relied_on: dict[Member, int] = {}
@@ -186,8 +189,22 @@ class Attempt:
         step = min(self.simulation.next_step, self.record.published + self._lookahead.steps + 1)
         return self.simulation.computed_through() == step - 1 and step <= self.record.last_step
 
-    def is_short_of_memory(self) -> bool:
-        return self._lookahead.steps <= LAG_STEPS_MAX
+    def limit(self) -> Use:
+        """What a core waits for while no task is ready."""
+        record, simulated = self.record, self.simulation.computed_through()
+        if self._here not in record.plan.layout(record.published + 1).nodes:
+            return Use.NO_PARTITION
+        ended = simulated >= record.last_step
+        if not (ended or self.held_back()):
+            return Use.WAIT_TASK if self.simulation.lane.open else Use.WAIT_POLICY
+        if self._lookahead.steps == 1 and not ended:  # With room for two, the programs overlap.
+            return Use.WAIT_MEMORY
+        # An analysis that is further on will be done before its copies are.
+        analysed = self.analysis.computed_through()
+        behind = analysed < simulated and (ended or analysed <= record.published + 1)
+        if behind and not self.copies.keeping:
+            return Use.WAIT_ANALYSIS
+        return self.copies.delay() or Use.WAIT_COMMIT
 
     def stages(self) -> list[Stage]:
         return [stage for pipeline in self.pipelines for stage in pipeline.stages.values()]
@@ -262,6 +279,7 @@ class Attempt:
         words = _POSTED_WORDS_MAX
         while self._unposted and words > 0:
             posted, done = self._unposted[0].post(words)
+            self.waits.posted(self._unposted[0].flow.side)
             words -= posted
             if done:
                 self._unposted.popleft()
@@ -277,6 +295,8 @@ class Attempt:
     def _computed(self, part: Part, now: float) -> None:
         step, partition, pipeline = part.flow.step, part.partition, self.pipelines[part.flow.side]
         pipeline.harvest(part)
+        if not self.board.broken:
+            self.waits.ended(part, pipeline.stages[step])
         if (made := part.close()) is None:
             return
         (blobs, result), stage = made, pipeline.stages[step]
@@ -309,6 +329,8 @@ class Attempt:
 
     def _loaded(self, key: Key, blobs: Blobs, now: float) -> None:
         self.board.adopt(blobs.values())
+        holders = self.record.plan.layout(key.step).holders(key.partition)
+        self.waits.explain(Use.WAIT_DISK if self._here in holders else Use.WAIT_COPY)
         if key.kind is Kind.CARRY:
             self._carry(key.step + 1, key.partition, blobs)
             return

@@ -1,6 +1,6 @@
 """Gets what a node makes onto two machines, and gets what it needs from the nodes that hold it."""
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -9,6 +9,7 @@ from lockstep.node.core.lookahead import Lookahead
 from lockstep.protocol import homes
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import LAG_STEPS_MAX, Copy, Key, Kind, RunRecord
+from lockstep.protocol.uses import Use
 from lockstep.protocol.vault import Load, Read, Reply, Send, Write
 
 Blobs = dict[str, Blob]
@@ -43,6 +44,7 @@ class Copies:
         self._stored = stored
         self._loaded = loaded
         self._saving: dict[Key, _Saving] = {}
+        self._unconfirmed: Counter[tuple[Use, int]] = Counter()  # Writes and sends, by step.
         self._safe: set[Key] = set()
         self._awaited: set[Key] = set()
         self._early: list[Key] = []
@@ -56,6 +58,18 @@ class Copies:
         """The vault is at work, or a copy that exists elsewhere is on its way here."""
         exists = {Kind.PIECE: self.record.reach, Kind.CARRY: self.record.published}
         return self.requests > 0 or any(key.step <= exists[key.kind] for key in self._awaited)
+
+    @property
+    def keeping(self) -> bool:
+        """The analysis of the next result waits until its pieces are on their homes."""
+        first = next(iter(self._keeping), None)
+        return first is not None and first.step <= self.record.published + 1
+
+    def delay(self) -> Use | None:
+        """Which of this node's copies the next result waits for."""
+        step = self.record.published + 1
+        waits = (use for use in (Use.WAIT_DISK, Use.WAIT_COPY) if self._unconfirmed[use, step] > 0)
+        return next(waits, None)
 
     def keep(self, step: int, partition: int, blobs: Blobs, then: Callable[[], None]) -> None:
         """Gets a piece to its homes, and `then` says so."""
@@ -107,6 +121,7 @@ class Copies:
     def answered(self, request: Write | Send | Load, reply: Reply, now: float) -> None:
         """Takes a success, or a failure over a copy that has since become obsolete."""
         self.requests -= 1
+        self._count(request, -1)
         if isinstance(request, Load):
             if isinstance(reply, Read):
                 self._loaded(request.copy.key, reply.blobs, now)
@@ -176,7 +191,15 @@ class Copies:
 
     def _ask(self, request: Write | Send | Load) -> None:
         self.requests += 1
+        self._count(request, 1)
         self._out.append(AskVault(request))
+
+    def _count(self, request: Write | Send | Load, change: int) -> None:
+        if not isinstance(request, Load):
+            at = (Use.WAIT_DISK if isinstance(request, Write) else Use.WAIT_COPY, request.key.step)
+            self._unconfirmed[at] += change
+            if not self._unconfirmed[at]:
+                del self._unconfirmed[at]
 
 
 def _shifted(key: Key, steps: int) -> Key:

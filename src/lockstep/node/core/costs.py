@@ -73,6 +73,9 @@ class Tally:
         self.cost_s += cost_s
         self.useful_s += useful_s
 
+    def has(self, name: str) -> bool:
+        return name in self._weights
+
     def mark(self, fraction: float, cost_s: float) -> None:
         """The program's own word that `fraction` of the step took `cost_s`."""
         self._marked += fraction

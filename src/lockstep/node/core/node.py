@@ -23,12 +23,13 @@ from lockstep.node.core.precedence import arrange, is_overdue
 from lockstep.node.core.retries import Retries, run_of
 from lockstep.node.core.run import Run
 from lockstep.node.core.table import CoreTable
-from lockstep.protocol import control, drains, lineage, vault
+from lockstep.protocol import control, drains, lineage, uses, vault
 from lockstep.protocol.control import REPORT_EVERY_S, Counters, Gauge, Meter
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Member, Phase, RunRecord
+from lockstep.protocol.uses import Amounts
 from lockstep.protocol.work import Call, Called, Marked, Raised, Reply, Served
 
 TICK_S = 0.1
@@ -41,6 +42,7 @@ class Node:
         self.follower = Follower(opened.term, len(hardware.cpus), me.incarnation)
         self.runs: dict[str, Run] = {}
         self.memory_bytes = 0  # In blocks. The shell keeps it current.
+        self.services_cpu_s: Amounts = ()  # The same, since it started.
         self._hardware = hardware
         self._disk = opened.disk
         self._revoked = set(opened.revoked)
@@ -54,6 +56,7 @@ class Node:
         self._retries = Retries()
         self._unclaimed: defaultdict[str, list[tuple[str, PeerMessage]]] = defaultdict(list)
         self._report_at = 0.0
+        self._reported_cpu_s: Amounts = ()
         self._ticked_at: float | None = None
         for record in opened.records:
             self._add_run(record)
@@ -76,6 +79,7 @@ class Node:
                 if run.program == "loaded":
                     attempt.shipping.settle(self.table.idle(lanes), self._speedometer.speed, now)
                 attempt.note_waste(len(self.table.free), now)
+                attempt.waits.observe(self.table, attempt.limit())
                 if attempt.has_news:
                     self._tell_leader(attempt.progress(now))
         self.table.steer(lanes)
@@ -189,6 +193,8 @@ class Node:
         ended = item.end(row) if isinstance(item, Shift) else item
         if ended is None or run.attempt is None or not run.is_current(ended):
             return
+        if ended is item:
+            run.attempt.waits.finished(item, reply, held_s)
         if isinstance(reply, Raised):
             run.on_raised(ended, reply.error, reply.out_of_memory)
         else:
@@ -314,7 +320,9 @@ class Node:
                 for usage in pipeline.unreported():
                     self._speedometer.add(usage)
         self._speedometer.update()
-        meters = [self._meter(run) for run in self._live]
+        cpu_s = uses.add(self.services_cpu_s, [-each for each in self._reported_cpu_s])
+        self._reported_cpu_s = self.services_cpu_s
+        meters = [self._meter(run, cpu_s, now) for run in self._live]
         nonce, refused = self.follower.ask(now), self.follower.grants_refused
         speed = self._speedometer.speed
         state = (self._disk, self.memory_bytes, refused, self._retries.failing)
@@ -323,7 +331,7 @@ class Node:
         for run in self._live:
             run.logs.flush()
 
-    def _meter(self, run: Run) -> Meter:
+    def _meter(self, run: Run, cpu_s: Amounts, now: float) -> Meter:
         record, attempt, loaded = run.record, run.attempt, run.program == "loaded"
         head = (record.id, record.generation, loaded)
         processor = self._hardware.processor if loaded else ""
@@ -346,7 +354,8 @@ class Node:
         stuck = None if any(running) else run.stuck()
         simulated = attempt.simulation.computed_through()
         in_flight = attempt.board.in_flight()
-        tail = (record.revision, processor, attempt.is_short_of_memory())
+        cpu_s = tuple(each / len(self._live) for each in cpu_s)
+        tail = (record.revision, processor, attempt.waits.report(self.table, cpu_s, now))
         return Meter(*head, simulated, gauges, counters, in_flight, stuck, *tail)
 
     def _tell_leader(self, message: control.FromNode) -> None:

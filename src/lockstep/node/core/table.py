@@ -97,6 +97,9 @@ class CoreTable:
         """How many rows have no task."""
         return len(self.free) + sum(lane.short.idle for lane in lanes)
 
+    def shifts(self, lane: Lane) -> int:
+        return self._shifts[lane]
+
     def release(self, index: int, now: float) -> tuple[Item, float]:
         """Frees a row. Returns what ran on it, with the core-seconds that it held."""
         row = self.rows[index]

@@ -1,0 +1,43 @@
+"""How pictures show the uses of a run's core-seconds: in a few groups, each with one colour."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from lockstep.protocol.uses import Use
+
+
+class Group(NamedTuple):
+    label: str
+    colour: str
+    uses: tuple[Use, ...]
+
+    def sum(self, core_s: Sequence[float]) -> float:
+        return max(0.0, sum(core_s[use] for use in self.uses if use < len(core_s)))
+
+
+GROUPS = (
+    Group("simulation", "#2f7fd1", (Use.SIMULATION,)),
+    Group("analysis", "#e8923a", (Use.ANALYSIS,)),
+    Group(
+        "runtime",
+        "#6b7280",
+        (Use.WORKER_OVERHEAD, Use.UNFOLDING, Use.SERVICES, Use.WAIT_DISPATCH, Use.WAIT_UNFOLDING),
+    ),
+    Group("other processes or runs", "#b0695a", (Use.OTHER_PROCESSES, Use.WAIT_OTHER_RUN)),
+    Group("unused inside a task", "#c9b8e8", (Use.BLOCKED, Use.WIDE_TASK)),
+    Group("waiting for a local task", "#b5d3f0", (Use.WAIT_TASK,)),
+    Group("waiting for another node", "#8fd0c2", (Use.WAIT_HALO,)),
+    Group("waiting for the network", "#d9609b", (Use.WAIT_NETWORK,)),
+    Group("waiting for the analysis", "#f7d9b0", (Use.WAIT_ANALYSIS, Use.WAIT_MEMORY)),
+    Group("waiting for saving", "#7e62b8", (Use.WAIT_DISK, Use.WAIT_COPY)),
+    Group("waiting for a result", "#c4cf7a", (Use.WAIT_COMMIT,)),
+    Group("given no work", "#cfd4db", (Use.WAIT_POLICY, Use.NO_PARTITION)),
+    Group("recovery", "#d2332d", (Use.RECOVERY,)),
+)
+
+
+def shares(core_s: Sequence[float]) -> list[float]:
+    """By group. They add up to 1, unless nothing was spent."""
+    sums = [group.sum(core_s) for group in GROUPS]
+    whole = sum(sums) or 1.0
+    return [each / whole for each in sums]
