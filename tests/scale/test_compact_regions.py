@@ -12,7 +12,7 @@ from lockstep.client.packing import pack
 from lockstep.controller.core import edits, placement
 from lockstep.controller.core.geometry import Geometry
 from lockstep.protocol import client
-from lockstep.protocol.record import Topology, pack_indices
+from lockstep.protocol.record import Topology, pack_indices, unpack_indices
 from tests.scale.test_placement_at_scale import measured, peak
 
 
@@ -97,3 +97,42 @@ def test_a_topology_that_does_not_fit_is_refused(topology):
     spec = pack(program_with(lockstep.ring, 4)).spec()
     record = edits.new_record(client.Submit("run", spec), "ann", 0.0)
     assert "partitions" in edits.steer(client.Resume("run", topology=topology), record)
+
+
+def shuffled_grid(shape):
+    """A program's own function, with numbers that say nothing about places."""
+    grid = lockstep.Grid(shape)
+    cells = random.Random(0).sample(range(grid.size), grid.size)
+    numbers = {cell: partition for partition, cell in enumerate(cells)}
+    return numbers, lambda partition, count: [numbers[c] for c in grid(cells[partition], count)]
+
+
+@pytest.mark.parametrize(
+    ("shape", "nodes", "excess"),
+    [((10, 10, 9), 16, 1.1), ((10, 10, 9), 11, 1.3), ((40, 40), 7, 1.5)],
+)
+def test_any_other_graph_is_cut_into_regions_nearly_as_compact(shape, nodes, excess):
+    numbers, neighbours = shuffled_grid(shape)
+    program = program_with(neighbours, count := len(numbers))
+    topology = pack(program).topology
+    assert topology == pack(program).topology
+    _, costs, capacity, bricks = first_layout(shape, nodes)
+    owners = placement.split(Geometry(topology, count), costs, capacity)
+    by_cell = [owners[numbers[cell]] for cell in range(count)]
+    assert faces_cut(shape, by_cell) <= excess * faces_cut(shape, bricks)
+
+
+@pytest.mark.parametrize("count", [1, 2, 3, 4, 5, 9, 64])
+def test_stars_cliques_and_loose_partitions_get_an_order_too(count, capfd):
+    for neighbours in (
+        lambda partition, count: range(count) if partition == 0 else [0],
+        lambda partition, count: range(count),
+        lambda partition, count: [2 - partition] * (partition < 3 <= count),
+    ):
+        order = unpack_indices(pack(program_with(neighbours, count)).topology.order)
+        assert sorted(order) == list(range(count)) or count <= 3
+    assert capfd.readouterr() == ("", "")
+
+
+def test_a_ring_needs_no_room_in_the_record():
+    assert pack(program_with(lockstep.ring, 1000)).topology == Topology()
