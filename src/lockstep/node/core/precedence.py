@@ -86,7 +86,7 @@ def arrange(
     late = behind >= (1 if overdue else 2)
     if policy.name != "auto" or not policy.lends:
         # An analysis that owns no core here would otherwise wait for the lag limit.
-        starved = late and not owned[analysis.tenant]
+        starved = late and analysis.waiting and not owned[analysis.tenant]
         simulation.loan = -min(1, owned[simulation.tenant]) if starved else 0
     elif late:
         # Even while others help: the analysis may own no core here, and wait for the lag limit.
