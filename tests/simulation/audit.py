@@ -15,6 +15,7 @@ from lockstep.protocol.record import Key, Kind, Phase, RunRecord, Term
 from tests.promises.history import (
     Destroyed,
     Elected,
+    Forgotten,
     Frontier,
     ResultDestroyed,
     Retracted,
@@ -99,6 +100,21 @@ class Audit:
                 if key.kind is Kind.RESULT:
                     self._world.note(ResultDestroyed, key.run, self._lines[key])
 
+    def look_for_traces(self):
+        """Call it once a disk or the ledger has been replaced."""
+        world = self._world
+        for run, published in self.published.items():
+            records = [host.disk.records.get(run) for host in world.hosts]
+            if value := world.ledger.keys.get(RUNS_PREFIX + run):
+                records.append(_RECORD.decode(value))
+            known = (max([each.published, *each.pledged]) for each in records if each)
+            step = max(known, default=-1) + 1
+            copies = (key for key in self._lines if (key.run, key.step) == (run, step))
+            if step <= published and not any(map(self.holders, copies)):
+                world.note(Forgotten, run, step)
+                for reader in world.readers[run]:  # Their users fetch them into a new folder.
+                    del reader.lines[step:]
+
     def holders(self, key):
         """The machines that have a good copy now."""
         return {
@@ -165,6 +181,8 @@ class Audit:
         cause = self.ledgers or any(key.run == record.id for key in self.lost)
         found = cause and old.phase is not Phase.RUNNING and record.fallback
         for key in keys:
+            if found and key.kind is Kind.CARRY and record.phase.stopped != old.phase.stopped:
+                continue  # The run ends with this result, so nothing follows from the state.
             least = 1 if found and old.published < key.step <= record.published else 2
             assert len(self._machines[key]) >= least, f"{key} was committed with one copy"
 

@@ -13,6 +13,7 @@ def replace_disk(world, host, disk):
     old, host.disk = host.disk, disk
     kept = {key for key, file in (disk.files | disk.results).items() if not file.corrupt}
     world.audit.destroyed(host, [key for key in old.files | old.results if key not in kept])
+    world.audit.look_for_traces()
 
 
 def _return_with(world, lasts_s, host, disk):
