@@ -23,41 +23,41 @@ cdef inline Zone *zone_of(State *state, Extent *extent) noexcept nogil:
     return &state.arena.small if extent.start < state.arena.small.end else &state.arena.large
 
 
-cdef Extent *take_extent(State *state, int64_t nbytes) except? NULL nogil:
-    """An extent with one user, or NULL if the file has no room. `nbytes` is above 0."""
-    cdef Extent *extent = NULL
-    if nbytes <= SMALL_BYTES:
-        extent = take_from(state, &state.arena.small, aligned(nbytes))
-    if not extent and nbytes <= state.arena.size:
-        extent = take_from(state, &state.arena.large, aligned(nbytes))
-    return extent
+cdef Zone *zone_for(Arena *arena, int64_t nbytes) noexcept nogil:
+    """NULL if the file has no room. `nbytes` is above 0."""
+    if nbytes <= SMALL_BYTES and has_room(&arena.small, aligned(nbytes)):
+        return &arena.small
+    return &arena.large if nbytes <= arena.size and has_room(&arena.large, aligned(nbytes)) else NULL
 
 
-cdef Extent *take_from(State *state, Zone *zone, int64_t nbytes) except? NULL nogil:
-    cdef Extent *extent = fitting(zone, nbytes)
+cdef inline bint has_room(Zone *zone, int64_t nbytes) noexcept nogil:
+    return top_of(zone) + nbytes <= zone.end or fitting(zone, nbytes) != NULL
+
+
+cdef inline int64_t top_of(Zone *zone) noexcept nogil:
+    """Where the free bytes at its end begin."""
     cdef Extent *highest = zone.highest
-    cdef int64_t top = highest.start + highest.nbytes if highest else zone.start
+    return highest.start + highest.nbytes * (highest.users > 0) if highest else zone.start
+
+
+cdef Extent *take_extent(State *state, int64_t nbytes) except NULL nogil:
+    """An extent with one user."""
+    cdef Zone *zone = zone_for(&state.arena, nbytes)
+    if not zone:
+        spoil(state, ARENA_FULL)
+    nbytes = aligned(nbytes)
+    cdef Extent *extent = fitting(zone, nbytes)
     if extent:
         unbin(zone, extent)
-    elif highest and not highest.users and highest.start + nbytes <= zone.end:
-        extent = highest
+    elif zone.highest and not zone.highest.users:
+        extent = zone.highest
         unbin(zone, extent)
         extent.nbytes = max(nbytes, extent.nbytes)
-    elif top + nbytes <= zone.end:
-        extent = insert_above(state, highest, top, nbytes)
     else:
-        return NULL
+        extent = insert_above(state, zone.highest, top_of(zone), nbytes)
     extent.users, extent.filled = 1, 0
     state.arena.used += extent.nbytes
     shrink(state, extent, nbytes)
-    return extent
-
-
-cdef Extent *need_extent(State *state, int64_t nbytes) except NULL nogil:
-    """For blocks from a peer or the disk, which cannot be refused."""
-    cdef Extent *extent = take_extent(state, nbytes)
-    if not extent:
-        spoil(state, ARENA_FULL)
     return extent
 
 

@@ -163,8 +163,8 @@ cdef class Board:
         if not self.lock():
             return
         try:
-            mail = mail_of(self.state, side, step)
-            if mail:
+            if is_open(self.state, side, step):
+                mail = mail_of(self.state, side, step)
                 mail.sealed = True
                 sweep(self.state, mail, everything=False)
         except Broken:
@@ -195,7 +195,7 @@ cdef class Board:
             for blob in blobs:
                 blob.offset, blob.hold = 0, None
                 if blob.nbytes:
-                    extent = need_extent(self.state, blob.nbytes)
+                    extent = take_extent(self.state, blob.nbytes)
                     blob.offset, blob.hold = extent.start, self.hold(extent)
                     extent.users -= 1
         except Broken:
@@ -274,7 +274,10 @@ cdef class Board:
             punch(self.arena_fd, start, nbytes)
 
     cdef bint lock(self) noexcept:
-        if not lock(self.state, AGENT_WAIT_TENTHS):
+        cdef bint taken
+        with nogil:  # A link's thread may need the GIL to raise an error under the lock.
+            taken = lock(self.state, AGENT_WAIT_TENTHS)
+        if not taken:
             return False
         while self.dropped:
             drop_extent(self.state, <Extent *><size_t>self.dropped.pop())

@@ -50,10 +50,7 @@ cdef class Carrier:
         cdef Transfer transfer = self.write_some if writing else self.read_some
         cdef int moved
         if nbytes and not self.chain:
-            with gil:
-                view = PyMemoryView_FromMemory(<char *>data, nbytes, PyBUF_WRITE)
-                (self.stream.write if writing else self.stream.fill)(view)
-            return 0
+            return self.move_in_python(<char *>data, nbytes, writing)
         while nbytes:
             set_errno(0)
             moved = transfer(self.chain, data, min(nbytes, CALL_BYTES_MAX))
@@ -62,6 +59,12 @@ cdef class Carrier:
             elif errno != EINTR:
                 with gil:
                     raise ConnectionResetError("the link broke")
+        return 0
+
+    @cython.final
+    cdef int move_in_python(self, char *data, int64_t nbytes, bint writing) except -1 with gil:
+        view = PyMemoryView_FromMemory(data, nbytes, PyBUF_WRITE)
+        (self.stream.write if writing else self.stream.fill)(view)
         return 0
 
     @cython.final
@@ -184,7 +187,7 @@ cdef class Receiver(Carrier):
         try:
             for index in range(self.count):
                 heading = &self.headings[index]
-                extent = need_extent(state, heading.nbytes) if heading.nbytes else NULL
+                extent = take_extent(state, heading.nbytes) if heading.nbytes else NULL
                 block = new_block(state, extent, heading.form_bytes, heading.digest_bytes)
                 block.rows, block.nbytes = heading.rows, heading.nbytes
                 if extent:

@@ -3,12 +3,16 @@
 # A box keeps its block until every reader on this node has been posted. How many those are is
 # known once all graphs of the step are here, and the mail is then sealed.
 
-cdef Mail *mail_of(State *state, int64_t side, int64_t step) except? NULL nogil:
-    """NULL once the step is closed. Another node's blocks may come before it is opened."""
+cdef inline bint is_open(State *state, int64_t side, int64_t step) noexcept nogil:
+    return step > state.closed[side]
+
+
+cdef Mail *mail_of(State *state, int64_t side, int64_t step) except NULL nogil:
+    """Of an open step. Another node's blocks may come before this one has posted any of it."""
     cdef Mail *mail = state.mail
     while mail and (mail.side != side or mail.step != step):
         mail = mail.next
-    if not mail and step > state.closed[side]:
+    if not mail:
         mail = <Mail *>allocate(state, sizeof(Mail))
         mail.side, mail.step, mail.next = side, step, state.mail
         state.mail = mail
@@ -122,9 +126,8 @@ cdef void close_mail(State *state, int64_t side, int64_t step) noexcept nogil:
 cdef int enqueue(State *state, Link *link) except -1 nogil:
     """For a link to another node that has its block."""
     cdef Outbox *outbox = link.outbox
-    cdef Mail *mail = mail_of(state, link.label.side, link.label.step)
-    if mail:
-        mail.in_flight += 1
+    if is_open(state, link.label.side, link.label.step):
+        mail_of(state, link.label.side, link.label.step).in_flight += 1
     link.since = state.now
     append(&outbox.links, link)
     announce(state, outbox)
@@ -150,10 +153,10 @@ cdef void drop_links(State *state, List *links) noexcept nogil:
 
 cdef int deliver(State *state, Label label, Block *block) except -1 nogil:
     """Takes a block from another node, and the caller's use of it."""
-    cdef Mail *mail = mail_of(state, label.side != 0, label.step)
-    if not mail:
+    if not is_open(state, label.side != 0, label.step):
         drop_block(state, block)
         return 0
+    cdef Mail *mail = mail_of(state, label.side != 0, label.step)
     cdef Cell *cell = open_box(state, mail, label.address, label.turn, reading=False)
     mail.in_flight -= 1
     fill(state, cell, block)

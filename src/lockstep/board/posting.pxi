@@ -33,9 +33,9 @@ cdef class Posting:
         if not self.lock():
             return 0, True
         try:
-            reader.mail = mail_of(reader.state, self.part.side, self.part.step)
-            if not reader.mail:
+            if not is_open(reader.state, self.part.side, self.part.step):
                 return 0, True
+            reader.mail = mail_of(reader.state, self.part.side, self.part.step)
             post_words(reader, min(reader.end, began + words))
             if reader.at < reader.end:
                 return reader.at - began, False

@@ -166,9 +166,9 @@ cdef int post_loop(Reader *reader) except -1 nogil:
 
 
 cdef int post_turn(State *state, Part *part, Loop *loop) except -1 nogil:
-    cdef Mail *mail = mail_of(state, part.side, part.step)
-    if loop.turn == loop.times or not mail:
+    if loop.turn == loop.times or not is_open(state, part.side, part.step):
         return 0
+    cdef Mail *mail = mail_of(state, part.side, part.step)
     cdef Reader reader = Reader(
         state, part, mail, loop, loop.cells, loop.slots, loop.begin, loop.end, loop.turn
     )

@@ -75,9 +75,8 @@ cdef class Seat:
         try:
             for nbytes in sizes:
                 extent = NULL
-                if nbytes and arena.used + nbytes <= arena.limit:
+                if nbytes and arena.used + nbytes <= arena.limit and zone_for(arena, nbytes) != NULL:
                     extent = take_extent(state, nbytes)
-                if extent:
                     append(&self.place.extents, extent)
                 elif nbytes:
                     raise MemoryError(refusal(arena, nbytes))

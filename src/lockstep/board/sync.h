@@ -43,9 +43,9 @@ static int lock_take(pthread_mutex_t *lock, int tenths_max) {
     return outcome == 0;
 }
 
-/* Whether the bell has rung since it was `seen`, after waiting for that. `seconds` is below 1. */
+/* Whether the bell has rung since it was `seen`, after waiting for that. */
 static int bell_wait(uint32_t *bell, uint32_t seen, double seconds) {
-    struct timespec timeout = {0, (long)(seconds * SECOND_NS)};
+    struct timespec timeout = {(time_t)seconds, (long)(seconds * SECOND_NS) % SECOND_NS};
     if (seconds && __atomic_load_n(bell, __ATOMIC_ACQUIRE) == seen)
         syscall(SYS_futex, bell, FUTEX_WAIT, seen, &timeout, NULL, 0);
     return __atomic_load_n(bell, __ATOMIC_ACQUIRE) != seen;
