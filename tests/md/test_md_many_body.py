@@ -56,7 +56,7 @@ def test_the_bundled_potential_follows_lammps(tmp_path, monkeypatch):
     name = write_data(tmp_path / "start.data", positions, lengths, None, [28], velocities, -4.0)
     setup = f"units metal\nread_data {name}\npair_style sw\n"
     theirs = lammps(tmp_path, f"{setup}pair_coeff * * {potential_file('Si.sw')} Si", 40)
-    monkeypatch.setattr(many_body, "_CHUNKS", [(2e-5, 9)])
+    monkeypatch.setattr(many_body, "_SMALL_CHUNK_S", 2e-5)
     keys = {"input": name, "units": "metal", "potential": SILICON, "grid": [3, 2, 2]}
     *_, ours = run(tmp_path, **keys, steps=4, timesteps_per_step=10)
     assert error(ours.velocities, theirs.velocities) < 1e-9

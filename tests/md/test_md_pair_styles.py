@@ -37,6 +37,18 @@ STYLES = {
         ["* * W Be"],
     ),
     "pace": (("fcc", 3.615), 1, "pace", ["* * Cu-PBE-core-rep.ace Cu"]),
+    "eam/fs beside lj": (
+        NICKEL,
+        2,
+        "hybrid eam/fs lj/cut 4",
+        ["* * eam/fs Fe_mm.eam.fs Fe NULL", "* 2 lj/cut 0.1 2.2"],
+    ),
+    "eam over rebo": (
+        CARBON,
+        2,
+        "hybrid/overlay rebo eam/alloy",
+        ["* * rebo CH.rebo C H", "* * eam/alloy CuNi.eam.alloy Cu Ni"],
+    ),
     "morse": (NICKEL, 2, "morse 6", ["* * 0.4 1.4 2.8", "1 2 0.3 1.2 2.6 5"]),
     "overlay": (
         CARBIDE,
@@ -88,7 +100,8 @@ def test_forces_energies_and_pressure(tmp_path, monkeypatch, name, removed):
     setup, keys = system(name, 23 if removed > 0.5 else 20, removed)
     theirs = lammps(tmp_path, setup)
     if removed > 0.5:
-        monkeypatch.setattr(many_body, "_CHUNKS", [(1e-9, 5)])
+        monkeypatch.setattr(many_body, "_CHUNK_S", 1e-9)
+        monkeypatch.setattr(many_body, "_CHUNKS_MAX", 5)
     grid = [2, 1, 1] if name in ("vashishta", "adp", "eim", "airebo", "morse") else [2, 2, 1]
     [ours] = run(tmp_path, **keys, dt=INSTANT, grid=grid)
     forces = ours.velocities / INSTANT * theirs.masses * 1.0364269e-4
@@ -98,7 +111,9 @@ def test_forces_energies_and_pressure(tmp_path, monkeypatch, name, removed):
     assert ours.pressure == pytest.approx(theirs.pressure, rel=1e-9)
 
 
-@pytest.mark.parametrize(("name", "per_step"), [("tersoff", 1), ("meam", 15), ("snap", 5)])
+@pytest.mark.parametrize(
+    ("name", "per_step"), [("tersoff", 1), ("meam", 15), ("meam/spline", 3), ("snap", 5)]
+)
 def test_hot_atoms_that_change_owners_follow_lammps(tmp_path, name, per_step):
     setup, keys = system(name, 22, 0.4, "velocity all create 6000 5 loop geom")
     theirs = lammps(tmp_path, setup + "timestep 0.002", 30)

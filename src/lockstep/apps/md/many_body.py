@@ -18,7 +18,11 @@ from lockstep.apps.md.reverse_halo import Chunk, Points
 from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.stage import Use
 
-_CHUNKS = ((0.008, 8), (0.025, 1024))  # Core-seconds of a chunk, up to this many chunks.
+_CHUNK_S, _CHUNKS_MAX = 0.025, 1024
+_SMALL_CHUNK_S, _SMALL_CHUNKS_MAX = (
+    0.008,
+    128,
+)  # For small systems; the limit is for all partitions.
 
 
 class ManyBodyStage:
@@ -42,7 +46,8 @@ class ManyBodyStage:
         """`state` is what `Halo.send` returned."""
         name, rounds, partners = self._name, self._potential.rounds, 1 + len(place.others)
         round_s = place.cost_s / (rounds + 1)
-        count = max(min(round(round_s / chunk_s), limit) for chunk_s, limit in _CHUNKS)
+        small = min(round_s / _SMALL_CHUNK_S, _SMALL_CHUNKS_MAX / step.partitions)
+        count = round(max(small, min(round_s / _CHUNK_S, _CHUNKS_MAX)))
         given = (place.chart, state[0], place.exchange(step, state[1:]))
         for turn in range(rounds + 1):
             last = turn == rounds

@@ -15,7 +15,7 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.md.forces import Forces, ManyBody
-from lockstep.apps.md.forces.atoms import Atoms, Sample
+from lockstep.apps.md.forces.atoms import Atoms, Sample, load
 from lockstep.apps.md.forces.pair_style import library, styles
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.shim import Shim, StyleFailed
@@ -53,14 +53,20 @@ class PairStyle(ManyBody):
                 lammps.commands_list([f"neighbor {skin!r} bin", "run 0 post no"])
             if not self.cutoff > 0:
                 raise StyleFailed("it has no cutoff")
-            self._shim = Shim(lammps)
-            self._exchanges = self._find_exchanges()
+            self._shim = Shim(lammps, self._crowd(2 * types))
+            exchanges = self._find_exchanges()
         except StyleFailed as error:
             raise ProgramError(f"{self.name} cannot be used: {error}") from None
+        embedding = 2 * styles.count_embedding(names)
+        self._is_local = self._shim.lends_lists and 0 < len(exchanges) == embedding
+        self._exchanges = [] if self._is_local else exchanges
         self.rounds = sum(not each.is_derived for each in self._exchanges)
 
+    def load(self) -> None:
+        load()
+
     def forces(self, atoms: Atoms) -> Forces:
-        return self._shim.forces(atoms, self._answers(atoms))
+        return self._shim.forces(atoms, self._answers(atoms), self._is_local)
 
     def partial_sums(self, atoms: Atoms) -> Reals:
         answers = self._answers(atoms)
@@ -115,9 +121,14 @@ class PairStyle(ManyBody):
         apart = dataclasses.replace(atoms, positions=places * spacing, owned=count, box=box)
         return dataclasses.replace(apart, types=atoms.types[rows], ids=atoms.ids[rows])
 
+    def _crowd(self, count: int) -> Atoms:
+        """Atoms of each type in turn, all but in one place."""
+        numbers, box = np.arange(count), np.array([[0.0] * 3, [_SIDE] * 3])
+        points = np.column_stack([*[1 + 1e-6 * numbers] * 3, numbers % self._types, numbers + 1])
+        return Atoms.of(points, count, False, self.cutoff, box)
+
     def _find_exchanges(self) -> list[_Exchange]:
-        box = np.array([[0.0] * 3, [_SIDE] * 3])
-        atom = Atoms.of(np.array([[1.0, 1, 1, 0, 1]]), 1, False, self.cutoff, box)
+        atom = self._crowd(1)
         exchanges: list[_Exchange] = []
         answers: list[Reals] = []
         while question := self._shim.ask(atom, answers):

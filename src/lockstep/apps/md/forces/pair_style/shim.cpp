@@ -2,6 +2,7 @@
 // it makes its own ghosts whenever it builds a neighbour list. shim.py compiles and calls this.
 
 #include <algorithm>
+#include <deque>
 #include <numeric>
 #include <stdexcept>
 #include <string>
@@ -11,6 +12,7 @@
 #include "comm.h"
 #include "domain.h"
 #include "force.h"
+#include "lists.cpp"
 #include "neigh_list.h"
 #include "neighbor.h"
 #include "pair.h"
@@ -27,9 +29,10 @@ using namespace LAMMPS_NS;
 
 // As `_Call` in shim.py.
 struct Call {
-  int owned, count, tally, is_last, answered;
+  int owned, count, tally, is_last, is_local, answered;
   const double *positions;
   const int *types, *tags;
+  const int *firsts, *others;  // Every neighbour of each owned atom, or null.
   const double *box;
   double **answers;  // Of a reverse exchange, totals for the owned atoms; else values for ghosts.
   double *question, *forces, *energies;
@@ -50,17 +53,25 @@ class Replay : public Comm {
     std::copy_n(lammps->comm->cutghost, 3, cutghost);
   }
 
-  void begin(Call *next) {
+  std::vector<bool> full;  // For each list.
+
+  // A local call needs no answers: see `evaluate_locally`.
+  void begin(Call *next, bool without_embedding = false) {
     call = next;
+    first_zeroed = without_embedding ? 0 : call->owned;
     call->asked = NOTHING;
-    exchanges = 0;
+    seen = 0;
     everyone.resize(call->count);
     std::iota(everyone.begin(), everyone.end(), 0);
   }
 
   void forward_comm(Pair *pair, int) override {
-    const int index = exchanges++;
-    if (index < call->answered) {
+    const int index = seen++;
+    if (call->is_local) {
+      zeros.resize(size_t(call->count) * pair->comm_forward);
+      pair->unpack_forward_comm(call->count - first_zeroed, first_zeroed, zeros.data());
+      if (call->tally && !first_zeroed) std::fill_n(pair->eatom, call->count, 0.0);
+    } else if (index < call->answered) {
       pair->unpack_forward_comm(atom->nghost, call->owned, call->answers[index]);
     } else if (index == call->answered) {
       int unshifted[6] = {};
@@ -71,7 +82,8 @@ class Replay : public Comm {
   }
 
   void reverse_comm(Pair *pair, int) override {
-    const int index = exchanges++;
+    const int index = seen++;
+    if (call->is_local) return;
     if (index < call->answered) {
       // Unpacking adds, and the totals already hold this call's own part.
       std::vector<double> own(size_t(call->owned) * pair->comm_reverse);
@@ -103,7 +115,8 @@ class Replay : public Comm {
 
  private:
   Call *call = nullptr;
-  int exchanges = 0;
+  int seen = 0, first_zeroed = 0;
+  std::vector<double> zeros;
   std::vector<int> everyone;
 
   // With no neighbours left, `compute` soon ends, and frees what an exception would leak.
@@ -112,7 +125,7 @@ class Replay : public Comm {
     call->width = width;
     for (int index = 0; index < neighbor->nlist; index++) {
       NeighList *list = neighbor->lists[index];
-      if (list->occasional) continue;
+      if (!user_of(list) || !user_of(list)->compute_flag || list->occasional) continue;
       for (int i = 0; i < list->inum; i++) list->numneigh[list->ilist[i]] = 0;
     }
   }
@@ -129,15 +142,14 @@ void place_atoms(LAMMPS *lammps, const Call *call) {
   std::copy_n(call->types, call->count, atom->type);
   std::copy_n(call->tags, call->count, atom->tag);
   std::fill_n(atom->mask, call->count, 1);
-  std::fill_n(atom->f[0], 3 * call->count, 0.0);
+  std::copy_n(call->box, 3, lammps->domain->boxlo);
+  std::copy_n(call->box + 3, 3, lammps->domain->boxhi);
+  lammps->domain->set_global_box();
 }
 
 // The bins follow the whole box, because a half list gives a pair to one atom by their bins.
 void list_neighbours(LAMMPS *lammps, const Call *call) {
   Domain *domain = lammps->domain;
-  std::copy_n(call->box, 3, domain->boxlo);
-  std::copy_n(call->box + 3, 3, domain->boxhi);
-  domain->set_global_box();
   std::copy_n(call->positions, 3, domain->sublo);
   std::copy_n(call->positions, 3, domain->subhi);
   for (int i = 0; i < call->count; i++) {
@@ -150,14 +162,42 @@ void list_neighbours(LAMMPS *lammps, const Call *call) {
   lammps->neighbor->build(0);
 }
 
-// Before the last round, the parts of a hybrid style that exchange nothing have nothing to give.
-void choose_parts(Neighbor *neighbor, bool all) {
+// Adds `sign` times what the style gives. `share` is for the half lists of parts that exchange.
+void compute(LAMMPS *lammps, Call *call, Share share, double sign) {
+  Neighbor *neighbor = lammps->neighbor;
+  auto *replay = static_cast<Replay *>(lammps->comm);
+  replay->begin(call, share == Share::BORDER);
+  if (!call->firsts) list_neighbours(lammps, call);
+  std::deque<Loan> loans;
   for (int index = 0; index < neighbor->nlist; index++) {
     NeighList *list = neighbor->lists[index];
-    if (list->requestor_type != NeighList::PAIR) continue;
-    auto *part = static_cast<Pair *>(list->requestor);
-    part->compute_flag = all || part->comm_forward || part->comm_reverse;
+    Pair *part = user_of(list);
+    if (!part) continue;
+    // Where only the exchanges matter, the other parts of a hybrid style have nothing to give.
+    part->compute_flag = exchanges(part) || (call->is_last && share != Share::BORDER);
+    if (!call->firsts || !part->compute_flag) continue;
+    const Share its = replay->full[index] ? Share::ALL : exchanges(part) ? share : Share::HALF;
+    loans.emplace_back(list, lammps->atom, call->firsts, call->others, its);
   }
+  Pair *pair = lammps->force->pair;
+  double *forces = lammps->atom->f[0];
+  std::fill_n(forces, 3 * call->count, 0.0);
+  neighbor->ago = 0;
+  pair->compute(call->tally ? ENERGY_GLOBAL | ENERGY_ATOM : 0, call->tally ? VIRIAL_FDOTR : 0);
+  if (!call->is_last) return;
+  for (int i = 0; i < 3 * call->count; i++) call->forces[i] += sign * forces[i];
+  if (!call->tally) return;
+  for (int i = 0; i < call->count; i++) call->energies[i] += sign * pair->eatom[i];
+  call->virial += sign * (pair->virial[0] + pair->virial[1] + pair->virial[2]);
+}
+
+// For styles whose energy is a term for each pair plus each atom's embedding in its neighbours'
+// density. With all their pairs listed, the owned atoms' densities are whole without an exchange.
+// Ghosts get an embedding of zero, since their owners compute it. That leaves the pair terms on the
+// border counted on both sides, so a pass without any embedding takes one side's away.
+void evaluate_locally(LAMMPS *lammps, Call *call) {
+  compute(lammps, call, Share::HALF_AND_BORDER, 1);
+  compute(lammps, call, Share::BORDER, -1);
 }
 
 }  // namespace
@@ -170,25 +210,26 @@ int lockstep_widest(LAMMPS *lammps) {
   return std::max(lammps->force->pair->comm_forward, lammps->force->pair->comm_reverse);
 }
 
-void lockstep_attach(LAMMPS *lammps) {
-  Comm *replay = new Replay(lammps);
+// `crowd` has two atoms of each type, all close. Returns whether every list can be lent its pairs.
+int lockstep_attach(LAMMPS *lammps, Call *crowd) {
+  auto *replay = new Replay(lammps);
   delete lammps->comm;
   lammps->comm = replay;
+  place_atoms(lammps, crowd);
+  list_neighbours(lammps, crowd);
+  bool are_plain = true;
+  for (int index = 0; index < lammps->neighbor->nlist; index++) {
+    const NeighList *list = lammps->neighbor->lists[index];
+    are_plain &= !list->ghost && !list->occasional;
+    replay->full.push_back(are_plain && is_full(list));
+  }
+  return are_plain;
 }
 
 // Returns null, or what went wrong.
 const char *lockstep_evaluate(LAMMPS *lammps, Call *call) try {
-  Pair *pair = lammps->force->pair;
-  static_cast<Replay *>(lammps->comm)->begin(call);
   place_atoms(lammps, call);
-  list_neighbours(lammps, call);
-  choose_parts(lammps->neighbor, call->is_last);
-  pair->compute(call->tally ? ENERGY_GLOBAL | ENERGY_ATOM : 0, call->tally ? VIRIAL_FDOTR : 0);
-  if (call->is_last) std::copy_n(lammps->atom->f[0], 3 * call->count, call->forces);
-  if (call->tally) {
-    std::copy_n(pair->eatom, call->count, call->energies);
-    call->virial = pair->virial[0] + pair->virial[1] + pair->virial[2];
-  }
+  call->is_local ? evaluate_locally(lammps, call) : compute(lammps, call, Share::HALF, 1);
   return nullptr;
 } catch (const std::exception &error) {
   failure = error.what();

@@ -27,7 +27,8 @@ from lockstep.apps.md.kernel import Reals
 _SOURCE = Path(__file__).with_name("shim.cpp")
 _FORWARD = 1
 _TAGS = 2**31 - 2  # Atoms whose tags are equal are told apart by their positions.
-_ARRAYS = ("positions", "types", "tags", "box", "answers", "question", "forces", "energies")
+_NUMBERS = ("owned", "count", "tally", "is_last", "is_local", "answered")
+_GIVEN = ("positions", "types", "tags", "firsts", "others", "box", "answers")
 
 
 class StyleFailed(LockstepError):
@@ -45,8 +46,8 @@ class Question(NamedTuple):
 
 class _Call(ctypes.Structure):
     _fields_ = (
-        *((name, c_int) for name in ("owned", "count", "tally", "is_last", "answered")),
-        *((name, c_void_p) for name in _ARRAYS),
+        *((name, c_int) for name in _NUMBERS),
+        *((name, c_void_p) for name in (*_GIVEN, "question", "forces", "energies")),
         *(("virial", c_double), ("asked", c_int), ("width", c_int)),
     )
 
@@ -54,11 +55,13 @@ class _Call(ctypes.Structure):
 class Shim:
     """Takes over an instance that has done `run 0`. It obeys no more commands afterwards."""
 
-    def __init__(self, lammps: Any) -> None:
+    def __init__(self, lammps: Any, crowd: Atoms) -> None:
+        """`crowd` has two atoms of each type, all close to each other."""
         self._lammps, self._native = lammps, _load(lammps)
         self._native.lockstep_evaluate.restype = ctypes.c_char_p
         self._widest: int = self._native.lockstep_widest(lammps.lmp)
-        self._native.lockstep_attach(lammps.lmp)
+        self.lends_lists = False
+        self.lends_lists = bool(self._call(self._native.lockstep_attach, crowd, [], _Call()))
 
     @staticmethod
     def cutoff_of(lammps: Any) -> float:
@@ -76,13 +79,19 @@ class Shim:
         rows = values[: count * call.width].reshape(count, call.width)
         return Question(call.asked == _FORWARD, rows) if call.asked else None
 
-    def forces(self, atoms: Atoms, answers: Sequence[Reals]) -> Forces:
-        forces, energies = np.empty_like(atoms.positions), np.zeros(len(atoms.positions))
-        call = _Call(is_last=True, tally=atoms.tally)
+    def forces(self, atoms: Atoms, answers: Sequence[Reals], is_local: bool) -> Forces:
+        """A local call needs no answers, and is right only for styles that embed atoms."""
+        forces, energies = np.zeros_like(atoms.positions), np.zeros(len(atoms.positions))
+        call = _Call(is_last=True, is_local=is_local, tally=atoms.tally)
         call.forces, call.energies = forces.ctypes.data, energies.ctypes.data
         return Forces(energies, forces, self._evaluate(atoms, answers, call).virial)
 
     def _evaluate(self, atoms: Atoms, answers: Sequence[Reals], call: _Call) -> _Call:
+        if failure := self._call(self._native.lockstep_evaluate, atoms, answers, call):
+            raise StyleFailed(f"LAMMPS: {failure.decode(errors='replace').strip()}")
+        return call
+
+    def _call(self, function: Any, atoms: Atoms, answers: Sequence[Reals], call: _Call) -> Any:
         tags = ((atoms.ids - 1) % _TAGS + 1).astype(np.int32)
         answers = [np.ascontiguousarray(each) for each in answers]
         pointers = (c_void_p * len(answers))(*(each.ctypes.data for each in answers))
@@ -90,9 +99,10 @@ class Shim:
         call.positions, call.types = atoms.positions.ctypes.data, atoms.types.ctypes.data
         call.tags, call.box = tags.ctypes.data, atoms.box.ctypes.data
         call.answers = ctypes.addressof(pointers)
-        if failure := self._native.lockstep_evaluate(self._lammps.lmp, ctypes.byref(call)):
-            raise StyleFailed(f"LAMMPS: {failure.decode(errors='replace').strip()}")
-        return call
+        if self.lends_lists:
+            firsts, others = atoms.neighbours()
+            call.firsts, call.others = firsts.ctypes.data, others.ctypes.data
+        return function(self._lammps.lmp, ctypes.byref(call))
 
 
 def _load(lammps: Any) -> ctypes.CDLL:
@@ -101,7 +111,8 @@ def _load(lammps: Any) -> ctypes.CDLL:
     options += ["-DMPICH_SKIP_MPICXX", "-DOMPI_SKIP_MPICXX"]
     for prefix in (Path(library.load().__file__).parent, Path(sys.prefix)):
         options += [f"-I{prefix / 'include/lammps'}", f"-I{prefix / 'include'}"]
-    built_for = (options, lammps.version(), lammps.installed_packages, _SOURCE.read_text())
+    sources = [path.read_text() for path in sorted(_SOURCE.parent.glob("*.cpp"))]
+    built_for = (options, lammps.version(), lammps.installed_packages, sources)
     name = f"pair-style-{xxhash.xxh3_64_hexdigest(repr(built_for).encode())}.so"
     cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "lockstep")
     with contextlib.suppress(OSError):

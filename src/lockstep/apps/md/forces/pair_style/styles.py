@@ -59,6 +59,11 @@ def cost(words: Iterable[str], files: Iterable[Path]) -> Cost:
     return Cost(*map(math.fsum, zip(*parts, strict=True)))
 
 
+def count_embedding(words: Iterable[str]) -> int:
+    """How many of the styles are a pair term plus an embedding energy: see shim.cpp."""
+    return sum(bool(re.fullmatch(r"eam(/alloy|/fs)?(/opt)?|adp|meam(/ms)?", w)) for w in words)
+
+
 def reach(words: Iterable[str], files: Iterable[Path]) -> float:
     """In cutoffs: how far away an atom can matter. One beyond it can screen a pair of MEAM."""
     if not {"meam", "meam/c", "meam/ms"}.intersection(words):

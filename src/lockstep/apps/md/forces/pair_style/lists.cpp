@@ -1,0 +1,102 @@
+// Lends LAMMPS's neighbour lists the pairs that `md` has found, which takes half the time that
+// LAMMPS needs to find them. shim.cpp includes this.
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "atom.h"
+#include "neigh_list.h"
+#include "neighbor.h"
+#include "pair.h"
+
+namespace {
+
+using namespace LAMMPS_NS;
+
+// Which of an owned atom's neighbours a list holds.
+enum class Share {
+  ALL,
+  HALF,             // Each pair of the whole system once.
+  HALF_AND_BORDER,  // Also the pairs with ghosts that `HALF` leaves to the ghosts' owners.
+  BORDER,           // Only those.
+};
+
+bool exchanges(const Pair *pair) { return pair->comm_forward || pair->comm_reverse; }
+
+Pair *user_of(const NeighList *list) {
+  return list->requestor_type == NeighList::PAIR ? static_cast<Pair *>(list->requestor) : nullptr;
+}
+
+// Whether a list that LAMMPS has built holds some pair from both ends.
+bool is_full(const NeighList *list) {
+  for (int index = 0; index < list->inum; index++) {
+    const int i = list->ilist[index];
+    if (!list->numneigh[i]) continue;
+    const int j = list->firstneigh[i][0] & NEIGHMASK;
+    if (std::find(list->ilist, list->ilist + list->inum, j) == list->ilist + list->inum) continue;
+    if (std::count(list->firstneigh[j], list->firstneigh[j] + list->numneigh[j], i)) return true;
+  }
+  return false;
+}
+
+// Exactly one end of a pair says yes, in whichever partitions the two lie.
+bool takes(const Atom *atom, int i, int ghost) {
+  const tagint mine = atom->tag[i], theirs = atom->tag[ghost];
+  if (mine != theirs) return (mine < theirs) == bool((mine ^ theirs) & 1);
+  const double *here = atom->x[i], *there = atom->x[ghost];
+  return std::lexicographical_compare(here, here + 3, there, there + 3);
+}
+
+// While this lives, a list points into its arrays.
+class Loan {
+ public:
+  Loan(NeighList *list, const Atom *atom, const int *firsts, const int *others, Share share)
+      : list(list), kept(*list), counts(atom->nlocal), starts(atom->nlocal) {
+    const int owned = atom->nlocal;
+    pairs.resize(firsts[owned] + 1);
+    int *end = pairs.data();
+    for (int i = 0; i < owned; i++) {
+      starts[i] = end;
+      if (list->iskip && list->iskip[atom->type[i]]) continue;
+      const int *skipped = list->ijskip ? list->ijskip[atom->type[i]] : nullptr;
+      for (const int *j = others + firsts[i]; j < others + firsts[i + 1]; j++) {
+        *end = *j;
+        end += holds(share, atom, i, *j) && !(skipped && skipped[atom->type[*j]]);
+      }
+      counts[i] = end - starts[i];
+      if (share != Share::BORDER || counts[i]) atoms.push_back(i);
+    }
+    Arrays(atoms.size(), atoms.data(), counts.data(), starts.data()).give_to(*list);
+  }
+
+  Loan(const Loan &) = delete;
+  ~Loan() { kept.give_to(*list); }
+
+ private:
+  struct Arrays {
+    int inum, *ilist, *numneigh, **firstneigh;
+
+    Arrays(int inum, int *ilist, int *numneigh, int **firstneigh)
+        : inum(inum), ilist(ilist), numneigh(numneigh), firstneigh(firstneigh) {}
+    explicit Arrays(const NeighList &list)
+        : Arrays(list.inum, list.ilist, list.numneigh, list.firstneigh) {}
+
+    void give_to(NeighList &list) const {
+      list.inum = inum, list.ilist = ilist, list.numneigh = numneigh, list.firstneigh = firstneigh;
+    }
+  };
+
+  NeighList *list;
+  Arrays kept;
+  std::vector<int> atoms, counts, pairs;
+  std::vector<int *> starts;
+
+  static bool holds(Share share, const Atom *atom, int i, int j) {
+    if (share == Share::ALL) return true;
+    if (j < atom->nlocal) return share != Share::BORDER && i < j;
+    return share == Share::HALF_AND_BORDER || takes(atom, i, j) == (share == Share::HALF);
+  }
+};
+
+}  // namespace
