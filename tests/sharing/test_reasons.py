@@ -53,6 +53,10 @@ class Verdict(NamedTuple):
     line: str
     step_s: float
 
+    @property
+    def efficiency(self):
+        return int(re.search(r"efficiency now (\d+)%", self.line)[1])
+
     def blames(self, start):
         share = re.search(r"\((\d+)% of the lost time\); \w", self.line)
         assert self.line.startswith(start) and share and int(share[1]) > 50, self.line
@@ -157,6 +161,8 @@ def test_two_runs_that_share_a_core():
         until(lambda: other.status().record.published >= 0)
         verdict = first_verdict(submit(lab, costs(4, 0.1, 0.1)))
         verdict.blames(f"shared cores: it waits while run {other.id} has")
+        other.cancel()
+        assert first_verdict(submit(lab, costs(4, 0.1, 0.1))).step_s < 0.75 * verdict.step_s
 
 
 def test_a_slow_disk(tmp_path, monkeypatch):
@@ -176,7 +182,15 @@ def test_lammps_on_two_nodes(lab):
         "pair_coeff 1 1 1 1\nfix 1 all nve\nrun 1000000\n"
     )
     text = 'app = "lammps"\ninput = "in.melt"\ntimesteps_per_step = 100\n'
-    first_verdict(submit(lab, text)).blames("wide task: ")
+    first_verdict(submit(lab, text)).blames("wide task: run_lammps runs on one node")
+
+
+def test_a_wide_task_loses_nothing_on_fewer_nodes(lab):
+    text = PROGRAM.format(task="lockstep.sleep(0.5)", unfolding="pass")
+    text = text.replace(".task", ".task(wide=True)").replace("partitions=4", "partitions=1")
+    before = first_verdict(submit(lab, text)).blames("wide task: advance runs on one node")
+    after = first_verdict(submit(lab, text, nodes_min=1, nodes_max=1))
+    assert after.efficiency > 1.5 * before.efficiency
 
 
 def test_a_uniform_melt_has_no_hot_partition(lab):

@@ -28,6 +28,12 @@ class _Span(Struct, array_like=True):
     wall_s: float
 
 
+class _Waits(Struct, array_like=True):
+    end_s: float
+    core_s: dict[str, float]  # By use, since the entry before.
+    senders: dict[str, float]
+
+
 class _Cost(Struct):
     generation: int
     side: Side
@@ -48,16 +54,20 @@ def write_trace(logs: Path, target: Path) -> int:
     tasks = 0
     with target.open("wb") as file:
         file.write(b'{"displayTimeUnit":"ms","traceEvents":[')
-        for count, event in enumerate(_events(files, origin_s)):
+        for count, event in enumerate(_events(files, saved_logs(logs, "waits"), origin_s)):
             file.write((b",\n" if count else b"\n") + msgspec.json.encode(event))
             tasks += event["ph"] == "X"
         file.write(b"\n]}\n")
     return tasks
 
 
-def _events(files: dict[str, Path], origin_s: float) -> Iterator[dict[str, Any]]:
+def _events(
+    files: dict[str, Path], waits: dict[str, Path], origin_s: float
+) -> Iterator[dict[str, Any]]:
     for pid, (node, path) in enumerate(files.items(), 1):
         yield {"ph": "M", "name": "process_name", "pid": pid, "args": {"name": node}}
+        if node in waits:
+            yield from _counters(waits[node], pid, origin_s)
         threads: dict[int, int] = {}
         for span in _entries(path, _Span):
             if span.row not in threads:
@@ -74,6 +84,20 @@ def _events(files: dict[str, Path], origin_s: float) -> Iterator[dict[str, Any]]
                 "dur": round(span.wall_s * 1e6, 1),
                 "args": {"step": span.step, "partition": span.partition},
             }
+
+
+def _counters(path: Path, pid: int, origin_s: float) -> Iterator[dict[str, Any]]:
+    """A track for each use of a node's cores, and for each node that they waited for."""
+    tracks: dict[str, float] = {}
+    began_s = origin_s
+    for waits in _entries(path, _Waits):
+        if waits.end_s > began_s:
+            core_s = waits.core_s | {f"waiting for {node}": s for node, s in waits.senders.items()}
+            cores = {name: round(s / (waits.end_s - began_s), 2) for name, s in core_s.items()}
+            tracks = dict.fromkeys(tracks, 0.0) | cores
+            at = round((began_s - origin_s) * 1e6, 1)
+            yield {"ph": "C", "name": "cores", "pid": pid, "ts": at, "args": tracks}
+            began_s = waits.end_s
 
 
 class _Column:

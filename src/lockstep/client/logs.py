@@ -1,4 +1,4 @@
-"""Reads the logs that each node keeps of a run: "output", "costs" and "trace"."""
+"""Reads the logs that each node keeps of a run, which `protocol.bulk.LOGS` names."""
 
 import time
 from collections import Counter

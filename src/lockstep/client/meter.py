@@ -102,7 +102,7 @@ class Meter:
         }
         figures |= msgspec.structs.asdict(totals) | {"wall_s": wall_s}
         figures["spent"] = uses.by_name(totals.spent)
-        figures["services_cpu_s"] = dict(zip(uses.SERVICES, totals.services_cpu_s, strict=False))
+        figures["services_cpu_s"] = uses.by_name(totals.services_cpu_s, uses.SERVICES)
         figures |= _delays(
             t for t in read_timings(self._path) if t.admitted_at == totals.admitted_at
         )

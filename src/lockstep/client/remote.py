@@ -24,6 +24,7 @@ from lockstep.errors import LockstepError
 from lockstep.model.manifest import Manifest
 from lockstep.net.vault_client import Unavailable
 from lockstep.protocol import client as ask
+from lockstep.protocol.bulk import TRACE_LOGS
 from lockstep.protocol.client import ClusterStatus, RunStatus
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
@@ -199,7 +200,7 @@ class Run:
 
     def trace(self, path: Place) -> int:
         """Writes a file that Perfetto opens, and returns the number of tasks in it."""
-        with self._saved("trace") as logs:
+        with self._saved(*TRACE_LOGS) as logs:
             return exports.write_trace(logs, Path(path))
 
     def costs(self, path: Place) -> list[int]:
@@ -295,9 +296,10 @@ class Run:
         return status
 
     @contextmanager
-    def _saved(self, log: str) -> Iterator[Path]:
+    def _saved(self, *names: str) -> Iterator[Path]:
         with tempfile.TemporaryDirectory() as logs:
-            LogReader(self._leader, self.id, log).save(Path(logs))
+            for name in names:
+                LogReader(self._leader, self.id, name).save(Path(logs))
             yield Path(logs)
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from lockstep.protocol.uses import Use
+from lockstep.protocol.uses import SERVICES, Use
 
 
 class Group(NamedTuple):
@@ -21,7 +21,7 @@ GROUPS = (
     Group(
         "runtime",
         "#6b7280",
-        (Use.WORKER_OVERHEAD, Use.UNFOLDING, Use.SERVICES, Use.WAIT_DISPATCH, Use.WAIT_UNFOLDING),
+        (Use.WORKER_OVERHEAD, Use.UNFOLDING, *SERVICES, Use.WAIT_DISPATCH, Use.WAIT_UNFOLDING),
     ),
     Group("other processes or runs", "#b0695a", (Use.OTHER_PROCESSES, Use.WAIT_OTHER_RUN)),
     Group("unused inside a task", "#c9b8e8", (Use.BLOCKED, Use.WIDE_TASK)),

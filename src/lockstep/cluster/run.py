@@ -21,7 +21,7 @@ from lockstep.cluster.local import LocalCluster
 from lockstep.cluster.prints import Listener, Prints
 from lockstep.errors import LockstepError
 from lockstep.node.cpus import usable_cpus
-from lockstep.protocol.bulk import LOGS
+from lockstep.protocol.bulk import LOGS, TRACE_LOGS
 from lockstep.protocol.client import Cancel, RunStatus
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase, RunSpec
@@ -214,5 +214,5 @@ def _wind_up(leader: Leader, collector: Collector, out: Path) -> None:
     with suppress(LockstepError):
         if not collector.status.record.phase.stopped:
             collector.status = leader.ask(Cancel(run))
-        for log in LOGS if collector.status.record.spec.trace else set(LOGS) - {"trace"}:
+        for log in LOGS if collector.status.record.spec.trace else set(LOGS) - set(TRACE_LOGS):
             LogReader(leader, run, log).save(out / folder.LOGS)

@@ -102,7 +102,7 @@ class VaultClient:
         return [key for key in keys if self._expect(bulk.Vouched).good]
 
     def read_log(self, run: str, log: str, offset: int = 0) -> LogPart:
-        """Up to 1 MiB of "output", "costs" or "trace". Go on from its `end` until it is empty."""
+        """Up to 1 MiB of one of `bulk.LOGS`. Go on from its `end` until it is empty."""
         self._send(bulk.ReadLog(run, log, offset))
         return self._expect(LogPart)
 

@@ -23,7 +23,8 @@ BUNDLE_BYTES_MAX = 64 << 30
 """Zipped, and also unzipped."""
 
 ALIVE_EVERY_S = 1.0
-LOGS = ("output", "costs", "trace")
+TRACE_LOGS = ("trace", "waits")
+LOGS = ("output", "costs", *TRACE_LOGS)
 RUN_ID = re.compile(r"[a-z0-9-]{1,64}")
 
 _NBYTES = operator.attrgetter("nbytes")

@@ -154,6 +154,7 @@ class Progress(Message, frozen=True):
     analysed: list[Work]
     receipts: list[Receipt]
     unrecorded_s: float = 0.0  # For a new leader: the node's work since it last got a record.
+    spent: Spent | None = None  # With the last step.
 
 
 class Inventory(Message, frozen=True):

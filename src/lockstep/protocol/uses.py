@@ -1,6 +1,7 @@
 """What a run's core-seconds go to. Each has exactly one use. See journal/idle-time.md."""
 
-import itertools
+import math
+import operator
 from collections.abc import Iterable, Sequence
 from enum import IntEnum
 
@@ -18,31 +19,33 @@ class Use(IntEnum):
     # A task held the core, and did not compute.
     WORKER_OVERHEAD = 2  # Passing its arguments and outputs, and the runtime's own tasks.
     UNFOLDING = 3
-    SERVICES = 4  # The agent, its links or the vault had the CPU.
-    OTHER_PROCESSES = 5
-    BLOCKED = 6  # It waited for something of its own.
-    WIDE_TASK = 7  # It is wide, and left the core unused or waited for its other cores.
+    AGENT = 4  # This and the next two had the CPU.
+    LINKS = 5
+    VAULT = 6
+    OTHER_PROCESSES = 7
+    BLOCKED = 8  # It waited for something of its own.
+    WIDE_TASK = 9  # It is wide, and left the core unused or waited for its other cores.
     # The core was idle though a task was ready.
-    WAIT_DISPATCH = 8
-    WAIT_POLICY = 9
-    WAIT_OTHER_RUN = 10
+    WAIT_DISPATCH = 10
+    WAIT_POLICY = 11
+    WAIT_OTHER_RUN = 12
     # The core was idle, and the simulation's next task waited for this.
-    WAIT_TASK = 11  # One of this node's.
-    WAIT_HALO = 12  # Until another node had made it.
-    WAIT_NETWORK = 13  # A block on its way.
-    WAIT_UNFOLDING = 14
+    WAIT_TASK = 13  # One of this node's.
+    WAIT_HALO = 14  # Until another node had made it.
+    WAIT_NETWORK = 15  # A block on its way.
+    WAIT_UNFOLDING = 16
     # The core was idle at the lag limit, and the next result waited for this.
-    WAIT_ANALYSIS = 15
-    WAIT_DISK = 16
-    WAIT_COPY = 17  # The second one: the network, and then the other node's disk.
-    WAIT_COMMIT = 18  # Other nodes, and then the leader.
-    WAIT_MEMORY = 19
+    WAIT_ANALYSIS = 17
+    WAIT_DISK = 18
+    WAIT_COPY = 19  # The second one: the network, and then the other node's disk.
+    WAIT_COMMIT = 20  # Other nodes, and then the leader.
+    WAIT_MEMORY = 21
     # The node had nothing to do for the run.
-    NO_PARTITION = 20
-    RECOVERY = 21
+    NO_PARTITION = 22
+    RECOVERY = 23  # Or the program was loading there.
 
 
-SERVICES = ("agent", "links", "vault")
+SERVICES = (Use.AGENT, Use.LINKS, Use.VAULT)
 
 Amounts = tuple[float, ...]
 """Seconds by `Use`, or by one of `SERVICES`. Those that are missing at the end are 0."""
@@ -68,12 +71,18 @@ class Spent(Struct, frozen=True, array_like=True):
 
 
 def add(one: Sequence[float], other: Sequence[float]) -> Amounts:
-    return tuple(map(sum, itertools.zip_longest(one, other, fillvalue=0.0)))
+    return (*map(operator.add, one, other), *one[len(other) :], *other[len(one) :])
 
 
 def rounded(amounts: Iterable[float]) -> Amounts:
-    return tuple(round(each, 4) for each in amounts)
+    """They go into records, and a stray write to a board must not put a NaN there."""
+    return tuple(round(each, 4) if math.isfinite(each) else 0.0 for each in amounts)
 
 
-def by_name(core_s: Sequence[float]) -> dict[str, float]:
-    return {use.name.lower(): core_s[use] if use < len(core_s) else 0.0 for use in Use}
+def held_s(core_s: Sequence[float]) -> float:
+    return sum(core_s[: Use.WAIT_DISPATCH])
+
+
+def by_name(amounts: Sequence[float], uses: Iterable[Use] = Use) -> dict[str, float]:
+    rest = iter(amounts)
+    return {use.name.lower(): next(rest, 0.0) for use in uses}

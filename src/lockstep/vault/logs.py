@@ -8,7 +8,7 @@ from pathlib import Path
 
 from lockstep.protocol.bulk import CHUNK_BYTES, LogPart
 
-ROTATE_AT_BYTES = {"output": 16 << 20, "costs": 64 << 20, "trace": 64 << 20}
+ROTATE_AT_BYTES = {"output": 16 << 20, "costs": 64 << 20, "trace": 64 << 20, "waits": 16 << 20}
 
 
 class Logs:

@@ -9,5 +9,6 @@ In reading order:
     After a loss                 inquiry, inventories, freshness, recovery, unheard, alone
                                  forks, mending, stalls
     Several runs                 docket, queueing, shares, crews
-    Users                        desk, edits, statuses, accounts, diagnosis
+    Users                        desk, edits, statuses, accounts
+    Why a run is slow            diagnosis, delays, breakdown, bottleneck
 """

@@ -11,7 +11,7 @@ from lockstep.protocol import uses
 from lockstep.protocol.client import StepStats
 from lockstep.protocol.control import Counters, Meter, Work
 from lockstep.protocol.record import RunRecord, Totals
-from lockstep.protocol.uses import Amounts, Use
+from lockstep.protocol.uses import Amounts, Spent, Use
 
 _HISTORY_STEPS = 2000
 _RECENT_STEPS = 4
@@ -101,15 +101,19 @@ class Accounts:
         self.add("bytes_moved", max(0, new.bytes_moved - old.bytes_moved))
         if split := self.splits.get(node):
             self.add("core_s", split.cores * elapsed_s)
-        if meter.spent:
-            self.breakdown.add(node, meter.spent)
-            self._spend(meter.spent.core_s)
-            self._services_cpu_s = uses.add(self._services_cpu_s, meter.spent.services_cpu_s)
-        elif split:
-            self._spend([split.cores * elapsed_s * (use is Use.RECOVERY) for use in Use])
+            if meter.spent is None:
+                core_s = [split.cores * elapsed_s * (use is Use.RECOVERY) for use in Use]
+                self._spent_on_step = uses.add(self._spent_on_step, core_s)
+        self.spend(node, meter.spent)
         if elapsed_s > 0.1:
-            busy = (new.busy_s - old.busy_s) / elapsed_s
+            busy = uses.held_s(meter.spent.core_s if meter.spent else ()) / elapsed_s
             self.busy[node] = (self.busy.get(node, busy) + busy) / 2
+
+    def spend(self, node: str, spent: Spent | None) -> None:
+        if spent:
+            self.breakdown.add(node, spent)
+            self._spent_on_step = uses.add(self._spent_on_step, spent.core_s)
+            self._services_cpu_s = uses.add(self._services_cpu_s, spent.services_cpu_s)
 
     def saved(self, step: int, works: Sequence[Work]) -> None:
         self._simulation_s[step] = self._accept(works)
@@ -125,6 +129,7 @@ class Accounts:
         self._moved_at = now
         self.breakdown.published(now)
         spent, self._spent_on_step = uses.rounded(self._spent_on_step), ()
+        self._spent = uses.add(self._spent, spent)
         self.history.append(
             StepStats(step, self._wall_s(now), latency_s, *costs, *self.cores(), lag, spent)
         )
@@ -137,13 +142,9 @@ class Accounts:
         if not self.admitted:
             return self._base
         sums = {name: getattr(self._base, name) + amount for name, amount in self._sums.items()}
-        sums["spent"] = uses.rounded(self._spent)
+        sums["spent"] = uses.rounded(uses.add(self._spent, self._spent_on_step))
         sums["services_cpu_s"] = uses.rounded(self._services_cpu_s)
         return structs.replace(self._base, wall_s=self._wall_s(now), **sums)
-
-    def _spend(self, core_s: Sequence[float]) -> None:
-        self._spent = uses.add(self._spent, core_s)
-        self._spent_on_step = uses.add(self._spent_on_step, core_s)
 
     def _accept(self, works: Sequence[Work]) -> float:
         cost_s = sum(sum(work.costs_s) for work in works)

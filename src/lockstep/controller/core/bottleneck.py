@@ -9,7 +9,7 @@ from lockstep.controller.core.breakdown import Window
 from lockstep.controller.core.roster import NodeState
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RunRecord
-from lockstep.protocol.uses import Use
+from lockstep.protocol.uses import SERVICES, Use
 from lockstep.words import count
 
 WELL_USED = 0.8
@@ -19,7 +19,8 @@ _LOPSIDED = 0.6
 _MOSTLY = 0.5
 _SHORT_STEP_S = 0.05
 
-_OVERHEAD = (Use.WORKER_OVERHEAD, Use.SERVICES, Use.WAIT_DISPATCH)
+_AROUND = (Use.WORKER_OVERHEAD, *SERVICES, Use.OTHER_PROCESSES)
+_OVERHEAD = (Use.WORKER_OVERHEAD, *SERVICES, Use.WAIT_DISPATCH)
 _UNFOLDING = (Use.UNFOLDING, Use.WAIT_UNFOLDING)
 _FOR_EACH_STEP = (*_OVERHEAD, *_UNFOLDING, Use.WAIT_DISK, Use.WAIT_COPY, Use.WAIT_COMMIT)
 _DEPENDENCES = (Use.SIMULATION, Use.WAIT_TASK, Use.NO_PARTITION)
@@ -71,12 +72,16 @@ class Bottleneck:
         shed_s = sum(window.nodes[name][Use.NO_PARTITION] for name in self._slow)
         waiting_s = sum(lost[use] for use in (Use.SIMULATION, Use.ANALYSIS, Use.NO_PARTITION))
         for use in (Use.SIMULATION, Use.ANALYSIS, Use.NO_PARTITION):
-            _move(lost, use, Use.OTHER_PROCESSES, min(1.0, shed_s / (waiting_s or 1)))
-        # A wait for a task is in part a wait for the runtime's work around it.
-        around_s = total[Use.WORKER_OVERHEAD] + total[Use.SERVICES]
+            moved_s = lost[use] * min(1.0, shed_s / (waiting_s or 1))
+            lost[Use.OTHER_PROCESSES] += moved_s
+            lost[use] -= moved_s
+        # A wait for a task is in part a wait for what made it take longer.
         inside_s = sum(total[use] for use in (Use.SIMULATION, Use.ANALYSIS, Use.BLOCKED))
-        for use in (Use.WAIT_TASK, Use.WAIT_HALO, Use.WAIT_ANALYSIS):
-            _move(lost, use, Use.WORKER_OVERHEAD, around_s / (around_s + inside_s or 1))
+        held_s = inside_s + sum(total[use] for use in _AROUND) or 1
+        for wait in (Use.WAIT_TASK, Use.WAIT_HALO, Use.WAIT_ANALYSIS):
+            for use in _AROUND:
+                lost[use] += lost[wait] * total[use] / held_s
+            lost[wait] *= inside_s / held_s
         return lost
 
     def _cause(self, use: Use, lost: list[float]) -> Cause:
@@ -96,6 +101,16 @@ class Bottleneck:
                 return Cause(
                     f"network-bound: blocks from {self._sender()} are long on their way",
                     "exchange fewer or smaller halos, or use fewer nodes",
+                )
+            case Use.LINKS:
+                return Cause(
+                    "halos: sending them takes the tasks' cores",
+                    "exchange fewer or smaller halos, or use fewer nodes",
+                )
+            case Use.VAULT:
+                return Cause(
+                    "saving: writing and sending copies takes the tasks' cores",
+                    "save fewer or smaller snapshots",
                 )
             case Use.WAIT_HALO:
                 return Cause(
@@ -129,14 +144,17 @@ class Bottleneck:
                     "blocked tasks: they hold their cores while they wait for a file or the like",
                     "read inputs once, in start()",
                 )
-            case Use.WAIT_COMMIT | Use.RECOVERY:
+            case Use.RECOVERY:
+                loading = f"loading the program on {window.worst(use)}"
+                return Cause(loading, "this passes by itself")
+            case Use.WAIT_COMMIT:
                 return Cause(
                     "publishing: every node waits for the others' copies and for the leader",
                     "put more timesteps in a step",
                 )
         return Cause(
             "overhead-bound: the runtime's work around each task is the limit",
-            "use fewer and longer tasks",
+            "use longer tasks, or fewer partitions",
         )
 
     def _dependences(self, lost: list[float]) -> Cause:
@@ -216,7 +234,7 @@ class Bottleneck:
         own = self._window.nodes[name]
         if own[Use.WAIT_COPY] > own[Use.WAIT_DISK] and {name, partner} <= self._nodes.keys():
             disks = self._nodes[name].report.disk, self._nodes[partner].report.disk
-            if disks[0].send_busy >= disks[1].write_busy:
+            if disks[0].send_busy > disks[1].write_busy:
                 return Cause(
                     f"network-bound: {name} waits for its copies to reach {partner}",
                     "save fewer or smaller snapshots, or use more nodes",
@@ -240,8 +258,3 @@ class Bottleneck:
         if analysis < 1 - _LOPSIDED:
             return f"simulation-bound, with {1 - analysis:.0%} of the work"
         return "compute-bound, with the work even between the two programs"
-
-
-def _move(lost: list[float], source: Use, target: Use, share: float) -> None:
-    lost[target] += share * lost[source]
-    lost[source] *= 1 - share

@@ -51,6 +51,7 @@ class Window:
         self.total = [sum(core_s[use] for core_s in self.nodes.values()) for use in Use]
         self.tasks = _summed(each for period in periods for each in period.tasks)
         self.senders = _summed(each for period in periods for each in period.senders)
+        self.verdict = ""  # Kept, since finding it takes milliseconds on a thousand nodes.
         self._works = [period.works for period in periods]
 
     @property

@@ -132,6 +132,7 @@ class Coordinator:
                 self._generation.steps.add_rebuilt(record, node, message)
             case Progress() if record.phase.active:
                 self.accounts.caught_up(node, message.unrecorded_s)
+                self.accounts.spend(node, message.spent)
                 self._generation.steps.add(record, node, message, now)
             case Fatal() if record.phase.active:
                 self.edit(functools.partial(edits.fail, message))

@@ -85,7 +85,9 @@ def _bottleneck(run: Coordinator, roster: Roster, nodes: dict[str, NodeState]) -
     if roster.starved and window.efficiency < WELL_USED:
         cause = f"overloaded: the nodes wait for a CPU, and report {roster.late_s:.1f} s late"
     else:
-        cause = Bottleneck(record, window, nodes, sum(run.accounts.cores())).verdict()
+        cores = sum(run.accounts.cores())
+        window.verdict = window.verdict or Bottleneck(record, window, nodes, cores).verdict()
+        cause = window.verdict
     rationed = f"; {run.rationed}" if run.rationed else ""
     return f"{cause}{rationed} (efficiency now {window.efficiency:.0%})"
 

@@ -104,6 +104,8 @@ class Attempt:
             self._open(self.simulation)
         for at in [at for at in self._pieces if at[0] < self.simulation.next_step]:
             self._start(*at, self._pieces.pop(at))
+            if at not in self._pieces:
+                self.waits.credited()
 
     def ready_for(self, node: str, message: peer.PeerMessage) -> bool:
         """A peer may have heard of a credit or a newcomer first. Its messages wait for ours."""

@@ -7,6 +7,7 @@ import msgspec
 from lockstep.node.core.effects import AskVault, Effect
 from lockstep.node.core.lane import GuestTask, Item, OwnTask, Shift
 from lockstep.node.core.pipeline import Stage
+from lockstep.protocol.uses import Spent, by_name
 from lockstep.protocol.vault import Append
 from lockstep.protocol.work import Called, Reply, Served, Span
 
@@ -49,6 +50,10 @@ class RunLogs:
             times = [round(span.ended_at + unix_offset_s - span.wall_s, 6), round(span.wall_s, 6)]
             where = [span.side, span.step, span.partition, row]
             self._lines["trace"].append([span.name, *where, *times])
+
+    def spent(self, spent: Spent, unix_s: float) -> None:
+        core_s = {name: each for name, each in by_name(spent.core_s).items() if each}
+        self._lines["waits"].append([round(unix_s, 6), core_s, dict(spent.senders)])
 
     def flush(self) -> None:
         for log, lines in self._lines.items():

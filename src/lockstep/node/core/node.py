@@ -23,13 +23,13 @@ from lockstep.node.core.precedence import arrange, is_overdue
 from lockstep.node.core.retries import Retries, run_of
 from lockstep.node.core.run import Run
 from lockstep.node.core.table import CoreTable
-from lockstep.protocol import control, drains, lineage, uses, vault
+from lockstep.protocol import control, drains, lineage, vault
 from lockstep.protocol.control import REPORT_EVERY_S, Counters, Gauge, Meter
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Member, Phase, RunRecord
-from lockstep.protocol.uses import Amounts
+from lockstep.protocol.uses import Amounts, Spent, Use
 from lockstep.protocol.work import Call, Called, Marked, Raised, Reply, Served
 
 TICK_S = 0.1
@@ -56,7 +56,7 @@ class Node:
         self._retries = Retries()
         self._unclaimed: defaultdict[str, list[tuple[str, PeerMessage]]] = defaultdict(list)
         self._report_at = 0.0
-        self._reported_cpu_s: Amounts = ()
+        self._reported_cpu_s: dict[Run, Amounts] = {}
         self._ticked_at: float | None = None
         for record in opened.records:
             self._add_run(record)
@@ -79,9 +79,13 @@ class Node:
                 if run.program == "loaded":
                     attempt.shipping.settle(self.table.idle(lanes), self._speedometer.speed, now)
                 attempt.note_waste(len(self.table.free), now)
-                attempt.waits.observe(self.table, attempt.limit())
+                limit = attempt.limit() if run.program == "loaded" else Use.RECOVERY
+                attempt.waits.observe(self.table, limit)
                 if attempt.has_news:
-                    self._tell_leader(attempt.progress(now))
+                    # The run may end before the next report.
+                    ended = attempt.analysis.computed_through() >= run.record.last_step
+                    spent = self._spent(run, now) if ended else None
+                    self._tell_leader(structs.replace(attempt.progress(now), spent=spent))
         self.table.steer(lanes)
         if now >= self._report_at and self.follower.leader is not None:
             self._report(now)
@@ -320,9 +324,8 @@ class Node:
                 for usage in pipeline.unreported():
                     self._speedometer.add(usage)
         self._speedometer.update()
-        cpu_s = uses.add(self.services_cpu_s, [-each for each in self._reported_cpu_s])
-        self._reported_cpu_s = self.services_cpu_s
-        meters = [self._meter(run, cpu_s, now) for run in self._live]
+        meters = [self._meter(run, now) for run in self._live]
+        self._reported_cpu_s = dict.fromkeys(self._live, self.services_cpu_s)
         nonce, refused = self.follower.ask(now), self.follower.grants_refused
         speed = self._speedometer.speed
         state = (self._disk, self.memory_bytes, refused, self._retries.failing)
@@ -331,7 +334,7 @@ class Node:
         for run in self._live:
             run.logs.flush()
 
-    def _meter(self, run: Run, cpu_s: Amounts, now: float) -> Meter:
+    def _meter(self, run: Run, now: float) -> Meter:
         record, attempt, loaded = run.record, run.attempt, run.program == "loaded"
         head = (record.id, record.generation, loaded)
         processor = self._hardware.processor if loaded else ""
@@ -354,9 +357,19 @@ class Node:
         stuck = None if any(running) else run.stuck()
         simulated = attempt.simulation.computed_through()
         in_flight = attempt.board.in_flight()
-        cpu_s = tuple(each / len(self._live) for each in cpu_s)
-        tail = (record.revision, processor, attempt.waits.report(self.table, cpu_s, now))
+        tail = (record.revision, processor, self._spent(run, now))
         return Meter(*head, simulated, gauges, counters, in_flight, stuck, *tail)
+
+    def _spent(self, run: Run, now: float) -> Spent:
+        """The node's runs count equal parts of its services' time."""
+        assert run.attempt is not None
+        cpu_s, before_s = self.services_cpu_s, self._reported_cpu_s.get(run, ())
+        shares = tuple((a - b) / len(self._live) for a, b in zip(cpu_s, before_s, strict=False))
+        self._reported_cpu_s[run] = cpu_s
+        spent = run.attempt.waits.report(self.table, shares, now)
+        if run.record.spec.trace:
+            run.logs.spent(spent, now + self._hardware.unix_offset_s)
+        return spent
 
     def _tell_leader(self, message: control.FromNode) -> None:
         if self.follower.leader is not None:

@@ -58,13 +58,20 @@ class Waits:
             not (table.free and analysis.borrows) or limit is not Use.WAIT_TASK
         )
         cores = granted - held + table.shifts(simulation) + table.shifts(analysis)
-        state = (cores, queued, limit, _obstacle(self._lanes, table, granted - held))
+        loading = limit is Use.RECOVERY
+        obstacle = limit if loading else _obstacle(self._lanes, table, granted - held)
+        state = (cores, queued, limit, obstacle)
         if state != self._state:
             self._follow(state)
 
     def posted(self, side: Side) -> None:
         if _WATCHED.get(self._limit) is side:
             self.explain(Use.WAIT_UNFOLDING if side is Side.SIMULATION else Use.WAIT_ANALYSIS)
+
+    def credited(self) -> None:
+        """A partition may go on, perhaps while others on this node still wait for halos."""
+        if self._limit is Use.WAIT_TASK:
+            self.explain(Use.WAIT_COMMIT)
 
     def explain(self, use: Use) -> None:
         """Something has arrived that the idle cores have waited for."""
@@ -103,8 +110,10 @@ class Waits:
         for name, use in _PARTS.items():
             core_s[use] += sum(times[name])
         # The kernel does not say who took a task's CPU. The services took at most what they used.
-        core_s[Use.SERVICES] = max(0.0, min(core_s[Use.OTHER_PROCESSES], sum(services_cpu_s)))
-        core_s[Use.OTHER_PROCESSES] -= core_s[Use.SERVICES]
+        taken = min(1.0, max(0.0, core_s[Use.OTHER_PROCESSES]) / (sum(services_cpu_s) or 1))
+        for use, cpu_s in zip(uses.SERVICES, services_cpu_s, strict=False):
+            core_s[use] = taken * cpu_s
+            core_s[Use.OTHER_PROCESSES] -= taken * cpu_s
         senders = {}
         for node, late_s, in_transit_s in self._stopwatch.senders():
             core_s[Use.WAIT_HALO] += late_s[Side.SIMULATION]

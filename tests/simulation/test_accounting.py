@@ -1,0 +1,97 @@
+"""Every core-second has one use, and the verdict follows from those. Here no time is noisy."""
+
+import re
+
+import pytest
+
+from lockstep.controller.core import diagnosis
+from lockstep.protocol.graph import Side
+from lockstep.protocol.record import Phase
+from lockstep.protocol.uses import Use
+from tests.simulation.program import Program
+from tests.simulation.world import World
+
+
+def world_with(cost_s, seed=0, steps=10_000, write_s=0.001, policy="auto", **more):
+    world = World(seed, [4] * 4)
+    for host in world.hosts:
+        host.drive.write_s = write_s
+    costs = cost_s if callable(cost_s) else lambda *_: cost_s
+    world.submit("run", Program(16, steps, costs, **more), policy, nodes_min=4)
+    return world
+
+
+def coordinator(world):
+    return world.leader.core.leader.docket.runs["run"]
+
+
+def verdict(world):
+    world.run_until(lambda: world.audit.published.get("run", -1) > 0)
+    world.run_until(coordinator(world).accounts.breakdown.window)
+    line = diagnosis.reason(coordinator(world), world.leader.core.leader.roster, world.clock.now)
+    return line, coordinator(world).accounts.breakdown.window().efficiency
+
+
+def totals(world):
+    world.run_until(lambda: world.audit.published.get("run", -1) > 0)
+    world.run_until(lambda: coordinator(world).record.phase is Phase.FINISHED)
+    return coordinator(world).record.totals
+
+
+def hot(side, step, partition):
+    return 0.8 if (side, partition) == (Side.SIMULATION, 5) else 0.02
+
+
+@pytest.mark.parametrize("policy", ["auto", "static:1", "turns"])
+@pytest.mark.parametrize("cost_s", [0.04, 0.5, hot], ids=["short", "long", "hot"])
+def test_the_uses_add_up_to_the_cores_times_the_time(cost_s, policy):
+    found = totals(world_with(cost_s, steps=30, policy=policy, write_s=0.02))
+    assert sum(found.spent) == pytest.approx(16 * found.wall_s, rel=0.03)
+    in_tasks_s = found.spent[Use.SIMULATION] + found.spent[Use.ANALYSIS]
+    assert in_tasks_s == pytest.approx(found.useful_core_s, rel=0.01)
+    assert min(found.spent) > -0.001 * in_tasks_s  # A node's clock drifts against its tasks.
+
+
+def test_a_seed_gives_the_same_account():
+    assert totals(world_with(0.04, steps=10)).spent == totals(world_with(0.04, steps=10)).spent
+
+
+def test_a_recovery_and_a_new_leader_lose_no_time_from_the_account():
+    world = world_with(0.2, steps=100)
+    world.run_until(lambda: world.audit.published.get("run", -1) > 30)
+    world.hosts[1].stop()
+    world.hosts[1].load_s = 5
+    world.hosts[1].restart()
+    world.run_until(lambda: world.audit.published["run"] > 60)
+    world.leader.alive = False
+    world.run_until(lambda: world.audit.published["run"] > 80)
+    found = totals(world)
+    assert found.recoveries and found.spent[Use.RECOVERY] > 0
+    assert found.spent[Use.SIMULATION] == pytest.approx(100 * 16 * 0.2, rel=0.1)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("expected", "planted", "advised"),
+    [
+        ("disk-bound", {"cost_s": 0.02, "write_s": 0.3}, {"cost_s": 0.4, "write_s": 0.3}),
+        ("short steps", {"cost_s": 0.0001, "write_s": 0.01}, {"cost_s": 0.1}),
+        ("hot partition: 5 on", {"cost_s": hot, "tasks": 1}, {"cost_s": hot, "tasks": 16}),
+        ("policy static:1", {"cost_s": 0.1, "policy": "static:1"}, {"cost_s": 0.1}),
+    ],
+    ids=["slow disk", "near-empty steps", "hot partition", "policy"],
+)
+def test_it_names_the_bottleneck_and_its_advice_helps(seed, expected, planted, advised):
+    line, before = verdict(world_with(seed=seed, **planted))
+    assert line.startswith(expected), line
+    assert int(re.search(r"(\d+)% of the lost time", line)[1]) > 50, line
+    assert verdict(world_with(seed=seed, **advised))[1] > 1.4 * before
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_analysis_that_ends_on_one_partition_makes_no_hot_partition(seed):
+    def cost_s(side, step, partition):
+        return 3.0 if (side, partition) == (Side.ANALYSIS, 0) else 0.02
+
+    line, _ = verdict(world_with(cost_s, seed, tasks=1))
+    assert line.startswith("analysis-bound: the simulation waits"), line
