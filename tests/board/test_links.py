@@ -54,7 +54,7 @@ def linked(folder, giver, taker):
             stream.shake_hands()
             with contextlib.suppress(ConnectionError):
                 if server:
-                    Receiver(stream, taker).receive(nudges[1])
+                    Receiver(stream, taker).receive(nudges[1], "giver", 0)
                 else:
                     Sender(stream, giver).send("taker", 600, 1 << 40)
 

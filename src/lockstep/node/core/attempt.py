@@ -306,6 +306,7 @@ class Attempt:
         tally.done, tally.nbytes = True, sum(blob.nbytes for blob in blobs.values())
         stage.computing -= 1
         stage.computed_at = now
+        pipeline.lane.finished = step == self.record.last_step and not stage.computing
         if step != START:
             stage.digests.append(digest_of(step, partition, blobs))
             self.copies.store(self.record.key(_KIND_OF[stage.flow.side], step, partition), blobs)

@@ -122,6 +122,7 @@ class Lane:
         self.partitions = record.spec.partitions
         self.open = True  # Its tasks may start.
         self.supervised = False  # The agent must see each ready task before a worker does.
+        self.finished = False  # It has no step left to run here.
         self.low = 0  # The agent must hear when fewer short tasks than this are waiting.
         self.loan = 0  # Cores that it has from the run's other program for now, or gives to it.
         self.predictor = Predictor()

@@ -154,7 +154,7 @@ class CoreTable:
             lane.low,
             len(lane.heap),
             *((rival.priority, rival.predicted_s) if rival else ((0, 0), 0.0)),
-            0.0 if others else LINGER_S,
+            0.0 if others or all(each.finished for each in sharing) else LINGER_S,
         )
 
     def _claim(self, lane: Lane) -> int:
