@@ -5,6 +5,7 @@ and following its advice must help.
 """
 
 import os
+import random
 import re
 import time
 from typing import NamedTuple
@@ -69,10 +70,10 @@ def lab():
         yield lab
 
 
-def submit(lab, text, **options):
+def submit(lab, text, user="ada", **options):
     path = lab.folder / ("job.toml" if text.startswith("app") else "job.py")
     path.write_text(text)
-    return lab.user("ada").submit(path, **{"nodes_min": 2} | options)
+    return lab.user(user).submit(path, **{"nodes_min": 2} | options)
 
 
 def first_verdict(run):
@@ -155,14 +156,30 @@ def test_a_slow_node():
         first_verdict(submit(lab, EVEN)).blames("slow node: node-001 runs at 2")
 
 
-def test_two_runs_that_share_a_core():
+def test_runs_that_share_a_core():
+    """The queue gives each run a core of its own for as long as it can."""
     with running_lab(2, 1) as lab:
-        other = submit(lab, costs(4, 0.1, 0.1))
-        until(lambda: other.status().record.published >= 0)
-        verdict = first_verdict(submit(lab, costs(4, 0.1, 0.1)))
-        verdict.blames(f"shared cores: it waits while run {other.id} has")
-        other.cancel()
-        assert first_verdict(submit(lab, costs(4, 0.1, 0.1))).step_s < 0.75 * verdict.step_s
+        text = costs(4, 0.1, 0.1)
+        others = [submit(lab, text, user, nodes_min=1) for user in ("bob", "cy", "di")]
+        until(lambda: all(run.status().record.published >= 0 for run in others))
+        verdict = first_verdict(submit(lab, text, nodes_min=1)).blames("shared cores: ")
+        assert any(f"while run {run.id} has the cores of node-" in verdict.line for run in others)
+        for run in others:
+            run.cancel()
+        assert first_verdict(submit(lab, text)).step_s < 0.75 * verdict.step_s
+
+
+def test_a_cpu_that_other_processes_use():
+    """Here they are the cluster's own: its four cores are one CPU."""
+    allowed = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {random.choice(sorted(allowed))})
+    try:
+        with running_lab(2, 2) as lab:
+            os.sched_setaffinity(0, allowed)
+            run = submit(lab, costs(8, 0.04, 0.04).replace("sleep", "burn"), policy="lend")
+            first_verdict(run).blames(("other processes", "slow node"))
+    finally:
+        os.sched_setaffinity(0, allowed)
 
 
 def test_a_slow_disk(tmp_path, monkeypatch):

@@ -32,6 +32,10 @@ def verdict(world):
     return line, coordinator(world).accounts.breakdown.window().efficiency
 
 
+def share_of(line):
+    return int(re.search(r"(\d+)% of the lost time", line)[1])
+
+
 def totals(world):
     world.run_until(lambda: world.audit.published.get("run", -1) > 0)
     world.run_until(lambda: coordinator(world).record.phase is Phase.FINISHED)
@@ -84,8 +88,18 @@ def test_a_recovery_and_a_new_leader_lose_no_time_from_the_account():
 def test_it_names_the_bottleneck_and_its_advice_helps(seed, expected, planted, advised):
     line, before = verdict(world_with(seed=seed, **planted))
     assert line.startswith(expected), line
-    assert int(re.search(r"(\d+)% of the lost time", line)[1]) > 50, line
+    assert share_of(line) > 50, line
     assert verdict(world_with(seed=seed, **advised))[1] > 1.4 * before
+
+
+@pytest.mark.parametrize("policy", ["auto", "lend"])
+def test_a_slow_node_stays_to_blame_while_it_sheds_its_work(policy):
+    world = world_with(0.2, policy=policy, tasks=1)
+    world.hosts[1].speed = 0.25
+    for _ in range(6):
+        line, _ = verdict(world)
+        assert line.startswith("slow node: node-1 runs at 25%") and share_of(line) > 70, line
+        world.clock.run_for(2)
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from lockstep.controller.core.breakdown import Window
+from lockstep.controller.core.breakdown import FOR_OTHERS, Window
 from lockstep.controller.core.roster import NodeState
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RunRecord
@@ -68,8 +68,8 @@ class Bottleneck:
     def _lost(self) -> list[float]:
         window, total = self._window, self._window.total
         lost = list(window.lost)
-        # A slow node loses its partitions, and then seems to wait for those that took them.
-        shed_s = sum(window.nodes[name][Use.NO_PARTITION] for name in self._slow)
+        # A slow node sheds its work, and then seems to wait for the nodes that took it.
+        shed_s = sum(window.nodes[name][use] for name in self._slow for use in FOR_OTHERS)
         waiting_s = sum(lost[use] for use in (Use.SIMULATION, Use.ANALYSIS, Use.NO_PARTITION))
         for use in (Use.SIMULATION, Use.ANALYSIS, Use.NO_PARTITION):
             moved_s = lost[use] * min(1.0, shed_s / (waiting_s or 1))

@@ -19,8 +19,8 @@ T = TypeVar("T")
 
 _PERIODS, _PERIOD_S = 3, 0.7
 _NAMES_MAX = 4096  # Of tasks and nodes in one period, however long it lasts.
-_FOR_OTHERS = (Use.WAIT_HALO, Use.WAIT_COMMIT, Use.NO_PARTITION)
-_OWN = [use for use in Use if use not in _FOR_OTHERS]
+FOR_OTHERS = (Use.WAIT_HALO, Use.WAIT_COMMIT, Use.NO_PARTITION)
+_OWN = [use for use in Use if use not in FOR_OTHERS]
 
 
 @dataclass
@@ -61,7 +61,7 @@ class Window:
     @functools.cached_property
     def critical(self) -> str:
         """The node that waits least for the others, and so sets their pace."""
-        return min(self._shares, key=lambda node: sum(self._shares[node][u] for u in _FOR_OTHERS))
+        return min(self._shares, key=lambda node: sum(self._shares[node][u] for u in FOR_OTHERS))
 
     @functools.cached_property
     def lost(self) -> list[float]:
@@ -72,15 +72,15 @@ class Window:
         """
         lost = [0.0, 0.0, *self.total[2:]]
         critical = self._shares[self.critical]
-        common = sum(critical[use] for use in _FOR_OTHERS)
+        common = sum(critical[use] for use in FOR_OTHERS)
         for node, shares in self._shares.items():
-            waiting = sum(shares[use] for use in _FOR_OTHERS)
+            waiting = sum(shares[use] for use in FOR_OTHERS)
             excess = [(use, critical[use] - shares[use]) for use in _OWN]
             excess = [(use, share) for use, share in excess if share > 0]
             if waiting <= common or not excess:
                 continue
             caused_s = (waiting - common) * sum(self.nodes[node])
-            for use in _FOR_OTHERS:
+            for use in FOR_OTHERS:
                 lost[use] -= caused_s * shares[use] / waiting
             whole = sum(share for _, share in excess)
             for use, share in excess:

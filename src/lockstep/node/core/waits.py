@@ -50,7 +50,8 @@ class Waits:
         tenants = self._lanes[0].family
         held = table.running[tenants[0]] + table.running[tenants[1]]
         granted = max(table.owned[tenants[0]] + table.owned[tenants[1]], held)
-        if not granted:  # The node has more runs than cores, and it is another's turn.
+        if not granted and limit not in (Use.NO_PARTITION, Use.RECOVERY):
+            # The node has more runs than cores, and it is another's turn.
             granted, limit = 1, limit if table.free else Use.WAIT_OTHER_RUN
         simulation, analysis = self._lanes
         # A long analysis task leaves a core free on purpose, and that one waits for the simulation.
