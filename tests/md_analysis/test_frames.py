@@ -43,6 +43,22 @@ def test_the_frame_equals_that_of_one_partition_and_one_task(scene, grid, settin
     assert parts["frame"] == whole["frame"]
 
 
+def test_a_moving_camera_shows_what_a_fixed_one_would_from_each_place():
+    system, positions = system_of(22, (3, 2, 2)), droplets(22)
+    path = {"azimuth": [[0, 10], [2, 50]], "elevation": [[1, 0], [2, 40]], "zoom": [[0, 1], [2, 3]]}
+    moving = analyse(system, *[positions] * 4, camera=path)
+    places = [(10, 0, 1), (30, 0, 2), (50, 40, 3), (50, 40, 3)]
+    for result, place in zip(moving, places, strict=True):
+        fixed = analyse(system, positions, camera=dict(zip(path, place, strict=True)))
+        assert result["frame"] == fixed["frame"]
+
+
+@pytest.mark.parametrize("zoom", [[], [[2, 1], [2, 3]], [[0, 0]], [[-1, 1]], [1, 2]])
+def test_a_wrong_schedule_for_the_camera_is_refused(zoom):
+    with pytest.raises(lockstep.ProgramError, match="camera"):
+        analyse(system_of(22), droplets(22), camera={"zoom": zoom})
+
+
 def test_spheres_that_a_ray_meets_at_the_same_depth_do_not_depend_on_their_order():
     sites = np.indices((8, 8, 8)).reshape(3, -1).T + 0.5
     settings = {"camera": ALONG_AN_AXIS, "radius": 0.9, "samples": 1, "width": 101, "height": 101}

@@ -94,7 +94,8 @@ class Analysis:
         for function in self._totals:
             function.declare_total(step, values)
         if is_due(settings.frame_every, step.number):
-            self._renderer.declare(step, system, ghosts, self._colouring.declare(step, values))
+            colours = self._colouring.declare(step, values)
+            self._renderer.at(step.number).declare(step, system, ghosts, colours)
         if is_due(settings.dump_every, step.number):
             dump.declare_dump(step, system, periodic, timestep)
 

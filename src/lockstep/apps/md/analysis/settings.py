@@ -1,8 +1,10 @@
 """The run file's `[analysis]` table."""
 
+import itertools
 import math
-from typing import Annotated, Literal
+from typing import Annotated, Literal, TypeVar
 
+import numpy as np
 from msgspec import Meta, Struct, field
 
 from lockstep import ProgramError
@@ -13,18 +15,44 @@ Number = Annotated[float, Meta(ge=-1e300, le=1e300)]
 Point = tuple[Number, Number, Number]
 Every = Annotated[int, Meta(ge=0)]
 Pixels = Annotated[int, Meta(ge=1, le=8192)]
+Elevation = Annotated[float, Meta(ge=-90, le=90)]
+Zoom = Annotated[float, Meta(ge=0.01, le=1000)]
+Step = Annotated[int, Meta(ge=0, le=2**40)]
+
+_Value = TypeVar("_Value")
+Schedule = Annotated[tuple[tuple[Step, _Value], ...], Meta(min_length=1)]
 
 TOUCHING = 2.2
 """A partition must see every sphere that may touch its own: those within this many radii."""
 
 
 class CameraSettings(Struct, forbid_unknown_fields=True, frozen=True):
-    azimuth: Number = 30.0
-    elevation: Annotated[float, Meta(ge=-90, le=90)] = 20.0
+    azimuth: Number | Schedule[Number] = 30.0
+    elevation: Elevation | Schedule[Elevation] = 20.0
     field_of_view: Annotated[float, Meta(ge=0, le=90)] = 25.0
     """In degrees; 0 gives a parallel projection."""
-    zoom: Annotated[float, Meta(ge=0.01, le=1000)] = 1.0
+    zoom: Zoom | Schedule[Zoom] = 1.0
     look_at: Point | None = None
+
+    def __post_init__(self) -> None:
+        for points in self._schedules():
+            if any(later[0] <= earlier[0] for earlier, later in itertools.pairwise(points)):
+                raise ValueError("The steps of a camera's schedule must rise")
+
+    @property
+    def moves(self) -> bool:
+        return bool(self._schedules())
+
+    def _schedules(self) -> list[Schedule[float]]:
+        values = self.azimuth, self.elevation, self.zoom
+        return [each for each in values if isinstance(each, tuple)]
+
+
+def value_at(step: int, value: float | Schedule[float]) -> float:
+    if not isinstance(value, tuple):
+        return value
+    steps, values = zip(*value, strict=True)
+    return float(np.interp(step, steps, values))
 
 
 class AnalysisSettings(Struct, forbid_unknown_fields=True, frozen=True):

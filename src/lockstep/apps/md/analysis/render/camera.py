@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lockstep.apps.md.analysis.kernels import Array
-from lockstep.apps.md.analysis.settings import AnalysisSettings
+from lockstep.apps.md.analysis.settings import AnalysisSettings, value_at
 from lockstep.apps.md.snapshot import System, Vector
 
 CORNERS = np.array(list(itertools.product((0.0, 1.0), repeat=3)))
@@ -37,10 +37,10 @@ class Camera(NamedTuple):
         return pixels
 
 
-def aim(system: System, settings: AnalysisSettings, radius: float) -> Camera:
+def aim(system: System, settings: AnalysisSettings, radius: float, step: int = 0) -> Camera:
     """The camera stands outside the box, and at zoom 1 it sees all of it."""
     view, size = settings.camera, np.array([settings.width, settings.height])
-    azimuth, elevation = math.radians(view.azimuth), math.radians(view.elevation)
+    azimuth, elevation = (math.radians(value_at(step, a)) for a in (view.azimuth, view.elevation))
     # Rounded, because maths libraries disagree about the last digit.
     sin_a, cos_a, sin_e, cos_e, sin_half = (
         round(value, 9)
@@ -63,7 +63,7 @@ def aim(system: System, settings: AnalysisSettings, radius: float) -> Camera:
     seen = camera.transform(corners)
     flat = camera.project(seen)
     low, high = flat.min(axis=0), flat.max(axis=0)
-    focal = float((size / (high - low)).min()) * _FILL * view.zoom
+    focal = float((size / (high - low)).min()) * _FILL * value_at(step, view.zoom)
     x, y = (size / 2 - (focal * (low + high) / 2 if view.look_at is None else 0)).tolist()
     near, far = float(seen[:, 2].min()), float(seen[:, 2].max())
     return camera._replace(focal=focal, centre=(x, y), near=near, far=far)

@@ -5,6 +5,7 @@ has its own compositing tree over the partitions that can appear in it. The root
 compresses its band, so all that is left for the end of the step is to join some bytes.
 """
 
+import copy
 import functools
 import itertools
 import math
@@ -56,6 +57,7 @@ class _Teams(NamedTuple):
 
 class Renderer:
     def __init__(self, system: System, settings: AnalysisSettings, distances: Distances) -> None:
+        self._system, self._settings = system, settings
         self._radii = tuple(distances.radii)
         self._outline = settings.outline
         self.camera = aim(system, settings, max(self._radii))
@@ -66,6 +68,14 @@ class Renderer:
             Band(top, min(top + rows, settings.height), settings.width, settings.samples)
             for top in range(0, settings.height, rows)
         ]
+
+    def at(self, step: int) -> "Renderer":
+        """With the camera of that step."""
+        if not self._settings.camera.moves:
+            return self
+        moved = copy.copy(self)
+        moved.camera = aim(self._system, self._settings, max(self._radii), step)
+        return moved
 
     def declare(self, step: lockstep.AnalysisStep, system: System, halo: Any, colours: Any) -> None:
         areas = _screen_areas(self.camera, system, max(self._radii))
