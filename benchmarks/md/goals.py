@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -103,6 +104,17 @@ def _check_peer(out: Path, first: Path) -> None:
             raise click.ClickException(f"LAMMPS ends with {key} {theirs[key]}, not {ours[key]}")
 
 
+def _profile(out: Path) -> str:
+    """The costliest kinds of task: their core-seconds, their number, and the longest in ms."""
+    subprocess.run([BIN / "lockstep", "trace", out], check=True, capture_output=True)
+    lengths_s = defaultdict(list)
+    for event in json.loads((out / "trace.json").read_text())["traceEvents"]:
+        if event["ph"] == "X":
+            lengths_s[event["name"].split(" for ")[0]].append(event["dur"] / 1e6)
+    costliest = sorted(lengths_s.items(), key=lambda item: -sum(item[1]))[:14]
+    return "; ".join(f"{k} {sum(v):.1f}/{len(v)}/{max(v) * 1000:.0f}" for k, v in costliest)
+
+
 def _describe(work: serial.Work) -> str:
     steps = np.linspace(0, len(work.total) - 1, 8).astype(int)
     lines = [
@@ -112,11 +124,12 @@ def _describe(work: serial.Work) -> str:
     return "\n".join([*lines, f"{work.analysis.sum() / work.total.sum():.0%} is analysis"])
 
 
-def _figures(summary: Table, work: serial.Work, cores: int) -> str:
+def _figures(summary: Table, work: serial.Work, cores: int, busy: float) -> str:
     wall_s, visible_s = summary["wall_s"], summary["visible_s"]
     steady_s, middle = visible_s[-_ENDS - 1] - visible_s[_ENDS - 1], work.total[_ENDS:-_ENDS]
-    line = f"{wall_s:.2f} s, true {work.total.sum() / cores / wall_s:.3f}, "
-    line += f"steady {middle.sum() / cores / steady_s:.3f}, "
+    whole, steady = work.total.sum() / cores / wall_s, middle.sum() / cores / steady_s
+    line = f"{wall_s:.2f} s, true {whole:.3f} (steady {steady:.3f}), "
+    line += f"on busy cores {whole * busy:.3f} ({steady * busy:.3f}), "
     if "useful_core_s" in summary:
         line += f"in tasks {summary['useful_core_s'] / cores / wall_s:.3f}, "
     else:
@@ -135,7 +148,7 @@ def _figures(summary: Table, work: serial.Work, cores: int) -> str:
 @click.option("--set", "extras", multiple=True, help="Another line for the run file.")
 @click.option("--peer-grid", type=(int, int, int), help="The partitions of LAMMPS's analysis.")
 @click.option("--keep", type=click.Path(path_type=Path), help="Work in this new folder; leave it.")
-@click.option("--trace", is_flag=True, help="Record tasks for `lockstep trace`.")
+@click.option("--trace", is_flag=True, help="Record tasks, and list the costliest.")
 def main(
     scene, contenders, atoms, steps, repeats, shape, cluster, extras, peer_grid, keep, trace
 ) -> None:
@@ -149,7 +162,7 @@ def main(
             table["keep_every"] = (table["steps"] - 1) // (7 if scene == "drift" else 1)
         table |= tomllib.loads("\n".join(extras))
         bench = Bench(table, folder, cpus, shape, cluster, trace, peer_grid)
-        first, work = folder / "out-0", None
+        first, work, busy = folder / "out-0", None, 1.0
         for number, contender in enumerate(contenders * repeats):
             out = folder / f"out-{number}"
             if contender in PEERS:
@@ -166,7 +179,9 @@ def main(
                 busy = serial.slowdown(table, folder, cpus)
                 table.pop("keep_every", None)
                 click.echo(f"{_describe(work)}; a core is {busy:.3f} times slower among busy ones")
-            click.echo(f"{scene} {contender}: {_figures(summary, work, bench.cores)}")
+            click.echo(f"{scene} {contender}: {_figures(summary, work, bench.cores, busy)}")
+            if trace and contender not in PEERS:
+                click.echo(_profile(out))
             if number and not keep:
                 shutil.rmtree(out)
 
