@@ -33,7 +33,7 @@ def clusters(atoms=250_000):
     return side, centres + offsets, np.zeros_like(offsets)
 
 
-def drift(atoms=500_000):
+def drift(atoms=300_000):
     """Each cloud falls inwards, just fast enough to come to rest at the density of the liquid."""
     shares = {
         (0.30, 0.31, 0.33): 0.45,
@@ -42,7 +42,7 @@ def drift(atoms=500_000):
         (0.74, 0.24, 0.78): 0.09,
         (0.80, 0.80, 0.82): 0.04,
     }
-    thin, dense, damping = 7.0, 3.3, 0.2
+    thin, dense, damping = 7.0, 4.1, 0.25
     side, centres, offsets = balls(atoms, shares, 0.16, FCC, thin)
     shaken = offsets + np.random.default_rng(1).uniform(-0.5, 0.5, offsets.shape)
     return side, centres + shaken, -offsets * (1 - dense / thin) / damping
