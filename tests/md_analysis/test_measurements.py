@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md.analysis import dump
+from lockstep.apps.md.analysis import dump, far_pairs, settings
 from tests.md_analysis.scenes import analyse, atoms_of, droplets, liquid, program_of, system_of
 
 GRIDS = [(1, 1, 1), (2, 1, 2), (3, 5, 5)]
@@ -58,6 +58,16 @@ def test_structure_matches_freud(grid, scene, own_code):
     assert (result["clusters"], result["largest_cluster"]) == (len(sizes), sizes.max())
     assert result["cluster_size"] == sizes[labels].tolist()
     assert len(set(zip(result["cluster"], labels, strict=True))) == len(sizes)
+
+
+@pytest.mark.parametrize("grid", GRIDS)
+@pytest.mark.parametrize("scene", [droplets, liquid])
+def test_a_far_rdf_in_many_tasks_equals_one_from_a_single_pass(grid, scene, monkeypatch):
+    system, positions = system_of(LENGTH, grid, origin=ORIGIN), scene(LENGTH, seed=4) + ORIGIN
+    monkeypatch.setattr(far_pairs, "TASK_S", 1e-5)
+    far = analyse(system, positions, rdf_distance=4.3, width=64, height=48)
+    monkeypatch.setattr(settings, "FAR", 100)
+    assert far == analyse(system, positions, rdf_distance=4.3, width=64, height=48)
 
 
 @pytest.mark.parametrize("lengths", [(1.3, 1.1, 1.2), (2.0, 30, 4.0)])

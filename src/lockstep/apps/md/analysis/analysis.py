@@ -7,7 +7,7 @@ import numpy as np
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis import clusters, custom, dump, halo, pairs
+from lockstep.apps.md.analysis import clusters, custom, dump, far_pairs, halo, pairs
 from lockstep.apps.md.analysis.custom import UserFunction
 from lockstep.apps.md.analysis.displacement import declare_displacement
 from lockstep.apps.md.analysis.kernels import Array
@@ -32,6 +32,7 @@ class Analysis:
         self._settings = settings
         self._distances = distances = Distances(system, settings)
         self._rule = pairs.PairRule(distances.rdf, settings.rdf_bins, distances.neighbour)
+        self._near = self._rule._replace(rdf_bins=0) if distances.rdf_is_far else self._rule
 
         files: dict[str, dict[str, Any]] = {}
         self._measures = [UserFunction("measure", each, files) for each in _list(settings.measure)]
@@ -78,11 +79,12 @@ class Analysis:
         examine = find_neighbours.options(outputs=5 if to_label else 3)
         where = (system.grid, step.partition, periodic)
         ghosts, counts, values["coordination"], *labelled = examine(
-            positions, halo.swap(step, border), where, system.lengths, self._rule, to_label
+            positions, halo.swap(step, border), where, system.lengths, self._near, to_label
         )
-        step.publish_all(
-            pairs.summarise_pairs(step.reduce(np.add, counts), system.volume, self._rule)
-        )
+        counts, far = step.reduce(np.add, counts), None
+        if self._distances.rdf_is_far:
+            far = far_pairs.declare_histogram(step, system, periodic, self._rule)
+        step.publish_all(pairs.summarise_pairs(counts, system.volume, self._rule, far))
         if labelled:
             arrays = clusters.declare_clusters(step, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))
@@ -109,6 +111,9 @@ class Analysis:
             positions, [border], where, self.system.lengths, self._rule, (ids, rows)
         )
         clusters.resolve_clusters(clusters.take_census(components, ghosts, [labels]))
+        if self._distances.rdf_is_far:
+            found = far_pairs.gather(positions, [border], where, self.system.lengths, self._rule)
+            far_pairs.count_share(found, self._rule, 0, 1)
         if self._has_own_code:
             with exact_numpy():
                 pass

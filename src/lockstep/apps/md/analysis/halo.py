@@ -12,6 +12,7 @@ Periodic = tuple[bool, bool, bool]
 
 _BORDER = np.dtype([("position", np.float64, 3), ("type", np.int32), ("faces", np.uint32)])
 """An atom near a face. Bit 2 * axis of `faces` is for the low face, the next for the high one."""
+_NO_FACE = 0x80
 
 
 class Halo(NamedTuple):
@@ -44,10 +45,16 @@ def find_border(
 
 
 def collect_halo(
-    borders: list[Array], grid: lockstep.Grid, partition: int, periodic: Periodic
+    borders: list[Array],
+    grid: lockstep.Grid,
+    partition: int,
+    periodic: Periodic,
+    half: bool = False,
 ) -> Halo:
-    """`borders` are from `swap`."""
+    """`borders` are from `swap`. `half` takes one of each two opposite directions."""
     sources, facing, wraps = _directions(grid, partition, periodic)
+    if half:
+        facing = np.where(np.dot(grid.offsets, [9, 3, 1]) > 0, facing, _NO_FACE)
     joined, firsts = join_records(*borders), np.cumsum([0, *map(len, borders)])
     begins, ends = firsts[sources], firsts[sources + 1]
     rows, counts = np.empty((ends - begins).sum(), np.intp), np.empty(len(sources), np.intp)
@@ -63,7 +70,7 @@ def _directions(grid: lockstep.Grid, partition: int, periodic: Periodic) -> tupl
     offsets = np.array(grid.offsets)
     wraps = (offsets + grid.cell(partition)) // grid.shape
     facing = ((offsets > 0) + 2 * (offsets < 0)) @ [1, 4, 16]
-    facing[(wraps[:, np.logical_not(periodic)] != 0).any(axis=1)] = 0x80  # No atom has this bit.
+    facing[(wraps[:, np.logical_not(periodic)] != 0).any(axis=1)] = _NO_FACE
     _, sources = np.unique(grid(partition, grid.size), return_inverse=True)
     return sources, facing, wraps.astype(np.int8)
 

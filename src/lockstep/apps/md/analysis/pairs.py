@@ -8,7 +8,7 @@ import lockstep
 from lockstep.apps.md.analysis.cells import Cells, find_near, room_for_near, sort_into_cells
 from lockstep.apps.md.analysis.clusters import find_root, flatten, join
 from lockstep.apps.md.analysis.halo import Halo
-from lockstep.apps.md.analysis.kernels import Array, kernel
+from lockstep.apps.md.analysis.kernels import Array, inner, kernel
 from lockstep.apps.md.snapshot import Vector
 
 _ATOMS, _BONDS, _BINS = 0, 1, 2
@@ -29,22 +29,14 @@ def count_pairs(
     its first atom, so one that holds any atom of the partition is named by such an atom.
     """
     owned = len(positions)
-    points = np.zeros((owned + len(halo.positions), 6))  # A position, and a periodic shift.
-    points[:owned, :3], points[owned:, :3] = positions, halo.positions
-    points[owned:, 3:] = halo.wraps * lengths
-
-    # Single precision only proposes pairs, with room for its rounding.
-    rough = np.empty((len(points), 3), np.float32)
-    _shift(points, rough)
     reach = max(rule.rdf_distance if rule.rdf_bins else 0, rule.neighbour_distance)
-    cells = sort_into_cells(rough, reach * 1.0001 + 1e-6 * max(lengths))
-
+    cells, points = sort_points(positions, halo, lengths, reach)
     counts = np.zeros(_BINS + rule.rdf_bins + 1, np.int64)
     coordination = np.zeros(len(points), np.int32)
     parents = np.arange(len(points))
     _count(
         cells,
-        points.take(cells.order, axis=0),
+        points,
         owned,
         rule.rdf_bins / rule.rdf_distance,
         rule.neighbour_distance**2,
@@ -58,16 +50,42 @@ def count_pairs(
     return counts, coordination[:owned], parents
 
 
+def sort_points(positions: Array, halo: Halo, lengths: Vector, reach: float) -> tuple[Cells, Array]:
+    """The cells, and in their order rows of a position and a periodic shift."""
+    owned = len(positions)
+    points = np.zeros((owned + len(halo.positions), 6))
+    points[:owned, :3], points[owned:, :3] = positions, halo.positions
+    points[owned:, 3:] = halo.wraps * lengths
+    # Single precision only proposes pairs, with room for its rounding.
+    rough = np.empty((len(points), 3), np.float32)
+    _shift(points, rough)
+    cells = sort_into_cells(rough, reach * 1.0001 + 1e-6 * max(lengths))
+    return cells, points.take(cells.order, axis=0)
+
+
 @lockstep.task
-def summarise_pairs(counts: Array, volume: float, rule: PairRule) -> dict[str, Any]:
+def summarise_pairs(
+    counts: Array, volume: float, rule: PairRule, histogram: Array | None = None
+) -> dict[str, Any]:
+    """`histogram` stands in for the one in `counts`."""
     atoms = int(counts[_ATOMS])
     values: dict[str, Any] = {"mean_coordination": int(counts[_BONDS]) / max(atoms, 1)}
     if rule.rdf_bins:
+        histogram = counts[_BINS:] if histogram is None else histogram
         edges = np.arange(rule.rdf_bins + 1) * (rule.rdf_distance / rule.rdf_bins)
         shells = 4 / 3 * np.pi * np.diff(edges * edges * edges)
         values["rdf_r"] = [float(f"{r:.10g}") for r in (edges[1:] + edges[:-1]) / 2]
-        values["rdf"] = counts[_BINS:-1] / (shells * (max(atoms * (atoms - 1), 1) / volume))
+        values["rdf"] = histogram[:-1] / (shells * (max(atoms * (atoms - 1), 1) / volume))
     return values
+
+
+@inner
+def squared_gap(points: Array, i: int, j: int) -> float:
+    """In this order, both owners of a pair compute the very same distance."""
+    a = (points[j, 0] - points[i, 0]) + (points[j, 3] - points[i, 3])
+    b = (points[j, 1] - points[i, 1]) + (points[j, 4] - points[i, 4])
+    c = (points[j, 2] - points[i, 2]) + (points[j, 5] - points[i, 5])
+    return a * a + b * b + c * c  # type: ignore[no-any-return]
 
 
 @kernel
@@ -93,16 +111,10 @@ def _count(
     beyond = len(histogram) - 1.0
     for i in range(len(points)):
         atom = np.uint32(cells.order[i])
-        x, y, z = points[i, 0], points[i, 1], points[i, 2]
-        dx, dy, dz = points[i, 3], points[i, 4], points[i, 5]
         bonds = np.uint64(0)
         for index in range(find_near(cells, i, np.bool_(True), found)):
             j = found[np.uint64(index)]
-            # In this order, both owners of a pair compute the very same distance.
-            a = (points[j, 0] - x) + (points[j, 3] - dx)
-            b = (points[j, 1] - y) + (points[j, 4] - dy)
-            c = (points[j, 2] - z) + (points[j, 5] - dz)
-            squared = a * a + b * b + c * c
+            squared = squared_gap(points, np.uint64(i), j)
             other = cells.order[j]
             ends = np.int64(atom < owned) + np.int64(other < owned)
             histogram[np.uint32(min(np.sqrt(squared) * bins_per_length, beyond))] += ends

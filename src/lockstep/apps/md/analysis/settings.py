@@ -25,6 +25,9 @@ Schedule = Annotated[tuple[tuple[Step, _Value], ...], Meta(min_length=1)]
 TOUCHING = 2.2
 """A partition must see every sphere that may touch its own: those within this many radii."""
 
+FAR = 2.5
+"""A g(r) that ends beyond this many neighbour distances has its own halo and tasks."""
+
 
 class CameraSettings(Struct, forbid_unknown_fields=True, frozen=True):
     azimuth: Number | Schedule[Number] = 30.0
@@ -110,7 +113,9 @@ class Distances:
         _check("reach", settings.reach or 0, min(divided, default=math.inf))
         self.reach = min([self.reach, *divided])
 
-        self.halo = max(self.rdf if settings.rdf_bins else 0, self.neighbour)
+        self.rdf_is_far = settings.rdf_bins > 0 and self.rdf > FAR * self.neighbour
+        is_near = settings.rdf_bins and not self.rdf_is_far
+        self.halo = max(self.rdf if is_near else 0, self.neighbour)
         _check("rdf_distance", self.rdf if settings.rdf_bins else 0, min(widths))
         _check("neighbour_distance", self.neighbour, min(widths))
         if settings.frame_every:
