@@ -32,7 +32,7 @@ from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase
 from lockstep.words import count
 
-_FULL_DEMO_CORES = 12
+_FULL_DEMO_CORES = 16
 _FOLDER = click.Path(file_okay=False, path_type=Path)
 
 _nodes_option = click.option("--nodes", type=int, help="Node processes.  [default: 2 or 4]")
@@ -94,7 +94,7 @@ def run(
 @policy_option
 @_virtual_option
 def demo(out: Path | None, policy: str, **options: Any) -> None:
-    """Condense a Lennard-Jones vapour into droplets, and ray-trace and measure every snapshot.
+    """Condense a vapour and boil it again, and ray-trace and measure every snapshot.
 
     Cores move between the two programs as their costs are measured.
     """
@@ -105,7 +105,9 @@ def demo(out: Path | None, policy: str, **options: Any) -> None:
     out = out or _demo_folder()
     name = "demo.toml" if full else "demo-small.toml"
     with resources.as_file(resources.files("lockstep") / "apps" / "md" / name) as file:
-        click.echo(f"A vapour condenses into droplets. The run file is {file}", err=True)
+        click.echo(
+            f"A vapour condenses into droplets, and boils again. The run file is {file}", err=True
+        )
         click.echo("The first demo compiles its kernels, which can take a minute.", err=True)
         _run(file, out, chosen, as_json=False)
     click.echo(f"Look at {out / 'frames'} and {out / folder.TIMELINE}, or: lockstep movie {out}")
