@@ -66,7 +66,9 @@ def gather(
 
 @lockstep.task
 def count_share(points: Points, rule: PairRule, share: int, shares: int) -> Array:
-    cells = Cells(*(frozen(x, x.dtype) if isinstance(x, np.ndarray) else x for x in points.cells))
+    cells = Cells._make(
+        frozen(x, x.dtype) if isinstance(x, np.ndarray) else x for x in points.cells
+    )
     rows, histogram = frozen(points.rows, np.float64), np.zeros(rule.rdf_bins + 1, np.int64)
     scale, room = rule.rdf_bins / rule.rdf_distance, room_for_near(len(rows))
     _count(cells, rows, points.owned, share, shares, scale, room, histogram)
