@@ -52,7 +52,7 @@ def linked(folder, giver, taker):
     def serve(server):
         with contextlib.closing(streams.opener(credential, server)(ends[server])) as stream:
             stream.shake_hands()
-            with contextlib.suppress(ConnectionError):
+            with contextlib.suppress(OSError):
                 if server:
                     Receiver(stream, taker).receive(nudges[1], "giver", 0)
                 else:
