@@ -62,7 +62,7 @@ def read(stream, nbytes):
 
 @pytest.mark.parametrize("kinds", list(itertools.product(KINDS, KINDS)), ids="-".join)
 def test_bytes_arrive_in_order_across_new_keys(issue, ends, secure, monkeypatch, kinds):
-    monkeypatch.setattr(streams, "_REKEY_BYTES", 1 << 20)
+    monkeypatch.setattr(streams, "KEY_BYTES", 1 << 20)
     user, node = issue("ada", Role.USER), issue("n0")
     client, server = secure(kinds[0], user, ends[0], False), secure(kinds[1], node, ends[1], True)
     met = [each.result() for each in together(client.shake_hands, server.shake_hands)]

@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from typing import Generic, TypeVar
 
+from lockstep.net import tls
 from lockstep.net.frames import HEADER, Codec, ProtocolError, frame
 
 T = TypeVar("T")
@@ -35,6 +36,9 @@ class Link(asyncio.Protocol, Generic[T]):
         self.on_close = on_close
         self.on_open = on_open
         self.closed = False
+        self.finished = False  # It closed with all its messages read.
+        self._finishing = False
+        self._nbytes = 0
         self._transport: asyncio.Transport | None = None
         self._blocked = True
         self._outbox: deque[tuple[bytes | memoryview, object]] = deque()
@@ -47,6 +51,16 @@ class Link(asyncio.Protocol, Generic[T]):
         """How many frames and blocks wait for the other side to read."""
         return len(self._outbox)
 
+    @property
+    def worn(self) -> bool:
+        """Its key is due for renewal. Python's `ssl` can do that only with a new link."""
+        return self._nbytes > tls.KEY_BYTES
+
+    def finish(self) -> None:
+        """Closes once the other side has read everything. Nothing more may be sent."""
+        self._finishing = True
+        self._drain()
+
     def send(self, message: object, payload: Sequence[memoryview] = ()) -> None:
         """`message` is held until the payload's bytes have been copied out."""
         self._write(frame(message), payload, message)
@@ -57,6 +71,7 @@ class Link(asyncio.Protocol, Generic[T]):
     def _write(self, data: bytes, payload: Sequence[memoryview], owner: object) -> None:
         if self.closed:
             return
+        self._nbytes += len(data) + sum(map(len, payload))
         if self._blocked or self._outbox or payload or len(data) > _CHUNK_BYTES:
             self._outbox.append((data, None))
             self._outbox.extend((part, owner) for part in payload)
@@ -95,6 +110,7 @@ class Link(asyncio.Protocol, Generic[T]):
         self.resume_writing()
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self.finished = self._finishing and not (self._outbox or exc)
         self.close()
 
     def pause_writing(self) -> None:
@@ -105,6 +121,7 @@ class Link(asyncio.Protocol, Generic[T]):
         self._drain()
 
     def data_received(self, data: bytes) -> None:
+        self._nbytes += len(data)
         buffer: bytes | bytearray = data
         if self._inbox:
             self._inbox += data
@@ -146,7 +163,7 @@ class Link(asyncio.Protocol, Generic[T]):
         return count
 
     def _drain(self) -> None:
-        if self._blocked or self.closed or not self._outbox:
+        if self._blocked or self.closed or not (self._outbox or self._finishing):
             return
         assert self._transport is not None
         parts, room = [], _CHUNK_BYTES
@@ -161,3 +178,6 @@ class Link(asyncio.Protocol, Generic[T]):
         if self._outbox and not self._blocked:
             self._blocked = True
             asyncio.get_running_loop().call_soon(self.resume_writing)
+        elif self._finishing and not self._outbox:
+            self._blocked = True
+            self._transport.close()

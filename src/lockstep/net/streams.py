@@ -21,12 +21,11 @@ from typing import Any, Protocol
 from lockstep.net import libssl
 from lockstep.net.credentials import Credential, Identity, identity_of
 from lockstep.net.libssl import lib
+from lockstep.net.tls import KEY_BYTES
 from lockstep.protocol.bulk import Chunk
 
 _BURST_BYTES = 1 << 18
 _CALL_BYTES_MAX = 1 << 30
-_REKEY_BYTES = 64 << 30
-"""AES-GCM is rated for about 360 GiB under one key (RFC 8446, 5.5), and a link lasts for days."""
 
 
 class Stream(Protocol):
@@ -62,7 +61,7 @@ class NativeStream:
     def __init__(self, context: int, server: bool, connection: socket.socket) -> None:
         connection.setblocking(True)
         self._socket = connection
-        self._until_rekey = _REKEY_BYTES
+        self._until_rekey = KEY_BYTES
         self._session = ctypes.c_void_p()
         self._chain: int | None = None
         try:
@@ -93,7 +92,7 @@ class NativeStream:
     def count_written(self, nbytes: int) -> None:
         self._until_rekey -= nbytes
         if self._until_rekey < 0 and self._chain:
-            self._until_rekey = _REKEY_BYTES
+            self._until_rekey = KEY_BYTES
             lib.SSL_key_update(self._session, 0)
 
     def write(self, data: Chunk) -> None:

@@ -8,6 +8,9 @@ from lockstep.net.credentials import Credential, Role, WrongPeer, identity_of
 
 Address = tuple[str, int]
 
+KEY_BYTES = 64 << 30
+"""AES-GCM is rated for about 360 GiB under one key (RFC 8446, 5.5), and a link lasts for days."""
+
 
 def parse_address(text: str) -> Address:
     """Reads `host:port`, or `[host]:port` for IPv6."""

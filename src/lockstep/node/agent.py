@@ -165,7 +165,7 @@ class Agent:
             self._controllers[name] = link
             if await dial.dial(link, self._credential, host, port, Role.CONTROLLER, _CONNECT_S):
                 # Sending is also what makes TCP notice a cut.
-                while not link.closed and link.backlog < _UNREAD_MAX:
+                while not (link.closed or link.worn) and link.backlog < _UNREAD_MAX:
                     link.send(control.Present(self._config.name))
                     timer = self._loop.call_later(_PRESENT_EVERY_S, closed.set)
                     await closed.wait()

@@ -56,6 +56,8 @@ class Peers:
             self._used_at[peer] = time.monotonic()
             link = self._links.get(peer) or self._open(peer)
             link.send(Parcel(peer.incarnation, messages), payload)
+            if link.worn:
+                self._renew(peer, link)
 
     def close_idle(self, now: float) -> None:
         """Neighbours change as partitions move. No step needs these, so the node is not told."""
@@ -76,11 +78,31 @@ class Peers:
             self._wake()
 
     def _open(self, peer: Member) -> Link[Parcel]:
+        link = self._new_link(peer)
+        self._dial(peer, link)
+        return link
+
+    def _renew(self, peer: Member, worn: Link[Parcel]) -> None:
+        """The next link opens only when this one has been read, so that the order is kept."""
+        link = self._new_link(peer)
+
+        def go_on() -> None:
+            if worn.finished:
+                self._dial(peer, link)
+            else:
+                link.close()
+
+        worn.on_close = go_on
+        worn.finish()
+
+    def _new_link(self, peer: Member) -> Link[Parcel]:
         link = self._links[peer] = Link(_CODEC, on_close=functools.partial(self._on_closed, peer))
+        return link
+
+    def _dial(self, peer: Member, link: Link[Parcel]) -> None:
         self._tasks.create_task(
             dial.dial(link, self._credential, peer.host, peer.port, Role.NODE, dial.SILENCE_S)
         )
-        return link
 
     def _forget(self, peer: Member) -> None:
         del self._links[peer]
