@@ -43,6 +43,7 @@ from lockstep.vault.spreader import Spreader
 _TICK_S = 0.5
 _IDLE_TICK_S = 5.0
 _LOAD_LANES = 4
+_TIDY_EVERY_S = 0.02
 
 Chore = tuple[Callable[[], Reply], Respond]
 Loading = tuple[messages.Load, Respond, Window | None]
@@ -98,8 +99,7 @@ class Service:
         spawn(self._outbox.serve)
         spawn(self._server.serve)
         spawn(self._watch, state)
-        for run in disk.runs():
-            run.tidy()
+        spawn(_tidy_in_turn, disk.runs())
         while True:
             try:
                 ask = self._channel.receive()
@@ -239,6 +239,13 @@ class Service:
         for copy in copies:
             self._tell(messages.Arrived(copy))
             self._huddle.count(copy.nbytes)
+
+
+def _tidy_in_turn(runs: list[Run]) -> None:
+    """Each takes a thread or two for a second, and a disk may hold thousands of stopped runs."""
+    for run in runs:
+        run.tidy()
+        time.sleep(_TIDY_EVERY_S)
 
 
 def _do_chores(chores: list[Chore]) -> None:
