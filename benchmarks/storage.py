@@ -112,7 +112,10 @@ def spread(nodes: int, steps: int, result_bytes: int) -> None:
 
 
 @lockstep.task
-def _fill(step: int, nbytes: int) -> object:
+def _fill(before: object, step: int, nbytes: int, cost_s: float) -> object:
+    until = time.thread_time() + cost_s
+    while time.thread_time() < until:
+        pass
     array = lockstep.empty(nbytes // 8, float)
     array[:] = step
     return array
@@ -120,14 +123,16 @@ def _fill(step: int, nbytes: int) -> object:
 
 @main.command()
 @click.option("--mb", default=100, help="A snapshot's size.")
-@click.option("--steps", default=100)
-@click.option("--keep-every", default=10)
+@click.option("--steps", default=50)
+@click.option("--keep-every", default=5)
+@click.option("--step-s", default=0.5, help="Of computing, on four cores. 0 is the worst case.")
 @click.option("--pairs", default=3)
-def kept(mb: int, steps: int, keep_every: int, pairs: int) -> None:
-    """What a kept snapshot costs a run that computes nothing, and so only waits for its disks."""
+def kept(mb: int, steps: int, keep_every: int, step_s: float, pairs: int) -> None:
+    """What a kept snapshot costs, with its way to the output folder."""
 
     def simulate(step: lockstep.SimulationStep) -> None:
-        step.save("x", _fill(step.number, mb * 10**6 // 16))
+        before = step.previous("x") if step.number else None
+        step.save("x", _fill(before, step.number, mb * 10**6 // 16, step_s / 4))
 
     def measure(every: int) -> tuple[float, float]:
         with _cluster(2) as (local, folder):

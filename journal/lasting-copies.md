@@ -36,6 +36,9 @@ shares only after a change of homes, to know when a drain has ended.
 
 With 8 nodes and 640 results of 2.3 MB, the nodes hold 294 to 442 MB each. The two keepers would have held 1,472 MB.
 
+Of 6,000 seeds with stripes of 1 to 3 steps, three failed. Two were the harness's: it did not know that both homes can be destroyed in the moment between their word and
+the deletion, and it looked up a destroyed piece under the wrong generation. The third fails without homes too.
+
 ## Kept snapshots
 
 Leaving the pieces where they were saved costs nothing, but nobody could rebuild them: layouts change, and the record forgets old ones.
