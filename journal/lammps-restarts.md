@@ -30,7 +30,7 @@ So the image is faster, and 4 to 14 times as large, mostly because of the neighb
 
 - **Fixed addresses.** The heap points into LAMMPS's code. Shifting every word that looks like such a pointer would also shift pairs of atom indices now and then.
   So the library is mapped a second time at a fixed address, and takes its imports from the copy that the system has linked. The same is done for the C++ library, which allocates for LAMMPS.
-- **Nothing else is in it.** `malloc` goes to a small allocator whose state is in the heap. A `FILE` lies at a fixed address and is opened again. With one rank, a new MPI communicator is the old one.
+- **Nothing else is in it.** `malloc` goes to a small allocator whose state is in the heap. A `FILE` lies at a fixed address and is opened again. With one rank, a new MPI communicator is the old one. Open MPI's handles are addresses in its library, so LAMMPS gets fixed stand-ins for them.
 - **No stack is in it.** We first meant to pause LAMMPS as a coroutine, but a stack holds return addresses into Lockstep and a random canary. Instead each step issues the same `run` command from the
   run's first timestep, with the set-up and the clean-up switched off, and the integrator's loop told which timesteps to do. `run ... pre no` is no substitute: it resets `elapsed`, writes output again, calls every fix's clean-up, and refuses rRESPA.
 
@@ -55,6 +55,16 @@ LAMMPS fixes its thread count before the box exists, and an image keeps that cou
 - Three examples differed from plain LAMMPS, and we suspected the image. They read memory that they never set: plain LAMMPS gives our result when `malloc` returns zeros, and another for other fillings.
 - Plain LAMMPS drops the last buffer of a `dump xtc` file. Lockstep's file is the longer one.
 - The rehearsal has no true results, so it refused a script that resizes its box to a measured mean. It now follows which variables depend on results, and undoes such a line if it fails, by loading an image.
+- We thought that only the communicator among Open MPI's handles is ever stored. `compute reduce` stores its operation, and crashed in the next process. FFTW nests parallel regions, and hung waiting for a second turn.
+  Both showed only with conda-forge's build, so a change to the image should be tried there too.
+
+## Cores for a wide task
+
+A wide task and the analysis of the step before become ready together, so the task started without the analysis's core, however short that analysis was. On two nodes of two cores, the `eam` benchmark ran 11 of 12 steps on one thread.
+Now the task waits if the analysis, taken as serial, is shorter than the time that its cores would save. All 12 steps then had two threads, and the run took 38 s instead of 55 s on a busy machine.
+Always waiting would idle 31 cores behind a long serial analysis, and never waiting costs half of a two-core node.
+
+A local run used to split the machine into equal nodes, of which one replica could reach one. A node without cores would be the simplest second machine, but a run's nodes must have cores, so the second node keeps one.
 
 ## Left as it is
 

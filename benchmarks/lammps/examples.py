@@ -107,7 +107,8 @@ def main() -> None:
     found = {*given.folder.resolve().rglob("in.*"), *given.folder.resolve().rglob("*.in")}
     scripts = sorted(set(filter(Path.is_file, found)) - {Path(row["script"]) for row in rows})
     with ProcessPoolExecutor(given.jobs, multiprocessing.get_context("spawn")) as pool:
-        batches = [scripts[at : at + 8] for at in range(0, len(scripts), 8)]
+        size = 8 if len(scripts) > 100 else 1
+        batches = [scripts[at : at + size] for at in range(0, len(scripts), size)]
         work = [pool.submit(_judge_some, each, given.seconds, given.on_trust) for each in batches]
         for done in as_completed(work):
             rows += done.result()

@@ -18,6 +18,7 @@ from lockstep.apps.lammps.image.relocated import Relocated, address_of
 STREAMS_AT = 0x200_0000_0000
 _LIBRARIES_AT, _LIBRARY_SPACING = 0x201_0000_0000, 1 << 32
 HEAP_AT = 0x210_0000_0000
+_STAND_INS_AT = 0x200_FEDC_BA00  # Nothing is there.
 
 _LIBRARIES = (
     "_ZSt9terminatev",  # The C++ library allocates for LAMMPS.
@@ -28,6 +29,7 @@ _LIBRARIES = (
         "fftwf_execute",
         "fftwf_init_threads",
     ),  # Plans hold code.
+    "_ZN4YAML4LoadERSi",  # ACE exchanges strings with it.
 )
 """A function of each library that is relocated, in the order of their addresses."""
 
@@ -77,11 +79,6 @@ class Hooked:
     def __init__(self) -> None:
         beside = Path(library.load().__file__).with_name("liblammps.so")  # As its module looks.
         self._original = ctypes.CDLL(str(beside) if beside.is_file() else beside.name)
-        if self._original.lammps_config_has_mpi_support() > ctypes.sizeof(c_int):
-            raise ProgramError(
-                "this LAMMPS is built with Open MPI, whose handles cannot be saved: use a serial "
-                'build, one with MPICH, or pip install "lammps[mpi]>=2025.7.22"'
-            )
         spec = importlib.util.find_spec(f"{__package__}.native")
         if spec is None:
             raise ProgramError("Lockstep's compiled modules are out of date: install it again")
@@ -105,6 +102,7 @@ class Hooked:
             copy.link(copies)
             self._redirect(copy)
         self._wrap_methods()
+        self._fix_open_mpi_handles()
         for copy in standard:
             copy.construct()
             copy.function(ctypes.CDLL(str(copy.path))[_CONSTRUCT_STREAMS])(ctypes.byref(c_int64()))
@@ -136,6 +134,17 @@ class Hooked:
             function = self._lammps.function(self._original[symbol])
             c_void_p.in_dll(self.native, f"real_{name}").value = address_of(function)
 
+    def _fix_open_mpi_handles(self) -> None:
+        imports = self._lammps.imports()
+        handles = sorted(name for name in imports if name.startswith("ompi_mpi_"))
+        c_void_p.in_dll(self.native, "first_stand_in").value = _STAND_INS_AT
+        real = (c_void_p * 256).in_dll(self.native, "real_handles")
+        for number, name in enumerate(handles):
+            real[number] = self._lammps.redirect(name, _STAND_INS_AT + number)
+        for name in imports if handles else ():
+            if name.startswith("MPI_") and hasattr(self.native, f"real_{name}"):
+                self._wrap(self._lammps, name, name)
+
     def _wrap(self, copy: Relocated, name: str, hook: str) -> bool:
         if real := copy.redirect(name, address_of(self.native[f"hook_{hook}"])):
             c_void_p.in_dll(self.native, f"real_{hook}").value = real
@@ -152,9 +161,11 @@ class Hooked:
 
             return CFUNCTYPE(c_void_p, c_char_p, c_char_p, use_errno=True)(call)
 
+        handle = c_int64 if self._original.lammps_config_has_mpi_support() == 8 else c_int
+
         def same_communicator(*between: Any) -> Any:
             """With one rank it serves as well as a new one, which another process would lack."""
-            kind = CFUNCTYPE(c_int, c_int, *between, POINTER(c_int))
+            kind = CFUNCTYPE(c_int, handle, *between, POINTER(handle))
             return kind(lambda old, *rest: rest[-1].__setitem__(0, old) or 0)
 
         close = CFUNCTYPE(c_int, c_void_p)(lambda stream: self.files.close(stream))
@@ -165,7 +176,7 @@ class Hooked:
             **dict.fromkeys(("ftruncate", "ftruncate64"), truncate),
             "popen": opener(Files.open_pipe),
             "MPI_Comm_dup": same_communicator(),
-            "MPI_Comm_create": same_communicator(c_int),
+            "MPI_Comm_create": same_communicator(handle),
             "MPI_Comm_split": same_communicator(c_int, c_int),
         }
 

@@ -173,15 +173,17 @@ void hook_grow(void *self, int atoms) { set_team(threads.most), real_grow(self, 
 void hook_minimise(void *self, int iterations) { on_present_threads(real_minimise, self, iterations); }
 int hook_max_threads(void) { return threads.team; }
 
-static void begin_turn(void) { while (threads.now < threads.team && sem_wait(&turns)) {} }
-static void end_turn(void) { if (threads.now < threads.team) sem_post(&turns); }
+static _Thread_local int depth;  // FFTW nests regions, and a thread needs only one turn.
+static int takes_turns(void) { return depth == 1 && threads.now < threads.team; }
+static void begin_turn(void) { while (takes_turns() && sem_wait(&turns)) {} }
+static void end_turn(void) { if (takes_turns()) sem_post(&turns); }
 
 typedef struct { void (*body)(void *), *data; } Region;
 
 static void in_turn(void *region) {
-    begin_turn();
+    depth++, begin_turn();
     ((Region *)region)->body(((Region *)region)->data);
-    end_turn();
+    end_turn(), depth--;
 }
 
 void hook_parallel(void (*body)(void *), void *data, unsigned count, unsigned flags) {
@@ -190,6 +192,23 @@ void hook_parallel(void (*body)(void *), void *data, unsigned count, unsigned fl
 
 void hook_barrier(void) { end_turn(), real_barrier(), begin_turn(); }
 void hook_loop_end(void) { end_turn(), real_loop_end(), begin_turn(); }
+
+// Open MPI's handles, such as MPI_SUM, are addresses in its library. LAMMPS gets fixed stand-ins.
+// All arguments of these functions are integers or pointers, and there are at most twelve.
+
+uintptr_t first_stand_in, real_handles[256];
+#define REAL(x) (x - first_stand_in < 256 ? real_handles[x - first_stand_in] : x)
+#define TWELVE(F) F(a), F(b), F(c), F(d), F(e), F(f), F(g), F(h), F(i), F(j), F(k), F(l)
+#define WORD(x) uintptr_t x
+#define MPI(name)                         \
+    int (*real_MPI_##name)(TWELVE(WORD)); \
+    int hook_MPI_##name(TWELVE(WORD)) { return real_MPI_##name(TWELVE(REAL)); }
+
+MPI(Abort) MPI(Allgather) MPI(Allgatherv) MPI(Allreduce) MPI(Alltoall) MPI(Alltoallv) MPI(Barrier)
+MPI(Bcast) MPI(Cart_create) MPI(Comm_c2f) MPI(Comm_group) MPI(Comm_rank) MPI(Comm_size) MPI(Gather)
+MPI(Gatherv) MPI(Iprobe) MPI(Irecv) MPI(Isend) MPI(Recv) MPI(Reduce) MPI(Reduce_scatter) MPI(Rsend)
+MPI(Scan) MPI(Scatter) MPI(Scatterv) MPI(Send) MPI(Sendrecv) MPI(Get_count) MPI(Type_size)
+MPI(Type_contiguous) MPI(Type_create_resized) MPI(Type_create_subarray)
 
 // A `run` in parts. Each part issues the same command from the run's first timestep, so that
 // LAMMPS sees one run. Only the first part sets up, and only the last one cleans up.

@@ -110,6 +110,10 @@ class Relocated:
         self._words[slots] = address
         return before
 
+    def imports(self) -> list[str]:
+        starts = self._symbols["name"][self._symbols["section"] == 0]
+        return [_text_at(self._names, start) for start in starts]
+
     def construct(self) -> None:
         if (section := self._sections.get(".init_array")) is not None:
             for address in words_at(self.base + int(section["address"]), section["size"]).tolist():
