@@ -5,6 +5,7 @@ import itertools
 from lockstep.controller.core.desk import User
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
+from tests.promises.checkers import saved_snapshots
 from tests.promises.history import Seen
 from tests.simulation.clock import Process
 from tests.simulation.controller import PORT
@@ -67,10 +68,11 @@ class Owner(Client):
             status = yield from self.ask(client.Inspect(self.run))
             if isinstance(status, client.Refused) and self.run in self._world.audit.tombstones:
                 return
-            if isinstance(status, client.Refused) and self._left_no_trace():
+            unknown = isinstance(status, client.Refused) or status.record.phase is Phase.UPLOADING
+            if unknown and self._has_saved():
                 yield 0.7  # Submitting it again would make another run under the same name.
                 continue
-            if isinstance(status, client.Refused) or status.record.phase is Phase.UPLOADING:
+            if unknown:
                 status = yield from self.ask(submit)
                 assert isinstance(status, client.RunStatus), status
                 if self._upload(status):
@@ -83,11 +85,9 @@ class Owner(Client):
                 self.status = status
             yield 0.7
 
-    def _left_no_trace(self):
-        """Whether faults destroyed every disk and ledger that knew of its saved steps."""
-        world = self._world
-        saved = self.run in world.audit.records and world.audit.records[self.run].saved >= 0
-        return saved and not any(self.run in host.disk.records for host in world.hosts)
+    def _has_saved(self):
+        """Whether the run has saved a step, whatever the ledger says of it now."""
+        return any(each.run == self.run for each in saved_snapshots(self._world.history))
 
     def _upload(self, status):
         keepers = status.record.keepers
