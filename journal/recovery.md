@@ -34,7 +34,7 @@ one that waited for a copy on a slow link. Both now count as busy.
 
 ## Generations are tied to epochs
 
-A recovery takes `max(generation + 1, epoch × 1000)`. A plain counter repeats itself when the ledger is
+A recovery takes `max(generation + 1, the first generation of its epoch)`. A plain counter repeats itself when the ledger is
 restored, and then two versions of a piece have one name. Nodes keep their highest epoch, and a leader
 that meets a higher one leaps past it, so its generations are new too.
 
@@ -56,6 +56,32 @@ one destroyed machine stop a 512-node run. Any later recovery has fenced a holde
 pair that answers in full, with nothing newer, rules a later recovery out. With no such pair the run waits,
 and only an operator can end the wait.
 
+An epoch first had 1,000 generations, and "the ledger was lost" was decoded from them as `epoch - attempt // 1000`. After 1,000 recoveries
+under one leader, a lost ledger went unnoticed and the run forked. The term now stores the epoch of its last rebuild, and the record the epoch in which it
+was last known to be current. An epoch has 10⁹ generations, and begins at an offset drawn from its holder, because a restored ledger repeats epochs.
+Resigning after 1,000 generations would have kept the small numbers, but costs a failover and still repeats names.
+
+## Any ledger may be a backup
+
+The rule of the whole pair was applied only when a node had shown that the ledger was lost. A backup that meets only nodes which have been off since
+shows nothing, and ten results that clients had seen were replaced. So every leader now doubts a record until it has itself seen that attempt make progress.
+
+| What lets a doubted run go on | Why |
+|---|---|
+| A pair of witnesses, or two restarted pairs, know nothing later | A later attempt fences one node of every pair. One restarted pair is not enough, since one old disk would fool it. |
+| All holders have answered, or were given up | Nobody is left to ask. |
+| Nothing shows a lost ledger, and one machine is silent | Three machines have no whole pair when one dies, and the leader often dies with it. One machine cannot have saved a step. |
+
+We considered letting a standby vouch for a ledger that it had watched without a gap. An etcd election leaves such a gap, in exactly the ordinary case, so that was not built.
+
+The third row cannot be told from a backup whose one silent machine went on alone, or with machines that the record does not name. An operator can also drain
+a machine that is not gone. So a record lists how far each earlier attempt got, and a node whose own record shows more refuses it. The run then stops, and both histories
+stay on disk. At first the leader also judged the ledger's own record. That stopped a sound run in 1 of 3,000 seeds: a deposed leader had committed a result to a
+restored ledger, and no node ever took it. Only a node's record counts now.
+
+Random seeds found two more holes. A lost ledger was rebuilt from a bystander's record of before the first attempt, which names no holders, and the run began again at step 0.
+Such a record now waits for its keepers and its chosen nodes. And two restarted machines of three took the third row, although the third machine had gone on alone.
+
 ## Stopped runs
 
 The audit also found that only running runs were repaired: a paused run was lost to two disk failures
@@ -65,7 +91,12 @@ puts 512 nodes' pieces on two disks. Or a recovery could run without a program: 
 inventories, new holders, copies. That reuses the search, and so also adopts unheard-of saved steps
 before an old holder is forgotten. It costs one read of the snapshot whenever a holder restarts.
 
+A one-way cut between the source and the new holder made that search repeat every 5 s, 20 times in 100 s, with the same choice each time. A copy that cannot
+be sent now sets one end aside, as in a running run. That showed a second bug: a node that was set aside still reported, so it never counted as absent, and nothing was mended.
+
 ## Who can say that a step was never saved
+
+The invariant: a step is left out only if the answers prove that it was never saved, or that some piece of it has no copy left.
 
 A piece is missing from one holder, and the other is silent. If the first process has been alive since
 the attempt began, it never had the piece, and the run goes on at once. If it has restarted, its disk may
@@ -74,12 +105,34 @@ have been put back to just before the piece came, and nothing on that disk can t
 | Option | Outcome |
 |---|---|
 | Believe it if it has the last saved step | One seed in 1,500 simulated a saved step again |
-| Never believe it | Power loss, after which one machine stays dead, stops the run until someone replaces that machine |
-| **Believe it after waiting 15 s for the other** | The same pair of faults costs 15 s |
+| Believe it after waiting 15 s for the other | Released in 0.2.0. A directed test with real processes lost a saved step that way, also with an empty disk just after a move. |
+| Never believe a restarted node | After a power cut in which every piece had its first copy, a machine that stays off stops the run |
+| Hold back one piece until all others have two copies | Exact, but it puts a barrier into every save, and nothing is saved without a leader. Not built. |
+| **Believe a witness, or both machines of one pair** | Chosen. It assumes what two copies assume anyway: that only one disk of a pair loses confirmed writes. |
 
-What remains: a disk put back by less than the live steps, *and* its partner silent for over 15 s, *and*
-a step that the ledger never heard of. That step, which no reader has seen, is simulated again, and the
-leader logs that it did so. A disk that lacks the last saved step is never believed.
+We had guessed that never believing would stop every run after a power cut. It does not, because some other pair nearly always lacks a piece on both
+disks, and then the step cannot be whole. These are simulated power cuts at random moments, after which one machine stays off, and how many needed an operator:
+
+| Machines | A write takes | Never believe | With the rule of the pair |
+|---|---|---|---|
+| 4 | 0.02 s | 3 of 100 | 3 of 100 |
+| 4 | 0.3 s | 11 of 100 | 11 of 100 |
+| 16 | 0.02 s | 0 of 100 | 0 of 100 |
+| 16 | 0.3 s | 10 of 100 | 8 of 100 |
+| 64 | 0.02 s | 1 of 40 | 0 of 40 |
+| 64 | 0.3 s | 5 of 40 | 1 of 40 |
+
+Without the rule, the share stays near that of the time spent on second copies, at any size. With it, the run waits only if the silent machine's pair was the last to finish,
+so the share falls with the number of pairs. We did not measure 512. That rest cannot be removed: it looks exactly like a saved step and one old disk.
+
+Only a drain of a *silent* node gives it up. A drain of a live one asks for its copies to be kept. The first version let the leader decide which it was, and a
+client's repeat after a failover turned one into the other. The request now says what the operator saw.
+
+## A result stands in for its snapshot
+
+A run failed for a piece that had lost both copies, although that step's result was stored and later steps were whole. The search now also tries each longer
+chain of stored results, and takes the outcome that gets furthest. It publishes as few as it can. Publishing them after every failover, in case the ledger was a backup,
+was tried first: it published steps that had never had two copies after one ordinary death.
 
 ## Which steps to adopt
 
@@ -126,6 +179,9 @@ returning machine had every snapshot. Not publishing would close the gap, but hi
 down. Now the record keeps where the run stood, and the hash of each result since. The run goes back there and must
 reproduce the hashes. It does so by itself only if the disk is proven empty or nothing was published, since an impure analysis
 would turn a wait into a failure.
+
+That failure used to be for good. A resume now gives up the pledged hashes and lists them in the record, and an output folder that holds one moves those steps aside.
+Going on unasked would replace results in silence.
 
 ## Backups of an abandoned history
 

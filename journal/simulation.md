@@ -44,6 +44,40 @@ their agent, appear only as a delayed restart.
 Reading the cores for the model showed three more: a program that was slow to load looked like a
 stall, so did a copy on a slow link, and the loss of step n + 1 also failed the intact step n.
 
+## Why it missed the faults of 0.2.0
+
+Directed tests lost saved steps in a release that had passed 20,000 seeds. The seeds' faults seldom outlasted the 15 s timeout, victims were drawn
+independently, and backups of the ledger were a few seconds old. Now half of the victims are the last one's partner, a quarter of the seeds have
+outages of up to 50 s, and five faults were added: `lose_pair`, `take_turns`, `ruin_piece`, `lose_last_machine` and `retire_node`.
+The simulated user also resumes a run that cannot repeat a result, and the operator sometimes drains a destroyed machine instead of replacing it.
+
+With that harness copied onto 93c67b4, 34 of the seeds 0 to 1,999 fail:
+
+| What goes wrong | Seeds |
+|---|---|
+| A saved step is simulated again, while a silent holder has it and its partner has an old disk | 448, 816, 889, 997, 1208 |
+| A backup of the ledger meets nodes that were off, and results that were seen are replaced | 282 |
+| A run fails for a snapshot whose result is stored | 678, 856, 989, 1063, 1715, 1765, 1793 |
+| A run whose lone machine lost its disk fails again on every resume | 432, 473, 610, 1556, 1572, 1749, 1777, 1865 |
+| A drain is forgotten | 13 seeds, the first of them 63, 278 and 428 |
+
+No seed found the fork after 1,000 recoveries, or the search that repeats under a one-way cut. Scripted stories have those. Of the 50 cases in
+`test_adoption.py` and `test_forks.py` at the time, 27 failed on 93c67b4. The others are the ordinary faults that must need no operator, and losses that it already survived.
+
+Sweeps of over 20,000 seeds on the mended code then had about ten failures. Four were bugs: the three in `recovery.md`, under "Any ledger may be a backup", and a core that was
+lent to an analysis with nothing to run. One showed that an analysis without a core of its own waited for the lag limit under the fixed policies. The rest were wrong checks.
+The last sweep, of the seeds 500,000 to 502,999 and of 1,200 seeds with only the faults of disks, power and the ledger, had no failure.
+
+The harness had also bent what the checkers saw. It now records a fact, and the checker judges it:
+
+| It used to | Now |
+|---|---|
+| Delete the second version of a step from the history | The user resumes, which is a `Retracted` event |
+| Complete the final output from a reader's lines | The output has what exists. `ResultDestroyed` excuses one missing result, and `Forgotten` one of which no record is left. |
+| Stop checking deletions and the order of records once a ledger was lost | Both are checked always, among the writes to one ledger |
+| Blank a grant's epoch until the new ledger had topped the old | Grants and elections name their ledger |
+| Change an earlier `Healed` event when a run fell back | A `Rewound` event |
+
 ## Wrong guesses
 
 - **A liveness phase is enough.** It is not, because it starts when the faults end. The first fix for
@@ -55,8 +89,7 @@ stall, so did a copy on a slow link, and the loss of step n + 1 also failed the 
 
 ## What a seed does not try
 
-- After the loss of a ledger, epochs are compared again only once one tops all others and a lease has
-  passed. Until then the old ledger's leader and the new one's may both grant. Each node obeys one of them,
+- For a lease's length after a ledger is replaced, its leader and the new one may both grant. Each node obeys one of them,
   and the core cap is still checked.
 - No task takes over 30 s, since P5 ends only when a task does.
 - Clocks jump forwards, by 1 s or more. A monotonic clock that stands still is outside what leases assume.
