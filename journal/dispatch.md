@@ -65,7 +65,9 @@ Quick runs on a quiet VM, with the limit at 10 ms and then 60 ms:
 
 The limit is 0.1 s. Above that a hand-over costs under 0.3%, and the agent's view of each task is worth more.
 
-### Halos: what is left
+### Halos through the agents
+
+This and the next section were overtaken by `halo-path.md` and `replay.md`.
 
 Blocks for other nodes still pass through two agents. With 26 neighbours and 24 partitions on a node, every task is on a border, and each
 round of 4 ms is nearly a barrier. On 2 × 6 cores an agent then wakes 11 times a round, at 310 µs each, and sends 8 parcels.
