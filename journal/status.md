@@ -43,4 +43,4 @@ The task is named and never killed. Nothing tells a hang from a minimisation tha
 
 With near-empty steps on two cores, tasks got about a third of their cores' time, and every verdict said `slow nodes`. The measurement
 was right: the node's own agent and vault share the core, and a task of 100 µs that is preempted once looks very slow. The inference was wrong,
-since those tasks were 3% of the cores' time. A node is now blamed only if the step's tasks, end to end and at that speed, would fill half of the step.
+since those tasks were 3% of the cores' time. A node is now blamed only for the core-seconds that it is [seen to cost](idle-time.md).

@@ -48,6 +48,27 @@ program = lockstep.Program(
     partitions=4, steps=100_000,
 )
 """
+ANALYSIS = """
+import lockstep
+
+@lockstep.task
+def measure(before, seconds):
+    lockstep.sleep(seconds)
+
+@lockstep.task
+def join(*parts):
+    return 0
+
+def analyse(step):
+    if step.partition == 0:
+        before = step.carried("x")
+        step.carry("x", join(*[measure(before, 0.7 / {tasks}) for _ in range({tasks})]))
+
+program = lockstep.Program(
+    start=lambda step: step.save("x", 0), simulate=lambda step: step.save("x", join()),
+    analyse=analyse, partitions=4, steps=100_000,
+)
+"""
 
 
 class Verdict(NamedTuple):
@@ -92,14 +113,14 @@ def first_verdict(run):
     ("text", "expected"),
     [
         (EVEN, "compute-bound, with the work even"),
-        (costs(8, 0.1, 0.3), r"analysis-bound, with [67]\d% of the work"),
-        (costs(8, 0.3, 0.1), r"simulation-bound, with [78]\d% of the work"),
+        (costs(8, 0.1, 0.3), "analysis-bound, with 75% of the work"),
+        (costs(8, 0.3, 0.1), "simulation-bound, with 75% of the work"),
     ],
     ids=["even", "analysis", "simulation"],
 )
 def test_busy_cores_are_no_bottleneck(lab, text, expected):
     line = first_verdict(submit(lab, text)).line
-    assert re.match(expected, line) and "lost time" not in line, line
+    assert line.startswith(expected) and "lost time" not in line, line
 
 
 @pytest.mark.parametrize(
@@ -117,9 +138,9 @@ def test_busy_cores_are_no_bottleneck(lab, text, expected):
             costs(8, 0.02 + 0.7 / 8, 0.01),
         ),
         (
-            "analysis-bound: the simulation waits for the analysis",
-            costs(8, 0.02, "0.01\nserial = 0.7"),
-            costs(8, 0.02, 0.01 + 0.7 / 8),
+            "analysis-bound: the simulation waits for the analysis, most for its task measure",
+            ANALYSIS.format(tasks=1),
+            ANALYSIS.format(tasks=8),
         ),
     ],
     ids=["few partitions", "hot partition", "serial task", "slow analysis"],

@@ -46,6 +46,10 @@ def hot(side, step, partition):
     return 0.8 if (side, partition) == (Side.SIMULATION, 5) else 0.02
 
 
+def spot(side, step, partition):
+    return 0.4 if side is Side.SIMULATION and partition in (3, 4, 5) else 0.02
+
+
 @pytest.mark.parametrize("policy", ["auto", "static:1", "turns"])
 @pytest.mark.parametrize("cost_s", [0.04, 0.5, hot], ids=["short", "long", "hot"])
 def test_the_uses_add_up_to_the_cores_times_the_time(cost_s, policy):
@@ -81,9 +85,10 @@ def test_a_recovery_and_a_new_leader_lose_no_time_from_the_account():
         ("disk-bound", {"cost_s": 0.02, "write_s": 0.3}, {"cost_s": 0.4, "write_s": 0.3}),
         ("short steps", {"cost_s": 0.0001, "write_s": 0.01}, {"cost_s": 0.1}),
         ("hot partition: 5 on", {"cost_s": hot, "tasks": 1}, {"cost_s": hot, "tasks": 16}),
+        ("hot partition", {"cost_s": spot, "tasks": 1}, {"cost_s": spot, "tasks": 16}),
         ("policy static:1", {"cost_s": 0.1, "policy": "static:1"}, {"cost_s": 0.1}),
     ],
-    ids=["slow disk", "near-empty steps", "hot partition", "policy"],
+    ids=["slow disk", "near-empty steps", "hot partition", "hot spot", "policy"],
 )
 def test_it_names_the_bottleneck_and_its_advice_helps(seed, expected, planted, advised):
     line, before = verdict(world_with(seed=seed, **planted))

@@ -127,7 +127,7 @@ class Accounts:
         costs = (self._simulation_s.pop(step, 0.0), analysis_s)
         lag = record.saved - step + 1
         self._moved_at = now
-        self.breakdown.published(now)
+        self.breakdown.published(costs, now)
         spent, self._spent_on_step = uses.rounded(self._spent_on_step), ()
         self._spent = uses.add(self._spent, spent)
         self.history.append(

@@ -14,7 +14,6 @@ from lockstep.words import count
 
 WELL_USED = 0.8
 _SLOW = 0.7
-_HOT = 2.0
 _LOPSIDED = 0.6
 _MOSTLY = 0.5
 _SHORT_STEP_S = 0.05
@@ -45,25 +44,28 @@ class Bottleneck:
         self._slow = {name: s / typical for name, s in speeds.items() if s / typical < _SLOW}
 
     def verdict(self) -> str:
-        causes = self._causes()
+        lost = self._lost()
+        by_use = self._causes(lost)
+        causes: defaultdict[Cause, float] = defaultdict(float)
+        for use, cause in by_use.items():
+            causes[cause] += lost[use]
         cause = max(causes, key=causes.__getitem__)
+        # A run that keeps waiting for its copies would gain nothing from mending a larger loss.
+        if lost[Use.WAIT_DISK] + lost[Use.WAIT_COPY] > (1 - WELL_USED) * sum(self._window.total):
+            cause = by_use[Use.WAIT_DISK]
         # A slow node is worth a word even where the others make up for it.
         if self._window.efficiency >= WELL_USED and not (self._slow and cause == self._slowness()):
             return self._full_speed()
         share = causes[cause] / (sum(causes.values()) or 1)
         return f"{cause.what} ({share:.0%} of the lost time); {cause.advice}"
 
-    def _causes(self) -> dict[Cause, float]:
-        lost = self._lost()
+    def _causes(self, lost: list[float]) -> dict[Use, Cause]:
         by_use = {use: self._cause(use, lost) for use in Use}
         if self._window.step_s < _SHORT_STEP_S:
             rate = f"unfolding, saving and publishing {1 / self._window.step_s:.0f} a second"
             cause = Cause(f"short steps: {rate} is the limit", "put more timesteps in a step")
             by_use |= dict.fromkeys(_FOR_EACH_STEP, cause)
-        causes: defaultdict[Cause, float] = defaultdict(float)
-        for use, cause in by_use.items():
-            causes[cause] += lost[use]
-        return causes
+        return by_use
 
     def _lost(self) -> list[float]:
         window, total = self._window, self._window.total
@@ -164,8 +166,6 @@ class Bottleneck:
         waits_s = window.total[Use.WAIT_TASK] + window.total[Use.WIDE_TASK]
         culprit = task if idle_s > _MOSTLY * waits_s else None
         uneven = lost[Use.SIMULATION] > _MOSTLY * sum(lost[use] for use in _DEPENDENCES)
-        hot, ratio = window.costliest
-        owner = self._layout.owner(hot)
         if task and task.wide:
             return self._wide()
         if culprit and culprit.serial:
@@ -173,12 +173,8 @@ class Bottleneck:
                 f"serial task: cores wait for {culprit.name}, of partition {culprit.partition}",
                 "split it into tasks that can run side by side",
             )
-        blamed = (culprit and culprit.partition == hot) or (uneven and owner == window.critical)
-        if ratio >= _HOT and blamed:
-            return Cause(
-                f"hot partition: {hot} on {owner} costs {ratio:.1f} times the others",
-                "give it more tasks, or use more partitions",
-            )
+        if hot := self._hot(uneven):
+            return hot
         if partitions < self._cores:
             return Cause(
                 f"too few partitions: {partitions:,} for {count(self._cores, 'core')}",
@@ -194,6 +190,23 @@ class Bottleneck:
         return Cause(
             f"too few tasks are ready: they wait for each other{name}",
             "use more partitions or tasks, or fewer nodes",
+        )
+
+    def _hot(self, uneven: bool) -> Cause | None:
+        """A partition that costs much is to blame only if cores wait for it, or for its node."""
+        window, hot = self._window, self._window.hot
+        if not hot:
+            return None
+        first = max(hot, key=hot.__getitem__)
+        owner = self._layout.owner(first)
+        waits = {task: s for task, s in window.tasks.items() if task.side is Side.SIMULATION}
+        idle_s = sum(s for task, s in waits.items() if task.partition in hot)
+        if idle_s <= _MOSTLY * sum(waits.values()) and not (uneven and owner == window.critical):
+            return None
+        more = f", and {len(hot) - 1:,} more cost over twice as much" * (len(hot) > 1)
+        return Cause(
+            f"hot partition: {first} on {owner} costs {hot[first]:.1f} times the others{more}",
+            f"give {'them' if more else 'it'} more tasks, or use more partitions",
         )
 
     def _analysis(self) -> Cause:
@@ -251,8 +264,8 @@ class Bottleneck:
 
     def _full_speed(self) -> str:
         """Nothing is wrong: it would be faster only with more cores, or less work."""
-        total = self._window.total
-        analysis = total[Use.ANALYSIS] / (total[Use.SIMULATION] + total[Use.ANALYSIS])
+        costs_s = self._window.costs_s
+        analysis = costs_s[Side.ANALYSIS] / (sum(costs_s) or 1)
         if analysis > _LOPSIDED:
             return f"analysis-bound, with {analysis:.0%} of the work"
         if analysis < 1 - _LOPSIDED:

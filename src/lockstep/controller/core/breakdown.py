@@ -18,6 +18,7 @@ from lockstep.protocol.uses import Amounts, Awaited, Spent, Use
 T = TypeVar("T")
 
 _PERIODS, _PERIOD_S = 3, 0.7
+_HOT = 2.0
 _NAMES_MAX = 4096  # Of tasks and nodes in one period, however long it lasts.
 FOR_OTHERS = (Use.WAIT_HALO, Use.WAIT_COMMIT, Use.NO_PARTITION)
 _OWN = [use for use in Use if use not in FOR_OTHERS]
@@ -30,6 +31,7 @@ class _Period:
     began_at: float
     ended_at: float = 0.0
     steps: int = 0
+    costs_s: Amounts = ()  # Of those steps, by `Side`.
     nodes: dict[str, Amounts] = field(default_factory=dict)
     tasks: list[tuple[Awaited, float]] = field(default_factory=list)
     senders: list[tuple[str, float]] = field(default_factory=list)
@@ -49,6 +51,7 @@ class Window:
             node: tuple(max(0.0, each) for each in core_s) for node, core_s in self.nodes.items()
         }
         self.total = [sum(core_s[use] for core_s in self.nodes.values()) for use in Use]
+        self.costs_s = functools.reduce(uses.add, (period.costs_s for period in periods))
         self.tasks = _summed(each for period in periods for each in period.tasks)
         self.senders = _summed(each for period in periods for each in period.senders)
         self.verdict = ""  # Kept, since finding it takes milliseconds on a thousand nodes.
@@ -88,18 +91,18 @@ class Window:
         return lost
 
     @functools.cached_property
-    def costliest(self) -> tuple[int, float]:
-        """The partition that costs most to simulate, and how many times the others' mean that is.
+    def hot(self) -> dict[int, float]:
+        """The partitions that cost far more to simulate than the others' mean, and how many times.
 
-        It counts with its cheapest step, so that one stray delay makes no partition hot.
+        Each counts with its cheapest step, so that one stray delay makes no partition hot.
         """
         costs: dict[int, float] = {}
         for work in (work for works in self._works for work in works):
             for partition, cost_s in zip(work.partitions, work.costs_s, strict=True):
                 costs[partition] = min(cost_s, costs.get(partition, cost_s))
-        partition = max(costs, key=costs.__getitem__, default=0)
-        others_s = sum(costs.values()) - costs.get(partition, 0.0)
-        return partition, costs[partition] * (len(costs) - 1) / others_s if others_s > 0 else 0.0
+        whole_s, others = sum(costs.values()), len(costs) - 1
+        ratios = {at: s * others / (whole_s - s) for at, s in costs.items() if s < whole_s}
+        return {partition: ratio for partition, ratio in ratios.items() if ratio >= _HOT}
 
     def worst(self, *among: Use) -> str:
         """The node with the largest share of these."""
@@ -137,9 +140,10 @@ class Breakdown:
     def saved(self, works: Sequence[Work]) -> None:
         self._works = works
 
-    def published(self, now: float) -> None:
+    def published(self, costs_s: Amounts, now: float) -> None:
         if period := self._open:
             period.steps += 1
+            period.costs_s = uses.add(period.costs_s, costs_s)
             if now - period.began_at < _PERIOD_S:
                 return
             period.ended_at, period.works = now, self._works

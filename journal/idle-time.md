@@ -1,0 +1,72 @@
+# Where the cores' time goes
+
+Release 0.2.0 knew how much time went into tasks, and guessed at the rest from step costs and a few thresholds. It said
+"too few tasks are ready" for a slow network, for a shared core and for LAMMPS. It named a hot partition in a uniform melt,
+because partition 0 also ends the analysis. Nobody could say which loss to remove first, either.
+
+Now each core-second has one use (`protocol/uses.py`), and the verdict is the largest of them.
+
+## What an idle core waits for
+
+| Option | Verdict |
+|---|---|
+| Sample the blocked tasks at each report | Not built. A wait between 1 ms tasks is far shorter than a report's 0.5 s, and each look walks the graphs under the lock. |
+| Charge each row's wait to the next task that it gets | Not built. Free rows are reused last in, first out, so with one partition on four cores three rows never get a task. |
+| Gather the node's idle time, and charge it when any task becomes ready | Not built. A chain of analysis tasks on one core would take the blame for a late halo that idles all the others. |
+| The same, but only the program that could fill the cores counts | Chosen. That is the simulation, and at the lag limit the analysis. |
+
+The number of busy rows changes only under the board's lock, so the board reads the clock as the lock is taken, and the
+sum is exact. When a task's end or a block's arrival makes a task ready, the gathered time goes to that task's name and
+partition, or to the block's sender. A task that readies nothing explains nothing. The agent says which program counts, and
+takes the time itself while the limit is a disk, a copy or the leader. In the seeded simulation the board gets the simulated clock.
+
+## A late halo: the peer, or the network?
+
+Each block carries the time at which it could have left, by the sender's clock. The clocks are not synchronised. The
+receiver takes the quickest delivery that it has seen to be half of TCP's least round trip, and that gives the offset. The
+minimum rises by 100 µs a second, to follow drift. Time in the outbox, in the socket's buffer and in TLS thus counts as the network's.
+The sender's time in `write` alone would miss both latency and blocks that fit in the socket's buffer.
+
+## From waits to causes
+
+Most of a large run's idle time is "another node was late", which explains nothing. Following each wait back through the
+graph would need every node's events in one place. The leader compares accounts instead. The node that waits least for others sets the
+pace. Every other node's extra waiting is shared out over the uses of which that node has more. That is linear in the nodes: 30 ms for a
+thousand, once in 0.7 s at most. Waits that even that node has stay as they are, and are named as such.
+
+A wait for a task is shared with what made the task longer: the worker's overhead, the services, other processes. Without that,
+near-empty tasks would be blamed for the runtime's work around them.
+
+The largest loss is not always the limit. A run that keeps waiting for its copies has slack everywhere else, so saving is named
+as soon as it takes a fifth of the time.
+
+## What it costs
+
+Thread CPU time, on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| Taking and ending a task on the board, best of 99 runs of 96,000 tasks | 0.64 µs | 0.73 µs |
+| One turn of the agent | | 5 µs more |
+| One report, twice a second | | 33 µs more on the node, 4 µs on the leader |
+
+So a 1 ms task pays a hundredth of a percent. In the simulation the uses add up to cores times time within 3%, under three policies. On a
+real melt of 108,000 atoms on 2 × 2 cores they came to 49.0 of 49.8 core-seconds, before the last report was sent along with the last step.
+
+## What was wrong at first
+
+- **A credit looked like unfolding.** Far from a hot partition, some of a node's partitions were at the lag limit while others waited for halos. The
+  node was not held back as a whole, so the next graph to be posted took the blame: 40% of the lost time. A credit now explains the wait that it ends.
+- **A slow node blamed the fast ones.** Once it has shed its work, it waits for them, and they set the pace. Its share fell to 55%. Its waits now count as its own.
+- **A node that only held copies counted one idle core**, by the rule that lets a run wait for its turn on a shared core. The test of shared cores
+  passed by that mistake, while the queue had given each run a node of its own.
+- **A hot spot of two partitions was not named**, since neither had most of the waits. All hot partitions now count together.
+- **The services were one use.** In the melt above they took 4.6 core-seconds from tasks, and the advice was to make tasks longer. Of their
+  8.1 s of CPU, 3.3 were the vault's and 2.9 the links', on which the length of tasks has no bearing.
+
+## What it cannot tell
+
+- The kernel does not say who preempted a task. The services are charged up to the CPU time that they used, which is too much if they ran on idle cores
+  while a stranger took the busy ones.
+- A wide task that is preempted looks like one that leaves its cores unused. One whose threads spin looks fully busy.
+- When a different node's disk is last in each step, part of the wait stays under `publishing`. With random write times on four simulated nodes, the disk got 66% to 94%.
