@@ -52,6 +52,11 @@ def test_a_run_fills_its_folder_and_a_rerun_changes_nothing(cli, run_file, tmp_p
     assert summary["steps"] == 10 and summary["lag_max"] <= 3
     assert summary["efficiency"] == pytest.approx(summary["useful_core_s"] / 3 / summary["wall_s"])
     assert 0 < summary["latency_median_s"] <= summary["latency_p99_s"] < summary["wall_s"]
+    spent = summary["spent"]
+    in_tasks_s = spent["simulation"] + spent["analysis"]
+    assert in_tasks_s == pytest.approx(summary["useful_core_s"], rel=0.05, abs=0.01)
+    assert in_tasks_s < sum(spent.values()) < 4 * summary["wall_s"] * 1.1
+    assert list(summary["services_cpu_s"]) == ["agent", "links", "vault"]
     assert (out / "timeline.png").read_bytes().startswith(b"\x89PNG")
     assert len((out / "values.csv").read_text().splitlines()) == 11
     assert json.loads((out / "run.json").read_text())["identity"]["seed"] == "0"
@@ -65,6 +70,7 @@ def test_a_run_fills_its_folder_and_a_rerun_changes_nothing(cli, run_file, tmp_p
     cli("trace", out)
     events = json.loads((out / "trace.json").read_text())["traceEvents"]
     assert {each["cat"] for each in events if each["ph"] == "X"} == {"simulation", "analysis"}
+    assert any(each["args"].get("simulation") for each in events if each["ph"] == "C")
     exported = json.loads(cli("costs", out, "--json"))
     assert exported["steps"] == list(range(10))
     assert len(list(lockstep.run_inline(exported["replay"]))) == 10

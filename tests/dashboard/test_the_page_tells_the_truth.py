@@ -1,5 +1,6 @@
 """In a real browser: the page shows the run that was asked for, as it really is."""
 
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -101,6 +102,7 @@ def test_the_folder_of_a_submitted_run_and_a_dead_node(page, start_dashboard, tm
                 link = start_dashboard(out)[1]
                 page.goto(link)
                 expect(page.locator("#phase")).to_have_text("running")
+                expect(page.locator("#uses")).to_contain_text(re.compile(r"\d%simulation"))
             finally:
                 run.cancel()
         expect(page.locator("#phase")).to_have_text("cancelled")
