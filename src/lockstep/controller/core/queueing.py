@@ -7,12 +7,12 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+from lockstep import words
 from lockstep.controller.core import crews, shares
 from lockstep.controller.core.accounts import Accounts
 from lockstep.controller.core.roster import NodeState
 from lockstep.controller.core.shares import Appetite
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
-from lockstep.words import count
 
 ALLOCATE_EVERY_S = 0.5
 SNAPSHOTS_IN_MEMORY = LAG_STEPS_MAX + 3
@@ -88,7 +88,7 @@ class Queue:
         for run, share in fair.items():
             if share < wants[run] and len(fair) > 1:
                 self.rationed[run] = (
-                    f"held to its fair share of {count(max(round(share), 1), 'core')}"
+                    f"held to its fair share of {words.count(max(round(share), 1), 'core')}"
                 )
         held = {each.record.id: [n for n in each.crew if n in nodes] for each in entrants}
         healed = self._welcome_back(entrants, held, nodes, now)
@@ -192,11 +192,11 @@ class Queue:
         users = sorted((sum(sizes[run] for run in runs), user) for user, runs in limits.items())
         idle = room.nodes - sum(sizes.values())
         while idle > 0 and users:
-            held, user = heapq.heappop(users)
+            count, user = heapq.heappop(users)
             if growing := [run for run, limit in limits[user].items() if sizes[run] < limit]:
                 sizes[min(growing, key=sizes.__getitem__)] += 1
                 idle -= 1
-                heapq.heappush(users, (held + 1, user))
+                heapq.heappush(users, (count + 1, user))
 
 
 class _Room:
