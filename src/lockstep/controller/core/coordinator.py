@@ -323,6 +323,7 @@ class Coordinator:
             record, works = saved
             self.accounts.saved(record.saved, works)
             self.accounts.saw_lag(record)
+            self.planner.costs.on_saved(now)
             for work in works:
                 self.planner.costs.learn(Side.SIMULATION, work)
         # In the same commit if it can, since short steps wait for little but the ledger.

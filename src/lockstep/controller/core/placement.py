@@ -4,7 +4,7 @@ import heapq
 import math
 import operator
 import statistics
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Mapping, Sequence
 
 from lockstep.controller.core.geometry import Geometry
@@ -13,6 +13,9 @@ from lockstep.protocol.graph import Side
 
 OVERLOAD = 1.12
 """A node this far above the mean gives partitions away. Shipping evens out anything less."""
+
+GROSS_OVERLOAD = 1.4
+"""This much is no noise, and is answered after one step."""
 
 DRAIN_BELOW = 0.5
 """A node this much slower than the median would hold up every halo round, so it owns nothing."""
@@ -39,6 +42,20 @@ class Costs:
         self._before = [[0.0] * partitions for _ in Side]
         self.nbytes = [0] * partitions
         self.steps_seen = 0
+        self._saved_at: deque[float] = deque(maxlen=4)
+
+    @property
+    def step_s(self) -> float:
+        """The recent time between saved steps, or 0."""
+        times = self._saved_at
+        return (times[-1] - times[0]) / (len(times) - 1) if len(times) > 1 else 0.0
+
+    def on_saved(self, now: float) -> None:
+        self.steps_seen += 1
+        self._saved_at.append(now)
+
+    def on_recovery(self) -> None:
+        self._saved_at.clear()
 
     def learn(self, side: Side, work: Work) -> None:
         last, before = self._last[side], self._before[side]
@@ -104,11 +121,9 @@ def repair(
 def rebalance(
     geometry: Geometry, owners: Sequence[str], costs: Costs, capacity: Mapping[str, float]
 ) -> list[str]:
-    """Moves partitions off nodes that were overloaded twice running, where that repays the move."""
+    """Moves partitions off nodes that are overloaded, where that repays the move."""
     last = costs.last()
-    if set(owners) <= capacity.keys() and not (
-        _overloaded(owners, last, capacity) & _overloaded(owners, costs.before(), capacity)
-    ):
+    if set(owners) <= capacity.keys() and not _is_uneven(owners, costs, capacity):
         return list(owners)
     repays = [n * MOVE_BYTE_S < c * _HORIZON_STEPS for n, c in zip(costs.nbytes, last, strict=True)]
     last = _with_overheads(last)
@@ -144,7 +159,7 @@ def _spread_orphans(
     orphans = [partition for partition, owner in enumerate(owners) if owner not in capacity]
     if not orphans:
         return list(owners)
-    load, lost = _loads(owners, costs), sum(costs[each] for each in orphans)
+    load, lost = loads(owners, costs), sum(costs[each] for each in orphans)
     heirs = min(len(orphans), math.ceil(lost / sum(costs) * len(capacity) / _INHERITANCE))
     anchors = {name: orphans[0] for name in capacity if name not in load}
     for partition in geometry.outwards(orphans):
@@ -192,7 +207,7 @@ def _pool(
     geometry: Geometry, owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
 ) -> dict[str, float]:
     """The scattered, the overloaded and the idle, and as many more as they need to even out."""
-    load, mean = _loads(owners, costs), sum(costs) / sum(capacity.values())
+    load, mean = loads(owners, costs), sum(costs) / sum(capacity.values())
     regions = list(geometry.regions(owners))
     counts = Counter(owners[region[0]] for region in regions)
     # A splinter can vanish only into a region beside it.
@@ -201,7 +216,7 @@ def _pool(
         for region in regions
         if sum(costs[each] for each in region) < load[owners[region[0]]] / 3
     }
-    grain = _loads(owners, [cost * cost for cost in costs])  # Over a load: its typical partition.
+    grain = loads(owners, [cost * cost for cost in costs])  # Over a load: its typical partition.
     pool, settled = set(), []
     for name, cores in capacity.items():
         leeway = max((OVERLOAD - 1) * mean * cores, 0.6 * grain[name] / (load[name] or 1))
@@ -224,19 +239,22 @@ def _with_overheads(costs: Sequence[float]) -> list[float]:
     return [max(cost, floor) for cost in costs]
 
 
-def _loads(owners: Sequence[str], costs: Sequence[float]) -> defaultdict[str, float]:
+def loads(owners: Sequence[str], costs: Sequence[float]) -> defaultdict[str, float]:
     load: defaultdict[str, float] = defaultdict(float)
     for owner, cost in zip(owners, costs, strict=True):
         load[owner] += cost
     return load
 
 
-def _overloaded(
-    owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
-) -> set[str]:
-    load = _loads(owners, costs)
-    limit = OVERLOAD * sum(costs) / sum(capacity.values())
-    return {name for name in load if load[name] > limit * capacity[name]}
+def _is_uneven(owners: Sequence[str], costs: Costs, capacity: Mapping[str, float]) -> bool:
+    """Whether some node was grossly overloaded in the last step, or overloaded twice running."""
+
+    def relative(costs: Sequence[float]) -> dict[str, float]:
+        mean = sum(costs) / sum(capacity.values()) or 1.0
+        return {name: load / capacity[name] / mean for name, load in loads(owners, costs).items()}
+
+    last, before = relative(costs.last()), relative(costs.before())
+    return any(last[n] > GROSS_OVERLOAD or min(last[n], before[n]) > OVERLOAD for n in last)
 
 
 class _Levelling:

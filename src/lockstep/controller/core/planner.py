@@ -9,8 +9,9 @@ from msgspec import structs
 from lockstep.controller.core import housing, placement
 from lockstep.controller.core.geometry import Geometry
 from lockstep.controller.core.holders import choose_keepers, choose_partners
+from lockstep.controller.core.payoff import Payoff
 from lockstep.controller.core.relief import Relief
-from lockstep.controller.core.roster import Roster
+from lockstep.controller.core.roster import NodeState, Roster
 from lockstep.protocol.graph import START
 from lockstep.protocol.record import (
     LAG_STEPS_MAX,
@@ -84,6 +85,7 @@ class Planner:
         self, record: RunRecord, crew: Sequence[str], restores: tuple[Restore, ...]
     ) -> RunRecord:
         """One layout for all of a new generation. Survivors keep their partitions."""
+        self.costs.on_recovery()
         geometry, capacity = self._geometry_of(record), self._capacity(record, crew)
         if record.plan.layouts:
             old = record.plan.layout(record.saved)
@@ -120,7 +122,6 @@ class Planner:
         `ready` is the crew that has loaded the program.
         """
         plan, published = record.plan, record.published
-        self.costs.steps_seen += 1
         layouts = plan.layouts[plan.layouts.index(plan.layout(published)) :]
         restores = tuple(
             each
@@ -150,17 +151,28 @@ class Planner:
         before = owners = _owners(last, record)
         geometry, capacity = self._geometry_of(record), self._capacity(record, ready)
         relieved = self._is_relieved(record, last, capacity)
-        if frozenset(ready) != (self._fitted or frozenset(last.nodes)):
+        crew = frozenset(ready)
+        if crew != (self._fitted or frozenset(last.nodes)) or not crew.issuperset(last.nodes):
             owners = placement.fit(geometry, before, self._weights(record), capacity)
         elif self._steers(record) and not relieved:
-            owners = placement.rebalance(geometry, before, self.costs, capacity)
-        self._fitted = frozenset(ready)
+            owners = self._rebalance(geometry, before, ready, capacity)
+        self._fitted = crew
         if owners == before and self._changes_seen == self._roster.changes:
             return ()
         self._changes_seen = self._roster.changes
         layout = self._layout(step, owners, last.partner_of)
         same = owners == before and layout.partner_of == last.partner_of
         return () if same or "" in layout.partners else (layout,)
+
+    def _rebalance(
+        self, geometry: Geometry, owners: list[str], crew: Sequence[str], capacity: dict[str, float]
+    ) -> list[str]:
+        nodes = {name: self._roster.up[name] for name in crew}
+        payoff = Payoff(owners, self.costs, {name: _rate(node) for name, node in nodes.items()})
+        if not payoff.is_possible():
+            return owners
+        better = placement.rebalance(geometry, owners, self.costs, capacity)
+        return better if payoff.favours(better) else owners
 
     def _is_relieved(self, record: RunRecord, last: Layout, capacity: dict[str, float]) -> bool:
         if not _may_ship_instead(record, capacity):
@@ -190,6 +202,11 @@ class Planner:
         members = [self._roster.up[name].member for name in index]
         chosen = choose_partners(members, self._roster.stores(), partners)
         return Layout(step, tuple(index), pack_indices(index[name] for name in owners), chosen)
+
+
+def _rate(node: NodeState) -> float:
+    """The runs on a node are taken to share it evenly."""
+    return node.cores * max(node.report.speed, 0.01) / max(len(node.report.meters), 1)
 
 
 def _may_ship_instead(record: RunRecord, capacity: dict[str, float]) -> bool:
