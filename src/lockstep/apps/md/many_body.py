@@ -23,6 +23,7 @@ _SMALL_CHUNK_S, _SMALL_CHUNKS_MAX = (
     0.008,
     128,
 )  # For small systems; the limit is for all partitions.
+_LARGER = 10
 
 
 class ManyBodyStage:
@@ -46,6 +47,7 @@ class ManyBodyStage:
         """`state` is what `Halo.send` returned."""
         name, rounds, partners = self._name, self._potential.rounds, 1 + len(place.others)
         round_s = place.cost_s / (rounds + 1)
+        round_s /= _LARGER if self._potential.works_on_ghosts else 1
         small = min(round_s / _SMALL_CHUNK_S, _SMALL_CHUNKS_MAX / step.partitions)
         count = round(max(small, min(round_s / _CHUNK_S, _CHUNKS_MAX)))
         given = (place.chart, state[0], place.exchange(step, state[1:]))

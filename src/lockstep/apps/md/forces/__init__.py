@@ -46,6 +46,8 @@ class ManyBody(ABC):
     cost: Cost
     rounds = 0
     """How many times it needs `partial_sums` added up before it can give forces."""
+    works_on_ghosts = False
+    """Then small chunks, which have many ghosts for each atom, waste much."""
 
     @abstractmethod
     def forces(self, atoms: Atoms) -> Forces: ...

@@ -60,6 +60,7 @@ class PairStyle(ManyBody):
         embedding = 2 * styles.count_embedding(names)
         self._is_local = self._shim.lends_lists and 0 < len(exchanges) == embedding
         self._exchanges = [] if self._is_local else exchanges
+        self.works_on_ghosts = not self._shim.lends_lists
         self.rounds = sum(not each.is_derived for each in self._exchanges)
 
     def load(self) -> None:
