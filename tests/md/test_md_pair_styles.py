@@ -7,7 +7,10 @@ import pytest
 
 import lockstep
 from lockstep.apps.md import many_body, simulation
+from lockstep.apps.md.forces.atoms import Atoms
 from lockstep.apps.md.forces.pair_style import library, styles
+from lockstep.apps.md.forces.pair_style.commands import Commands
+from lockstep.apps.md.forces.pair_style.engine import PairStyle
 from lockstep.model.unfold import unfold
 from lockstep.protocol.graph import Side
 from tests.md.harness import INSTANT, error, lammps, lmp, load, potential_file, run, run_file
@@ -102,7 +105,8 @@ def test_forces_energies_and_pressure(tmp_path, monkeypatch, name, removed):
     if removed > 0.5:
         monkeypatch.setattr(many_body, "_CHUNK_S", 1e-9)
         monkeypatch.setattr(many_body, "_CHUNKS_MAX", 5)
-    grid = [2, 1, 1] if name in ("vashishta", "adp", "eim", "airebo", "morse") else [2, 2, 1]
+    long = ("vashishta", "adp", "eim", "airebo", "pace", "morse")
+    grid = [2, 1, 1] if name in long else [2, 2, 1]
     [ours] = run(tmp_path, **keys, dt=INSTANT, grid=grid)
     forces = ours.velocities / INSTANT * theirs.masses * 1.0364269e-4
     assert error(forces, theirs.forces) < 1e-9
@@ -212,3 +216,19 @@ def test_the_default_grid_of_snap_fills_the_cores(tmp_path, cells, nodes, cores)
     at_once = sum("forces for" in task.name for task in tasks)
     assert program.partitions >= 6 * nodes
     assert program.partitions * at_once >= 1.5 * cores
+
+
+@pytest.mark.parametrize("name", ["mliap", "meam of two", "airebo"])
+def test_an_answer_does_not_depend_on_the_calls_before(name):
+    """LAMMPS's ML-IAP overruns a table if many atoms follow few that had more neighbours."""
+    _, types, style, coefficients = STYLES[name]
+    used, fresh = (PairStyle(Commands(style, coefficients, None), types, "metal") for _ in "ab")
+    random, box = np.random.default_rng(0), np.array([[0.0] * 3, [400.0] * 3])
+    for side, spacing in ((9, 25.0), (4, 3.0), (7, 25.0)):
+        sites = (np.indices((side,) * 3).reshape(3, -1).T + 1) * spacing
+        dimers = np.concatenate([sites, sites + random.normal(1.4, 0.05, sites.shape)])
+        ids = np.arange(len(dimers))
+        points = np.column_stack([dimers, ids % types, ids + 1])
+        atoms = Atoms.of(points, len(points), True, used.cutoff, box)
+        last = used.forces(atoms)
+    assert all(map(np.array_equal, last, fresh.forces(atoms)))

@@ -1,5 +1,5 @@
 """LAMMPS's own pair styles as many-body potentials. docs/potentials.md describes the run file.
 
 What the run file says   commands, styles
-Calling LAMMPS           engine, shim (with shim.cpp and lists.cpp), library
+Calling LAMMPS           engine, shim (with shim.cpp and lists.cpp), room, library
 """

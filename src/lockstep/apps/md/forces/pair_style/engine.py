@@ -18,6 +18,7 @@ from lockstep.apps.md.forces import Forces, ManyBody
 from lockstep.apps.md.forces.atoms import Atoms, Sample, load
 from lockstep.apps.md.forces.pair_style import library, styles
 from lockstep.apps.md.forces.pair_style.commands import Commands
+from lockstep.apps.md.forces.pair_style.room import Room
 from lockstep.apps.md.forces.pair_style.shim import Shim, StyleFailed
 from lockstep.apps.md.kernel import Reals
 
@@ -39,6 +40,7 @@ class PairStyle(ManyBody):
         names = [word for word in commands.style if word not in commands.files]
         if reason := styles.refusal(names):
             raise ProgramError(f'md cannot run this pair_style: {reason}; use app = "lammps"')
+        self._room = Room(types) if "mliap" in names else None
         self.cost = styles.cost(names, commands.files.values())
         reach = styles.reach(names, commands.files.values())
         try:
@@ -67,6 +69,9 @@ class PairStyle(ManyBody):
         load()
 
     def forces(self, atoms: Atoms) -> Forces:
+        if self._room and (larger := self._room.to_make_for(atoms)):
+            answers = [np.zeros((larger.owned, each.width)) for each in self._exchanges]
+            self._shim.forces(larger, answers, self._is_local)
         return self._shim.forces(atoms, self._answers(atoms), self._is_local)
 
     def partial_sums(self, atoms: Atoms) -> Reals:

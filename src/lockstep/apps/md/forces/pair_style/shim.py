@@ -110,7 +110,8 @@ def _load(lammps: Any) -> ctypes.CDLL:
     options = ["-O2", "-std=c++17", "-shared", "-fPIC", f"-DLAMMPS_{sizes}"]
     options += ["-DMPICH_SKIP_MPICXX", "-DOMPI_SKIP_MPICXX"]
     for prefix in (Path(library.load().__file__).parent, Path(sys.prefix)):
-        options += [f"-I{prefix / 'include/lammps'}", f"-I{prefix / 'include'}"]
+        # The second is for mpi.h, and comes after CPATH because other libraries have an atom.h too.
+        options += [f"-I{prefix / 'include/lammps'}", f"-isystem{prefix / 'include'}"]
     sources = [path.read_text() for path in sorted(_SOURCE.parent.glob("*.cpp"))]
     built_for = (options, lammps.version(), lammps.installed_packages, sources)
     name = f"pair-style-{xxhash.xxh3_64_hexdigest(repr(built_for).encode())}.so"
