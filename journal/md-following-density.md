@@ -44,6 +44,32 @@ On 2 x 4 cores, where each core has eight partitions and balance hardly matters,
 10.8 s against 8.4 to 9.1 for 8 steps (one run, on a busy machine). Domains in a cloud have more ghosts. Ghosts now
 skip the columns that they cannot face, which took a quarter off the search for runs.
 
+## Planning for 65,536 partitions
+
+That plan gathered 512 atoms of every partition on one core, and every piece saved all of it, so it stopped at 1,024 partitions. It was also off below
+8 timesteps a step, which is where a costly potential runs.
+
+| Option | Verdict |
+|---|---|
+| Plan blocks of 512 partitions separately | Not built. A cluster inside one block would get only that block's domains. |
+| Route the samples to each slice and rod | Not built: about eight rounds, and a dense column's leader gets most of the atoms. |
+| One sparse histogram for each axis, up the usual tree | Not built. The root would merge several entries for each partition. |
+| The same, with teams of 1,024 whose leaders trade parts | Built. Only the finished cuts, 1 MB, reach everyone. |
+
+A piece keeps only the boxes around its own partition, 40 rows on average. A plan lasts at least 30 timesteps, so most short steps only pass it on.
+For six clouds of 8.9 million atoms in 65,536 partitions, the longest planning task took 5 ms. The busiest cell had 47 times the mean work, and the
+busiest domain 1.9 times by the plan's own estimate; the least width of a domain limits that, and chunks take the rest.
+
+Domains make a step of one timestep nearly a barrier, so I expected cells with shipped chunks to win for SNAP. On 2 x 16 cores they are level. Seconds for 14 steps of four
+clusters with 200,000 atoms, in three alternating runs on a host whose speed drifted:
+
+| Grid | Domains | Cells |
+|---|---|---|
+| 4 x 4 x 4 | 18.3, 17.3, 16.0 | 19.9, 16.8, 15.2 |
+| 6 x 5 x 1 | 17.7, 15.6, 14.3 | 17.3, 15.9, 14.1 |
+
+Domains stay on, because shipping reaches only 16 nodes.
+
 ## Memory
 
 I blamed saved blocks for keeping the slabs around them from reuse. Giving them extents of their own changed

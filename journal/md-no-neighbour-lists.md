@@ -40,7 +40,11 @@ place of gathers, take 282 and 167.
 No kernel uses fast-math, and fused multiply-adds are written out, so a task gives the same digits on
 whichever processor it lands.
 
-## Forces are not saved
+## Saving forces
 
 A step needs the forces of its first timestep. Saving them adds 24 bytes an atom, which go through a
-checksum, TLS and two disks. Computing them again costs about 200 ns, so the step does that.
+checksum, TLS and two disks. Computing them again costs about 200 ns, so 0.2.0 did that.
+
+With one timestep a step, that doubles the work. Pieces now keep their forces. For Lennard-Jones such a step fell from 630 to 389 ns an atom (one core, inline,
+so without the disks). With 50 timesteps a step it saves only 2%, for 30% more bytes in a snapshot; one rule for all runs was worth that.
+A piece without forces, as the initial one or one of 0.2.0, evaluates them first.

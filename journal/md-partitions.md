@@ -19,6 +19,35 @@ which shows with 4,000 atoms a partition: one core took 383 ns per atom before a
 (different machines and runtime versions, so only a hint). A block for each of the 26 neighbours was
 not built: at about 25 us a block in the agent, it would cost more than the bytes it saves.
 
+## One message for each partner
+
+With 19 million atoms on 16 nodes, 14.5 MB left each node on every timestep. An edge's neighbour read a whole face, so compact
+regions, which have more edges on other nodes, would have made it worse. Once blocks no longer crossed the agent, the 26 blocks that I had
+ruled out above became affordable. The sender now chooses each partner's ghosts by their distance from its box, and leaves out the type
+when there is only one. A reverse halo needs the same thing: it must know whose each ghost is.
+
+MB out of a node in one timestep, from the sizes of one partition's real messages and each placement's cuts (900 partitions, 16 nodes):
+
+| | Consecutive partitions | Bricks, 4 x 2 x 2 | The leader's compact regions |
+|---|---|---|---|
+| Six faces | 12.0 | 15.6 | |
+| A message for each partner | 8.0 | 5.1 | 5.4 |
+
+One core, inline, in ns an atom and timestep (the best of three alternating runs on a busy machine). The last column also has the saved forces.
+
+| | 23,000 atoms, 7 partners | 4,000 atoms, 26 partners | 4,000 atoms, 8 partners | EAM | One timestep a step |
+|---|---|---|---|---|---|
+| Six faces | 214 | 280 | 307 | 769 | 630 |
+| A message for each partner | 195 | 301 | 234 | 764 | 389 |
+
+So 26 small messages cost about 7%, and the default grids with such small partitions are flat.
+
+## Columns that do not change
+
+A timestep copies each atom's row, because blocks are write-once. Only EAM used two of the 13 columns, and it now keeps them apart. I meant to
+move the id and the image flags to a block that lasts the whole step, and measured first: the copy takes 2.8 ns an atom with 13 columns, 2.6 with 11 and 1.6 with 7, of
+about 200. Atoms migrate on every timestep, so the lasting block would need an index and a second table for arrivals. That was not built, for half a percent.
+
 ## Cubes or flat grids
 
 Cubes have the fewest ghosts, so I began with them. But in a 4 x 4 x 4 grid every partition
