@@ -42,7 +42,7 @@ as large took AIREBO from 4.1 to 3.1 times plain LAMMPS. Keeping lists across ti
 ## What went wrong
 
 - A style can be wrong in silence, so every run first splits two porous samples and compares them with whole LAMMPS. That finds MEAM without its wider halo, tail corrections,
-  and `extep`, which looks two cutoffs far. Of 33 further combinations of style and file, 31 passed at 1e-10; the others were `extep`, and `agni` with a difference of 7e-7.
+  and `extep`, which looks two cutoffs far. Of 35 further combinations of style and file, 33 passed at 1e-10; the others were `extep`, and `agni` with a difference of 7e-7.
 - An ML-IAP test failed once and then passed eight times. LAMMPS 22 Jul 2025 cuts a table to the current number of atoms whenever the number of neighbours sets a record, and
   overruns it later. A rank's atoms hardly vary, but chunks do. A scripted order of calls crashed every time, and `room.py` now makes the records first.
 - POD crashes if its very first call has no neighbours, which my probe for exchanges was. Styles that exchange nothing are no longer probed.
@@ -52,7 +52,7 @@ as large took AIREBO from 4.1 to 3.1 times plain LAMMPS. Keeping lists across ti
 
 My first rule gave a partition 0.1 s of work, so that 19 million atoms had one for each of 16,384 cores. But a partition costs 12 ms a step by itself, and 25 ms when all cores are busy: two
 unfoldings and a dozen small tasks, all on cold caches. (Unfolding takes 0.65 ms in a loop, and 5 to 6 ms in place.) A chunk costs a few tenths of a millisecond. So partitions only have to
-fill the nodes, and chunks the cores. The lab's job gets about 5,000 partitions with SNAP for tantalum, and 60,000 with a potential of 2.6 ms an atom.
+fill the nodes, and chunks the cores. The lab's job gets about 5,000 partitions with SNAP for tantalum, and would get 60,000 with a potential of 2.6 ms an atom.
 
 Seconds on 2 x 16 cores with 4K frames, in three alternating runs:
 
