@@ -18,7 +18,7 @@ from lockstep.apps.lammps.solo import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
 from lockstep.apps.lammps.survey import Request, Survey, survey_all
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
-from lockstep.apps.md.analysis.displacement import ORIGINS
+from lockstep.apps.md.analysis.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.md.forces.pair_style import styles
 from lockstep.apps.md.snapshot import System
 
@@ -104,16 +104,16 @@ def _analyse(step: lockstep.AnalysisStep, analysis: Analysis) -> None:
     solo = Solo(step)
     solo.publish_all(report.values)
     if "renumbered" in step.names and step.snapshot("renumbered").value is not None:
-        solo.replace_carried(
-            ORIGINS, renumbering.renumber(step.carried(ORIGINS), step.snapshot("renumbered"))
-        )
+        origins = renumbering.renumber(carried_origins(step), step.snapshot("renumbered"))
+        solo.replace_carried(ORIGINS, origins)
+        solo.replace_carried(CHANGES, None)
     if box := report.box:
         system = dataclasses.replace(analysis.system, origin=box.origin, lengths=box.lengths)
         analysis.declare_in(
             cast(lockstep.AnalysisStep, solo), system, box.periodic, report.timestep
         )
     else:
-        step.carry(ORIGINS, solo.carried(ORIGINS))
+        step.carry(ORIGINS, carried_origins(cast(lockstep.AnalysisStep, solo)))
     solo.publish_all(step.snapshot("outputs"))
     solo.finish()
 

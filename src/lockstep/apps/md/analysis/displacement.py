@@ -3,6 +3,9 @@
 Each partition carries its own atoms' starting points from step to step. When an atom leaves, its
 starting point is offered to the neighbours. The few that none of them claims, because the atom
 crossed a whole partition between two snapshots, go to all partitions.
+
+They are carried as a block that stays the same for many steps, and so is not sent to the partner
+again, and as the changes since.
 """
 
 from typing import Any
@@ -16,12 +19,23 @@ from lockstep.apps.md.analysis.kernels import Array
 from lockstep.apps.md.snapshot import Vector
 
 ORIGINS = "msd origins"
+CHANGES = "msd changes"
+_CHANGED_SHARE_MAX = 0.25
 _ORIGIN = np.dtype([("id", np.int64), ("position", np.float64, 3)])
+
+Changes = tuple[Array, Array]
+"""The rows of the base whose atoms have left, and the origins of those that have come."""
+
+
+def carried_origins(step: lockstep.AnalysisStep) -> Any:
+    """As one block, which may be carried as `ORIGINS` without any `CHANGES`."""
+    return apply_changes(step.carried(ORIGINS), step.carried(CHANGES))
 
 
 def declare_displacement(step: lockstep.AnalysisStep, lengths: Vector, per_atom: bool) -> Any:
     """Publishes `msd`. With `per_atom`, returns a block of how far each atom has moved."""
-    ids, carried = step.snapshot(snapshot.IDS), step.carried(ORIGINS)
+    base, changes = step.carried(ORIGINS), step.carried(CHANGES)
+    ids, carried = step.snapshot(snapshot.IDS), carried_origins(step)
     rows, newcomers, leavers = match_origins(carried, ids)
     arrivals, claimed = claim_origins(swap(step, leavers), newcomers)
     strays = step.allreduce(join_records, find_strays(leavers, swap(step, claimed)))
@@ -33,9 +47,35 @@ def declare_displacement(step: lockstep.AnalysisStep, lengths: Vector, per_atom:
         lengths,
         per_atom,
     )
-    step.carry(ORIGINS, origins)
+    base, changes = find_changes(base, changes, rows, origins)
+    step.carry(ORIGINS, base)
+    step.carry(CHANGES, changes)
     step.publish("msd", mean_of(step.reduce(np.add, sums)))
     return distances
+
+
+@lockstep.task
+def apply_changes(base: Array | None, changes: Changes | None) -> Array | None:
+    if base is None or changes is None:
+        return base
+    gone, added = changes
+    return join_records(base.take(np.delete(np.arange(len(base)), gone)), added)
+
+
+@lockstep.task(outputs=2)
+def find_changes(
+    base: Array | None, changes: Changes | None, rows: Array, origins: Array
+) -> tuple[Array, Changes | None]:
+    """`rows` are those of `origins` in what `apply_changes` gave."""
+    if base is None:
+        return origins, None
+    present = np.delete(np.arange(len(base)), changes[0] if changes else [])
+    stayed = (rows >= 0) & (rows < len(present))
+    gone = np.delete(np.arange(len(base), dtype=np.int32), present[rows[stayed]])
+    added = origins[~stayed]
+    if max(len(gone), len(added)) > _CHANGED_SHARE_MAX * len(base):
+        return origins, None
+    return base, (gone, added)
 
 
 @lockstep.task(outputs=3)
