@@ -40,11 +40,17 @@ def random_blob(node, nbytes):
     return {"a": blob}
 
 
-def save(nodes, step, kind, pieces, send=True):
+def renamed(blobs, step):
+    """Under its old name, a block would count as unchanged, and would not be sent."""
+    return {f"{name}{step}": blob for name, blob in blobs.items()}
+
+
+def save(nodes, step, kind, pieces, send=True, unchanged=False):
     """Each node that has pieces writes them, and sends them to the other."""
     futures = []
     for index, own in enumerate(pieces):
-        for number, blobs in enumerate(own):
+        for number, piece in enumerate(own):
+            blobs = piece if unchanged else renamed(piece, step)
             name = key(step, index * len(own) + number, kind=kind)
             futures.append(nodes[index].ask(v.Write(name, blobs)))
             if send:
@@ -69,7 +75,7 @@ def bulk(lab, options):
         for node in nodes:
             node.keep(step - 2 if step > 1 else -1)
         began, used = time.monotonic(), cpu_s(nodes)
-        finish(save(nodes, step, Kind.PIECE, pieces, send=not options.local))
+        finish(save(nodes, step, Kind.PIECE, pieces, not options.local, options.unchanged))
         wall_s, core_s = time.monotonic() - began, cpu_s(nodes) - used
         print(
             f"step {step}: {wall_s:.2f} s, {core_s / total * GB:.2f} core-s/GB, "
@@ -135,7 +141,7 @@ def paced(lab, options):
             for number in range(6):
                 for index, node in enumerate(nodes):
                     name = key(step + 5, 6 * index + number, kind=kind)
-                    blobs = pieces[index] if kind is Kind.PIECE else {}
+                    blobs = renamed(pieces[index], step) if kind is Kind.PIECE else {}
                     send = v.Send(name, 1, nodes[1 - index].member, blobs)
                     futures += node.ask(v.Write(name, blobs)), node.ask(send)
                 time.sleep(0.04)
@@ -147,7 +153,7 @@ def huge(lab, _):
     here, there = lab.node(), lab.node()
     blobs = random_blob(here, (4 << 30) + 12345)
     began = time.monotonic()
-    finish(save((here, there), 0, Kind.PIECE, [[blobs]]))
+    finish(save((here, there), 0, Kind.PIECE, [[blobs]], unchanged=True))
     print(f"saved one block of over 4 GiB in {time.monotonic() - began:.1f} s; {footprint(there)}")
     copy = copy_of(key(0), blobs)
     room = there.room(copy.nbytes)
@@ -176,6 +182,7 @@ if __name__ == "__main__":
     parser.add_argument("--pieces", type=int, default=8, help="a step, for each sender")
     parser.add_argument("--steps", type=int)
     parser.add_argument("--local", action="store_true", help="make no second copies")
+    parser.add_argument("--unchanged", action="store_true", help="the same blocks in each step")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.folder) as folder, Lab(Path(folder)) as lab:
         globals()[options.what](lab, options)

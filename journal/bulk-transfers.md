@@ -113,3 +113,19 @@ glibc gives a new thread its own, up to eight for each CPU, and each kept the bu
 
 One heap means one lock, but nearly all allocation is under the GIL anyway. Three alternating quick runs of `snapshot-node` gave 0.849, 0.851 and 0.873
 before, and 0.847, 0.848 and 0.874 after. `snapshot-disk` gave 0.230, 0.259 and 0.280, against 0.224, 0.269 and 0.298.
+
+## Blocks that have not changed
+
+On slow links, second copies bound a run, and `md` sent the same 32 bytes an atom of starting points in every step.
+
+| Design | Outcome |
+|---|---|
+| A copy that refers to a block in an earlier segment | Not built. It would also save the write. But a segment could no longer be reused when its step is obsolete, and one rotten block would ruin many steps, so that "two copies" of a step would no longer be that step's own. |
+| The partner says which blocks it wants | Not built. It costs small copies a round trip. |
+| **The sender leaves out what the partner last confirmed, and the partner copies it from its disk** | Chosen. The stored format, the checksum and the acknowledgement are as before. If the earlier copy is gone or bad, the checksum fails, and the sender sends it all. |
+
+With `benchmarks.vault bulk /dev/shm --gb 0.3` on a busy machine, saving takes 2.6 to 2.9 core-s/GB, and 1.0 to 1.3 with `--unchanged`. The benchmark had always
+sent the same bytes, so it now renames its blocks in each step.
+
+`md`'s starting points changed with every atom that crossed a border. They are now a base, and the rows that have left it and the atoms that have come, until those reach a quarter.
+In random walks over 40 steps, with partitions 15 wide, that sends 4% of the bytes with hops of 0.01, and 26% with hops of 0.3. A snapshot's ids and types are reordered by any migration, and are still sent.

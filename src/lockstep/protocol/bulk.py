@@ -88,6 +88,13 @@ class Message(Struct, tag=True, frozen=True):
 # Requests.
 
 
+class Unchanged(Struct, frozen=True, array_like=True):
+    """These blocks of a copy are not sent. The receiver has them in the copy `key`."""
+
+    key: Key
+    names: frozenset[str]
+
+
 class Offer(Message, frozen=True):
     """Copies of one run and kind, from a node. Answered by `Verdicts` once they are fsynced.
 
@@ -98,6 +105,7 @@ class Offer(Message, frozen=True):
     manifests: list[Manifest]
     eager: bool
     serial: Serial | None = None  # Of the run, which the receiver may have forgotten.
+    unchanged: dict[int, Unchanged] = {}  # By index into `manifests`.
 
 
 class PutCopy(Message, frozen=True):

@@ -6,7 +6,7 @@ In reading order:
     What may be kept           rules, run, disk, space
     A copy's way to this disk  dispatch, gather, intake, store
     Pieces and carried state   shelf, segment
-    Its way to a second disk   sender, wire, server, visit
+    Its way to a second disk   sender, unchanged, wire, server, visit
     Results and kept pieces    archive, database, large_files
     Their way to their homes   share, spreader, relay
     Programs and logs          bundles, logs

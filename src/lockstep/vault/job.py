@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from lockstep.board import Window
-from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Manifest
+from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Manifest, Unchanged
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Key
 from lockstep.vault.run import Respond
@@ -21,6 +21,7 @@ class Job:
     manifest: Manifest | None = None
     nbytes: int = 4 * CHUNK_BYTES  # A guess, for a copy on disk.
     offered: bool = False
+    unchanged: Unchanged | None = None  # What its target need not be sent.
     failing_since: float | None = None
 
     def __post_init__(self) -> None:
@@ -33,7 +34,9 @@ class Job:
 
     def chunks(self) -> Iterator[Chunk]:
         assert self.blobs is not None
-        for blob in self.blobs.values():
+        for name, blob in self.blobs.items():
+            if self.unchanged and name in self.unchanged.names:
+                continue
             data = memoryview(self.arena.span(blob.offset, blob.nbytes) if self.arena else b"")
             for start in range(0, len(data), _SLICE_BYTES):
                 yield data[start : start + _SLICE_BYTES]

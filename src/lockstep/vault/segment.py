@@ -195,7 +195,20 @@ class Segment:
 
     def chunks(self, entry: Entry) -> Iterator[Chunk]:
         """Raises `Damaged`, at the latest after the last chunk."""
-        return entry.manifest.checked(self._raw_chunks(entry))
+        manifest = entry.manifest
+        return manifest.checked(self.raw_chunks(manifest.key, entry.data_offset, manifest.nbytes))
+
+    def raw_chunks(self, key: Key, offset: int, nbytes: int) -> Iterator[Chunk]:
+        end = offset + nbytes
+        while offset < end:
+            try:
+                chunk = os.pread(self._fd, min(CHUNK_BYTES, end - offset), offset)
+            except OSError as error:
+                raise Damaged(f"{describe(key)}: {error.strerror}") from None
+            if not chunk:
+                return
+            offset += len(chunk)
+            yield chunk
 
     def entry_head(self, offset: int, *fields: int) -> bytes:
         data = _ENTRY.pack(*fields)
@@ -276,18 +289,6 @@ class Segment:
         except Damaged:
             return False
         return True
-
-    def _raw_chunks(self, entry: Entry) -> Iterator[Chunk]:
-        offset, end = entry.data_offset, entry.data_offset + entry.manifest.nbytes
-        while offset < end:
-            try:
-                chunk = os.pread(self._fd, min(CHUNK_BYTES, end - offset), offset)
-            except OSError as error:
-                raise Damaged(f"{describe(entry.manifest.key)}: {error.strerror}") from None
-            if not chunk:
-                return
-            offset += len(chunk)
-            yield chunk
 
 
 class SegmentSlot:

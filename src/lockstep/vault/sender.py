@@ -15,10 +15,10 @@ from lockstep.net.credentials import Credential, Role, WrongPeer
 from lockstep.net.frames import Codec, ProtocolError, frame
 from lockstep.net.vault_client import check_welcome
 from lockstep.protocol import bulk
-from lockstep.protocol.bulk import Damaged, Verdict
-from lockstep.protocol.record import Member
+from lockstep.protocol.bulk import Damaged, Manifest, Verdict
+from lockstep.protocol.record import Kind, Member
 from lockstep.protocol.vault import Cause, Done, Failed, Reply
-from lockstep.vault import rules
+from lockstep.vault import rules, unchanged
 from lockstep.vault.job import Job
 from lockstep.vault.lanes import BULK_LANES, Lanes
 from lockstep.vault.meter import Meter
@@ -30,6 +30,7 @@ _IDLE_S = 60.0
 _EAGER_BYTES = 16 << 20
 """Up to here, a new copy goes without asking first. It is nearly always wanted."""
 
+_SHELVED = (Kind.PIECE, Kind.CARRY)
 _REPLIES: Codec[bulk.Reply] = Codec(bulk.Reply)
 
 Link = Wire[bulk.Reply]
@@ -54,6 +55,7 @@ class Sender:
         self._lock = threading.Lock()
         self._serial = ""  # Of the target's credential, once it has shown one.
         self._pending: set[Job] = set()
+        self._confirmed: dict[int, Manifest] = {}  # By partition: its last piece or carried state.
         self._busy: dict[Link, float] = {}  # Since when.
         self._idle: dict[Link, float] = {}
 
@@ -68,6 +70,10 @@ class Sender:
     def send(self, jobs: list[Job]) -> None:
         with self._lock:
             self._pending.update(jobs)
+        for job in jobs:
+            if job.manifest and job.blobs:
+                earlier = self._confirmed.get(job.key.partition)
+                job.unchanged = unchanged.since(earlier, job.manifest)
         self._lanes.put(*jobs)
 
     def fail(self, reply: Failed) -> None:
@@ -116,7 +122,11 @@ class Sender:
             return [job for job in jobs if self._may_retry(job, error)]
         for job, verdict in zip(jobs, verdicts, strict=True):
             job.offered, job.failing_since = True, None
-            if verdict is not Verdict.FULL:
+            if verdict is Verdict.STORED and job.manifest and job.key.kind in _SHELVED:
+                self._confirmed[job.key.partition] = job.manifest
+            if verdict is Verdict.CORRUPT and job.unchanged:
+                job.unchanged = None  # The target's earlier copy may be to blame.
+            elif verdict is not Verdict.FULL:
                 self._respond(job, self._reply_to(verdict))
         return [job for job in jobs if job in self._pending]
 
@@ -153,7 +163,8 @@ class Sender:
         is_new = all(job.blobs is not None and not job.offered for job in jobs)
         eager = is_new and sum(job.nbytes for job in jobs) <= _EAGER_BYTES
         serial = self.run.latest.serial if self.run.latest else None
-        link.write(frame(bulk.Offer(self.generation, manifests, eager, serial)))
+        known = {index: job.unchanged for index, job in enumerate(jobs) if job.unchanged}
+        link.write(frame(bulk.Offer(self.generation, manifests, eager, serial, known)))
         wanted = [True] * len(jobs)
         if not eager:
             link.flush()

@@ -128,6 +128,21 @@ class Shelf(Store[SegmentSlot]):
         finally:
             segment.unpin()
 
+    def read_block(self, key: Key, name: str, nbytes: int) -> Iterator[Chunk]:
+        """One block of a copy, unchecked. Raises `Missing` unless it has that size."""
+        self._recover()
+        segment, entry = self._pin_entry(key)
+        try:
+            offset = entry.data_offset
+            for each, blob in entry.manifest.blobs.items():
+                if (each, blob.nbytes) == (name, nbytes):
+                    yield from segment.raw_chunks(key, offset, nbytes)
+                    return
+                offset += blob.nbytes
+            raise Missing(key)
+        finally:
+            segment.unpin()
+
     def manifests(self, kept: RunRecord | None) -> list[Manifest]:
         self._recover()
         with self._lock:

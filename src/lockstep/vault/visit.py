@@ -10,7 +10,7 @@ from lockstep.protocol import bulk, homes
 from lockstep.protocol.bulk import Damaged, Lacking, Manifest, Verdict, describe
 from lockstep.protocol.record import Copy, Key, Kind, Phase, RunRecord
 from lockstep.protocol.result import RESULT_BYTES_MAX
-from lockstep.vault import rules
+from lockstep.vault import rules, unchanged
 from lockstep.vault.disk import DataFolder
 from lockstep.vault.files import is_full
 from lockstep.vault.intake import Intake
@@ -117,11 +117,21 @@ class Visit:
             if not offer.eager:
                 self.wire.send(bulk.Wanted(wanted))
             self._streaming = (run, offer.generation) if any(wanted) else None
-            sizes = {i: m.nbytes for i, m in enumerate(offer.manifests) if offer.eager or wanted[i]}
+            sizes = {
+                index: unchanged.sent_bytes(manifest, offer.unchanged.get(index))
+                for index, manifest in enumerate(offer.manifests)
+                if offer.eager or wanted[index]
+            }
             more = sum(sizes.values())
             for index, nbytes in sizes.items():
                 more -= nbytes
-                intake.fill(index, self.wire.chunks(nbytes, more, intake.data_offset(index)))
+                if known := offer.unchanged.get(index):
+                    manifest = offer.manifests[index]
+                    shelf = run.carried if manifest.key.kind is Kind.CARRY else run.pieces
+                    chunks = unchanged.chunks(manifest, known, shelf, self.wire, more)
+                else:
+                    chunks = self.wire.chunks(nbytes, more, intake.data_offset(index))
+                intake.fill(index, chunks)
             self._streaming = None
             intake.commit(announce)
         self.wire.send(bulk.Verdicts(intake.verdicts, intake.writing_s))
