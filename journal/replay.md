@@ -25,8 +25,8 @@ Every reader of an address registers in round 0, so once all graphs of the step 
 
 Blocks that the body closes over became state that never changes. That makes the body a graph of its own, and the board needs no notion of an outer scope.
 
-One kind of program would differ: if every task of a round waits for something that another partition gives only after its whole loop, and that loop
-needs this partition's later rounds. Unrolled, it ran. Now it is reported as a stall, with what waits for what.
+One kind of program would have stalled: a body that gives out a block from before the loop, while all its tasks wait for something that another
+partition gives only after its whole loop. Such a body, and one without tasks, gets an empty task that waits for nothing.
 
 ## A bug that it showed
 

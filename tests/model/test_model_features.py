@@ -298,3 +298,22 @@ def test_an_inline_run_warms_up_and_holds_libraries_to_one_thread_like_a_node():
     warmed = []
     assert everywhere(lambda step: threads(), warm_up=lambda: warmed.append(1)) == [1, 1, 1]
     assert warmed == [1]
+
+
+def test_a_loop_gives_out_later_turns_blocks_before_its_own_tasks_can_run():
+    def declare(step):
+        if step.partition == 0:
+            late, constant = step.receive("sum", 1), same(5)
+
+            def give(total, turn):
+                step.send("five", constant, 1)
+                return add(total, late)
+
+            return step.repeat(4, give, same(0))
+        if step.partition > 1:
+            return step.repeat(4, lambda total, turn: total, same(0))
+        total = step.repeat(4, lambda total, turn: add(total, step.receive("five", 0)), same(0))
+        step.send("sum", total, 0)
+        return total
+
+    assert everywhere(declare)[:2] == [80, 20]

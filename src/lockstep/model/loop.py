@@ -28,7 +28,7 @@ def repeat(builder: Builder, times: int, body: Callable[[Any, Any], Any], state:
     if len(ends) != len(initial):
         raise ProgramError(f"the body of repeat() took {len(initial)} blocks and gave {len(ends)}")
 
-    if len(graph.tasks) == marks[0]:
+    if len(graph.tasks) == marks[0] or _gives_old_blocks(graph, marks, stand_ins, ends, base):
         builder.copy(None)  # The end of a task is what posts the next turn.
 
     tasks, views = _cut(graph.tasks, marks[0]), _cut(graph.views, marks[1])
@@ -48,6 +48,19 @@ def repeat(builder: Builder, times: int, body: Callable[[Any, Any], Any], state:
         if end is stand_ins[index]:
             finals[index] = initial[index]  # It may have a checksum already.
     return _shaped(state, finals)
+
+
+def _gives_old_blocks(
+    graph: Graph, marks: list[int], stand_ins: list[Block], ends: list[Block], base: int
+) -> bool:
+    """Whether others can get a later turn's block although no task of the body has run."""
+    made = {
+        task.output + index for task in graph.tasks[marks[0] :] for index in range(task.outputs)
+    }
+    old = {one.slot for one, end in zip(stand_ins, ends, strict=True) if end.slot not in made}
+    parents = {view.slot: view.parent for view in graph.views[marks[1] :]}
+    given = (parents.get(each.slot, each.slot) for each in graph.exports[marks[3] :])
+    return any(slot < base or slot in old for slot in given)
 
 
 def _make_local(body: Graph, base: int, ends: list[int]) -> list[int]:
