@@ -5,9 +5,11 @@ import pickle
 import numpy as np
 import pytest
 
+from lockstep.board import Seat, bytes_of
 from lockstep.client import folder, snapshots
 from lockstep.client.snapshots import kept_steps, read_snapshot
 from lockstep.errors import LockstepError
+from lockstep.node.boards import shared_board
 from lockstep.protocol.bulk import Damaged, Manifest
 from lockstep.protocol.graph import add_digests
 from lockstep.protocol.record import Key, Kind
@@ -20,11 +22,13 @@ def values(partition):
 
 
 def piece(step, partition, run="run", generation=1):
-    blobs, chunks = {}, []
-    for name, value in values(partition).items():
-        memory = memoryview(bytearray(4096))
-        blobs[name] = Heap(memory, lambda nbytes: 0).write(value, hashed=True)
-        chunks.append(memory[: blobs[name].nbytes])
+    board, given = shared_board(1), values(partition)
+    (heap := Heap(board.source)).begin(Seat(board.seat(0)))
+    blobs = dict(zip(given, heap.write(given.values()), strict=True))
+    assert board.claim(0, list(blobs.values()))
+    for blob in blobs.values():
+        heap.add_checksum(blob)
+    chunks = [bytes(bytes_of(blob)) for blob in blobs.values()]
     key = Key(run, step, Kind.KEPT, partition, generation)
     return Manifest.of(key, blobs), [chunk for chunk in chunks if chunk]
 
