@@ -208,8 +208,11 @@ class _Search:
     def _is_destroyed(self, step: int, gaps: list[Missing]) -> bool:
         """A piece with no copy may just be unwritten, but not if the next step looks saved."""
         held, following = self._held, self._snapshots[step - self._record.saved :][:1]
-        return not all(gap.silent for gap in gaps) and any(
-            all(held.is_doubled(key) or held.silent_holders(key) for key in keys)
+        # Only its own successor shows that a piece was there. After a move, that one's holders
+        # can be silent although both of the piece's own have answered.
+        return any(
+            any(held.is_doubled(keys[gap.partition]) for gap in gaps if not gap.silent)
+            and all(held.is_doubled(key) or held.silent_holders(key) for key in keys)
             and not any(map(held.was_single, keys))
             for keys in following
         )
