@@ -26,7 +26,7 @@ bytes pass through two single-threaded agents, and every halo waits behind them.
 The goal of 0.85 is missed on this load. Saving its snapshots takes about 11% of the cores, and a moved piece is
 sent only after both copies are confirmed, which stalls the step's barrier. Sending it earlier would put it on a
 third machine, and a recovery could then no longer prove from the two holders that a step was never saved.
-Not tried: keeping shipped inputs at the thief, where three rounds read the same slice.
+[Placement](placement.md) tells how that wait was later removed. Not tried: keeping shipped inputs at the thief, where three rounds read the same slice.
 
 ## The protocol
 

@@ -11,7 +11,7 @@ from collections import Counter
 from lockstep.protocol.record import Phase
 from tests.promises import history
 from tests.simulation.faults import FAULTS
-from tests.simulation.scenario import heal, play
+from tests.simulation.scenario import heal, play, shuffle
 from tests.simulation.storage import store
 
 
@@ -57,6 +57,13 @@ def main():
         action="store_const",
         const=store,
         help="also spread results, keep snapshots and delete a run",
+    )
+    parser.add_argument(
+        "--moving",
+        dest="play",
+        action="store_const",
+        const=shuffle,
+        help="move partitions in every step",
     )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--history", help="with one seed: the file to save its history in")

@@ -158,6 +158,7 @@ class Audit:
         if old.revision != record.revision - 1:
             return  # It is a node's record, which was checked when it was first written.
         self._check_copies(old, record)
+        self._check_layouts(old, record)
         if record.phase is Phase.FAILED and (old.phase, old.error) != (record.phase, record.error):
             self.failures[run].append(record)
         if record.error != old.error:
@@ -168,6 +169,16 @@ class Audit:
             self.searches[run] += 1
             assert self.searches[run] <= _SEARCHES_MAX, f"{run} is searched again and again"
 
+    def _check_layouts(self, old, record):
+        """What nodes may have acted on does not change."""
+        if not (old.phase is record.phase is Phase.RUNNING):
+            return
+        assert record.last_placed >= max(old.last_placed, min(record.saved + 1, old.last_credited))
+        for step in range(record.published + 1, old.last_credited + 1):
+            assert record.plan.layout(step) == old.plan.layout(step), f"step {step} has new holders"
+            same = record.plan.placement(step) == old.plan.placement(step)
+            assert same or step > old.last_placed, f"step {step} has new owners"
+
     def _check_copies(self, old, record):
         """Nothing is committed before it is on two machines."""
         partitions, keys = range(record.spec.partitions), []
@@ -177,8 +188,9 @@ class Audit:
             keys += [record.key(Kind.CARRY, record.published, each) for each in partitions]
             keys.append(record.key(Kind.RESULT, record.published, 0))
         # A recovery publishes stored results as it finds them, with a way back, if a forgotten
-        # ledger may have shown them or what they were made from is gone.
-        cause = self.ledgers or any(key.run == record.id for key in self.lost)
+        # ledger may have shown them or what they were made from is gone. So may a lone machine,
+        # which publishes with one copy in any case.
+        cause = self.ledgers or record.degraded or any(key.run == record.id for key in self.lost)
         found = cause and old.phase is not Phase.RUNNING and record.fallback
         for key in keys:
             if found and key.kind is Kind.CARRY and record.phase.stopped != old.phase.stopped:

@@ -2,7 +2,10 @@
 
 import functools
 import traceback
+from random import Random
+from unittest import mock
 
+from lockstep.controller.core.planner import Planner
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Phase
 from tests.promises.checkers import RESUME_S, p5_cut_off
@@ -37,6 +40,18 @@ def play(seed, nodes=None, faults=None):
         return world, judge(world)
     except Exception:
         return world, [traceback.format_exc(limit=-4)]
+
+
+def shuffle(seed, nodes=None, faults=None):
+    """Like `play`, but a third of the partitions move in each step, to any node."""
+    random = Random(seed)
+
+    def rebalance(planner, geometry, owners, crew, capacity):
+        stays = (owner in capacity and random.random() < 2 / 3 for owner in owners)
+        return [o if s else random.choice([*capacity]) for o, s in zip(owners, stays, strict=True)]
+
+    with mock.patch.object(Planner, "_rebalance", rebalance):
+        return play(seed, nodes, faults)
 
 
 def heal(seed, nodes=None, faults=None):

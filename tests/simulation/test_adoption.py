@@ -2,6 +2,7 @@
 
 import pytest
 
+from lockstep.controller.core.planner import Planner
 from lockstep.protocol import client
 from lockstep.protocol.record import Kind, Phase
 from tests.promises.checkers import saved_snapshots
@@ -38,10 +39,15 @@ def test_a_silent_holder_is_waited_for_when_its_partner_has_another_disk(disk, o
     story.finish()
 
 
-def test_the_same_holds_for_the_first_step_after_a_move_to_that_pair():
+def test_the_same_holds_for_the_first_step_after_a_move_to_that_pair(monkeypatch):
     """The emptied disk then lacks no step that the ledger knows it to have had."""
     story = fast(steps=60, policy="auto")
     pair = story.holders(3)
+
+    def once_both_are_back(planner, record, step, held_from, ready, real=Planner._next_layout):
+        return () if len(ready) == 3 else real(planner, record, step, held_from, ready)
+
+    monkeypatch.setattr(Planner, "_next_layout", once_both_are_back)
     for draining in (True, False):
         for host in pair:
             story.spawn(story.request(client.Drain(host.name, draining)))

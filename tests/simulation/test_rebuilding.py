@@ -1,7 +1,5 @@
 """A second fault strikes before the copies that the first one cost have been made again."""
 
-import dataclasses
-
 import pytest
 
 from lockstep.protocol import client
@@ -191,25 +189,6 @@ def test_a_step_that_an_emptied_disk_helped_to_save_outlasts_a_second_recovery()
     assert story.record.reach == unheard
     for host in story.hosts:
         host.drive.room = Urgency.LATER
-    story.finish()
-
-
-def test_the_copy_that_a_move_made_is_waited_for_when_both_holders_lose_theirs():
-    story = Story(nodes=4, partitions=1).reach(3)
-    holders = story.holders()
-    for host in holders:
-        story.spawn(story.request(client.Drain(host.name)))
-    story.run_until(lambda: story.holders()[0] not in holders)
-    heir, moved = story.holders()[0], story.record.plan.layouts[-1].first_step - 1
-    story.run_until(lambda: story.record.published == moved - 1 and moved in steps_on(heir))
-    story.begin(faults.lose_power, 20, heir)
-    for host in holders:
-        key = story.record.key(Kind.PIECE, moved, 0)
-        host.disk.files[key] = dataclasses.replace(host.disk.files[key], corrupt=True)
-        story.audit.destroyed(host, [key])
-    break_attempt(story, holders[0])
-    story.wait(15)
-    assert story.reason.startswith(f"waiting for {heir.name}"), story.reason
     story.finish()
 
 

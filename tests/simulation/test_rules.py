@@ -175,7 +175,7 @@ def test_rule_09_writes_that_time_out_are_settled_and_saved_advances_by_one():
         assert new.revision == old.revision + 1
         assert new.saved - old.saved in (0, 1)
         added = set(new.plan.layouts) - set(old.plan.layouts)
-        assert all(layout.first_step in (START, new.published + 4) for layout in added)
+        assert all(layout.first_step in (START, old.published + 5) for layout in added)
 
 
 def test_rule_10_only_a_committed_record_deletes():

@@ -121,4 +121,8 @@ def _is_excused(world, record, program):
     key = record.key(kind, int(lost[2]), int(lost[1]))
     if key.step > record.reach:  # The ledger never heard of it, so the last attempt made it.
         key = structs.replace(key, generation=record.attempt)
+    if world.audit.ledgers and not world.audit.holders(key):
+        # A backup can name a step that was rightly deleted, when a later one was saved.
+        later = (k for k in world.audit.lost if (k.run, k.kind) == (key.run, key.kind))
+        return key in world.audit.lost or any(k.step > key.step for k in later)
     return key in world.audit.lost

@@ -14,7 +14,22 @@ class Message(Struct, tag=True, array_like=True):
 
 
 class Want(Message):
-    """Asks for a copy, which goes from vault to vault as soon as it exists."""
+    """Asks for a copy, which a recovery has found there. It goes from vault to vault."""
+
+    key: Key
+
+
+class Handover(Message):
+    """A partition moves to the receiver. These blobs are what its step there begins from."""
+
+    side: Side
+    step: int
+    partition: int
+    names: list[str]
+
+
+class PieceStored(Message):
+    """A piece that was handed over is now on both of its holders."""
 
     key: Key
 
@@ -60,7 +75,7 @@ class Returned(Message):
     usage: Usage | None
 
 
-PeerMessage = Want | Offer | Steal | Volunteer | Shipment | Returned
+PeerMessage = Want | Handover | PieceStored | Offer | Steal | Volunteer | Shipment | Returned
 
 
 class HaloHello(Struct, array_like=True):

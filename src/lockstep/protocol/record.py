@@ -116,12 +116,18 @@ class Topology(Struct, frozen=True, omit_defaults=True):
 
 
 class Layout(Struct, frozen=True, dict=True):
-    """Where each partition lives, from `first_step` until the next layout."""
+    """Which node computes each partition, and which two hold its copies.
+
+    Copies go to these nodes and their partners from `first_step` on. That is never a step that
+    has had its credit, so a recovery knows whom to ask even from an old record. The nodes may
+    begin to compute earlier, and until then send their copies to the old holders.
+    """
 
     first_step: int
     nodes: tuple[str, ...]
     owners: bytes  # For each partition, an index into `nodes`.
     partners: tuple[str, ...]  # For each of `nodes`, who holds its second copies; "" for nobody.
+    early_steps: int = 0  # They compute from so many steps before `first_step`.
 
     @functools.cached_property
     def _owners(self) -> Sequence[int]:
@@ -223,6 +229,13 @@ class Plan(Struct, frozen=True, dict=True):
                 return layout
         return self.layouts[0]
 
+    def placement(self, step: int) -> Layout:
+        """The layout whose owners compute a step. `layout` gives its holders."""
+        for layout in reversed(self.layouts):
+            if layout.first_step - layout.early_steps <= step:
+                return layout
+        return self.layouts[0]
+
     def restore(self, kind: Kind, step: int) -> Restore | None:
         return next((r for r in self.restores if r.kind == kind and r.step == step), None)
 
@@ -289,6 +302,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     saved: int = -1
     published: int = -1
     released: int = -1  # Snapshots up to this step may be deleted.
+    placed: int | None = None  # If set, who computes a later step is still open, so none begins.
     stop_after: int | None = None  # A pause takes effect when this step is published.
     # The last saved step and those that are not published. After them come the adopted steps:
     # a recovery found one copy of them, and they count as saved once they have two.
@@ -366,8 +380,18 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         every = next((each for first, each in reversed(self.keeping) if first <= step), 0)
         return every > 0 and step % every == 0
 
+    @property
+    def last_credited(self) -> int:
+        """The last step that the lag limit lets begin. Holders are final up to it."""
+        return self.published + LAG_STEPS_MAX + 1
+
+    @property
+    def last_placed(self) -> int:
+        """Owners are final up to this step."""
+        return self.last_credited if self.placed is None else min(self.placed, self.last_credited)
+
     def may_start(self, step: int) -> bool:
-        return step <= min(self.published + LAG_STEPS_MAX + 1, self.last_step)
+        return step <= min(self.last_placed, self.last_step)
 
     def may_copy(self, step: int) -> bool:
         """Whether a piece may go to a second machine, which is what saves its step."""

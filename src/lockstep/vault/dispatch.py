@@ -34,12 +34,13 @@ class Dispatcher:
         self._senders: dict[tuple[Run, int, Kind, Member], Sender] = {}
 
     def write(self, run: Run, job: Job) -> None:
-        share = share_of(run.latest, self._node, job)
+        share = share_of(run.latest, self._node, self._node, job)
         self._gatherer.add(job, share, None, functools.partial(self._queue_writes, run))
 
     def send(self, run: Run, generation: int, target: Member, job: Job) -> None:
         deliver = functools.partial(self._queue_sends, run, generation, target)
-        self._gatherer.add(job, share_of(run.latest, self._node, job), target, deliver)
+        share = share_of(run.latest, self._node, target.name, job)
+        self._gatherer.add(job, share, target, deliver)
 
     def obey(self, run: Run) -> None:
         """For a new record. Queued writes need no help: they meet the fence by themselves."""

@@ -4,11 +4,13 @@ A batch costs a dozen wake-ups and an fsync, whatever it holds. Waiting loses no
 step is not saved before its last piece, and the record says how many this node makes.
 """
 
+import functools
 import threading
+from collections import Counter
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 
-from lockstep.protocol.record import Key, Kind, RunRecord
+from lockstep.protocol.record import Key, Kind, Layout, RunRecord
 from lockstep.vault.job import Job
 from lockstep.vault.rules import group_of
 
@@ -17,14 +19,20 @@ _HELD_BYTES_MAX = 8 << 20
 Deliver = Callable[[list[Job]], None]
 
 
-def share_of(record: RunRecord | None, node: str, job: Job) -> int:
-    """How many copies like this one the node makes in the step."""
+def share_of(record: RunRecord | None, node: str, holder: str, job: Job) -> int:
+    """How many copies like this one the node makes in the step, for one holder."""
     key = job.key
     if record is None or not record.plan.layouts or key.generation != record.generation:
         return 1
     if key.kind in (Kind.RESULT, Kind.KEPT) or job.blobs is None:
         return 1
-    return len(record.plan.layout(key.step).partitions_of.get(node, ()))
+    return _shares(record.plan.placement(key.step), record.plan.layout(key.step), node)[holder]
+
+
+@functools.lru_cache(maxsize=32)
+def _shares(placement: Layout, layout: Layout, node: str) -> Counter[str]:
+    partitions = placement.partitions_of.get(node, ())
+    return Counter(holder for partition in partitions for holder in layout.holders(partition))
 
 
 @dataclass(slots=True)

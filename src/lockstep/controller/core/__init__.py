@@ -5,7 +5,7 @@ In reading order:
     The whole                    controller, effects, election, leader
     Nodes                        roster, grants, settings
     A step, saved and published  coordinator, steps, entry, audience, keeping
-    Who works and who holds      planner, placement, geometry, holders
+    Who works and who holds      planner, placement, geometry, payoff, relief, holders
     After a loss                 inquiry, inventories, freshness, recovery, unheard, alone
                                  forks, mending, stalls
     Several runs                 docket, queueing, shares, crews

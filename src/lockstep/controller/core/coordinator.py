@@ -23,7 +23,7 @@ from lockstep.controller.core.mending import Mender
 from lockstep.controller.core.planner import Planner
 from lockstep.controller.core.roster import Roster, machines
 from lockstep.controller.core.stalls import StallWatch
-from lockstep.controller.core.steps import Mismatch, Steps
+from lockstep.controller.core.steps import Mismatch, Steps, have_holders_reported
 from lockstep.protocol import lineage
 from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
 from lockstep.protocol.graph import Side
@@ -333,18 +333,20 @@ class Coordinator:
             self.accounts.published(record, works, computed_at, now)
             for work in works:
                 self.planner.costs.learn(Side.ANALYSIS, work)
-            record = self._place(record)
         if record is before:
             return record
-        # Every owner has just reported from this attempt, so no later one has fenced them.
-        record = structs.replace(record, confirmed_in=self._office.term.epoch)
+        record = self._place(record)
+        if have_holders_reported(record):  # From this attempt, so no later one has fenced them.
+            record = structs.replace(record, confirmed_in=self._office.term.epoch)
         return keeping.release(record, self._roster)
 
     def _place(self, record: RunRecord) -> RunRecord:
         up, plan = self._roster.up, record.plan
         ready = [n for n in plan.crew if n in up and (self._loaded(n) or n in plan.owners)]
         # A new leader plans only once it has heard from every holder.
-        placed = self.planner.after_publishing(record, ready if self._checked >= 0 else [])
+        placed = self.planner.after_progress(
+            self.record, record, ready if self._checked >= 0 else []
+        )
         old, new = plan.layouts[-1], placed.plan.layouts[-1]
         if new is not old:
             partitions = range(record.spec.partitions)

@@ -78,11 +78,8 @@ class Inventories:
 
     def silent_holders(self, key: Key) -> tuple[str, ...]:
         """The silent nodes that may have a copy."""
-        names, plan = self.holders(key), self._record.plan
-        if plan.layouts and key.kind is not Kind.RESULT:
-            names += (plan.layout(key.step + 1).owner(key.partition),)  # A move makes a third copy.
         former = self._former_silent if self._is_restored(key) else ()
-        return tuple(dict.fromkeys((*self.silent(names), *former)))
+        return tuple(dict.fromkeys((*self.silent(self.holders(key)), *former)))
 
     def is_doubled(self, key: Key) -> bool:
         return self.machines(self.holding.get(key, ())) > 1

@@ -14,7 +14,6 @@ from lockstep.controller.core.relief import Relief
 from lockstep.controller.core.roster import NodeState, Roster
 from lockstep.protocol.graph import START
 from lockstep.protocol.record import (
-    LAG_STEPS_MAX,
     Kind,
     Layout,
     Phase,
@@ -24,6 +23,12 @@ from lockstep.protocol.record import (
 )
 
 _STEPS_BEFORE_MOVES = 2
+_PLACED_AHEAD = 2
+"""Of the last saved step. The next one is under way by then, so no node waits for its layout."""
+_LONG_STEP_S = 2.0  # Such a step hides the saving of the one before it.
+_SHORT_STEP_S = 0.1  # Such steps need the whole lag limit to hide their commits.
+_RESTLESS_STEPS = 16
+_TABLES_MAX = 8  # Layouts and restores in one record. Each has two bytes for each partition.
 
 
 class Planner:
@@ -35,6 +40,7 @@ class Planner:
         self._geometry: Geometry | None = None
         self._fitted: frozenset[str] | None = None  # The nodes that the last layout was made for.
         self._changes_seen = -1
+        self._moved_at = -_RESTLESS_STEPS  # The first step of the last move.
         self._housed: object = None  # What the homes were last found right for.
 
     def amend(self, record: RunRecord, **changes: Any) -> RunRecord:
@@ -100,7 +106,9 @@ class Planner:
         self._fitted = frozenset(crew).difference(capacity.keys() - owners)
         layout = self._layout(START, owners, partners)
         record = self.with_keepers(record, layout.holders(0))
-        record = structs.replace(record, keeping=housing.keeping(record))
+        reach = max((each.step for each in restores), default=-1)
+        placed = reach + _PLACED_AHEAD if self._places_late(record, crew) else None
+        record = structs.replace(record, keeping=housing.keeping(record), placed=placed)
         return self.with_homes(
             self.amend(record, crew=tuple(crew), layouts=(layout,), restores=restores)
         )
@@ -116,10 +124,10 @@ class Planner:
         layout = self._layout(START, [heirs[each] for each in _owners(old, record)], old.partner_of)
         return self.amend(record, crew=(), layouts=(layout,), restores=restores)
 
-    def after_publishing(self, record: RunRecord, ready: Sequence[str]) -> RunRecord:
-        """Drops what is past, and places the step that this record is the credit for.
+    def after_progress(self, old: RunRecord, record: RunRecord, ready: Sequence[str]) -> RunRecord:
+        """Drops what is past, and places the steps that this record lets begin.
 
-        `ready` is the crew that has loaded the program.
+        `old` is the committed record, and `ready` the crew that has loaded the program.
         """
         plan, published = record.plan, record.published
         layouts = plan.layouts[plan.layouts.index(plan.layout(published)) :]
@@ -129,14 +137,16 @@ class Planner:
             if each.step > published
             or (each.step == published and (each.kind is Kind.CARRY or record.saved == published))
         )
-        step = published + LAG_STEPS_MAX + 1
-        if ready and step <= record.last_step and not record.degraded:
-            layouts += self._next_layout(record, step, ready)
+        placed = max(old.last_placed, record.reach + _PLACED_AHEAD)
+        late = self._places_late(record, ready)
+        record = structs.replace(record, placed=placed if late else None)
+        step = old.last_placed + 1
+        has_room = len(layouts) + len(restores) < _TABLES_MAX
+        if ready and has_room and record.may_start(step) and self._is_new(record, step):
+            layouts += self._next_layout(record, step, old.last_credited + 1, ready)
         if layouts != plan.layouts or restores != plan.restores:
             record = self.amend(record, layouts=layouts, restores=restores)
-        if not ready:
-            return record
-        return self.end_filling(self.with_homes(record))
+        return self.end_filling(self.with_homes(record)) if ready else record
 
     def end_filling(self, record: RunRecord) -> RunRecord:
         homes = record.plan.homes
@@ -145,7 +155,7 @@ class Planner:
         return self.amend(record, homes=structs.replace(homes, filling=None))
 
     def _next_layout(
-        self, record: RunRecord, step: int, ready: Sequence[str]
+        self, record: RunRecord, step: int, held_from: int, ready: Sequence[str]
     ) -> tuple[Layout, ...]:
         last = record.plan.layouts[-1]
         before = owners = _owners(last, record)
@@ -160,9 +170,24 @@ class Planner:
         if owners == before and self._changes_seen == self._roster.changes:
             return ()
         self._changes_seen = self._roster.changes
-        layout = self._layout(step, owners, last.partner_of)
+        layout = self._layout(held_from, owners, last.partner_of)
         same = owners == before and layout.partner_of == last.partner_of
-        return () if same or "" in layout.partners else (layout,)
+        if same or "" in layout.partners:
+            return ()
+        self._moved_at = step
+        return (structs.replace(layout, early_steps=held_from - step),)
+
+    def _is_new(self, record: RunRecord, step: int) -> bool:
+        """Whether a step begins from a piece that this attempt makes, and so can be handed over."""
+        return not record.degraded and all(each.step < step - 1 for each in record.plan.restores)
+
+    def _places_late(self, record: RunRecord, crew: Sequence[str]) -> bool:
+        """A late layout knows more, but keeps the simulation from running far ahead of saving."""
+        if not (record.spec.policy.moves and crew):
+            return False
+        step_s = sum(self.costs.last()) / sum(self._roster.up[name].cores for name in crew)
+        restless = record.saved < self._moved_at + _RESTLESS_STEPS or not self._steers(record)
+        return not step_s or step_s >= (_SHORT_STEP_S if restless else _LONG_STEP_S)
 
     def _rebalance(
         self, geometry: Geometry, owners: list[str], crew: Sequence[str], capacity: dict[str, float]

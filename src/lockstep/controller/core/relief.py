@@ -1,6 +1,6 @@
 """Judges whether shipping already evens out a run's load, so that a move would gain nothing.
 
-A layout is four steps late. Under a hot spot that moves, it piles work where the spot has
+A layout is two steps late. Under a hot spot that moves, it piles work where the spot has
 arrived meanwhile, and every move opens new links.
 """
 

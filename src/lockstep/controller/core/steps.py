@@ -20,6 +20,13 @@ def with_saved(record: RunRecord, saved: int) -> RunRecord:
     return structs.replace(record, saved=saved, live=live)
 
 
+def have_holders_reported(record: RunRecord) -> bool:
+    """Whether every first holder of the last steps also computed in them. In a move, some don't."""
+    plan = record.plan
+    pairs = ((plan.layout(step), plan.placement(step)) for step in (record.saved, record.published))
+    return all(held.partner_of.keys() <= placed.partner_of.keys() for held, placed in pairs)
+
+
 class Steps:
     def __init__(self) -> None:
         self.works: defaultdict[tuple[Side, int], dict[str, Work]] = defaultdict(dict)
@@ -112,4 +119,4 @@ class Steps:
 
     def _complete(self, record: RunRecord, side: Side, step: int) -> bool:
         works = self.works.get((side, step))
-        return works is not None and len(works) == len(record.plan.layout(step).nodes)
+        return works is not None and len(works) == len(record.plan.placement(step).nodes)

@@ -3,7 +3,7 @@
 In reading order:
 
     The whole                  node, hardware, effects, follower, run
-    A step, from task to disk  attempt, pipeline, flow, copies, rebuilding, retries
+    A step, from task to disk  attempt, pipeline, flow, copies, handover, rebuilding, retries
     Who gets a core            lane, table, precedence
     Tasks on other nodes       shipping, homecoming
     Measuring                  costs, logs

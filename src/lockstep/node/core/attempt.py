@@ -14,6 +14,7 @@ from lockstep.board import Board
 from lockstep.node.core.copies import Blobs, Copies
 from lockstep.node.core.effects import CarryHalos, Effect, SettleAgain, ToPeer
 from lockstep.node.core.flow import Part
+from lockstep.node.core.handover import Handovers
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.homecoming import Homecoming
 from lockstep.node.core.lane import GuestTask, Item, Lane, OwnTask, Unfolding
@@ -61,6 +62,7 @@ class Attempt:
         self.analysis = Pipeline(here, self.lanes[Side.ANALYSIS], record.published + 1, shifts)
         self.pipelines = (self.simulation, self.analysis)
         self.copies = Copies(here, record, held, lookahead, out, self._stored, self._loaded)
+        self.handovers = Handovers(self.copies, self._send_reliably)
         self.shipping = Shipping(here, cores, record, ring, self.lanes, self._send)
         self.homecoming = Homecoming(here, self.lanes, self.shipping, self._send)
         self.reserve = Reserve(cores)
@@ -90,6 +92,7 @@ class Attempt:
         self.record = record
         self._lookahead.on_published(record.published)
         self.copies.update(record)
+        self.handovers.update(record)
         self.shipping.update(record)
         self.homecoming.update(record)
         if record.saved >= 0:
@@ -102,6 +105,8 @@ class Attempt:
             self._open(self.analysis)
         while record.may_start(self.simulation.next_step) and not record.degraded:
             self._open(self.simulation)
+        for at in [at for at in self._carries if at[0] < self.analysis.next_step]:
+            self._carry(*at, self._carries.pop(at))
         for at in [at for at in self._pieces if at[0] < self.simulation.next_step]:
             self._start(*at, self._pieces.pop(at))
             if at not in self._pieces:
@@ -118,6 +123,10 @@ class Attempt:
         match message:
             case peer.Want():
                 self.copies.want(node, message.key)
+            case peer.Handover():
+                self._take_over(message)
+            case peer.PieceStored():
+                self.copies.stored_elsewhere(message.key)
             case peer.Offer():
                 self.shipping.on_offer(node, message.backlog_s)
             case peer.Steal():
@@ -189,13 +198,16 @@ class Attempt:
     def held_back(self) -> bool:
         """Whether the simulation has finished all that the lag limit and memory allow."""
         step = min(self.simulation.next_step, self.record.published + self._lookahead.steps + 1)
-        return self.simulation.computed_through() == step - 1 and step <= self.record.last_step
+        ended = self.simulation.computed_through() == step - 1 and step <= self.record.last_step
+        return ended and not self._awaits_placement()
 
     def limit(self) -> Use:
         """What a core waits for while no task is ready."""
         record, simulated = self.record, self.simulation.computed_through()
-        if self._here not in record.plan.layout(record.published + 1).nodes:
+        if self._here not in record.plan.placement(record.published + 1).nodes:
             return Use.NO_PARTITION
+        if self._awaits_placement():
+            return self.copies.delay(record.saved + 1) or Use.WAIT_COMMIT
         ended = simulated >= record.last_step
         if not (ended or self.held_back()):
             return Use.WAIT_TASK if self.simulation.lane.open else Use.WAIT_POLICY
@@ -206,7 +218,7 @@ class Attempt:
         behind = analysed < simulated and (ended or analysed <= record.published + 1)
         if behind and not self.copies.keeping:
             return Use.WAIT_ANALYSIS
-        return self.copies.delay() or Use.WAIT_COMMIT
+        return self.copies.delay(record.published + 1) or Use.WAIT_COMMIT
 
     def stages(self) -> list[Stage]:
         return [stage for pipeline in self.pipelines for stage in pipeline.stages.values()]
@@ -219,6 +231,13 @@ class Attempt:
         ordered = sorted(self.stages(), key=lambda stage: (stage.flow.step, stage.flow.side))
         waits = (line for stage in ordered for line in stage.flow.waits())
         return "\n".join(itertools.islice(waits, _STORY_LINES))
+
+    def _awaits_placement(self) -> bool:
+        """Whether only the saving of an earlier step keeps the simulation from going on."""
+        record = self.record
+        placed = record.last_placed
+        last = min(record.last_credited, record.last_step, record.published + self._lookahead.steps)
+        return placed < last and self.simulation.computed_through() == placed
 
     def _restore(self) -> None:
         """Brings what the recovery found to its new holders, and into the owner's memory."""
@@ -234,25 +253,21 @@ class Attempt:
                         self.copies.load(key)
 
     def _open(self, pipeline: Pipeline) -> None:
-        plan, step, side = self.record.plan, pipeline.next_step, pipeline.lane.side
-        stage, before = pipeline.open(plan.layout(step)), plan.layout(step - 1)
-        for partition in stage.partitions:
+        step = pipeline.next_step
+        for partition in pipeline.open(self.record.plan.placement(step)).partitions:
             if step == START:
                 self._pieces[step, partition] = {}
-            elif step == 0 and side is Side.ANALYSIS:
+            elif step == 0 and pipeline is self.analysis:
                 self._carries[step, partition] = {}
-            elif before.owner(partition) != self._here:  # It moves here.
-                key = self.record.key(_KIND_OF[side], step - 1, partition)
-                if self._here not in before.holders(partition):
-                    self._want(before.owner(partition), key)
-                self.copies.load(key)
 
     def _start(self, step: int, partition: int, piece: Blobs) -> None:
         """Simulates a step from the piece before it, once the step has its credit and room."""
         if step >= self.simulation.next_step:
             self._pieces[step, partition] = piece
-        elif step in self.simulation.stages and self._owns(step, partition):
-            if self._lookahead.admit(step):
+        elif step in self.simulation.stages:
+            if not self._owns(step, partition):
+                self._hand_over(Side.SIMULATION, step, partition, piece)
+            elif self._lookahead.admit(step):
                 lane = self.simulation.lane
                 lane.push(Unfolding(lane, step, partition, piece))
             else:
@@ -271,11 +286,26 @@ class Attempt:
         stage = self.analysis.stages.get(step)
         if stage is not None and partition in stage.flow.parts:
             stage.flow.parts[partition].carry(blobs)
+        elif stage is not None and not self._owns(step, partition):
+            self._hand_over(Side.ANALYSIS, step, partition, blobs)
         else:
             self._carries[step, partition] = blobs
 
+    def _hand_over(self, side: Side, step: int, partition: int, blobs: Blobs) -> None:
+        if self._owns(step - 1, partition):  # Only its maker does, so it never runs twice.
+            self.handovers.give(side, step, partition, blobs)
+
+    def _take_over(self, handover: peer.Handover) -> None:
+        step, partition, blobs = handover.step, handover.partition, self.handovers.take(handover)
+        self.waits.explain(Use.WAIT_COPY)
+        if handover.side is Side.SIMULATION:
+            self._lookahead.on_piece(step - 1, partition, sum(b.nbytes for b in handover.blobs))
+            self._start(step, partition, blobs)
+        else:
+            self._carry(step, partition, blobs)
+
     def _owns(self, step: int, partition: int) -> bool:
-        return self.record.plan.layout(step).owner(partition) == self._here
+        return self.record.plan.placement(step).owner(partition) == self._here
 
     def _post_some(self) -> None:
         words = _POSTED_WORDS_MAX
@@ -329,6 +359,7 @@ class Attempt:
             stage = pipeline.stages[key.step]
             stage.storing -= 1
             self.has_news |= not stage.storing
+            self.handovers.on_stored(key)
 
     def _loaded(self, key: Key, blobs: Blobs, now: float) -> None:
         self.board.adopt(blobs.values())

@@ -1,6 +1,6 @@
 """Gets what a node makes onto two machines, and gets what it needs from the nodes that hold it."""
 
-from collections import Counter, defaultdict, deque
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -18,7 +18,7 @@ Blobs = dict[str, Blob]
 @dataclass(slots=True)
 class _Saving:
     waiting: set[str]  # The holders that have not confirmed it.
-    unsent: Blobs | None  # Set while the second copy waits for its turn.
+    unsent: Blobs | None  # Set while a piece's second copy waits for its turn.
 
 
 class Copies:
@@ -45,10 +45,9 @@ class Copies:
         self._loaded = loaded
         self._saving: dict[Key, _Saving] = {}
         self._unconfirmed: Counter[tuple[Use, int]] = Counter()  # Writes and sends, by step.
-        self._safe: set[Key] = set()
+        self._elsewhere: set[Key] = set()  # Handed over, and not known to be on both holders.
         self._awaited: set[Key] = set()
         self._early: list[Key] = []
-        self._wanted: defaultdict[Key, list[str]] = defaultdict(list)
         self._turns: dict[tuple[str, int], deque[Key]] = {}  # By target and partition.
         self._keeping: dict[Key, Callable[[], None]] = {}
         self._unsaved: list[tuple[Key, Blobs]] = []  # Pieces to keep, once their step is saved.
@@ -65,9 +64,8 @@ class Copies:
         first = next(iter(self._keeping), None)
         return first is not None and first.step <= self.record.published + 1
 
-    def delay(self) -> Use | None:
-        """Which of this node's copies the next result waits for."""
-        step = self.record.published + 1
+    def delay(self, step: int) -> Use | None:
+        """Which of this node's copies a step waits for."""
         waits = (use for use in (Use.WAIT_DISK, Use.WAIT_COPY) if self._unconfirmed[use, step] > 0)
         return next(waits, None)
 
@@ -83,13 +81,27 @@ class Copies:
             self._unsaved.append((key, blobs))  # Its homes would save it, ahead of the lag limit.
             return
         if key.kind in (Kind.RESULT, Kind.KEPT):
-            holders = set(homes.first_holders(record, key))
+            holders = sorted(set(homes.first_holders(record, key)))
         else:
-            holders = set(record.plan.layout(key.step).holders(key.partition))
-        self._saving[key] = saving = _Saving(holders, blobs)
-        if self._here in holders:
-            self._ask(Write(key, blobs))
-        self._send_if_allowed(key, saving)
+            holders = record.plan.layout(key.step).holders(key.partition)
+        # Whoever made a piece, its first copy goes to the first holder. Recoveries rely on that.
+        in_turn = key.kind is Kind.PIECE and len(holders) > 1
+        self._saving[key] = _Saving(set(holders), blobs if in_turn else None)
+        for node in holders[:1] if in_turn else holders:
+            self._put(key, node, blobs)
+        self._double_if_allowed(key)
+
+    def is_saving(self, key: Key) -> bool:
+        return key in self._saving
+
+    def saving_elsewhere(self, key: Key) -> None:
+        """The piece after this one must wait for it, as for one that was made here."""
+        if key.step > self.record.saved:
+            self._elsewhere.add(key)
+
+    def stored_elsewhere(self, key: Key) -> None:
+        self._elsewhere.discard(key)
+        self._double_if_allowed(_shifted(key, 1))
 
     def load(self, key: Key) -> None:
         """Reads a copy into memory, now or when it arrives."""
@@ -114,9 +126,16 @@ class Copies:
             self.load(copy.key)
 
     def want(self, node: str, key: Key) -> None:
-        self._wanted[key].append(node)
-        if key in self._held or key in self._safe:
-            self._serve(key)
+        record = self.record
+        if key not in self._held or node not in record.plan.member:
+            return
+        if key.kind is Kind.PIECE and record.saved < key.step <= record.reach:
+            # This copy saves an adopted step, so it keeps to step order as well.
+            turns = self._turns.setdefault((node, key.partition), deque())
+            turns.append(key)
+            if len(turns) > 1:
+                return
+        self._send(key, node, None)
 
     def answered(self, request: Write | Send | Load, reply: Reply, now: float) -> None:
         """Takes a success, or a failure over a copy that has since become obsolete."""
@@ -139,52 +158,36 @@ class Copies:
                 if key.kind is Kind.KEPT:
                     self._keeping.pop(key)()
                     return
-                self._safe.add(key)
                 self._stored(key)
-                # Not earlier: a recovery relies on the two named holders being the first.
-                self._serve(key)
-                if (later := _shifted(key, 1)) in self._saving:
-                    self._send_if_allowed(later, self._saving[later])
+                self._double_if_allowed(_shifted(key, 1))
 
     def update(self, record: RunRecord) -> None:
         self.record = record
-        self._safe = {key for key in self._safe if key.step >= record.published}
+        self._elsewhere = {key for key in self._elsewhere if key.step > record.saved}
         self._awaited = {key for key in self._awaited if not record.is_obsolete(key)}
-        for key in [key for key in self._wanted if key.step < record.published]:
-            del self._wanted[key]
         early, self._early = self._early, []
         for key in early:
             self.load(key)
-        for key, saving in sorted(self._saving.items(), key=lambda entry: entry[0]):
-            self._send_if_allowed(key, saving)
+        for key in sorted(self._saving):
+            self._double_if_allowed(key)
         unsaved, self._unsaved = self._unsaved, []
         for key, blobs in unsaved:
             self.store(key, blobs)
 
-    def _send_if_allowed(self, key: Key, saving: _Saving) -> None:
-        if saving.unsent is None:
+    def _double_if_allowed(self, key: Key) -> None:
+        saving, before = self._saving.get(key), _shifted(key, -1)
+        if saving is None or saving.unsent is None or not self.record.may_copy(key.step):
             return
         # In step order, or a step could be saved while the one before it is lost.
-        if key.kind is Kind.PIECE and (
-            not self.record.may_copy(key.step) or _shifted(key, -1) in self._saving
-        ):
-            return
-        blobs, saving.unsent = saving.unsent, None
-        for node in sorted(saving.waiting - {self._here}):
-            self._send(key, node, blobs)
+        if before not in self._saving and before not in self._elsewhere:
+            blobs, saving.unsent = saving.unsent, None
+            self._put(key, self.record.plan.layout(key.step).holders(key.partition)[1], blobs)
 
-    def _serve(self, key: Key) -> None:
-        record = self.record
-        for node in self._wanted.pop(key, ()):
-            if node not in record.plan.member:
-                continue
-            if key.kind is Kind.PIECE and record.saved < key.step <= record.reach:
-                # This copy saves an adopted step, so it keeps to step order as well.
-                turns = self._turns.setdefault((node, key.partition), deque())
-                turns.append(key)
-                if len(turns) > 1:
-                    continue
-            self._send(key, node, None)
+    def _put(self, key: Key, node: str, blobs: Blobs) -> None:
+        if node == self._here:
+            self._ask(Write(key, blobs))
+        else:
+            self._send(key, node, blobs)
 
     def _send(self, key: Key, node: str, blobs: Blobs | None) -> None:
         self._ask(Send(key, self.record.generation, self.record.plan.member[node], blobs))

@@ -1,6 +1,6 @@
 """Gives a node that owns no partition yet one task of each program, backlog or not.
 
-Partitions reach a returning node only four steps later, and a balanced cluster ships nothing.
+Partitions reach a returning node only some steps later, and a balanced cluster ships nothing.
 """
 
 from collections.abc import Callable, Sequence

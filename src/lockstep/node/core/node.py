@@ -356,7 +356,7 @@ class Node:
         )
         stuck = None if any(running) else run.stuck()
         simulated = attempt.simulation.computed_through()
-        in_flight = attempt.board.in_flight()
+        in_flight = attempt.board.in_flight() + attempt.handovers.in_flight
         tail = (record.revision, processor, self._spent(run, now))
         return Meter(*head, simulated, gauges, counters, in_flight, stuck, *tail)
 
