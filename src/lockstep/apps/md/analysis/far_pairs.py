@@ -16,9 +16,10 @@ from lockstep.apps.md.analysis.pairs import PairRule, sort_points, squared_gap
 from lockstep.apps.md.snapshot import System, Vector
 
 TASK_S = 0.025
-_PAIR_S = 4e-9  # Typical. The graph must not depend on real timings.
+_PAIR_S = 7e-9  # Typical. The graph must not depend on real timings.
 _SAMPLE = 2048
 _TASKS_MAX = 256
+_RUN = 32  # Tasks take this many points in turn. They have the same neighbours in the cache.
 
 
 class Points(NamedTuple):
@@ -93,10 +94,11 @@ def _count(
     histogram: Array,
 ) -> None:
     beyond = len(histogram) - 1.0
-    for i in range(share, len(rows), shares):
-        is_owned = cells.order[i] < owned
-        for index in range(find_near(cells, i, np.bool_(True), found)):
-            j = found[np.uint64(index)]
-            if is_owned or cells.order[j] < owned:
-                gap = np.sqrt(squared_gap(rows, np.uint64(i), j))
-                histogram[np.uint32(min(gap * bins_per_length, beyond))] += 2
+    for first in range(share * _RUN, len(rows), shares * _RUN):
+        for i in range(first, min(first + _RUN, len(rows))):
+            is_owned = cells.order[i] < owned
+            for index in range(find_near(cells, i, np.bool_(True), found)):
+                j = found[np.uint64(index)]
+                if is_owned or cells.order[j] < owned:
+                    gap = np.sqrt(squared_gap(rows, np.uint64(i), j))
+                    histogram[np.uint32(min(gap * bins_per_length, beyond))] += 2
