@@ -13,7 +13,8 @@ import xxhash
 from benchmarks.probes import disk_bytes_per_s
 from lockstep.board import bytes_of
 from lockstep.protocol import vault as v
-from lockstep.protocol.record import Kind, Layout, Plan, pack_indices
+from lockstep.protocol.layout import Layout, pack_indices
+from lockstep.protocol.record import Kind, Plan
 from tests.vault.harness import BUNDLE, RUN, Lab, copy_of, key, packed_result, record
 
 GB = 10**9

@@ -12,7 +12,7 @@ from lockstep.client.packing import pack
 from lockstep.controller.core import edits, placement
 from lockstep.controller.core.geometry import Geometry
 from lockstep.protocol import client
-from lockstep.protocol.record import Topology, pack_indices, unpack_indices
+from lockstep.protocol.layout import Topology, pack_indices, unpack_indices
 from tests.scale.test_placement_at_scale import measured, peak
 
 

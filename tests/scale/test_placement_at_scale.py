@@ -10,7 +10,7 @@ from lockstep.controller.core import placement
 from lockstep.controller.core.geometry import Geometry
 from lockstep.protocol.control import Work
 from lockstep.protocol.graph import Side
-from lockstep.protocol.record import Topology
+from lockstep.protocol.layout import Topology
 from tests.simulation.program import Program
 from tests.simulation.world import World
 

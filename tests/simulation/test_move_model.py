@@ -19,19 +19,18 @@ from lockstep.controller.core import recovery
 from lockstep.controller.core.inventories import Inventories
 from lockstep.protocol.control import Inventory
 from lockstep.protocol.graph import START
+from lockstep.protocol.layout import Layout, pack_indices
 from lockstep.protocol.record import (
     LAG_STEPS_MAX,
     Copy,
     Key,
     Kind,
-    Layout,
     Member,
     Phase,
     Plan,
     RunRecord,
     RunSpec,
     SavedStep,
-    pack_indices,
 )
 
 STEPS, MOVES = 7, 2

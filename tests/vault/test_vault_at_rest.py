@@ -7,7 +7,8 @@ import pytest
 import xxhash
 
 from lockstep.protocol import vault as v
-from lockstep.protocol.record import Kind, Layout, Phase, Plan, pack_indices
+from lockstep.protocol.layout import Layout, pack_indices
+from lockstep.protocol.record import Kind, Phase, Plan
 from tests.vault.harness import (
     BUNDLE,
     BUNDLE_DIGEST,

@@ -10,7 +10,8 @@ import pytest
 
 from lockstep.protocol import vault as v
 from lockstep.protocol.graph import NOTHING
-from lockstep.protocol.record import Kind, Layout, Phase, Plan, SavedStep, Term, pack_indices
+from lockstep.protocol.layout import Layout, pack_indices
+from lockstep.protocol.record import Kind, Phase, Plan, SavedStep, Term
 from tests.vault.harness import PATIENCE_S, RUN, copy_of, key, noise, record, until
 
 

@@ -21,7 +21,8 @@ import msgspec
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model.manifest import MANIFEST_NAME, TOPOLOGY_NAME, Input, Manifest, read_manifest
 from lockstep.net.checked_files import file_digest
-from lockstep.protocol.record import RunSpec, Topology
+from lockstep.protocol.layout import Topology
+from lockstep.protocol.record import RunSpec
 from lockstep.scratch import OpenFile
 from lockstep.words import few
 

@@ -31,7 +31,7 @@ from lockstep.model.manifest import (
 )
 from lockstep.model.program import Program
 from lockstep.model.topology import topology_of
-from lockstep.protocol.record import Topology
+from lockstep.protocol.layout import Topology
 from lockstep.scratch import OpenFile
 
 BUNDLE_BYTES_MAX = 4 << 30

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lockstep.model.program import Grid, Program
-from lockstep.protocol.record import Topology, pack_indices
+from lockstep.protocol.layout import Topology, pack_indices
 
 Indices = NDArray[np.int64]
 

@@ -6,7 +6,8 @@ Every request can be repeated safely after a lost reply.
 
 from msgspec import Struct
 
-from lockstep.protocol.record import Member, RunRecord, RunSpec, Topology
+from lockstep.protocol.layout import Topology
+from lockstep.protocol.record import Member, RunRecord, RunSpec
 
 
 class Message(Struct, tag=True, frozen=True):

@@ -10,7 +10,8 @@ from collections import Counter
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 
-from lockstep.protocol.record import Key, Kind, Layout, RunRecord
+from lockstep.protocol.layout import Layout
+from lockstep.protocol.record import Key, Kind, RunRecord
 from lockstep.vault.job import Job
 from lockstep.vault.rules import group_of
 
@@ -29,7 +30,7 @@ def share_of(record: RunRecord | None, node: str, holder: str, job: Job) -> int:
     return _shares(record.plan.placement(key.step), record.plan.layout(key.step), node)[holder]
 
 
-@functools.lru_cache(maxsize=32)
+@functools.lru_cache(maxsize=8)
 def _shares(placement: Layout, layout: Layout, node: str) -> Counter[str]:
     partitions = placement.partitions_of.get(node, ())
     return Counter(holder for partition in partitions for holder in layout.holders(partition))

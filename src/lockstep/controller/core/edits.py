@@ -6,6 +6,7 @@ from msgspec import structs
 
 from lockstep.protocol import client, lineage
 from lockstep.protocol.control import Fatal
+from lockstep.protocol.layout import Topology, unpack_indices
 from lockstep.protocol.record import (
     LAG_STEPS_MAX,
     PARTITIONS_MAX,
@@ -13,8 +14,6 @@ from lockstep.protocol.record import (
     RunRecord,
     RunSpec,
     SavedStep,
-    Topology,
-    unpack_indices,
 )
 
 _IDENTITY_CHARS_MAX = 16_384

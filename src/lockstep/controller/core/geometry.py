@@ -9,7 +9,7 @@ import itertools
 import math
 from collections.abc import Iterator, Mapping, Sequence
 
-from lockstep.protocol.record import Topology, unpack_indices
+from lockstep.protocol.layout import Topology, unpack_indices
 
 
 class Geometry:

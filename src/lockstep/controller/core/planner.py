@@ -13,14 +13,8 @@ from lockstep.controller.core.payoff import Payoff
 from lockstep.controller.core.relief import Relief
 from lockstep.controller.core.roster import NodeState, Roster
 from lockstep.protocol.graph import START
-from lockstep.protocol.record import (
-    Kind,
-    Layout,
-    Phase,
-    Restore,
-    RunRecord,
-    pack_indices,
-)
+from lockstep.protocol.layout import Layout, pack_indices
+from lockstep.protocol.record import Kind, Phase, Restore, RunRecord
 
 _STEPS_BEFORE_MOVES = 2
 _PLACED_AHEAD = 2

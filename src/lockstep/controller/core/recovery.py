@@ -13,16 +13,8 @@ from msgspec import structs
 from lockstep.controller.core import alone, unheard
 from lockstep.controller.core.inventories import Inventories
 from lockstep.protocol import lineage
-from lockstep.protocol.record import (
-    LAG_STEPS_MAX,
-    Extent,
-    Key,
-    Kind,
-    Restore,
-    RunRecord,
-    SavedStep,
-    pack_indices,
-)
+from lockstep.protocol.layout import pack_indices
+from lockstep.protocol.record import LAG_STEPS_MAX, Extent, Key, Kind, Restore, RunRecord, SavedStep
 from lockstep.protocol.result import Kept
 
 

@@ -7,7 +7,7 @@ from lockstep.node.core.flow import Flow, Part
 from lockstep.node.core.lane import Lane, OwnTask
 from lockstep.protocol.control import Gauge, Work
 from lockstep.protocol.graph import Blob, Packed, add_digests
-from lockstep.protocol.record import Layout
+from lockstep.protocol.layout import Layout
 from lockstep.protocol.work import Usage
 
 SHORT_S = 0.1
