@@ -32,6 +32,10 @@ The first version took 20.5, 21.3 and 32.7 s for 2.64 GB on 32 cores; the slow r
 3 s parsing, 2 s in the shuffles, 5 s packing and uploading, 3 s unpacking and loading, and 5 s in the step. The two uploads ran one after the other, and
 in silence; they now run together.
 
+At 06357c1 the same job, with its step kept, took 50, 76 and 104 s: the run recovered again and again during the first analysis. Ten million atoms on
+virtual cores reproduced recoveries, from a link that timed out and a worker that was lost under the board's lock. Four runs after the link threads had left the GIL
+(601ee3d) had none. The figure on real cores is still to be taken again.
+
 ## Export
 
 Rows are formatted by msgspec on all cores, 50,000 atoms at a time, and written in order. They are not sorted by id, which no reader needs.
