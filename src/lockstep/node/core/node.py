@@ -108,7 +108,7 @@ class Node:
         self.table.expecting.clear()
         for run in self._live:
             if attempt := run.attempt:
-                attempt.shipping.tick(now)
+                attempt.shipping.tick(self._disk.send_busy, now)
                 if run.program == "loaded":
                     attempt.homecoming.tick(run.record, self._speedometer.speed, now)
                 if attempt.held_back():

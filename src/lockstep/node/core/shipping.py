@@ -22,6 +22,9 @@ _CHEAP = 0.15
 _RING_FILLED = 0.7
 _FAR_FASTER = 2.5
 _BYTES_AVERSION = 4  # Bytes also hold up the two agents, and with them every halo behind.
+_CONGESTED = 0.7
+"""A node that sends copies for more of its time is limited by its link, and not by its cores."""
+
 _ASK_TIMEOUT_S = 0.3
 _REST_S = 0.02
 _ROUND_TRIP_S = 0.02  # With the wake-ups of two busy agents.
@@ -82,7 +85,7 @@ class Shipping:
         self._send = send
         self._head = (record.id, record.generation)
         self._ids = itertools.count(record.revision << 32)  # Unlike any earlier attempt's.
-        self._steals = self._works = False
+        self._steals = self._works = self._congested = False
         self._ships = record.spec.policy.ships
         self._peers: set[str] = set()
         self._untold: dict[str, float] = {}  # Peers to make an offer to, and from when on.
@@ -154,7 +157,8 @@ class Shipping:
         for lane in self._lanes:  # Or workers would run dry before the agent looks again.
             lane.low = lane.short.count + wanted if wanted <= 0 else 0
 
-    def tick(self, now: float) -> None:
+    def tick(self, send_busy: float, now: float) -> None:
+        self._congested = send_busy > _CONGESTED
         self._asked = {node: ask for node, ask in self._asked.items() if ask[1] > now}
         for number in [number for number, away in self.away.items() if away.due < now]:
             self._speeds[self.away[number].thief] = 0.0
@@ -176,7 +180,7 @@ class Shipping:
 
     def on_steal(self, node: str, steal: Steal, speed: float, now: float) -> None:
         self._speeds[node] = steal.speed
-        items = self._pick(steal, speed) if node in self._peers else []
+        items = self._pick(steal, speed) if node in self._peers and not self._congested else []
         backlog_s = self._backlog_s(speed) if items else 0.0
         if not backlog_s and node in self._peers:
             self._untold[node] = now if items else now + _REST_S / steal.speed**2
@@ -255,7 +259,7 @@ class Shipping:
         return self._ready_s() / self._cores / speed
 
     def _backlog_s(self, speed: float) -> float:
-        shippable = sum(lane.all_shippable for lane in self._lanes)
+        shippable = sum(lane.all_shippable for lane in self._lanes) * (not self._congested)
         return self._wait_s(speed) if shippable > self._cores * speed / 2 else 0.0
 
     def _pick(self, steal: Steal, speed: float) -> list[OwnTask]:
