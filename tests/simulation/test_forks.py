@@ -58,7 +58,45 @@ def test_a_record_from_before_the_first_attempt_does_not_start_the_run_again():
     story.finish()
 
 
-def test_two_machines_that_were_off_wait_for_the_one_that_may_have_gone_on_alone():
+def test_a_run_that_is_younger_than_the_backup_comes_back_with_its_nodes():
+    story = Story(nodes=2)
+    story.run_until(lambda: story.ledger.keys)
+    backup = dict(story.ledger.keys)
+    assert RUN not in story.audit.records
+    for host in story.reach(5).hosts:
+        story.begin(faults.lose_power, 60, host)
+    story.begin(faults.restore_ledger, 0.5, backup)
+    story.wait(1)
+    for index in range(2, 5):
+        story.add_node(f"machine-{index}", 2)
+    story.wait(55)
+    assert RUN not in story.leader.core.leader.docket.runs
+    story.finish()
+
+
+@pytest.mark.parametrize("phase", [Phase.UPLOADING, Phase.QUEUED])
+@pytest.mark.parametrize("resumed", [False, True])
+def test_new_keepers_cannot_vouch_that_a_run_has_never_begun(phase, resumed):
+    """The backup is older than the first attempt, and all who took part in that are off."""
+    story = Story(nodes=2)
+    story.run_until(lambda: RUN in story.audit.records and story.record.phase is phase, 10, 0.0001)
+    backup = dict(story.ledger.keys)
+    for host in story.reach(5).hosts:
+        story.begin(faults.lose_power, 60, host)
+    story.begin(faults.restore_ledger, 0.5, backup)
+    story.wait(1)
+    for index in range(2, 5):
+        story.add_node(f"machine-{index}", 2)
+    story.wait(15)
+    if resumed:  # Its owner then uploads the program again, as `lockstep resume` does.
+        story.spawn(story.request(client.Cancel(RUN)))
+    story.wait(40)
+    assert not any(host.disk.files for host in story.hosts[2:])
+    story.finish()
+
+
+@pytest.mark.parametrize("spares", [0, 1])
+def test_machines_that_were_off_wait_for_the_one_that_may_have_gone_on_alone(spares):
     story = Story(nodes=3).reach(3)
     story.run_until(lambda: story.record.saved == story.record.published + 3)
     backup, layout = dict(story.ledger.keys), story.record.plan.layouts[-1]
@@ -70,6 +108,10 @@ def test_two_machines_that_were_off_wait_for_the_one_that_may_have_gone_on_alone
     assert story.record.published == story.record.saved
     story.begin(faults.lose_power, 60, alone)
     story.begin(faults.restore_ledger, 0.5, backup)
+    for index in range(spares):
+        story.add_node(f"spare-{index}", 2)
+    story.wait(50)
+    assert f"{alone.name} may know a later state" in story.reason
     story.finish()
 
 

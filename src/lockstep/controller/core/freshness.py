@@ -37,15 +37,18 @@ def may_know_more(record: RunRecord, held: Inventories, freshness: Freshness) ->
 def is_one_loss(record: RunRecord, held: Inventories, freshness: Freshness, up: int) -> bool:
     """Whether all is as after the loss of one machine, together with the leader or the power.
 
-    `up` counts the cluster's machines that are up. One machine cannot have saved a step. If the
-    ledger is a backup after all, and that machine had gone on without these, `lineage` shows it.
+    `up` counts the cluster's machines that are up. One machine cannot have saved a step, but it
+    can have published some if it is in every pair. If the ledger is a backup after all, and that
+    machine had gone on without these, `lineage` shows it.
     """
     plan, suspects = record.plan, _concerned(record, freshness)
     lasted = any(held.has_lasted(name, record.attempt) for name in suspects)
     if not lasted and plan.layouts:
         suspects = suspects.union(plan.crew, plan.away)
-    # It is no stretch that one or two restarted machines were off while it went on alone.
-    enough = up > (1 if lasted or _whole_pairs(record, held) else 2)
+    if lasted or _whole_pairs(record, held):
+        enough = up > 1
+    else:  # All these may have been off while it went on, which matters if it had steps to publish.
+        enough = up > 2 and record.settled and record.reach == record.published
     return freshness is Freshness.INHERITED and enough and held.machines(held.silent(suspects)) == 1
 
 
@@ -55,13 +58,14 @@ def _concerned(record: RunRecord, freshness: Freshness) -> frozenset[str]:
     if plan.layouts:
         return plan.holders
     chosen = (*plan.crew, *plan.away) if freshness is Freshness.STALE else ()
-    return frozenset((*record.keepers, *chosen))
+    return frozenset((*record.archives, *chosen))
 
 
 def _whole_pairs(record: RunRecord, held: Inventories) -> list[tuple[str, ...]]:
     """The holders of each node's pieces, where all of them have answered with their copies."""
-    if not record.plan.layouts:  # The first attempt would have told the keepers.
-        return [record.keepers] * all(name in held.answers for name in record.keepers)
+    if not record.plan.layouts:
+        # The first attempt would have told the keepers, but not those chosen in their place since.
+        return [record.keepers] * all(name in held.answers for name in record.archives)
     partitions_of = record.plan.layout(record.saved).partitions_of
     keys = (record.key(Kind.PIECE, record.saved, each[0]) for each in partitions_of.values())
     return [
