@@ -125,6 +125,10 @@ disks, and then the step cannot be whole. These are simulated power cuts at rand
 Without the rule, the share stays near that of the time spent on second copies, at any size. With it, the run waits only if the silent machine's pair was the last to finish,
 so the share falls with the number of pairs. We did not measure 512. That rest cannot be removed: it looks exactly like a saved step and one old disk.
 
+The rule has a price. Let both disks of one pair each lose the second copy of a saved step, while another piece is left only on a silent machine. Every piece then has a live
+copy, and the step is simulated again all the same, because the answers are those of a power cut just before the second copies. Asking for two pairs would take five bad
+disks instead of three. With writes of 0.3 s on 16 machines, 10 of 40 power cuts then needed an operator, against 4 with one pair and 12 with no such rule.
+
 Only a drain of a *silent* node gives it up. A drain of a live one asks for its copies to be kept. The first version let the leader decide which it was, and a
 client's repeat after a failover turned one into the other. The request now says what the operator saw.
 
@@ -133,6 +137,8 @@ client's repeat after a failover turned one into the other. The request now says
 A run failed for a piece that had lost both copies, although that step's result was stored and later steps were whole. The search now also tries each longer
 chain of stored results, and takes the outcome that gets furthest. It publishes as few as it can. Publishing them after every failover, in case the ledger was a backup,
 was tried first: it published steps that had never had two copies after one ordinary death.
+At first a result also stood in for a piece that only a silent machine had. After 1 of 40 simulated power cuts, that published a result with one copy, of a step that
+was never saved. The run now waits for that machine.
 
 ## Which steps to adopt
 

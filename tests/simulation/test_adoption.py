@@ -167,6 +167,20 @@ def test_a_stored_result_stands_in_for_its_lost_snapshot(later, restart):
         assert lines[saved.step].snapshot == saved.digest
 
 
+def test_it_does_not_stand_in_for_a_piece_that_a_silent_node_may_hold():
+    """That may be the only copy, and then the step was never saved."""
+    story = fast()
+    ahead_of_the_ledger(story)
+    published, (partner, silent) = story.record.published, story.holders()
+    image = partner.disk.image()
+    del image.files[story.record.key(Kind.PIECE, story.record.saved + 1, 0)]
+    story.begin(faults.lose_power, 60, silent)
+    story.begin(faults.old_disk, 0, partner, image)
+    story.wait(59)
+    assert story.record.published == published and silent.name in story.reason
+    story.finish()
+
+
 def test_a_run_that_must_fail_first_waits_for_the_keeper_that_may_hold_the_result():
     story = fast(nodes=6)
     ahead_of_the_ledger(story)

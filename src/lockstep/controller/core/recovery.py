@@ -94,8 +94,8 @@ def search(record: RunRecord, held: Inventories, stale: bool) -> Found | Missing
         return replace(outcome, results=results)
 
     outcome = going_on_after(seen)
-    if _is_past(outcome, stored):
-        return outcome
+    if _is_past(outcome, stored) or (isinstance(outcome, Missing) and outcome.silent):
+        return outcome  # What a silent node may hold is not lost, and may have had only one copy.
     # A stored result can stand in for its lost snapshot, and for the carried state before it.
     plain = _Search(record, held, credited)
     usable = unheard.of_saved_steps(record, held, stored[: plain.last - record.published])
