@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from lockstep.protocol.record import Phase
+from tests.simulation import faults
 from tests.simulation.faults import FAULTS
 from tests.simulation.program import Program
 from tests.simulation.scenario import play
@@ -82,9 +83,25 @@ def test_a_seed_replays_under_any_hash_seed():
     assert len(outputs) == 1
 
 
-@pytest.mark.parametrize("seed", [102120, 108358, 203636, 216978, 2012290, 3008106, 4012650])
-def test_seeds_that_once_failed(seed):
-    assert play(seed)[1] == []
+@pytest.mark.parametrize("policy", ["auto", "lend"])
+def test_a_lone_core_runs_long_analysis_tasks_while_its_simulation_is_stalled(policy):
+    story = Story(nodes=0, policy=policy, partitions=2, costs_s=(0.1, 2), tasks=1, flaw="stalls")
+    for machine in ("machine-0", "machine-1"):
+        story.add_node(machine, 1)
+    assert judge(story) == []
+    assert story.record.published == story.programs[RUN].flawed_step - 1
+
+
+def test_a_program_is_not_confirmed_while_only_one_machine_can_keep_it():
+    story = Story(nodes=2)
+    story.run_until(lambda: RUN in story.audit.records, every_s=0.0001)
+    story.owners[RUN].pause()
+    story.begin(faults.lose_power, 30, story.hosts[1])
+    story.wait(10)
+    story.owners[RUN].resume()
+    story.wait(15)
+    assert story.record.phase is Phase.UPLOADING
+    story.finish()
 
 
 def test_a_task_that_kills_its_worker_is_not_handed_from_one_idle_node_to_the_next():
