@@ -147,4 +147,4 @@ def test_jobs_go_on_after_a_preemption_a_cancel_and_a_failed_host(slurm, tmp_pat
     nodes = ["n1", "n2", "n3"] if len(usable_cpus()) >= 3 else ["n2", "n3"]
     finish(submit(nodes, steps), "COMPLETED")
     assert batch.check_that_it_went_on() == [] and len(batch.lines()) == steps
-    assert f"{len(nodes)} nodes" in batch.said() and not list(batch.data.glob("*/n3"))
+    assert f"{len(nodes)} nodes" in batch.said() and not list(batch.data.glob("*/*"))

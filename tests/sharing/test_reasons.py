@@ -150,6 +150,20 @@ def test_the_same_work_goes_faster_as_advised(lab, expected, planted, advised):
     assert first_verdict(submit(lab, advised)).step_s < 0.75 * before.step_s
 
 
+@pytest.mark.parametrize(
+    ("expected", "text", "policy"),
+    [
+        ("too few partitions", costs(1, 0.5, 0.05), "auto"),
+        ("hot partition: 2 on", costs(4, 0.05, 0.02, HOT.replace("16", "12")), "auto"),
+        ("policy static:1", costs(2, 0.05, 0.5), "static:1"),
+    ],
+    ids=["few partitions", "hot partition", "static split"],
+)
+def test_a_milder_bottleneck_is_named_too(lab, expected, text, policy):
+    line = first_verdict(submit(lab, text, policy=policy, nodes_min=1)).line
+    assert line.startswith(expected), line
+
+
 def test_a_split_that_starves_the_analysis(lab):
     text = costs(8, 0.01, 0.2)
     before = first_verdict(submit(lab, text, policy="static:1")).blames("policy static:1 leaves")

@@ -41,6 +41,7 @@ class Audit:
         self.ledgers = 0  # How often the ledger was lost or restored.
         self.ledger_of = {}  # By term: the last ledger that had it, counting rebuilds as new ones.
         self.tombstones = set()  # The runs that some ledger has called deleted.
+        self.pairs = set()  # The names of every two nodes that a record has made partners.
         self._lives = 0
         self._world = world
         self._machines = defaultdict(set)  # That have ever had a copy, by key.
@@ -65,7 +66,7 @@ class Audit:
 
     def _elected(self, before, term):
         # A leader that learns of a forgotten epoch leaps past it without waiting for its own lease.
-        self._lives += bool(before) and term.epoch > before.epoch + 1
+        self._lives += bool(self.ledgers and before) and term.epoch > before.epoch + 1
         self.ledger_of[term] = self._lives
         self._world.note(Elected, term.epoch, self._lives)
 
@@ -127,6 +128,8 @@ class Audit:
         world, run = self._world, record.id
         if record.phase is Phase.DELETED:
             self.tombstones.add(run)
+        for layout in record.plan.layouts:
+            self.pairs.update(map(frozenset, layout.partner_of.items()))
         self._written_to[run, record.mark] = self.ledgers
         self._last_in[run, self.ledgers] = record
         old = self.records.get(run)
@@ -190,7 +193,9 @@ class Audit:
         # A recovery publishes stored results as it finds them, with a way back, if a forgotten
         # ledger may have shown them or what they were made from is gone. So may a lone machine,
         # which publishes with one copy in any case.
-        cause = self.ledgers or record.degraded or any(key.run == record.id for key in self.lost)
+        lost = (key.step for key in self.lost if key.run == record.id)
+        gone = any(old.published <= step <= record.published for step in lost)
+        cause = self.ledgers or record.degraded or gone
         found = cause and old.phase is not Phase.RUNNING and record.fallback
         for key in keys:
             if found and key.kind is Kind.CARRY and record.phase.stopped != old.phase.stopped:

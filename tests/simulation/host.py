@@ -39,7 +39,7 @@ class Host:
     def restart(self):
         self.outages -= 1
         if not self.outages:
-            self._world.restarts += 1
+            self._world.restarted.add(self.name)
             self.start()
 
     def processes(self):

@@ -34,7 +34,7 @@ class World:
         self.gone = []  # Machines that were destroyed for good.
         self.given_up = []  # Those of their hosts that the operator has drained.
         self.destructions = 0
-        self.restarts = 0  # Of nodes.
+        self.restarted = set()  # The names of the nodes that have.
         self.victim = None  # The last host that a fault struck.
         self.retired = None  # A host that was drained for good.
         self.retired_in_calm = False
@@ -58,8 +58,12 @@ class World:
 
     @property
     def may_wait_for_the_dead(self):
-        """After a single loss, a node that has not restarted can say what the machine had."""
-        return bool(self.gone) and self.destructions + self.audit.ledgers + self.restarts > 1
+        """After a single loss, partners that have not restarted can say what the machine had."""
+        gone = [machine for machine, _ in self.gone]
+        dead = {host.name for host in self.hosts if host.machine in gone}
+        partners = {name for pair in self.audit.pairs if pair & dead for name in pair - dead}
+        further = self.destructions + self.audit.ledgers > 1
+        return bool(gone) and (further or bool(partners & self.restarted))
 
     @property
     def machines(self):

@@ -1,6 +1,5 @@
 """Cuts, resets and delays."""
 
-from lockstep.protocol.record import Phase
 from tests.promises.history import Cut, Healed
 from tests.simulation.faults.script import (
     changed,
@@ -13,19 +12,13 @@ from tests.simulation.faults.script import (
 )
 
 
-def _works_for(host, record):
-    """A spare that a recovery has only just chosen has done no work that could resume."""
-    began = record.phase is Phase.RUNNING or host.name in record.plan.owners
-    return began and host.name in record.plan.crew
-
-
 def _cut_off(world, lasts_s, host, others, direction):
     hosts = hosts_on(world, [host.machine])
     for each in hosts:
         world.note(Cut, each.name)
     records = [each for each in world.audit.records.values() if each.phase.active]
     for each in hosts:
-        served = (record.id for record in records if _works_for(each, record))
+        served = (record.id for record in records if each.name in record.plan.crew)
         world.stranded.setdefault(each, set()).update(served)
     yield from cut_links(world, lasts_s, links_between(world, [host.machine], others, direction))
     for each in hosts:
