@@ -82,6 +82,36 @@ restored ledger, and no node ever took it. Only a node's record counts now.
 Random seeds found two more holes. A lost ledger was rebuilt from a bystander's record of before the first attempt, which names no holders, and the run began again at step 0.
 Such a record now waits for its keepers and its chosen nodes. And two restarted machines of three took the third row, although the third machine had gone on alone.
 
+### A backup from before the first attempt
+
+Seed 4576 at ddb5166 simulated two saved steps again. The backup was older than the run, both of its holders were off, and the simulated user submitted it again under
+its old id. That was the test's error: a real client draws a new id each time, and the old run comes back beside the new one.
+
+Stopping that user also hid a true fault. A backup had the run as uploading or queued, its keepers were off, and its owner resumed it with the program.
+The leader chose two new keepers, and they vouched that the run had never begun. A record with no holders now asks every node that ever kept it.
+
+### A machine that may have gone on alone
+
+The third row also let three or more restarted machines go on, on the guess that so many are seldom off together. Seed 7000284 at 7de977b had them off, while the fourth
+published a step alone, and a backup then replaced that result. A machine can publish alone only if it is in every pair and a step is unpublished. With no witness, the run now waits
+in that case. The price falls on narrow runs in a larger cluster, after a power cut that leaves one of their machines off (simulated, half of them at the lag limit):
+
+| The run's machines | Waited before | Waits now |
+|---|---|---|
+| 2 | 20 of 40 | 40 of 40 |
+| 3 | 6 of 40 | 8 of 40 |
+| 4 | 3 of 40 | 3 of 40 |
+
+With witnesses the case stays open, and no rule on the answers can close it. Take a run at its lag limit, with machine A in every pair, and a moment t.
+
+1. At t, A and the controllers die. Later a controller starts.
+2. At t, a backup is taken, and the other nodes are cut off from A and the controllers. A publishes the saved steps. Then A and the controllers die,
+   the backup is restored, the cut heals, and a controller starts.
+
+The new leader reads the same ledger in both, and every live node has received the same messages at the same times. So it must do the same in both, and the first is one dead machine with
+a change of leader, which must need no operator. Only a lone machine that publishes nothing would avoid it. In the second, no step is simulated again, because one machine saves none.
+Up to three results are computed again from the same snapshots, and the run stops and says so when A returns.
+
 ## Stopped runs
 
 The audit also found that only running runs were repaired: a paused run was lost to two disk failures
