@@ -37,6 +37,17 @@ The series of 1,000 floats now takes 9 MB. Mappings double as the arena grows, s
 Workers and the vault open an arena through `/proc/PID/fd`. Passing descriptors would need a second socket beside each event loop's transport.
 It does not work across user namespaces, but the agent's children are always in its own.
 
+## What it costs
+
+Thread CPU time of a task's bookkeeping, as the median of 3,000, against plain arrays over one mapping. Three runs agreed within 3%.
+
+| Inputs | Without protection | With it | Of a 1 ms task |
+|---|---|---|---|
+| 3 | 1.9 µs | 4.3 µs | 0.24% |
+| 28 | 9.0 µs | 17.0 µs | 0.8% |
+
+That leaves out the second set of page tables, which each worker fills once. A task that keeps an array pays 40 µs, and then a fault for each page that its worker touches again.
+
 ## The same bytes
 
 Copying a structured array goes field by field, so its padding kept whatever the arena had held. Padding is now zeroed, also inside pickles and for long doubles.
