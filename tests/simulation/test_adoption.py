@@ -167,6 +167,20 @@ def test_a_stored_result_stands_in_for_its_lost_snapshot(later, restart):
         assert lines[saved.step].snapshot == saved.digest
 
 
+def test_a_run_that_cannot_go_on_after_it_names_the_snapshot_as_the_cause():
+    """The carried state had yet to reach a disk, so it was not lost. It cannot be made again."""
+    story = fast()
+    ahead_of_the_ledger(story)
+    step = story.record.published + 1
+    story.begin(faults.ruin_piece, 0, story.record.key(Kind.PIECE, step, 3))
+    for host in story.holders(3):
+        for key in [key for key in host.disk.files if key.kind is Kind.CARRY and key.step >= step]:
+            del host.disk.files[key]
+    story.run_until(lambda: story.record.phase is Phase.FAILED)
+    assert story.record.published >= step
+    assert f"partition 3 of step {step}'s snapshot is lost" in story.record.error
+
+
 def test_it_does_not_stand_in_for_a_piece_that_a_silent_node_may_hold():
     """That may be the only copy, and then the step was never saved."""
     story = fast()

@@ -102,9 +102,14 @@ def search(record: RunRecord, held: Inventories, stale: bool) -> Found | Missing
     longer = (going_on_after(usable[: at + 1]) for at in range(len(seen), len(usable)))
     # A run that fails anyway publishes no step that may be unsaved, unless it may have been seen.
     sure = max(plain.saved - record.published, len(pledged))
-    return max(
+    best = max(
         [outcome, *(o for o in longer if _worth(o)[0] or len(o.results) <= sure)], key=_worth
     )
+    cause = outcome.lost if isinstance(outcome, Found) else outcome
+    if cause and isinstance(best, Missing) and best.kind is Kind.CARRY and not best.silent:
+        # The state after an unpublished result may never have been stored, so it is not blamed.
+        return replace(cause, results=best.results)
+    return best
 
 
 def search_again(record: RunRecord, held: Inventories) -> Found | Missing:
