@@ -42,8 +42,11 @@ On 16 virtual machines a uniform melt moved up to 766 partitions in 14 steps, an
 noisy, so costs looked uneven. But the nodes were idle 70% of the time, waiting for the network, which each move loaded further.
 
 `payoff.py` now takes the time that a move would save the fullest node, and weighs it by the square of the share of the step for which that node works.
-The outcome must be 5% of a step, and repay the bytes in ten steps. The square is a judgement: with no weight, 20% of noise on such nodes sets off a move,
+The outcome must be 5% of a step, and repay the bytes in ten steps. The square is a judgement: without a weight, mere noise on such nodes would set off a move,
 and a hard limit on idleness would block a cloud of atoms whose fullest node works half the time.
+
+That was not enough. On those machines one later run of the melt still moved 406 partitions in 9 steps, and a uniform SNAP run on 64 moved 2,407 of 5,202 in 16.
+We have not found the cause. One suspect is a node's speed, of which the gate takes the latest reading: a brief dip makes that node look both full and busy.
 
 ## Four steps late
 
@@ -79,6 +82,27 @@ These efficiencies are simulated, on 8 × 3 cores with shipping off, one run eac
 | Random costs in each step | 0.945 | 0.938 |
 
 **Wrong guess:** that this would save three steps. A simulation that is the bottleneck is only one step ahead of what is published, so the old rule was in effect three steps late, and the new one is two.
+
+### With real processes
+
+Each figure is one run of 60 steps on a 32-vCPU machine, and the two runs of a row alternated. Their digests were equal.
+
+| Load, seed | Before | After | |
+|---|---|---|---|
+| `spot-heavy`, 20 | 0.610 | 0.726 | Release 0.2.0 against a7e86d1, which has other changes too |
+| `spot`, 20 | 0.941 | 0.940 | The same. Median latency 0.63 and 0.68 s |
+| `zipf`, 20 | 0.950 | 0.950 | The same. Median latency 0.71 and 0.69 s |
+| `spot-heavy`, 22 | 0.589 | 0.659 | This change alone (e98dd02 against a7e86d1), on a host with other load |
+| `spot-heavy`, 20 | 0.547 | 0.543 | Only the handover from memory, with layouts as late as before, on that host |
+
+On that host both runs of seed 21 passed their limit of 70 s, with 50 and 58 steps published.
+
+**Wrong guess:** that the way through the disks was a large part of the loss. Alone, the handover gains nothing here, where the disks are in memory.
+It is what lets the owner change before the holders do. Of the cores in the first row, 9% wait for halos, 8% save snapshots and 4% run the agents, which also carry the shipped inputs.
+The goal of 0.88 needs cheaper saving, and inputs that stay at the thief.
+
+With one node at a tenth of its speed and pieces too large to ship (`benchmarks/control`, 16 simulated nodes of 8 cores), a run publishes 17 steps in 150 s, against 4 in 0.2.0 and 50 without the fault.
+It still has only one in its first minute, because a step that has begun stays where it is.
 
 ## What the model check found
 
