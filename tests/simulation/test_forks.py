@@ -58,6 +58,20 @@ def test_a_record_from_before_the_first_attempt_does_not_start_the_run_again():
     story.finish()
 
 
+def test_a_node_that_a_run_waits_for_can_be_drained_although_the_ledger_has_forgotten_it():
+    story = Story(nodes=4)
+    story.run_until(lambda: all(RUN in host.disk.records for host in story.hosts), every_s=0.001)
+    gone = next(host for host in story.hosts if host.name not in story.record.keepers)
+    story.begin(faults.destroy_machine, 0, gone)
+    story.begin(faults.lose_ledger, 0.1)
+    for name in story.record.keepers:
+        story.begin(faults.lose_power, 1, story.host(name))
+    story.wait(20)
+    assert f"{gone.name} may know a later state" in story.reason
+    story.spawn(story.request(client.Drain(gone.name)))
+    story.reach(5)
+
+
 def test_a_run_that_is_younger_than_the_backup_comes_back_with_its_nodes():
     story = Story(nodes=2)
     story.run_until(lambda: story.ledger.keys)

@@ -179,10 +179,10 @@ class Desk:
             self._settings.change(request, functools.partial(self._administered, link))
 
     def _is_known(self, node: str) -> bool:
-        records = (run.record for run in self._docket.runs.values())
+        plans = (run.record.plan for run in self._docket.runs.values())
         named = node in self._roster.nodes or node in self._roster.draining
         named = named or node in self._census.nodes()
-        return named or any(node in record.plan.member for record in records)
+        return named or any(node in plan.member or node in plan.away for plan in plans)
 
     def _administered(self, link: LinkId, now: float) -> None:
         self._survey = None
