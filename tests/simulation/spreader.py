@@ -7,7 +7,9 @@ import functools
 
 from lockstep.protocol import homes
 from lockstep.protocol.record import Kind
+from lockstep.protocol.vault import Done
 from lockstep.vault import rules
+from lockstep.vault.searches import Searches
 from lockstep.vault.share import Share
 
 
@@ -16,6 +18,7 @@ class Spreader:
         self._vault = vault
         self._audit = audit
         self._host = host
+        self.searches = Searches()
         self._shares = {}
         self._busy = set()
 
@@ -49,15 +52,21 @@ class Spreader:
         return [k for k in keys if (k.run, k.kind) == (run, kind) and first <= k.step <= last]
 
     def _pass(self, kept):
+        failed, stored = set(), True
         for share in self._of(kept.id):
             for lacking, surplus, obsolete in share.review(kept):
                 for key in obsolete:
                     self._remove(key)
                 for key in lacking:
-                    yield from self._fetch(kept, key)
+                    failed.update(self._vault.unreachable(kept, homes.sources(kept, key)))
+                    stored &= yield from self._fetch(kept, key)
                 for key in surplus:
                     yield from self._let_go(kept, key)
         self._busy.remove(kept.id)
+        if any(share.is_due(kept) for share in self._of(kept.id)):
+            self.searches.note(kept, failed, stored)
+        else:
+            self.searches.forget(kept.id)
 
     def _fetch(self, kept, key):
         vault = self._vault
@@ -66,8 +75,9 @@ class Spreader:
                 file := source.read(key)
             ):
                 if latest := vault.latest.get(key.run):
-                    yield from vault.take(file, latest.generation)
-                return
+                    return (yield from vault.take(file, latest.generation)) == Done()
+                return False
+        return True
 
     def _let_go(self, kept, key):
         vault = self._vault

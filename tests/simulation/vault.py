@@ -9,6 +9,7 @@ from lockstep.protocol.result import Kept
 from lockstep.protocol.vault import Cause, Done, Failed
 from lockstep.vault import rules
 from lockstep.vault.rules import Urgency
+from lockstep.vault.searches import Searches
 from lockstep.vault.sender import UNREACHABLE_AFTER_S
 from tests.simulation.clock import Process
 from tests.simulation.disk import File
@@ -47,6 +48,7 @@ class Vault(Process):
         self._damaged = set()
         self._transfers = {}
         self._complete = {}
+        self._searches = Searches()
         self._forgotten = set()  # Stands for the serial that each offer carries.
         self.spreader = Spreader(self, world.audit, host)
         self._forget_deleted()
@@ -309,6 +311,9 @@ class Vault(Process):
         found = (self._network.listener(self, (m.host, m.vault_port)) for m in members if m)
         return (vault for vault in found if vault and not vault.pauses)
 
+    def unreachable(self, record, names):
+        return [name for name in names if not any(self.reach(record, [name]))]
+
     def _get_bundle(self, record):
         if record.id not in self.disk.bundles:
             sources = self.reach(record, (*record.archives, *record.plan.member))
@@ -323,14 +328,19 @@ class Vault(Process):
     def _heal(self, record):
         """A keeper fetches the results that it lacks."""
         self._get_bundle(record)
-        latest = self.latest[record.id]
+        latest, in_vain = self.latest[record.id], True
+        names = (*latest.archives, *latest.plan.homes.nodes)
         for step in range(self._archived(record) + 1, record.published + 1):
             key = rules.result_key(record, step)
             if not self.read(key):
-                sources = self.reach(latest, (*latest.archives, *latest.plan.homes.nodes))
-                files = (each.result(record.id, step) for each in sources)
+                files = (each.result(record.id, step) for each in self.reach(latest, names))
                 if file := next((file for file in files if file and file.copy.key == key), None):
                     self.spawn(self.take(file, latest.generation))
+                    in_vain = False
+        if self._archived(record) < record.published:
+            self._searches.note(record, self.unreachable(latest, names), in_vain)
+        else:
+            self._searches.forget(record.id)
 
     def _archived(self, record):
         step = min(self._complete.get(record.id, -1), record.published)
@@ -352,7 +362,11 @@ class Vault(Process):
         )
         filled = {record.id: self.spreader.filled(record) for record in filling}
         full = self._host.drive.room < Urgency.LATER
-        return Disk(1 << 50, full, archived=archived, filled=filled)
+        searches = {
+            "keeper_searches": self._searches.repeated.copy(),
+            "home_searches": self.spreader.searches.repeated.copy(),
+        }
+        return Disk(1 << 50, full, archived=archived, filled=filled, **searches)
 
     def _tick(self):
         self._forget_deleted()

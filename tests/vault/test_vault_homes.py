@@ -8,6 +8,7 @@ from lockstep.errors import LockstepError
 from lockstep.net.credentials import Role
 from lockstep.net.vault_client import Unavailable
 from lockstep.protocol import vault as v
+from lockstep.protocol.control import Search
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.record import Homes, Kind, Phase, Plan
 from tests.vault.harness import (
@@ -160,3 +161,17 @@ def test_nothing_is_left_of_a_deleted_run_and_no_late_copy_brings_it_back(lab, p
     opened = node.restart().opened
     assert ([each.id for each in opened.records], opened.deletions) == (["other"], deletions)
     assert not opened.disk.unrecorded and node.survey(run="other")[0]
+
+
+def test_a_vault_says_whom_it_has_asked_in_vain(lab):
+    a, b, c, d = nodes = [lab.node() for _ in range(4)]
+    for step in set(range(STEPS)) - {2, 17}:
+        a.write_result(step)
+    d.kill()
+    house(nodes, [(b, c)], told=[a, b, c])
+    until(lambda: c.disk.home_searches == {RUN: Search(1, STEPS - 1, (d.name,))})
+    until(lambda: b.disk.keeper_searches == {RUN: Search(1, STEPS - 1, ())})
+    assert results(b) == [*results(c), 16, 18, 19] == sorted(set(range(STEPS)) - {2, 17})
+    for step in (2, 17):
+        a.write_result(step)
+    until(lambda: not (c.disk.home_searches or b.disk.keeper_searches))

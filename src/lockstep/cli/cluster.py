@@ -235,5 +235,9 @@ def one_host(action: str, share: BinaryIO) -> None:
 @cluster_option
 def drain(node: str, undo: bool, no_wait: bool, cluster: Path | None) -> None:
     """Move all work off NODE at step boundaries, and wait until it can be switched off."""
-    admin.drain(access.find(cluster), node, draining=not undo, wait=not no_wait)
+
+    def say(reason: str) -> None:
+        click.echo(f"{node} is still needed by {reason}", err=True)
+
+    admin.drain(access.find(cluster), node, draining=not undo, wait=not no_wait, on_wait=say)
     click.echo(f"{node} is {'in service' if undo else 'draining' if no_wait else 'drained'}.")

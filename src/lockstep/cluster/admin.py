@@ -1,7 +1,7 @@
 """What an operator does to a running cluster: give and revoke access, and drain nodes."""
 
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,6 +14,8 @@ from lockstep.net.credentials import Identity, Role
 from lockstep.protocol.client import ClusterStatus, Drain, Revoke, Unlist
 
 ACCESS_FILE = "access.pem"
+
+_TELL_EVERY_S = 3.0
 
 
 @dataclass(frozen=True)
@@ -85,22 +87,34 @@ def list_users(state: Path) -> list[User]:
     return sorted(users, key=lambda user: (user.name, user.revoked))
 
 
-def drain(operator: Access, node: str, draining: bool = True, wait: bool = True) -> None:
+def drain(
+    operator: Access,
+    node: str,
+    draining: bool = True,
+    wait: bool = True,
+    on_wait: Callable[[str], None] = lambda reason: None,
+) -> None:
     """With `wait`, returns once the node may be switched off without any rollback.
 
+    Meanwhile `on_wait` is told which run still needs the node and why, whenever that changes.
     To drain a node that is silent gives up on whatever only it holds.
     """
     leader = Leader(operator)
     present = any(n.member.name == node and n.state != "silent" for n in leader.survey().nodes)
     leader.call(request := Drain(node, draining, was_alive=present))
+    told, tell_at = "", time.monotonic() + _TELL_EVERY_S
     while draining and wait and present:
-        states = {each.member.name: each.state for each in leader.survey().nodes}
+        nodes = {each.member.name: each for each in leader.survey().nodes}
+        states = {name: each.state for name, each in nodes.items()}
         if states.get(node) == "drained":
             return
         if states.get(node) == "up":
             leader.call(request)  # A new leader has not heard of it.
         elif states.get(node) != "draining":
             raise LockstepError(f"{node} went {states.get(node, 'away')} before it was drained")
+        elif nodes[node].reason != told and time.monotonic() >= tell_at:
+            told, tell_at = nodes[node].reason, time.monotonic() + _TELL_EVERY_S
+            on_wait(told)
         time.sleep(0.2)
 
 

@@ -157,6 +157,7 @@ class NodeStatus(Struct, frozen=True):
     disk_free_bytes: int
     grants_refused: int
     runs: list[str]
+    reason: str = ""  # While it is draining: which run still needs it, and why.
 
 
 class ClusterStatus(Message, frozen=True):

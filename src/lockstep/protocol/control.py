@@ -88,6 +88,14 @@ class Meter(Struct, frozen=True, array_like=True):
     spent: Spent | None = None  # None without an attempt.
 
 
+class Search(Struct, frozen=True, array_like=True):
+    """A vault lacks results or kept pieces of a run, and has asked every source for them."""
+
+    serial: int  # Of the run's homes.
+    through: int  # The last step that it covered.
+    failed: tuple[str, ...]  # Only these sources may still have one of the copies.
+
+
 class Disk(Struct, frozen=True):
     free_bytes: int = 0
     full: bool = False  # A write waits for space.
@@ -99,6 +107,8 @@ class Disk(Struct, frozen=True):
     # By run whose homes are filling: their serial, and up to which step it has its share.
     filled: dict[str, tuple[int, int]] = {}
     volume: str = ""  # The same for nodes that share a file system on one host.
+    keeper_searches: dict[str, Search] = {}  # By run.
+    home_searches: dict[str, Search] = {}
 
 
 class LongTask(Struct, frozen=True, array_like=True):

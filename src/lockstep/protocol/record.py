@@ -146,6 +146,7 @@ class Plan(Struct, frozen=True, dict=True):
     homes: Homes = Homes()
     past: tuple[Extent, ...] = ()  # The attempts that have ended. See `protocol.lineage`.
     topology: Topology = Topology()
+    heirs: tuple[str, ...] = ()  # They took copies off draining nodes, outside of any layout.
 
     @functools.cached_property
     def member(self) -> dict[str, Member]:
@@ -164,7 +165,8 @@ class Plan(Struct, frozen=True, dict=True):
     def holders(self) -> frozenset[str]:
         """The nodes that the run cannot lose without a recovery."""
         sources = (restore.nodes for restore in self.restores)
-        return self.owners.union(*(layout.all_holders for layout in self.layouts), *sources)
+        placed = (layout.all_holders for layout in self.layouts)
+        return self.owners.union(*placed, *sources, self.heirs)
 
     def layout(self, step: int) -> Layout:
         for layout in reversed(self.layouts):

@@ -22,6 +22,7 @@ from lockstep.vault.lanes import RETRY_S, spawn
 from lockstep.vault.links import Dialer, Links
 from lockstep.vault.rules import Urgency
 from lockstep.vault.run import Run
+from lockstep.vault.searches import Searches
 
 _TIMEOUT_S = 2.0
 _TIMEOUT_S_MAX = 60.0
@@ -49,6 +50,7 @@ class Fetcher:
         self._node = node
         self._lock = threading.Lock()
         self._healing: set[Run] = set()
+        self.searches = Searches()
         self.missing: dict[str, int] = {}  # By run: the first result that the last pass left out.
 
     def unpack(self, run: Run, digest: bytes) -> Reply:
@@ -94,6 +96,7 @@ class Fetcher:
         with self._lock:
             self._healing.remove(run)
             self.missing.pop(run.id, None)
+            self.searches.forget(run.id)
         run.tidy()  # A gap may have opened since the last look.
 
     def _fill(self, run: Run, timeout_s: float) -> bool:
@@ -106,15 +109,19 @@ class Fetcher:
         run.archive.advance(kept)
         # Homes have some of these only if a lost ledger had got further.
         sources, step = self._sources(latest, latest.plan.homes.nodes), run.archive.complete + 1
+        stored = True
         with Links(self._dialer, timeout_s) as links:
             while step <= kept.published:
                 gaps, last = run.archive.gaps(kept, step)
-                get_copies(run, gaps, sources, links)
+                stored &= get_copies(run, gaps, sources, links)
                 run.archive.advance(kept)
                 step = last + 1
+            failed = [member.name for member in links.failed]
         if complete := run.archive.advance(kept):
             self.missing.pop(run.id, None)
+            self.searches.forget(run.id)
         else:
+            self.searches.note(kept, failed, stored)
             self.missing[run.id] = run.archive.complete + 1
         return complete and has_bundle
 
@@ -172,15 +179,23 @@ class Fetcher:
         return [members[name] for name in names if name in members and name != self._node]
 
 
-def get_copies(run: Run, keys: list[Key], sources: Iterable[Member], links: Links) -> None:
-    """Stores those of `keys`, all of one kind, that one of the `sources` has."""
-    lacking = dict.fromkeys(keys)
+def get_copies(run: Run, keys: list[Key], sources: Iterable[Member], links: Links) -> bool:
+    """Stores those of `keys`, all of one kind, that one of the `sources` has.
+
+    Returns False if one of them came and could not be stored.
+    """
+    lacking, verdicts = dict.fromkeys(keys), dict[Key, Verdict]()
+
+    def store(found: Iterator[Found]) -> None:
+        _store(run, lacking, verdicts, found)
+
     with contextlib.suppress(Damaged):
-        _store(run, lacking, _salvaged(run, keys))
+        store(_salvaged(run, keys))
     for member in sources:
         if not lacking:
-            return
-        links.ask(member, lambda client: _store(run, lacking, client.open_copies(list(lacking))))
+            break
+        links.ask(member, lambda client: store(client.open_copies(list(lacking))))
+    return all(verdict is Verdict.STORED for verdict in verdicts.values())
 
 
 def _salvaged(run: Run, keys: list[Key]) -> Iterator[Found]:
@@ -192,12 +207,15 @@ def _salvaged(run: Run, keys: list[Key]) -> Iterator[Found]:
                 yield found
 
 
-def _store(run: Run, lacking: dict[Key, None], found: Iterator[Found]) -> None:
+def _store(
+    run: Run, lacking: dict[Key, None], verdicts: dict[Key, Verdict], found: Iterator[Found]
+) -> None:
     """Small copies share an fsync, and large ones are never whole in memory."""
     batch: list[Found] = []
     nbytes = 0
     with contextlib.ExitStack() as stack:
-        stack.callback(_commit, run, lacking, batch)  # Also what came before a link failed.
+        # Also what came before a link failed.
+        stack.callback(_commit, run, lacking, verdicts, batch)
         for manifest, chunks in found:
             if manifest.key not in lacking:
                 raise ProtocolError(f"{describe(manifest.key)} was not asked for")
@@ -205,11 +223,13 @@ def _store(run: Run, lacking: dict[Key, None], found: Iterator[Found]) -> None:
             batch.append((manifest, list(chunks) if small else chunks))
             nbytes += manifest.nbytes
             if not small or nbytes >= _BATCH_BYTES:
-                _commit(run, lacking, batch)
+                _commit(run, lacking, verdicts, batch)
                 nbytes = 0
 
 
-def _commit(run: Run, lacking: dict[Key, None], batch: list[Found]) -> None:
+def _commit(
+    run: Run, lacking: dict[Key, None], verdicts: dict[Key, Verdict], batch: list[Found]
+) -> None:
     copies, batch[:] = batch[:], []
     if copies and run.latest:
         with Intake(run, run.latest.generation, [manifest for manifest, _ in copies]) as intake:
@@ -217,5 +237,6 @@ def _commit(run: Run, lacking: dict[Key, None], batch: list[Found]) -> None:
                 intake.fill(index, chunks)
             intake.commit()
         for (manifest, _), verdict in zip(copies, intake.verdicts, strict=True):
+            verdicts[manifest.key] = verdict
             if verdict is not Verdict.CORRUPT:  # Or else another node may have a good one.
                 lacking.pop(manifest.key, None)

@@ -226,6 +226,8 @@ class Service:
             self._fetcher.missing.copy() | self._spreader.missing.copy(),
             {run.id: filled for run in self._disk.runs() if (filled := run.filled())},
             space.volume,
+            self._fetcher.searches.repeated.copy(),
+            self._spreader.searches.repeated.copy(),
         )
 
     def _stir(self) -> None:

@@ -17,6 +17,7 @@ from lockstep.vault import fetcher
 from lockstep.vault.lanes import spawn
 from lockstep.vault.links import Dialer, Links
 from lockstep.vault.run import Run
+from lockstep.vault.searches import Searches
 
 _REST_S = 0.25  # Short steps then share a pass, and its links.
 _KEYS_AT_ONCE = 256
@@ -30,6 +31,7 @@ class Spreader:
         self._node = node
         self._lock = threading.Lock()
         self._busy: set[Run] = set()
+        self.searches = Searches()
         self.missing: dict[str, int] = {}  # By run: the first result that the last pass left out.
 
     def is_busy(self, run: Run) -> bool:
@@ -58,27 +60,30 @@ class Spreader:
         with self._lock:
             self._busy.remove(run)
             self.missing.pop(run.id, None)
+            self.searches.forget(run.id)
         run.tidy()  # More may have come due meanwhile.
 
     def _pass(self, run: Run, kept: RunRecord, links: Links) -> None:
+        stored = True
         for share in run.shares.values():
             for lacking, surplus, obsolete in share.review(kept):
                 run.archives[share.kind].remove(obsolete)
                 for keys in _by_homes(kept, lacking):
-                    self._fetch(run, kept, keys, links)
+                    stored &= self._fetch(run, kept, keys, links)
                 for keys in _by_homes(kept, surplus):
                     self._let_go(run, kept, keys, links)
                 if run.has_left(kept):
                     return
             if not share.is_due(kept):
                 run.archives[share.kind].shrink()
+        self.searches.note(kept, (member.name for member in links.failed), stored)
         if kept.phase.stopped:
             run.rest(0)
 
-    def _fetch(self, run: Run, kept: RunRecord, keys: list[Key], links: Links) -> None:
+    def _fetch(self, run: Run, kept: RunRecord, keys: list[Key], links: Links) -> bool:
         names = (name for name in homes.sources(kept, keys[0]) if name != self._node)
         members = (kept.plan.member[name] for name in names if name in kept.plan.member)
-        fetcher.get_copies(run, keys, members, links)
+        return fetcher.get_copies(run, keys, members, links)
 
     def _let_go(self, run: Run, kept: RunRecord, keys: list[Key], links: Links) -> None:
         for name in homes.homes_of(kept, keys[0]):

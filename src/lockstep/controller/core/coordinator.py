@@ -60,13 +60,13 @@ class Coordinator:
         self.accounts = Accounts(record.totals, office.unix_offset_s, record.open_core_s)
         self.audience = Audience(roster, office.term.epoch)
         self.planner = Planner(roster, record.spec.partitions)
+        self.mender: Mender | None = None
         self.on_commit: Callable[[RunRecord, float], None] = lambda old, now: None
         self._office = office
         self._roster = roster
         self._entry = Entry(office, RUNS_PREFIX + record.id, stored)
         self._edits: deque[tuple[Edit, Callable[[str, float], None]]] = deque()
         self._stalls = StallWatch()
-        self._mender: Mender | None = None
         self._checked = -1  # The roster's changes, when the run's members were last found well.
         self._generation = self._new_generation(now)
         if record.phase.active:
@@ -82,7 +82,7 @@ class Coordinator:
     @property
     def unmended(self) -> str:
         """What keeps a stopped run's copies from being found and made again."""
-        return self._mender.waiting if self._mender else ""
+        return self.mender.waiting if self.mender else ""
 
     def edit(
         self, edit: Edit, done: Callable[[str, float], None] = lambda refusal, now: None
@@ -97,8 +97,8 @@ class Coordinator:
     def greet(self, node: str, theirs: Mark | None) -> None:
         """Brings a node up to date. `theirs` is the mark of the record that it has."""
         record, audience = self.record, self.audience
-        if self._mender is not None:
-            self._mender.interrupt()  # A new link may stand for lost messages.
+        if self.mender is not None:
+            self.mender.interrupt()  # A new link may stand for lost messages.
         if not self.exists or (theirs is None and node not in record.plan.member):
             audience.nodes.pop(node, None)  # If it ever had copies, it has lost them.
             return
@@ -126,8 +126,8 @@ class Coordinator:
         match message:
             case Inventory():
                 self._generation.inquiry.add(node, message)
-            case Duplicated() if self._mender is not None:
-                self._mender.on_duplicated(node, message, now)
+            case Duplicated() if self.mender is not None:
+                self.mender.on_duplicated(node, message, now)
             case Duplicated() if record.phase is Phase.RUNNING:
                 self._generation.steps.add_rebuilt(record, node, message)
             case Progress() if record.phase.active:
@@ -171,7 +171,7 @@ class Coordinator:
             return forks.stop(node, theirs, ours) if lineage.contradictions(ours, theirs) else ours
         # If ours is of another history, the nodes that took it will refuse this one, and say so.
         self._office.out.append(Note(f"run {ours.id} is rebuilt from a node's record"))
-        record, self._mender = forks.recalled(theirs, ours), None
+        record, self.mender = forks.recalled(theirs, ours), None
         self.accounts = Accounts(record.totals, self._office.unix_offset_s, record.open_core_s)
         if record.phase.active:
             return recovery.with_restarts(theirs, self._recovering(record))
@@ -212,13 +212,13 @@ class Coordinator:
         return self.record if self.record.rivals else self._preserve(self.record, now)
 
     def _preserve(self, record: RunRecord, now: float) -> RunRecord:
-        if self._mender is None:
-            self._mender = Mender(self._roster, self.planner, self._office.term.epoch, record)
+        if self.mender is None:
+            self.mender = Mender(self._roster, self.planner, self._office.term.epoch, record)
         if (tended := keeping.tend(record, self._roster, self.planner, now)) is not record:
             return tended
-        if self._mender.is_due(record, now):
-            return self._mender.begin(self._next_generation(record), now)
-        return self._mender.advance(record, self._generation.inquiry, self.audience.nodes, now)
+        if self.mender.is_due(record, now):
+            return self.mender.begin(self._next_generation(record), now)
+        return self.mender.advance(record, self._generation.inquiry, self.audience.nodes, now)
 
     def _admit(self, record: RunRecord, now: float) -> RunRecord:
         if not self.crew:
@@ -235,7 +235,7 @@ class Coordinator:
         return structs.replace(record, generation=generation)
 
     def _recovering(self, record: RunRecord) -> RunRecord:
-        self._mender = None
+        self.mender = None
         record = structs.replace(self._next_generation(record), phase=Phase.RECOVERING)
         return self.planner.amend(record, **self._crew_changes(record))
 

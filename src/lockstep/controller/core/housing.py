@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from msgspec import structs
 
 from lockstep.controller.core.roster import Roster, machines
+from lockstep.protocol.control import Disk, Search
 from lockstep.protocol.record import LAG_STEPS_MAX, Homes, Member, RunRecord
 
 STRIPE_STEPS = 16
@@ -49,14 +50,32 @@ def refill(record: RunRecord, homes: Homes) -> Homes:
 
 def are_filled(record: RunRecord, roster: Roster) -> bool:
     """Whether the homes and the keepers have reported all that came before their last change."""
-    homes = record.plan.homes
+    return not unfilled(record, roster)
+
+
+def unfilled(record: RunRecord, roster: Roster, source: str | None = None) -> list[str]:
+    """The homes and keepers that lack some of that. With a `source`, only of what it may have."""
+    homes, behind = record.plan.homes, []
     assert homes.filling is not None
     step = homes.filling if record.phase.active else min(homes.filling, record.published)
-    for node in map(roster.up.get, homes.nodes):
-        serial, filled = node.report.disk.filled.get(record.id, (0, -1)) if node else (0, -1)
-        if serial != homes.serial or filled < step:
-            return False
-    return archived(record, roster) >= step
+    for name in homes.nodes:
+        disk = _disk(roster, name)
+        serial, filled = disk.filled.get(record.id, (0, -1))
+        lacks = serial != homes.serial or filled < step
+        if lacks and not _is_exhausted(source, record, disk.home_searches, step):
+            behind.append(name)
+    return list(dict.fromkeys(behind + unarchived(record, roster, step, source)))
+
+
+def unarchived(record: RunRecord, roster: Roster, step: int, source: str | None) -> list[str]:
+    """The keepers that lack a result up to `step`, unless `source` has shown that it has none."""
+    disks = {name: _disk(roster, name) for name in record.keepers}
+    return [
+        name
+        for name, disk in disks.items()
+        if disk.archived.get(record.id, -1) < step
+        and not _is_exhausted(source, record, disk.keeper_searches, step)
+    ]
 
 
 def archived(record: RunRecord, roster: Roster) -> int:
@@ -71,6 +90,19 @@ def keeping(record: RunRecord) -> tuple[tuple[int, int], ...]:
     if every == (record.keeping[-1][1] if record.keeping else 0):
         return record.keeping
     return (*(each for each in record.keeping if each[0] < first), (first, every))
+
+
+def _disk(roster: Roster, name: str) -> Disk:
+    return roster.up[name].report.disk if name in roster.up else Disk()
+
+
+def _is_exhausted(
+    source: str | None, record: RunRecord, searches: Mapping[str, Search], step: int
+) -> bool:
+    if source is None or (search := searches.get(record.id)) is None:
+        return False
+    current = search.serial == record.plan.homes.serial and search.through >= step
+    return current and source not in search.failed
 
 
 def _reseat(pairs: Pairs, wanted: list[str], stores: Mapping[str, Member]) -> Pairs:

@@ -34,6 +34,10 @@ class Inquiry:
         self._inventories[node] = (self._roster.nodes[node].member.incarnation, inventory)
         self._searched = None
 
+    @property
+    def answered(self) -> frozenset[str]:
+        return frozenset(self._inventories)
+
     def holdings(self) -> set[tuple[str, Key]]:
         answers = self._inventories.items()
         return {(node, copy.key) for node, (_, each) in answers for copy in each.copies}

@@ -2,10 +2,11 @@
 
 from msgspec import structs
 
-from lockstep.controller.core.housing import archived
+from lockstep.controller.core.housing import archived, unarchived, unfilled
 from lockstep.controller.core.planner import Planner
 from lockstep.controller.core.roster import Roster
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
+from lockstep.words import few
 
 GRACE_S = 5.0
 """How long a node may be away before a stopped run's copies are made elsewhere."""
@@ -52,22 +53,32 @@ def _tend_keepers(record: RunRecord, roster: Roster, planner: Planner, now: floa
     return planner.amend(kept if changed else record)
 
 
-def needs(record: RunRecord, roster: Roster, node: str) -> bool:
-    """Whether switching a node off now would cost a recovery, or some second copy."""
+def need(record: RunRecord, roster: Roster, node: str, holds: str) -> str:
+    """Why switching a node off now would cost a recovery or some second copy, if it would.
+
+    `holds` is that reason for a holder of the run's snapshots, or empty if it may go.
+    """
     if record.phase is Phase.DELETED:
-        return False
-    if node in record.keepers or (
-        node in record.plan.holders and (record.phase.active or record.saved >= 0)
-    ):
-        return True
+        return ""
+    if holds and node in record.plan.holders and (record.phase.active or record.saved >= 0):
+        return holds
     homes = record.plan.homes
-    if node in homes.nodes or (
-        homes.filling is not None and node in (*homes.former, *record.archives)
-    ):
-        return True
+    if node in record.keepers or node in homes.nodes:
+        return "it holds results, and no other node has taken its place yet"
     if record.phase is Phase.QUEUED and node in record.archives:
         keepers = map(roster.up.get, record.keepers)
         if not all(each and record.id in each.report.disk.archived for each in keepers):
-            return True  # Its successor is still fetching the program.
-    behind = LAG_STEPS_MAX if record.phase.active else 0  # Reports trail the record.
-    return node in record.archives and archived(record, roster) < record.published - behind
+            return f"the program has yet to reach {few(record.keepers)}"
+    behind = _successors_behind(record, roster, node)
+    return f"its results or kept snapshots have yet to reach {few(behind)}" if behind else ""
+
+
+def _successors_behind(record: RunRecord, roster: Roster, node: str) -> list[str]:
+    homes, active = record.plan.homes, record.phase.active
+    is_source = homes.filling is not None and node in (*homes.former, *record.archives)
+    if is_source and (behind := unfilled(record, roster, node)):
+        return behind
+    # Filling covers all that a former keeper was sent. Reports never catch up with short steps.
+    if node not in record.archives or (active and homes.pairs):
+        return []
+    return unarchived(record, roster, record.published - LAG_STEPS_MAX * active, node)

@@ -10,6 +10,7 @@ from collections.abc import Iterable
 
 from msgspec import structs
 
+from lockstep.controller.core import salvage
 from lockstep.controller.core.inquiry import Inquiry, describe
 from lockstep.controller.core.keeping import GRACE_S
 from lockstep.controller.core.planner import Planner
@@ -17,6 +18,8 @@ from lockstep.controller.core.roster import Roster, machines
 from lockstep.controller.core.steps import with_saved
 from lockstep.protocol.control import Duplicate, Duplicated
 from lockstep.protocol.record import Key, Phase, RunRecord
+
+COPYING = "its snapshots are being copied to other nodes"
 
 
 class Mender:
@@ -30,7 +33,15 @@ class Mender:
         self._trusted = set(record.plan.members)  # A holder that restarts may have lost its disk.
         self._round: tuple[int, int] | None = None  # Its generation, and the roster's changes.
         self._copying: set[str] | None = None
+        self._freed: frozenset[str] | None = None  # Set if the round's copies are a salvage.
         self._retry_at = 0.0
+
+    def need(self, holder: str) -> str:
+        """Why a draining holder cannot go yet. After a salvage it can, though it stays listed."""
+        current = self._round is not None and self._round[1] == self._roster.changes
+        if not current or self._freed is None or self._copying:
+            return COPYING
+        return "" if holder in self._freed else self.waiting or COPYING
 
     def is_due(self, record: RunRecord, now: float) -> bool:
         """Whether to raise the generation, and `begin`."""
@@ -48,7 +59,7 @@ class Mender:
 
     def begin(self, record: RunRecord, now: float) -> RunRecord:
         self._round, self._copying = (record.generation, self._roster.changes), None
-        self._retry_at = now + GRACE_S
+        self._freed, self._retry_at = None, now + GRACE_S
         return record
 
     def advance(
@@ -61,9 +72,15 @@ class Mender:
             found = inquiry.conclude(record, asked, now)
             if isinstance(found, str):
                 self.waiting = found
-                return record
+                lost_step = record.published + 1 if inquiry.hopeless else None
+                return self._salvage(record, inquiry, lost_step) if found else record
             self.waiting = describe(record, found.lost) if found.lost else ""
-            if found.lost or (record.settled and machines(self._roster.stores().values()) < 2):
+            if found.lost:
+                return self._salvage(record, inquiry, found.lost.step)
+            if self._freed is not None:  # A late answer. A node takes one order in a generation.
+                self.interrupt()
+                return record
+            if record.settled and machines(self._roster.stores().values()) < 2:
                 return record
             ended = record.published >= record.last_step
             record = found.applied(self._planner.rehouse(record, found.restores))
@@ -89,8 +106,19 @@ class Mender:
             self._copying.discard(node)
             if message.unreachable:  # Or the next round would try the same link again.
                 self._roster.blame_link(node, message.unreachable, now)
-            if not message.complete:
-                self._round = None  # The restores are still in the record, so it is due again.
+            if not message.complete:  # The record still has the restores, or the draining node.
+                self._round = None
+
+    def _salvage(self, record: RunRecord, inquiry: Inquiry, lost_step: int | None) -> RunRecord:
+        leaving = salvage.leaving(record, self._roster)
+        if self._freed is not None or not leaving or not leaving <= inquiry.answered:
+            return record
+        orders, freed = salvage.plan(record, self._roster, inquiry.holdings(), lost_step)
+        heirs = {heir for copies in orders.values() for _, heir in copies} - record.plan.holders
+        if heirs:
+            return self._planner.amend(record, heirs=(*record.plan.heirs, *sorted(heirs)))
+        self._copying, self._freed = self._send(record, orders), freed
+        return record
 
     def _order_copies(self, record: RunRecord, inquiry: Inquiry) -> set[str]:
         held = inquiry.holdings()
@@ -101,6 +129,9 @@ class Mender:
                 for holder in record.plan.layout(restore.step).holders(partition):
                     if (holder, key) not in held:
                         orders[restore.source(partition)].append((key, holder))
+        return self._send(record, orders)
+
+    def _send(self, record: RunRecord, orders: salvage.Orders) -> set[str]:
         for source, copies in orders.items():
             self._roster.tell(source, Duplicate(self._epoch, record.id, record.generation, copies))
         return set(orders)

@@ -104,7 +104,7 @@ class Planner:
         placed = reach + _PLACED_AHEAD if self._places_late(record, crew) else None
         record = structs.replace(record, keeping=housing.keeping(record), placed=placed)
         return self.with_homes(
-            self.amend(record, crew=tuple(crew), layouts=(layout,), restores=restores)
+            self.amend(record, crew=tuple(crew), layouts=(layout,), restores=restores, heirs=())
         )
 
     def rehouse(self, record: RunRecord, restores: tuple[Restore, ...]) -> RunRecord:
@@ -116,7 +116,7 @@ class Planner:
             for owner, partner in old.partner_of.items()
         }
         layout = self._layout(START, [heirs[each] for each in _owners(old, record)], old.partner_of)
-        return self.amend(record, crew=(), layouts=(layout,), restores=restores)
+        return self.amend(record, crew=(), layouts=(layout,), restores=restores, heirs=())
 
     def after_progress(self, old: RunRecord, record: RunRecord, ready: Sequence[str]) -> RunRecord:
         """Drops what is past, and places the steps that this record lets begin.

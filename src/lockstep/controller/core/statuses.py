@@ -4,12 +4,13 @@ from collections.abc import Mapping
 
 from msgspec import structs
 
-from lockstep.controller.core import diagnosis, keeping
+from lockstep.controller.core import diagnosis, keeping, mending
 from lockstep.controller.core.census import Known
 from lockstep.controller.core.coordinator import Coordinator
 from lockstep.controller.core.roster import Roster
 from lockstep.protocol.client import NodeStatus, RunStatus
 from lockstep.protocol.record import Member, Plan
+from lockstep.words import few
 
 
 def of_run(run: Coordinator, roster: Roster, now: float) -> RunStatus:
@@ -48,13 +49,10 @@ def _of_node(
     name: str, roster: Roster, active: list[Coordinator], runs: list[Coordinator]
 ) -> NodeStatus:
     node, report = roster.nodes[name], roster.nodes[name].report
-    state = roster.trouble(name) or "up"
+    state, reason = roster.trouble(name) or "up", ""
     if state == "up" and name in roster.draining:
-        state = (
-            "draining"
-            if any(keeping.needs(run.record, roster, name) for run in runs)
-            else "drained"
-        )
+        reason = next(filter(None, (_need(run, roster, name) for run in runs)), "")
+        state = "draining" if reason else "drained"
     here = [run for run in active if name in run.accounts.splits]
     splits = [run.accounts.splits[name] for run in here]
     simulation = sum(split.simulation for split in splits)
@@ -73,4 +71,20 @@ def _of_node(
         report.disk.free_bytes,
         report.grants_refused,
         [run.record.id for run in here],
+        reason,
     )
+
+
+def _need(run: Coordinator, roster: Roster, name: str) -> str:
+    record = run.record
+    if record.phase.active:
+        holds = run.waiting or "it works for the run, or holds its latest snapshots"
+    elif record.rivals:
+        holds = "the run has two histories, and nothing is moved until it is resumed or deleted"
+    else:
+        holds = run.mender.need(name) if run.mender else mending.COPYING
+    if (reason := keeping.need(record, roster, name, holds)) and name in roster.stores():
+        reason = "fewer than two other machines are in service"
+    elif reason and (full := [n for n in roster.stores() if roster.up[n].report.disk.full]):
+        reason += f"; no room is left on {few(full)}"
+    return reason and f"run {record.id}: {reason}"

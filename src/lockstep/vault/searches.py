@@ -1,0 +1,29 @@
+"""Remembers whom a vault has asked in vain for the copies that it lacks. It does no I/O."""
+
+from collections.abc import Iterable
+
+from lockstep.protocol.control import Search
+from lockstep.protocol.record import RunRecord
+
+
+class Searches:
+    """A source may not have heard of a step yet, so a search counts once it has been repeated."""
+
+    def __init__(self) -> None:
+        self.repeated: dict[str, Search] = {}  # By run.
+        self._last: dict[str, Search] = {}
+
+    def note(self, kept: RunRecord, failed: Iterable[str], stored: bool) -> None:
+        """After a pass over all that `kept` makes due. `stored`: all that came is on the disk."""
+        if not stored:
+            self.forget(kept.id)
+            return
+        search = Search(kept.plan.homes.serial, kept.published, tuple(sorted(failed)))
+        last, self._last[kept.id] = self._last.get(kept.id), search
+        if last is not None and last.serial == search.serial:
+            either = tuple(sorted({*last.failed, *search.failed}))
+            self.repeated[kept.id] = Search(last.serial, min(last.through, search.through), either)
+
+    def forget(self, run: str) -> None:
+        self.repeated.pop(run, None)
+        self._last.pop(run, None)

@@ -1,0 +1,139 @@
+"""A drain ends once what its node holds is on two other machines, whatever else is lost."""
+
+import pytest
+
+from lockstep.protocol import client
+from lockstep.protocol.record import Phase
+from tests.simulation import faults, storage
+from tests.simulation.stories import RUN, Story
+
+
+def status_of(story, host):
+    nodes = story.leader.core.leader.desk._cluster_status(story.leader.now).nodes
+    return next(each for each in nodes if each.member.name == host.name)
+
+
+def ask(story, host, draining=True):
+    story.audit.searches.clear()  # As when a fault begins: each change is worth a search.
+    story.spawn(story.request(client.Drain(host.name, draining=draining)))
+
+
+def drain(story, host, limit_s=30):
+    record = story.record
+    keys = {*storage.stored(record)}
+    if record.phase.stopped:
+        keys.update(key for key in host.disk.files if key.step <= record.saved)
+    held = [key for key in keys if host.machine in story.audit.holders(key)]
+    ask(story, host)
+    story.run_until(lambda: status_of(story, host).state == "drained", limit_s=limit_s)
+    needed = [key for key in held if not story.record.is_obsolete(key)]
+    assert [key for key in needed if len(story.audit.holders(key) - {host.machine}) < 2] == []
+    return needed
+
+
+def lose_disks(story, hosts):
+    for host in hosts:
+        story.begin(faults.empty_disk, 1, host)
+    story.wait(15)
+
+
+def finished(steps=100):
+    with storage.keeping_every(10):
+        story = Story(nodes=6, costs_s=(0.01, 0.01), steps=steps)
+    story.run_until(lambda: RUN in story.audit.records and story.record.phase is Phase.FINISHED)
+    story.wait(5)
+    return story
+
+
+@pytest.mark.parametrize("steps", [10, 100])
+@pytest.mark.parametrize("partition", [0, 3, 5])
+def test_every_node_can_be_drained_after_a_stopped_run_lost_a_pair(steps, partition):
+    story = finished(steps)
+    lose_disks(story, story.holders(partition))
+    assert story.leader.core.leader.docket.runs[RUN].unmended.startswith("every copy of")
+    moved = []
+    for host in story.hosts:
+        moved += drain(story, host)
+        ask(story, host, draining=False)
+        story.wait(1)
+    assert moved
+
+
+def test_what_is_left_of_a_run_outlives_all_its_holders_and_a_leader():
+    story = finished()
+    lose_disks(story, story.holders(5))
+    left = {key for host in story.hosts for key in host.disk.files}
+    left = {key for key in left if not story.record.is_obsolete(key)}
+    newcomers = [story.add_node(f"machine-{n}", 2) for n in range(6, 9)]
+    for host in story.hosts[:7]:
+        drain(story, host)
+        story.begin(faults.destroy_machine, 0, host)
+        story.begin(faults.kill_leader, 1)
+        story.wait(15)
+    machines = {host.machine for host in newcomers[1:]}
+    assert left and all(story.audit.holders(key) == machines for key in left)
+
+
+def test_a_run_whose_pair_is_silent_resumes_without_the_nodes_that_were_drained_meanwhile():
+    story = Story(nodes=6).reach(4)
+    story.begin(faults.pause_run, 150)
+    story.run_until(lambda: story.record.phase.stopped)
+    silent, leaving = story.holders(0), story.holders(5)
+    assert not set(silent) & set(leaving)
+    for host in silent:
+        story.begin(faults.kill_node, 100, host)
+    story.wait(15)
+    for host in leaving:
+        drain(story, host)
+    for host in leaving:
+        story.begin(faults.empty_disk, 1, host)
+    story.wait(5)
+    for host in leaving:
+        ask(story, host, draining=False)
+    story.reach(29).finish()
+
+
+def test_a_running_run_that_has_lost_results_lets_its_nodes_go():
+    story = Story(nodes=6, costs_s=(0.1, 0.1), steps=100_000).reach(100)
+    first = [key for key in storage.stored(story.record) if key.step < 20]
+    for host in story.hosts:
+        for key in first:
+            host.disk.results.pop(key, None)
+        host.agent.vault.spreader.doubt(RUN)
+    for host in story.hosts[:3]:
+        ask(story, host)
+        story.run_until(lambda host=host: status_of(story, host).state == "drained", limit_s=30)
+    assert story.record.phase is Phase.RUNNING
+
+
+def test_a_drain_says_which_run_waits_for_a_full_disk():
+    story = finished()
+    lose_disks(story, story.holders(0))
+    leaving, *others = reversed(story.hosts)
+    for host in others:
+        story.begin(faults.fill_disk, 40, host)
+    story.wait(1)
+    ask(story, leaving)
+    story.wait(30)
+    status = status_of(story, leaving)
+    assert status.state == "draining" and status.reason.startswith(f"run {RUN}: ")
+    assert "no room is left on" in status.reason
+    story.wait(10)
+    assert drain(story, leaving)
+
+
+def test_a_drain_says_that_too_few_machines_are_left():
+    story = Story(nodes=2, steps=3).reach(2)
+    ask(story, story.hosts[0])
+    story.wait(10)
+    reason = f"run {RUN}: fewer than two other machines are in service"
+    assert status_of(story, story.hosts[0]).reason == reason
+
+
+def test_a_keeper_of_a_run_with_short_steps_stays_drained():
+    story = Story(nodes=4, costs_s=(0.002, 0.002), steps=100_000).reach(50)
+    keeper = story.host(story.record.keepers[0])
+    drain(story, keeper, limit_s=4)
+    for _ in range(20):
+        story.wait(0.1)
+        assert status_of(story, keeper).state == "drained"
