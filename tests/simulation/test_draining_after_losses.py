@@ -1,11 +1,15 @@
 """A drain ends once what its node holds is on two other machines, whatever else is lost."""
 
 import pytest
+from msgspec import structs
 
+from lockstep.controller.core import housing
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.simulation import faults, storage
+from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
+from tests.simulation.world import World
 
 
 def status_of(story, host):
@@ -137,3 +141,38 @@ def test_a_keeper_of_a_run_with_short_steps_stays_drained():
     for _ in range(20):
         story.wait(0.1)
         assert status_of(story, keeper).state == "drained"
+
+
+@pytest.mark.parametrize("stuck_at", range(15, 22))
+def test_a_former_keeper_does_not_wait_for_a_step_that_is_not_simulated(stuck_at):
+    """The run gets its homes at step 16, and they count as filled only some steps later."""
+    story = World(0, cores=[2] * 5)
+    program = Program(5, 100, lambda side, step, _: 1e6 if step >= stuck_at else 0.1)
+    story.submit(RUN, program, "static:1", nodes_min=5)
+    story.run_until(lambda: story.audit.published[RUN] >= 0)
+    keeper = story.host(story.audit.records[RUN].keepers[0])
+    ask(story, keeper)
+    story.run_until(lambda: story.audit.published[RUN] == stuck_at - 1)
+    story.clock.run_for(5)
+    assert status_of(story, keeper).state == "drained"
+    for key in storage.stored(story.audit.records[RUN]):
+        assert len(story.audit.holders(key) - {keeper.machine}) >= 2
+
+
+def test_a_former_keeper_waits_for_the_results_that_it_was_sent_and_that_are_not_published():
+    story = Story(nodes=4, steps=1000).reach(24)
+    record = story.record
+    homes = structs.replace(record.plan.homes, serial=7, filling=record.published + 4)
+    record = structs.replace(record, plan=structs.replace(record.plan, homes=homes))
+    record = structs.replace(record, saved=record.published)
+    meter = next(iter(story.leader.core.leader.docket.runs[RUN].accounts.meters.values()))
+
+    def ahead(revision, simulated):
+        meters = dict.fromkeys(
+            record.plan.owners, structs.replace(meter, revision=7, simulated=record.published)
+        )
+        changed = {"revision": revision, "simulated": record.published + simulated}
+        meters[min(meters)] = structs.replace(meter, **changed)
+        return housing.last_sent(record, meters) - record.published
+
+    assert [ahead(7, 0), ahead(7, 2), ahead(7, 9), ahead(6, 0)] == [0, 2, 4, 4]

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from msgspec import structs
 
 from lockstep.controller.core.roster import Roster, machines
-from lockstep.protocol.control import Disk, Search
+from lockstep.protocol.control import Disk, Meter, Search
 from lockstep.protocol.record import LAG_STEPS_MAX, Homes, Member, RunRecord
 
 STRIPE_STEPS = 16
@@ -50,14 +50,29 @@ def refill(record: RunRecord, homes: Homes) -> Homes:
 
 def are_filled(record: RunRecord, roster: Roster) -> bool:
     """Whether the homes and the keepers have reported all that came before their last change."""
-    return not unfilled(record, roster)
+    filling = record.plan.homes.filling
+    assert filling is not None
+    step = filling if record.phase.active else min(filling, record.published)
+    return not unfilled(record, roster, step)
 
 
-def unfilled(record: RunRecord, roster: Roster, source: str | None = None) -> list[str]:
-    """The homes and keepers that lack some of that. With a `source`, only of what it may have."""
-    homes, behind = record.plan.homes, []
+def last_sent(record: RunRecord, meters: Mapping[str, Meter]) -> int:
+    """The last step of which a former keeper or home can have been sent anything.
+
+    A kept piece waits until its step is saved, and a result until its sender has simulated it.
+    """
+    homes = record.plan.homes
     assert homes.filling is not None
-    step = homes.filling if record.phase.active else min(homes.filling, record.published)
+    if not record.phase.active:
+        return min(homes.filling, record.published)
+    informed = (meters.get(name) for name in record.plan.owners)
+    steps = (m.simulated if m and m.revision >= homes.serial else homes.filling for m in informed)
+    return min(homes.filling, max([record.saved, *steps]))
+
+
+def unfilled(record: RunRecord, roster: Roster, step: int, source: str | None = None) -> list[str]:
+    """The homes and keepers that lack a copy up to `step`; with a `source`, one it may have."""
+    homes, behind = record.plan.homes, []
     for name in homes.nodes:
         disk = _disk(roster, name)
         serial, filled = disk.filled.get(record.id, (0, -1))

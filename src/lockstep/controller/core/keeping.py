@@ -1,15 +1,20 @@
 """Keeps a run's results on two machines, and says which snapshots that makes needless."""
 
+from collections.abc import Mapping
+
 from msgspec import structs
 
-from lockstep.controller.core.housing import archived, unarchived, unfilled
+from lockstep.controller.core.housing import archived, last_sent, unarchived, unfilled
 from lockstep.controller.core.planner import Planner
 from lockstep.controller.core.roster import Roster
+from lockstep.protocol.control import Meter
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
 from lockstep.words import few
 
 GRACE_S = 5.0
 """How long a node may be away before a stopped run's copies are made elsewhere."""
+
+_COPYING = "its results or kept snapshots have yet to reach "
 
 
 def release(record: RunRecord, roster: Roster) -> RunRecord:
@@ -53,7 +58,9 @@ def _tend_keepers(record: RunRecord, roster: Roster, planner: Planner, now: floa
     return planner.amend(kept if changed else record)
 
 
-def need(record: RunRecord, roster: Roster, node: str, holds: str) -> str:
+def need(
+    record: RunRecord, roster: Roster, meters: Mapping[str, Meter], node: str, holds: str
+) -> str:
     """Why switching a node off now would cost a recovery or some second copy, if it would.
 
     `holds` is that reason for a holder of the run's snapshots, or empty if it may go.
@@ -69,16 +76,14 @@ def need(record: RunRecord, roster: Roster, node: str, holds: str) -> str:
         keepers = map(roster.up.get, record.keepers)
         if not all(each and record.id in each.report.disk.archived for each in keepers):
             return f"the program has yet to reach {few(record.keepers)}"
-    behind = _successors_behind(record, roster, node)
-    return f"its results or kept snapshots have yet to reach {few(behind)}" if behind else ""
-
-
-def _successors_behind(record: RunRecord, roster: Roster, node: str) -> list[str]:
-    homes, active = record.plan.homes, record.phase.active
-    is_source = homes.filling is not None and node in (*homes.former, *record.archives)
-    if is_source and (behind := unfilled(record, roster, node)):
-        return behind
+    if homes.filling is not None and node in (*homes.former, *record.archives):
+        if (step := last_sent(record, meters)) > record.published:
+            return f"it may be sent results until step {step} is published"
+        if behind := unfilled(record, roster, step, node):
+            return _COPYING + few(behind)
     # Filling covers all that a former keeper was sent. Reports never catch up with short steps.
-    if node not in record.archives or (active and homes.pairs):
-        return []
-    return unarchived(record, roster, record.published - LAG_STEPS_MAX * active, node)
+    if node not in record.archives or (record.phase.active and homes.pairs):
+        return ""
+    step = record.published - (LAG_STEPS_MAX if record.phase.active else 0)
+    behind = unarchived(record, roster, step, node)
+    return _COPYING + few(behind) if behind else ""

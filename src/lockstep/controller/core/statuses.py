@@ -83,7 +83,8 @@ def _need(run: Coordinator, roster: Roster, name: str) -> str:
         holds = "the run has two histories, and nothing is moved until it is resumed or deleted"
     else:
         holds = run.mender.need(name) if run.mender else mending.COPYING
-    if (reason := keeping.need(record, roster, name, holds)) and name in roster.stores():
+    reason = keeping.need(record, roster, run.accounts.meters, name, holds)
+    if reason and name in roster.stores():
         reason = "fewer than two other machines are in service"
     elif reason and (full := [n for n in roster.stores() if roster.up[n].report.disk.full]):
         reason += f"; no room is left on {few(full)}"
