@@ -44,7 +44,7 @@ So links shorten the hop, and it is lending that fills the cores. We had expecte
 
 **Cython took the GIL where we had not asked for it.** A `nogil` function that may return NULL without an error asks Python whether there was one. So a link thread wanted
 the GIL while it held the board's lock, whenever a step was closed or the zone for small blocks was full. The agent held the GIL and waited for the lock, and after a second the board
-counted as broken. No test had enough halos to fill that zone. The first run of 19 million atoms recovered every 30 s. A Python variable in another function took the GIL on every read and write.
+counted as broken. No test had enough halos to fill that zone. The first run of 19 million atoms recovered twice in about a minute. A Python variable in another function took the GIL on every read and write.
 We now read the generated C for such calls, the agent waits for the lock without the GIL, and a test delivers blocks while the interpreter is blocked.
 
 **Small blocks split the gaps of large ones.** With one allocator for all sizes, a node held seven pieces where the formula allows six. Blocks up to 256 KB now have a zone of their own.
