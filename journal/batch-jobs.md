@@ -52,8 +52,11 @@ The shell script would have needed a timer, a fallback to the older checkpoint, 
 those have types and tests, and reach users with an upgrade, which a script that they copied never does.
 
 **A wrong guess:** that a job need only tolerate `srun`'s errors to outlast a failed host. With real Slurm and two hosts, setting the leader's host to DOWN
-hung the job until it was cancelled: the run rightly waited for an operator to drain that host, and a batch job has none. The job now drains a host if the run waits,
-the host is silent, and a step on it fails too. The alternative was to lose all steps since the checkpoint. The first test had passed only because the other host led.
+hung the job until it was cancelled: the run rightly waited for an operator to drain that host, and a batch job has none. The alternative to a drain was to lose all steps
+since the checkpoint. The first test had passed only because the other host led.
+
+At first the job drained a silent host as soon as a step on it failed too. That let a timeout decide again: replayed in the simulation, a 30 s cut of one pair failed the run
+while both copies were alive. The job now asks `squeue` which hosts it still has. The price is a wait of `SlurmdTimeout`, 300 s by default, and only when the run cannot go on without the host.
 
 **Another:** the job looked for "one machine is left" in the statuses that it follows. Those have no placement, so the condition was never true. A test found that.
 

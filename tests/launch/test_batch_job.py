@@ -27,6 +27,12 @@ pytestmark = [
 ]
 
 SINFO = 'echo "$SLURM_JOB_NODELIST" | tr , "\\n" | sed -E "s/n(.)/& 127.0.0.\\1/"'
+SQUEUE = """
+for host in $(echo "$SLURM_JOB_NODELIST" | tr , ' '); do
+    [ -e "$SITE/$host-has-left" ] || echo $host
+done | paste -sd,
+"""
+SCONTROL = 'echo "$3" | tr , "\\n"'
 SRUN = """
 [ "$1" = --help ] && exec echo "  --oom-kill-step[=0|1]"
 echo "$*" >>"$SITE/steps"
@@ -68,8 +74,10 @@ def lead_from(site, name):
         kill([each for each in processes_in(site) if words <= set(each.cmdline())])
 
 
-def kill_host(site, name):
+def kill_host(site, name, slurm_knows=True):
     (site / f"{name}-is-down").touch()
+    if slurm_knows:
+        (site / f"{name}-has-left").touch()
     [share] = site.glob(f"my out.jobs/*/hosts/{name}.json")
     [host] = [each for each in processes_in(site) if str(share) in each.cmdline()]
     kill([host, *host.children(recursive=True)])
@@ -78,7 +86,8 @@ def kill_host(site, name):
 @pytest.fixture
 def site(tmp_path, monkeypatch, etcd_program):
     (tools := tmp_path / "bin").mkdir()
-    for name, script in (("sinfo", SINFO), ("srun", SRUN)):
+    scripts = {"sinfo": SINFO, "srun": SRUN, "squeue": SQUEUE, "scontrol": SCONTROL}
+    for name, script in scripts.items():
         (tools / name).write_text(f"#!/bin/sh\n{script}\n")
         (tools / name).chmod(0o755)
     monkeypatch.setenv("PATH", str(tools), prepend=":")
@@ -147,6 +156,21 @@ def test_failed_hosts_do_not_fail_the_job(site, monkeypatch):
     steps = (site / "steps").read_text().splitlines()
     [long_step] = [step for step in steps if "--no-kill" in step]
     assert "--oom-kill-step=0" in long_step and all("--mem=0" in step for step in steps)
+
+
+def test_a_silent_host_is_given_up_only_once_slurm_has_taken_it_out_of_the_job(site):
+    batch = Batch(site)
+    process = begin(batch, 100_000)
+    eventually(lambda: len(batch.lines()) >= 3 or process.poll() is not None, 240)
+    (site / "bin/squeue").write_text(f'#!/bin/sh\n{SQUEUE}echo >>"$SITE/asked"\n')
+    (asked := site / "asked").touch()
+    lead_from(site, "n2")
+    kill_host(site, "n2", slurm_knows=False)
+    eventually(lambda: len(asked.read_text()) >= 2 or "gives up" in batch.said(), 240)
+    assert "gives up" not in batch.said()
+    (site / "n2-has-left").touch()
+    process.send_signal(signal.SIGUSR1)
+    assert process.wait(240) == 0 and "gives up on n2" in batch.said(), batch.said()
 
 
 @pytest.mark.parametrize(

@@ -5,6 +5,7 @@ import os
 import shutil
 import socket
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -101,6 +102,11 @@ def slurm(etcd_program):
         yield call
 
 
+def lost_to_slurm(slurm, job):
+    script = "from lockstep.cluster import remote; print([*remote.lost_to_slurm({'n1', 'n3'})])"
+    return slurm("env", f"SLURM_JOB_ID={job}", sys.executable, "-c", script)
+
+
 def test_jobs_go_on_after_a_preemption_a_cancel_and_a_failed_host(slurm, tmp_path):
     batch = Batch(tmp_path)
 
@@ -135,7 +141,9 @@ def test_jobs_go_on_after_a_preemption_a_cancel_and_a_failed_host(slurm, tmp_pat
     batch.note_the_end()
     job = submit(["n1", "n3"], 100_000, "--interface=lo")
     await_steps_beyond_a_new_checkpoint(job)
+    assert lost_to_slurm(slurm, job) == "[]"
     slurm("scontrol", "update", "NodeName=n3", "State=DOWN", "Reason=test")
+    assert lost_to_slurm(slurm, job) == "['n3']"
     slurm("scancel", "--batch", "--signal=USR1", job)  # What the time limit's warning does.
     finish(job, "COMPLETED")
     batch.check_that_it_went_on()

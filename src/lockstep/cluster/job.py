@@ -179,13 +179,16 @@ class Job:
             follower.join(_LOOK_EVERY_S)
 
     def _drain_lost_hosts(self, state: Path) -> None:
-        """The job is its cluster's operator, and a host that Slurm has lost never comes back."""
+        """The job is its cluster's operator, and a host that has left the job never comes back.
+
+        A host that merely does not answer may return with the only copy of a saved step.
+        """
         nodes = connect(state / ACCESS_FILE).status().nodes
         silent = {node.member.name for node in nodes if node.state == "silent"} - self._drained
-        for name, why in launch.lost_hosts(state, silent).items():
+        for name in sorted(remote.lost_to_slurm(silent)) if silent else ():
             admin.drain(access.find(state / ACCESS_FILE), name, wait=False)
             self._drained.add(name)
-            self.say(f"The job gives up on {name} ({why}).")
+            self.say(f"The job gives up on {name}, which Slurm has taken out of it.")
 
     def _checkpoint_often(self, run: Run, over: threading.Event) -> None:
         began, took_s, last = time.monotonic(), 0.0, None

@@ -168,12 +168,6 @@ def stop(state: Path, erase: bool = False, warn: Warn = log.warning) -> bool:
     return True
 
 
-def lost_hosts(state: Path, names: set[str]) -> dict[str, str]:
-    """Those of `names` that cannot be reached, or whose processes do not run, with the reason."""
-    launch = _recall(state)
-    return launch.act([s for s in launch.shares if s.name in names], "check") if launch else {}
-
-
 def make_default(state: Path) -> bool:
     """Lets commands find this cluster by themselves, unless they find another one now."""
     link, target = access.default_path(), state.absolute() / ACCESS_FILE

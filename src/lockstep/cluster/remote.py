@@ -110,6 +110,16 @@ def read_allocation(data: str | None) -> ClusterFile:
     )
 
 
+def lost_to_slurm(names: set[str]) -> set[str]:
+    """Those hosts that Slurm has taken out of the job. If it does not answer, there are none."""
+    worked, nodes = _call(["squeue", "--noheader", f"--jobs={slurm_job()}", "--format=%N"])
+    if worked and nodes.strip():
+        worked, left = _call(["scontrol", "show", "hostnames", nodes.strip()])
+        if worked and left.strip():
+            return names.difference(left.split())
+    return set()
+
+
 def _srun(names: list[str]) -> list[str]:
     return [
         "srun",
