@@ -138,12 +138,13 @@ have been put back to just before the piece came, and nothing on that disk can t
 | Believe it after waiting 15 s for the other | Released in 0.2.0. A directed test with real processes lost a saved step that way, also with an empty disk just after a move. |
 | Never believe a restarted node | After a power cut in which every piece had its first copy, a machine that stays off stops the run |
 | Hold back one piece until all others have two copies | Exact, but it puts a barrier into every save, and nothing is saved without a leader. Not built. |
-| **Believe a witness, or both machines of one pair** | Chosen. It assumes what two copies assume anyway: that only one disk of a pair loses confirmed writes. |
+| Believe a witness, or both machines of one pair | Built first. We thought that it assumed only what two copies assume anyway, but it lost a step that had live copies (below). |
+| **Believe a witness, or all four machines of two pairs** | Chosen. |
 
 We had guessed that never believing would stop every run after a power cut. It does not, because some other pair nearly always lacks a piece on both
 disks, and then the step cannot be whole. These are simulated power cuts at random moments, after which one machine stays off, and how many needed an operator:
 
-| Machines | A write takes | Never believe | With the rule of the pair |
+| Machines | A write takes | Never believe | Believe one pair |
 |---|---|---|---|
 | 4 | 0.02 s | 3 of 100 | 3 of 100 |
 | 4 | 0.3 s | 11 of 100 | 11 of 100 |
@@ -155,9 +156,9 @@ disks, and then the step cannot be whole. These are simulated power cuts at rand
 Without the rule, the share stays near that of the time spent on second copies, at any size. With it, the run waits only if the silent machine's pair was the last to finish,
 so the share falls with the number of pairs. We did not measure 512. That rest cannot be removed: it looks exactly like a saved step and one old disk.
 
-The rule has a price. Let both disks of one pair each lose the second copy of a saved step, while another piece is left only on a silent machine. Every piece then has a live
-copy, and the step is simulated again all the same, because the answers are those of a power cut just before the second copies. Asking for two pairs would take five bad
-disks instead of three. With writes of 0.3 s on 16 machines, 10 of 40 power cuts then needed an operator, against 4 with one pair and 12 with no such rule.
+One pair is too few. Let both disks of one pair each lose the second copy of a saved step, while another piece is left only on a silent machine. Every piece then has a live
+copy, and the step is simulated again all the same, because the answers are those of a power cut just before the second copies. With two pairs that takes five bad
+disks instead of three. The price falls on small clusters: with writes of 0.3 s on 16 machines, 10 of 40 power cuts needed an operator, against 4 with one pair and 12 with no such rule.
 
 Only a drain of a *silent* node gives it up. A drain of a live one asks for its copies to be kept. The first version let the leader decide which it was, and a
 client's repeat after a failover turned one into the other. The request now says what the operator saw.

@@ -4,7 +4,7 @@ import pytest
 
 from lockstep.controller.core.planner import Planner
 from lockstep.protocol import client
-from lockstep.protocol.record import Kind, Phase
+from lockstep.protocol.record import Key, Kind, Phase
 from tests.promises.checkers import saved_snapshots
 from tests.simulation import faults
 from tests.simulation.disk import Disk
@@ -62,6 +62,28 @@ def test_the_same_holds_for_the_first_step_after_a_move_to_that_pair(monkeypatch
     story.begin(faults.empty_disk, 0, pair[1])
     story.wait(99)
     assert pair[0].name in story.reason
+    story.finish()
+
+
+@pytest.mark.parametrize("nodes", [3, 4, 8])
+def test_it_holds_also_if_both_disks_of_another_pair_lose_their_second_copies(nodes):
+    story = Story(nodes=nodes).reach(3)
+    step = story.record.published + 4
+    story.run_until(lambda: story.record.published == step - 3, every_s=0.00001)
+    story.wait(0.003)
+    story.begin(faults.kill_controllers, 4)
+    story.wait(3)
+    assert max(each.step for each in saved_snapshots(story.history)) == step > story.record.saved
+    silent, partner = story.holders(nodes - 1)
+    story.begin(faults.lose_power, 60, silent)
+    for host in dict.fromkeys([partner, *story.holders(0)]):
+        image = host.disk.image()
+        for partition in range(nodes):
+            if story.holders(partition)[1] is host:
+                del image.files[Key(RUN, step, Kind.PIECE, partition, story.record.attempt)]
+        story.begin(faults.old_disk, 0, host, image)
+    story.wait(59)
+    assert story.record.phase is Phase.RECOVERING and silent.name in story.reason
     story.finish()
 
 

@@ -4,7 +4,7 @@ A copy in an answer exists. The lack of one proves something in only two cases:
 
 - The node is a *witness*: its process has been up since the copy could first have come, and has
   found no damage. A restarted node's disk may have been put back, and nothing on it would show.
-- Both machines of a pair lack one. At most one of the two may lose what it has confirmed.
+- Both machines of two pairs lack one. Four disks are trusted not all to lose what they confirmed.
 
 Silence proves nothing, however long it lasts, until an operator gives the node up.
 """
@@ -97,10 +97,10 @@ class Inventories:
             return False
         return self.machines((*self.holding.get(key, ()), *self.may_have_had(key))) < 2
 
-    def pair_denies(self, keys: Iterable[Key]) -> bool:
-        """Whether the two machines of some pair each lack a copy of one of these."""
+    def pairs_deny(self, keys: Iterable[Key]) -> bool:
+        """Whether all four machines of two pairs each lack a copy of one of these."""
         lacks = set(self._lacks(keys))
-        return any((partner, node) in lacks for node, partner in lacks)
+        return self.machines(node for node, partner in lacks if (partner, node) in lacks) >= 4
 
     def is_witness(self, name: str, generation: int) -> bool:
         return self.has_lasted(name, generation) and not self.answers[name].damaged

@@ -197,7 +197,7 @@ class _Search:
             if step > self.saved and not seen and any(map(held.was_single, keys)):
                 break
             if step > self.saved and gaps and not self._is_destroyed(step, gaps):
-                ruled_out = not all(gap.silent for gap in gaps) or held.pair_denies(keys)
+                ruled_out = not all(gap.silent for gap in gaps) or held.pairs_deny(keys)
                 return adopted, [] if ruled_out else gaps
             adopted.append(SavedStep(step, keys[0].generation, held.digest(keys)))
         return adopted, []
