@@ -19,7 +19,7 @@ at 1080p the analysis stayed between 1.6 and 2.4 core-seconds, because the work 
 `occlusion_distance`, and a flat first view in which atoms hide each other.
 
 The first version had 204,800 atoms and 2,400 timesteps, and reached 0.69 on 32 cores: 15% of the time went to waits and 13% to the runtime. With 96 partitions for 54 and costlier frames,
-waits fell to 7%, but the runtime took 17%. So the demo now has more atoms, half the timesteps, and 64 partitions.
+waits fell to 7%, but the runtime took 17%. So the demo now has more atoms, half the timesteps, and 64 partitions. It reaches 0.77, and waits for halos are its largest loss, at 7%.
 
 ## The drift
 
@@ -34,6 +34,11 @@ Drops cover fewer pixels than clouds, so frames do not get costlier: 0.65 core-s
 That showed a fault of the analysis. One task measured all pairs of a partition, so a drop's seconds of work sat on one core, and that task also measured every pair of two ghosts.
 A far g(r) now has its own halo from 13 of the 26 directions, and is shared among tasks of 25 ms. Dealing out single atoms in turn cost 18 ns a pair against 11 undivided at a short range,
 for the cache's sake, so tasks take runs of 32.
+
+The scene is a poor case for moving cores: the analysis's share only falls from 77% to 44%, and a fixed split came within 3% of `auto`. A scene whose two costs rise at different times would test that better.
+
+The peer's inline analysis stays on the rank that owns a partition, and its Python loop costs about 10 ms a partition. On 343 partitions it took 131 s of the peer's 151 s, which says more about
+that loop than about LAMMPS. Read the peer's `simulating` time beside its total.
 
 ## Serial work
 
