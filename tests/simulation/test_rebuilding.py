@@ -137,6 +137,7 @@ def test_a_result_that_comes_out_differently_takes_the_place_of_the_first_only_o
     story.begin(faults.empty_disk, 1, last)
     story.wait(100)
     assert story.record.phase is Phase.FAILED and "comes out differently" in story.record.error
+    assert "is simulated again, so the trajectory may differ" in story.record.error
     assert story.readers[RUN][0].lines == seen
     owner.holds -= 1
     story.finish()

@@ -84,8 +84,9 @@ class Steps:
             raise Mismatch(
                 f"result {step} was lost with the only machine that had it or the state after it, "
                 "and comes out differently when it is computed again\n"
-                "Its snapshot is safe. Resume the run to publish the new results in place of those "
-                "that were lost. An output folder that has the old ones moves them aside."
+                "A step that only the lost machine held in full is simulated again, so the "
+                "trajectory may differ too. Resume the run to publish the new results in place of "
+                "those that were lost. An output folder that has the old ones moves them aside."
             )
         del self._receipts[step]
         pledged = record.pledged | {step: receipt.hash}
