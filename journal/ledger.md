@@ -61,3 +61,11 @@ order reproduced it: the third member logs nothing, and stays behind until it re
 
 Each member now reads from itself every 2 s. After three failures in a row while both others serve, it starts again, and so is replaced.
 In the same trial a leader was then there 3 s after the kill. A death within those 10 s still stops the ledger.
+
+## A lease that came back
+
+A standby that was cut off from the ledger for 17 s found the very lease that it had last seen, because a backup had put it back, and took over at once. The leader had renewed
+in between, so a node took one more grant from it (seed 910177 with `--storage` at ac11a7b). Epochs and the core table still held the cap.
+
+A standby now starts its wait again if it has had no answer for longer than a lease. Doing so after any failed read would add a whole lease to each failover that also
+costs etcd its leader. We assume that stopping etcd, restoring it and starting it take longer than those 2 s.

@@ -62,7 +62,7 @@ class Election:
         self._me = token()
         self._count = 0
         self._grants_from = self._grants_until = 0.0
-        self._renew_at = self._poll_at = self._abstain_until = self._awake_at = 0.0
+        self._renew_at = self._poll_at = self._abstain_until = self._awake_at = self._read_at = 0.0
         self._reading = self._swapping = False
         self._seen: dict[str, tuple[bytes | None, float]] = {}  # With when each last changed.
         self._outreached_at: float | None = None
@@ -129,6 +129,10 @@ class Election:
         self._mind_gaps(now)
         if keys is None:
             return
+        if now - self._read_at > LEASE_S:
+            # The lease may have been renewed meanwhile, and then put back from a backup.
+            self._seen.pop(_LEASE_KEY, None)
+        self._read_at = now
         for key in {TERM_KEY, _LEASE_KEY, *keys}:
             if key not in self._seen or self._seen[key][0] != keys.get(key):
                 self._seen[key] = (keys.get(key), now)
