@@ -176,7 +176,8 @@ class Audit:
         """What nodes may have acted on does not change."""
         if not (old.phase is record.phase is Phase.RUNNING):
             return
-        assert record.last_placed >= max(old.last_placed, min(record.saved + 1, old.last_credited))
+        next_step = min(record.saved + 1, old.last_credited, record.last_step)
+        assert record.last_placed >= max(old.last_placed, next_step)
         for step in range(record.published + 1, old.last_credited + 1):
             assert record.plan.layout(step) == old.plan.layout(step), f"step {step} has new holders"
             same = record.plan.placement(step) == old.plan.placement(step)
