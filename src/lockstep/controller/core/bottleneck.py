@@ -71,7 +71,9 @@ class Bottleneck:
         window, total = self._window, self._window.total
         lost = list(window.lost)
         # A slow node sheds its work, and then seems to wait for the nodes that took it.
-        shed_s = sum(window.nodes[name][use] for name in self._slow for use in FOR_OTHERS)
+        # With fewer partitions than nodes, it would have had none at any speed.
+        shedding = self._slow if self._record.spec.partitions >= len(window.nodes) else {}
+        shed_s = sum(window.nodes[name][use] for name in shedding for use in FOR_OTHERS)
         waiting_s = sum(lost[use] for use in (Use.SIMULATION, Use.ANALYSIS, Use.NO_PARTITION))
         for use in (Use.SIMULATION, Use.ANALYSIS, Use.NO_PARTITION):
             moved_s = lost[use] * min(1.0, shed_s / (waiting_s or 1))

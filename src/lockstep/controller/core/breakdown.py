@@ -85,6 +85,10 @@ class Window:
             caused_s = (waiting - common) * sum(self.nodes[node])
             for use in FOR_OTHERS:
                 lost[use] -= caused_s * shares[use] / waiting
+            # A node without a partition would idle however the critical node spent its time.
+            unused_s = caused_s * shares[Use.NO_PARTITION] / waiting
+            lost[Use.SIMULATION] += unused_s
+            caused_s -= unused_s
             whole = sum(share for _, share in excess)
             for use, share in excess:
                 lost[use] += caused_s * share / whole
