@@ -28,6 +28,22 @@ node 196 faces. Cutting everything anew moved 1,024 and restored the bricks, sin
 
 Levelling, which moves one partition at a time, demanded a gain of 2% from each. With 56 even partitions on a node none could give that. A few nodes with such fine partitions are now bisected too.
 
+## What bricks cost under a hot spot
+
+`nodes-64-spot` fell from 0.917 to 0.874, in three alternating runs each on 32 vCPUs (93c67b4 against 265d1bd). To find out why, we took one change out at a time, on VMs of 8 vCPUs.
+There 0.2.0 gave 0.84 to 0.89, and the new code 0.78 to 0.88, with less on VMs whose CPUs waited for the host.
+
+| Taken out | Efficiency, one run each |
+|---|---|
+| Late placement | 0.80 |
+| The stop on shipping from a congested node | 0.78 |
+| Bricks, so that nodes have slabs again | 0.83 and 0.87 |
+| Bricks and late placement | 0.89 |
+
+Three more runs passed a limit of 105 s, one of them with slabs. So it is mostly the bricks. No partition moved in any finished run, and the cores waited longer for tasks and halos.
+Each node has more peers, and links took twice the CPU time. The hot plane also covers twice as many nodes, which may leave each with fewer idle nodes to ship to. We have not told these two apart.
+We kept bricks, since they cut real MD's traffic by a quarter, and the network was its limit on separate machines.
+
 ## After a loss
 
 A lost node's partitions went whole to its partner, which then had double work. They now go to the nodes around the hole, one partition or about 4% more
