@@ -90,6 +90,8 @@ def cluster_text(status: ClusterStatus) -> str:
     if rows:
         hidden = len(status.nodes) - len(shown)
         lines.append(_table([heads, *rows]) + (f"\nand {hidden} more (--json)" if hidden else ""))
+    if refused := [node for node in status.nodes if node.state == "refused"]:
+        lines.append(plain(f"{refused[0].member.name} is refused, since {refused[0].reason}."))
     live = [run for run in status.runs if not run.record.phase.stopped]
     return "\n\n".join([*lines, runs_table(live) if live else "No run is queued or running."])
 

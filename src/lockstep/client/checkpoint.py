@@ -34,6 +34,7 @@ from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.client import Hold, Inspect, Origin
 from lockstep.protocol.graph import add_digests
+from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import Key, Kind, Member, RunRecord, RunSpec
 from lockstep.scratch import OpenFile
 
@@ -155,7 +156,7 @@ def _write(
             if newest.head.origin == origin or overtaken:
                 ready(newest.head.origin.step)
                 return newest
-            if later or newest.head.spec.identity != head.spec.identity:
+            if later or changed_names(newest.head.spec.identity, head.spec.identity):
                 raise LockstepError(f"{newest.path} is from another run: choose another folder")
         draft = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=folder))
         try:

@@ -21,6 +21,7 @@ import msgspec
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model.manifest import MANIFEST_NAME, TOPOLOGY_NAME, Input, Manifest, read_manifest
 from lockstep.net.checked_files import file_digest
+from lockstep.protocol.identity import changed_names
 from lockstep.protocol.layout import Topology
 from lockstep.protocol.record import RunSpec
 from lockstep.scratch import OpenFile
@@ -85,8 +86,7 @@ class Packed:
 
 def differences(spec: RunSpec, partitions: int, identity: Mapping[str, str]) -> str:
     """Names what keeps `spec` from continuing a trajectory. Empty if nothing does."""
-    names = sorted({*spec.identity, *identity})
-    changed = [name for name in names if spec.identity.get(name) != identity.get(name)]
+    changed = changed_names(identity, spec.identity)
     if spec.partitions != partitions and "partitions" not in changed:
         changed.insert(0, "partitions")
     return few(changed, 5)

@@ -102,7 +102,9 @@ def examine_cluster(access: Access) -> list[Finding]:
     for node in lost:
         mend = "Run `lockstep cluster start` again, or read logs/node.log on that host"
         findings.append(Finding("nodes", "problem", f"{node.member.name} is {node.state}", mend))
-    live = [node.member for node in status.nodes if node not in lost]
+    for node in (refused := [node for node in status.nodes if node.state == "refused"]):
+        findings.append(Finding("nodes", "problem", f"{node.member.name} is refused", node.reason))
+    live = [node.member for node in status.nodes if node not in lost + refused]
     machines = len({member.machine for member in live})
     found = f"{len(live)} on {count(machines, 'machine')}"
     if machines < 2:

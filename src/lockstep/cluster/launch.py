@@ -225,6 +225,9 @@ def _await_nodes(state: Path, names: set[str], check: Callable[[set[str]], None]
         try:
             status = leader.survey()
             send_revocations(state, known=status.revoked)
+            refused = {n.member.name: n.reason for n in status.nodes if n.state == "refused"}
+            if refused.keys() & names:
+                raise LockstepError(f"the leader refuses {_list(refused)}")
             missing = names - {node.member.name for node in status.nodes if node.state != "silent"}
             if not missing:
                 return forget_others(leader, status, names)

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from lockstep import __version__, service
+from lockstep import service
 from lockstep.controller.core import effects
 from lockstep.controller.core.controller import TICK_S, Controller
 from lockstep.controller.core.desk import User
@@ -24,6 +24,7 @@ from lockstep.net.frames import REQUEST_BYTES_MAX, Codec
 from lockstep.net.link import Link
 from lockstep.protocol import client, control
 from lockstep.protocol.record import Member
+from lockstep.release import release
 
 _FROM_NODE: Codec[Any] = Codec(control.FromNode)
 _FROM_USER: Codec[Any] = Codec(client.Request, REQUEST_BYTES_MAX)
@@ -53,7 +54,7 @@ class _Server:
         self._credential = Credential(config.credential)
         self._ledger = open_ledger(config.ledger, self._credential)
         token = functools.partial(secrets.token_hex, 8)
-        self._core = Controller(config.name, __version__, token, time.time() - time.monotonic())
+        self._core = Controller(config.name, release(), token, time.time() - time.monotonic())
         self._wake = service.waker(self._settle)
         self._tasks = asyncio.TaskGroup()
         self._links: dict[effects.LinkId, Link[Any]] = {}

@@ -9,7 +9,7 @@ import random
 import secrets
 import time
 
-from lockstep import __version__, linux, service
+from lockstep import linux, service
 from lockstep.board import Board
 from lockstep.errors import LockstepError
 from lockstep.net import dial
@@ -30,6 +30,7 @@ from lockstep.node.pool import Host, Pool
 from lockstep.node.vault_link import VaultLink
 from lockstep.protocol import control, vault
 from lockstep.protocol.record import Member
+from lockstep.release import release
 
 _PRESENT_EVERY_S = 1.0
 _CONNECT_S = 1.0
@@ -103,7 +104,7 @@ class Agent:
             config.name, config.machine, secrets.randbits(48), config.host, port, opened.port
         )
         offset_s = time.time() - time.monotonic()
-        parts = (self._rows, self._boards.memory_bytes, __version__, config.virtual, offset_s)
+        parts = (self._rows, self._boards.memory_bytes, release(), config.virtual, offset_s)
         return Node(me, Hardware(*parts, self._boards.make, cpus.processor_type()), opened)
 
     def _services_cpu_s(self) -> tuple[float, float, float]:

@@ -13,7 +13,7 @@ from msgspec import Meta, Struct, field
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import library, outputs, renumbering, stepping, upgrade
+from lockstep.apps.lammps import outputs, renumbering, replay, stepping, upgrade
 from lockstep.apps.lammps.solo import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
 from lockstep.apps.lammps.survey import Request, Survey, survey_all
@@ -38,6 +38,7 @@ class Settings(Struct, forbid_unknown_fields=True):
     variables: dict[str, Value | Annotated[list[Value], Meta(min_length=1, max_length=1024)]] = {}
     files: list[str] = []
     allow: list[str] = []
+    replay_may_differ: bool = False
     analysis: AnalysisSettings = field(default_factory=AnalysisSettings)
 
 
@@ -76,6 +77,8 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
             blocks = dict(zip(("backlog", "outputs"), files, strict=True))
             blocks |= {"state": None, "report": Report(None, last.timestep, last.values)}
         else:
+            if "state" in before and not stepping.can_load(before["state"].value):
+                before |= {name: step.previous(name) for name in replay.BLOCKS}
             is_wide = replicas[step.partition].threads > 1
             made = tasks[is_wide](step.partition, step.number, before)
             blocks = dict(zip(stepping.BLOCKS, made, strict=True))
@@ -90,7 +93,6 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         warm_up=analyses[0].warm_up,
         identity={
             "lammps format": "1",  # Of the run. Each snapshot names its own.
-            "lammps version": str(library.load().__version__),
             "timesteps_per_step": str(settings.timesteps_per_step),
             "variables": json.dumps(variables, sort_keys=True),
             **{f"file {name}": _digest(path) for name, path in replicas[0].files.items()},
@@ -141,6 +143,7 @@ def _replicas(settings: Settings, variables: list[dict[str, str]]) -> list[Repli
             variables=each,
             files=files,
             allowed=settings.allow,
+            replay_may_differ=settings.replay_may_differ,
             survey=survey,
             timesteps_per_step=settings.timesteps_per_step,
             threads=settings.threads or _useful_threads(survey),

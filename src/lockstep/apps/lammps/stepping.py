@@ -14,7 +14,7 @@ from msgspec import Struct
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import atoms, image, interpreter, outputs, renumbering, upgrade
+from lockstep.apps.lammps import atoms, image, interpreter, outputs, renumbering, replay, upgrade
 from lockstep.apps.lammps.image import Image, Instance, Piece
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter
 from lockstep.apps.lammps.survey import Survey
@@ -34,6 +34,7 @@ class Replica(Struct, frozen=True):
     variables: dict[str, str]
     files: dict[str, Path]
     allowed: list[str]
+    replay_may_differ: bool
     survey: Survey
     timesteps_per_step: int
     threads: int  # The most.
@@ -50,9 +51,12 @@ class Report(Struct, frozen=True):
     values: dict[str, Any]
 
 
-class _State(Struct):
+class _Head(Struct):
     format: int
-    contents: bytes
+    contents: bytes = b""
+
+
+class _State(_Head, kw_only=True):
     cursor: Cursor
     ahead: list[float] | None  # The fingerprint that the saving instance had, `_AHEAD` later.
 
@@ -95,6 +99,11 @@ class _Live(Interpreter):
 def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[Any]:
     """The blocks in `BLOCKS`, from those in `STATE` and the last report."""
     with image.session(replica.files.get, lockstep.cores()) as instance:
+        remarks = {}
+        # The node that declared the task has judged by its own build, which may not be this one's.
+        if "state" in before and not can_load(before["state"]) and replay.BLOCKS[0] in before:
+            saved, before = before, {**before, **_replay(instance, replica, step)}
+            remarks = replay.judge(replica.script, saved, before, replica.replay_may_differ)
         live, ahead = _resume(instance, replica, step, before)
         live.follows_atoms = step > 0
         live.seen = _without_atoms(before.get("report") or Report(None, 0, {}), None)
@@ -109,7 +118,16 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
             if is_last and is_between_runs and live.advance() is None:  # As after `write_data`.
                 seen, state = live.seen, [None, None]
                 pieces += instance.files.take_pieces()
+    seen[1].values.update(remarks)
     return [*state, *publish(replica, step, pieces), *seen]
+
+
+def can_load(state: bytes) -> bool:
+    """Whether a step can go on from this block `state`, and need not replay the script."""
+    head = msgspec.msgpack.decode(state, type=_Head)
+    if head.format > FORMAT:
+        raise ProgramError(f"the snapshot has format {head.format}: upgrade Lockstep")
+    return head.format == FORMAT and image.fits(head.contents)
 
 
 def publish(replica: Replica, step: int, pieces: list[Piece]) -> list[Any]:
@@ -128,8 +146,6 @@ def _resume(
     instance: Instance, replica: Replica, step: int, before: Mapping[str, Any]
 ) -> tuple[_Live, list[float] | None]:
     if "state" in before:
-        if (found := msgspec.msgpack.decode(before["state"])["format"]) > FORMAT:
-            raise ProgramError(f"the snapshot has format {found}: upgrade Lockstep")
         state = msgspec.msgpack.decode(before["state"], type=_State)
         instance.load(Image(before["pages"], state.contents))
         return _Live(instance, state.cursor, replica.allowed), state.ahead
@@ -138,12 +154,26 @@ def _resume(
         with contextlib.suppress(ProgramError):
             upgrade.restore(live, before["restart"], before["cursor"], step)
             return live, None
-    live = _start(instance, replica)
+    return _from_start(instance, replica, step), None
+
+
+def _from_start(instance: Instance, replica: Replica, steps: int) -> _Live:
+    """The script after so many steps, whose files have been published already."""
+    live, files = _start(instance, replica), instance.files
     live.include(replica.script)
-    for _ in range(step):  # The steps that 0.2.0 took, where its snapshot does not serve.
+    live.seen = _without_atoms(Report(None, 0, {}), None)
+    for _ in replay.steps(replica.script, steps) if steps else ():
         _run_one_step(live, replica, None)
-        instance.files.take_pieces()
-    return live, None
+        files.take_pieces()
+        files.load(files.save(replica.survey.read))  # Or a whole trajectory would fill the disk.
+    return live
+
+
+def _replay(instance: Instance, replica: Replica, steps: int) -> dict[str, Any]:
+    """The snapshot that this build of LAMMPS would have made."""
+    live = _from_start(instance, replica, steps)
+    blocks = dict(zip(STATE, _save(live, replica), strict=False))
+    return blocks | dict(zip(BLOCKS[-len(live.seen) :], live.seen, strict=True))
 
 
 def _start(instance: Instance, replica: Replica) -> _Live:
@@ -204,7 +234,8 @@ def _save(live: _Live, replica: Replica) -> list[Any]:
                 live.lammps.clearstep_compute()
                 live.run(0, prints_thermo=True)
                 live.seen[1].values.update(live.thermo())
-    return [saved.pages, msgspec.msgpack.encode(_State(FORMAT, saved.contents, cursor, ahead))]
+    state = _State(FORMAT, saved.contents, cursor=cursor, ahead=ahead)
+    return [saved.pages, msgspec.msgpack.encode(state)]
 
 
 def _fingerprint(live: _Live) -> list[float]:

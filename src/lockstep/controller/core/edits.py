@@ -6,6 +6,7 @@ from msgspec import structs
 
 from lockstep.protocol import client, lineage
 from lockstep.protocol.control import Fatal
+from lockstep.protocol.identity import changed_names
 from lockstep.protocol.layout import Topology, unpack_indices
 from lockstep.protocol.record import (
     LAG_STEPS_MAX,
@@ -102,9 +103,9 @@ def _resume(record: RunRecord, spec: RunSpec) -> RunRecord | str:
         return problem
     if spec.partitions != old.partitions:
         return f"the run has {old.partitions} partitions, and cannot go on with {spec.partitions}"
-    for name in sorted(old.identity.keys() | spec.identity.keys()):
-        if (was := old.identity.get(name)) != (now := spec.identity.get(name)):
-            return f"the run cannot go on with another {name}: it was {was}, and is now {now}"
+    for name in changed_names(old.identity, spec.identity):
+        was, now = old.identity.get(name), spec.identity.get(name)
+        return f"the run cannot go on with another {name}: it was {was}, and is now {now}"
     if record.phase.active or record.phase is Phase.QUEUED:
         return record if spec == old else f"run {record.id} is {record.phase}: stop it first"
     if spec.steps <= record.reach:

@@ -50,6 +50,9 @@ class Leader:
         node = self.roster.nodes.get(self._names.get(link, ""))
         if node is None or node.link != link:
             return
+        if self.roster.refusal(node.member.name):
+            self.roster.heard(node, now)
+            return
         match message:
             case control.Report() if message.nonce > node.report.nonce:
                 self.roster.reported(node, message, now)
@@ -99,6 +102,8 @@ class Leader:
             self.office.out.append(Close(link))
             return
         self._names[link] = name
+        if self.roster.refusal(name):
+            return
         self._settings.greet(hello)
         self._tombstones.greet(hello)
         for run_id, theirs in hello.marks.items():

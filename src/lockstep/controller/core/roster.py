@@ -97,7 +97,7 @@ class Roster:
         return willing if machines(willing.values()) > 1 else members
 
     def tell(self, name: str, message: ToNode) -> None:
-        if (node := self.nodes.get(name)) and node.link is not None:
+        if (node := self.nodes.get(name)) and node.link is not None and not self.refusal(name):
             self._office.out.append(Tell(node.link, message))
 
     def join(self, link: LinkId, hello: Hello, now: float) -> bool:
@@ -114,7 +114,18 @@ class Roster:
         report = Report(0, 1.0, [], Disk(hello.disk_bytes))
         self.nodes[name] = NodeState(hello, link, now, report, usable_at=now)
         self._changed(f"{name} joined from {hello.member.machine} with {hello.cores} cores")
+        if refusal := self.refusal(name):
+            self._office.out.append(Note(f"refused {name}: {refusal}"))
         return True
+
+    def refusal(self, name: str) -> str:
+        """A node of another release is listed, but is neither told nor believed anything."""
+        if (found := self.nodes[name].hello.version) == self._version:
+            return ""
+        return (
+            f"it runs Lockstep {found}, and the leader {self._version}: "
+            "install the same release on every host, and restart those that you change"
+        )
 
     def heard(self, node: NodeState, now: float) -> None:
         node.heard_at = now
@@ -212,11 +223,13 @@ class Roster:
         node = self.nodes[name]
         if node.silent:
             return "silent"
+        if self.refusal(name):
+            return "refused"
         if node.cut_from is not None:
             return "cut off"
         if node.resting_until or node.report.disk_failing:
             return "disk failing"
-        return "" if node.hello.version == self._version else f"version {node.hello.version}"
+        return ""
 
     def _probe(self, node: NodeState, peer: NodeState) -> None:
         """Links fail by machine, so a peer that is out itself is replaced by one beside it."""

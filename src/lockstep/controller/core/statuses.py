@@ -49,7 +49,7 @@ def _of_node(
     name: str, roster: Roster, active: list[Coordinator], runs: list[Coordinator]
 ) -> NodeStatus:
     node, report = roster.nodes[name], roster.nodes[name].report
-    state, reason = roster.trouble(name) or "up", ""
+    state, reason = roster.trouble(name) or "up", roster.refusal(name)
     if state == "up" and name in roster.draining:
         reason = next(filter(None, (_need(run, roster, name) for run in runs)), "")
         state = "draining" if reason else "drained"

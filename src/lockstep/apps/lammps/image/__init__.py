@@ -4,7 +4,7 @@ Its code and its heap lie at fixed addresses, so every pointer in a saved image 
 """
 
 from lockstep.apps.lammps.image.files import FindFile, Piece, ascii_name
-from lockstep.apps.lammps.image.instance import Image, Instance, prepare, session
+from lockstep.apps.lammps.image.instance import Image, Instance, fits, prepare, session
 
 __all__ = [
     "FindFile",
@@ -12,6 +12,7 @@ __all__ = [
     "Instance",
     "Piece",
     "ascii_name",
+    "fits",
     "prepare",
     "session",
 ]

@@ -32,8 +32,11 @@ class Image(NamedTuple):
     contents: bytes
 
 
-class _Contents(Struct):
+class _Build(Struct):
     build: str
+
+
+class _Contents(_Build):
     handle: int
     threads: int
     heap_pages: int
@@ -54,6 +57,11 @@ def build_id() -> str:
     for each in hooks.hooked().saved:
         digest.update(each.build_id())
     return digest.hexdigest()[:16]
+
+
+def fits(contents: bytes) -> bool:
+    """Whether this build of LAMMPS can load the image."""
+    return msgspec.msgpack.decode(contents, type=_Build).build == build_id()
 
 
 @contextlib.contextmanager
@@ -140,8 +148,8 @@ class Instance:
         contents = msgspec.msgpack.decode(image.contents, type=_Contents)
         if contents.build != build_id():
             raise ProgramError(
-                f"this run began with another build of LAMMPS ({contents.build}) than "
-                f"{self._hooked.path} ({build_id()}): install that one on every node"
+                f"the snapshot is of another build of LAMMPS ({contents.build}) than "
+                f"{self._hooked.path} ({build_id()}): install the same on every node"
             )
         self._reset(contents.threads, contents.heap_pages)
         self._heap(contents.heap_pages)[np.frombuffer(contents.numbers, np.int64)] = image.pages

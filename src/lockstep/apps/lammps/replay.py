@@ -1,0 +1,93 @@
+"""Judges a replay: a script computed again from its start, since its snapshot cannot be loaded.
+
+A memory image fits one build of LAMMPS. The atoms and thermo columns beside it fit any, and show
+whether the replay has found the trajectory that the run published.
+"""
+
+import math
+import sys
+import time
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lockstep import ProgramError
+from lockstep.apps.md import snapshot
+
+BLOCKS = (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES)
+"""What a snapshot must also hand to the step that replays."""
+
+_TOLERANCE = 1e-5
+"""Of the mean distance between atoms, or of a thermo column. Chaos soon takes a replay past it."""
+_ZERO = 1e-9  # A column such as the total momentum is all rounding.
+_SAY_EVERY_S = 60
+
+
+def steps(script: str, count: int) -> Iterator[int]:
+    """Counts the steps of a replay, and says why it takes long."""
+    _say(
+        f"{script}: this LAMMPS cannot load the snapshot of step {count - 1}, so the script is "
+        "computed again up to there. That takes as long as it first did. If only some nodes have "
+        "this build of LAMMPS, install it on all of them."
+    )
+    began = said = time.monotonic()
+    for step in range(count):
+        yield step
+        if (now := time.monotonic()) - said > _SAY_EVERY_S:
+            said, left_min = now, (now - began) / (step + 1) * (count - step - 1) / 60
+            _say(f"{script}: replayed {step + 1:,} of {count:,} steps; {left_min:,.0f} min to go")
+
+
+def judge(
+    script: str, saved: Mapping[str, Any], replayed: Mapping[str, Any], may_differ: bool
+) -> dict[str, str]:
+    """The values that the step must publish, so that its reader sees a break in the trajectory."""
+    if not (difference := _difference(saved, replayed)):
+        _say(f"{script}: the replay has arrived at the saved state, and the run goes on")
+        return {}
+    if not may_differ:
+        raise ProgramError(
+            f"{script} was saved by another build of LAMMPS, and its replay with this one took "
+            f"another trajectory: {difference}. Nothing is lost. To go on with the saved "
+            "trajectory, resume with the build that saved it. To go on with the replay's, "
+            "set replay_may_differ = true"
+        )
+    _say(f"{script}: the run goes on with the replay's trajectory: {difference}")
+    return {"trajectory_changed": difference}
+
+
+def _difference(saved: Mapping[str, Any], replayed: Mapping[str, Any]) -> str:
+    was, now = saved["report"], replayed["report"]
+    names = ["timestep", "atoms"]
+    has_atoms = all(each.get(snapshot.IDS) is not None for each in (saved, replayed))
+    if not has_atoms:
+        names += [name for name, value in was.values.items() if isinstance(value, float)]
+    for name in names:
+        old, new = was.values.get(name), now.values.get(name)
+        if old is not None and new is not None and not _is_close(old, new):
+            return f"{name} is {new:.9g}, and was {old:.9g}"
+    if not has_atoms:
+        return ""
+    distance = float(np.linalg.norm(_unwrapped(saved) - _unwrapped(replayed), axis=1).max())
+    spacing = (math.prod(was.box.lengths) / len(saved[snapshot.IDS])) ** (1 / 3)
+    if distance <= _TOLERANCE * spacing:
+        return ""
+    return f"atoms are up to {distance:.3g} from their saved places"
+
+
+def _is_close(old: float, new: float) -> bool:
+    if isinstance(old, int):
+        return old == new
+    return bool(np.isclose(old, new, _TOLERANCE, _ZERO, equal_nan=True))
+
+
+def _unwrapped(blocks: Mapping[str, Any]) -> NDArray[np.float64]:
+    ids, positions, images = (blocks[name] for name in BLOCKS)
+    places: NDArray[np.float64] = positions + images * blocks["report"].box.lengths
+    return places[np.argsort(ids)]
+
+
+def _say(text: str) -> None:
+    print(text, file=sys.stderr, flush=True)

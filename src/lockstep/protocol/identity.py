@@ -1,0 +1,11 @@
+"""Compares programs' identities, of which the stored one may be an earlier release's."""
+
+from collections.abc import Mapping
+
+# Until 0.3.0 it tied a script to one release of LAMMPS. Each snapshot now names its own build.
+_RETIRED = {"lammps format": "lammps version"}
+
+
+def changed_names(old: Mapping[str, str], new: Mapping[str, str]) -> list[str]:
+    retired = {name for marker, name in _RETIRED.items() if marker in old}
+    return sorted(name for name in {*old, *new} - retired if old.get(name) != new.get(name))
