@@ -17,6 +17,7 @@ from typing import IO, Any
 import msgspec
 import xxhash
 
+from lockstep import __version__
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model import loading, parallel, pickling, tracebacks
 from lockstep.model.imports import Imports, installed_version
@@ -48,11 +49,12 @@ def load(folder: Path) -> Program:
             f"but this node has {platform.python_version()}"
         )
     for name, wanted in {"lockstep": manifest.lockstep, **manifest.packages}.items():
-        if (found := installed_version(name)) is None:
+        if (found := __version__ if name == "lockstep" else installed_version(name)) is None:
             raise ProgramError(f"the program needs the package {name}, which this node lacks")
         if _release(found) != _release(wanted):
             raise ProgramError(
-                f"the program was submitted with {name} {wanted}, but this node has {found}"
+                f"the program was submitted with {name} {wanted}, but this node has {found}: "
+                "after an upgrade, resume with the program's file"
             )
     parallel.processes_max = 1
     with users_errors():
@@ -157,7 +159,7 @@ def _pack(
         format=BUNDLE_FORMAT,
         entry=inside(entry),
         python=platform.python_version(),
-        lockstep=installed_version("lockstep") or "",
+        lockstep=__version__,
         packages=imports.packages(),
         modules=sorted(set(imports.files) - {entry.name}),
         inputs={
