@@ -216,7 +216,7 @@ def test_atom_style_settles_what_the_columns_leave_open(tmp_path):
     )
     with pytest.raises(InputError, match="fit both charge and molecular; set atom_style"):
         load(tmp_path, input="two.data")
-    [step] = run(tmp_path, input="two.data", atom_style="molecular")
+    [step] = run(tmp_path, input="two.data", atom_style="molecular", units="lj")
     assert step.types.tolist() == [2, 1, 2]
 
 

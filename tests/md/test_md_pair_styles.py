@@ -1,5 +1,6 @@
 """LAMMPS's pair styles in partitions and chunks, against LAMMPS on the whole system."""
 
+import re
 import shutil
 
 import numpy as np
@@ -13,7 +14,18 @@ from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
 from lockstep.model.unfold import unfold
 from lockstep.protocol.graph import Side
-from tests.md.harness import INSTANT, error, lammps, lmp, load, potential_file, run, run_file
+from tests.md.harness import (
+    INSTANT,
+    error,
+    jostled,
+    lammps,
+    lmp,
+    load,
+    potential_file,
+    run,
+    run_file,
+    write_data,
+)
 
 SILICON, CARBIDE, CARBON = ("diamond", 5.431), ("diamond", 4.36), ("diamond", 3.567)
 NICKEL, TANTALUM = ("fcc", 3.52), ("bcc", 3.316)
@@ -232,3 +244,52 @@ def test_an_answer_does_not_depend_on_the_calls_before(name):
         atoms = Atoms.of(points, len(points), True, used.cutoff, box)
         last = used.forces(atoms)
     assert all(map(np.array_equal, last, fresh.forces(atoms)))
+
+
+@pytest.mark.parametrize("offset", [2**30, 2**31 - 200, 2**32 - 200, 2**52])
+def test_large_ids_change_nothing(tmp_path, offset):
+    setup, keys = system("tersoff", 18, 0.05)
+    theirs = lammps(tmp_path, setup)
+    head, mark, atoms = (tmp_path / "start.data").read_text().partition("Atoms # atomic")
+    atoms = re.sub(r"(?m)^\d+", lambda found: str(int(found[0]) + offset), atoms)
+    (tmp_path / "start.data").write_text(head + mark + atoms)
+    [ours] = run(tmp_path, **keys, dt=INSTANT, grid=[2, 1, 1])
+    assert error(ours.energies, theirs.energies) < 1e-9
+
+
+def table_from(inner):
+    r = np.linspace(inner, 6, 200)
+    rows = "".join(f"{n} {x} {(6 - x) ** 2} {2 * (6 - x)}\n" for n, x in enumerate(r, 1))
+    return f"SOFT\nN {len(r)}\n\n{rows}"
+
+
+DENSITY = "#\n#\n1 41\n\n4.0 5.0\n1\n1\n0 40 1\n" + "".join(f"{-(n**0.5)}\n" for n in range(41))
+
+
+@pytest.mark.parametrize(
+    ("spacing", "file", "style", "coefficients"),
+    [
+        (5.3, table_from(2.8), "table spline 1000", ["* * mine SOFT"]),
+        (8.2, table_from(5.5), "table spline 1000", ["* * mine SOFT"]),
+        (2.6, "", "tersoff shift -0.05", ["* * BNC.tersoff B N"]),
+        (
+            5.3,
+            DENSITY + "\n",
+            "hybrid/overlay lj/cut 6 local/density",
+            ["* * lj/cut 0.01 3.4", "* * local/density mine"],
+        ),
+        (5.3, "", "morse 6", ["B B 0.1 1.6 3.8", "N B 0.2 1.5 3.7", "N N 0.3 1.4 3.6"]),
+    ],
+    ids=["table", "narrow table", "negative shift", "local density", "type labels"],
+)
+def test_less_usual_commands_give_what_lammps_gives(tmp_path, spacing, file, style, coefficients):
+    (tmp_path / "mine").write_text(file)
+    positions, lengths = jostled((5, 4, 4), spacing, amount=0.02)
+    types = np.arange(len(positions)) % 2 + 1
+    name = write_data(tmp_path / "start.data", positions, lengths, types, (11, 14))
+    setup = f"units metal\nread_data {name}\nlabelmap atom 1 B 2 N\npair_style {style}\n"
+    theirs = lammps(tmp_path, setup + "".join(f"pair_coeff {each}\n" for each in coefficients), 5)
+    keys = {"pair_style": style, "pair_coeff": coefficients, "type_names": ["B", "N"]}
+    [ours] = run(tmp_path, input=name, **keys, timesteps_per_step=5, grid=[2, 1, 1])
+    assert error(ours.velocities, theirs.velocities) < 1e-9
+    assert ours.potential_energy == pytest.approx(theirs.potential_energy, rel=1e-9)

@@ -14,6 +14,7 @@ from types import ModuleType
 
 from lockstep.errors import ProgramError
 from lockstep.model import builder, context
+from lockstep.model.imports import Imports
 from lockstep.model.manifest import Input
 from lockstep.model.program import Program
 from lockstep.model.settings import read_toml
@@ -42,16 +43,30 @@ script_fixed: set[Path] = set()
 """Those of them that a resume must not change."""
 
 
-def input_file(path: str | os.PathLike[str], *, may_change: bool = False) -> Path:
+def input_file(
+    path: str | os.PathLike[str], *, may_change: bool = False, with_imports: bool = False
+) -> Path:
     """Names a file that travels with the run, and returns where it is on this machine.
 
     Call this while the program loads. A relative path starts at the program's file, or, where a
     script or notebook makes a `Program` object, at the working directory.
 
     A run refuses to resume with other contents, unless every call for the file says `may_change`.
-    That suits a file which only the analysis reads.
+    That suits a file which only the analysis reads. For a Python file, `with_imports` makes inputs
+    of the user's own modules that it imports, too.
     """
-    name = os.fspath(path)
+    found = _input_file(os.fspath(path), may_change)
+    if with_imports:
+        imports, folder = Imports(), origin.folder if under_way else Path.cwd()
+        imports.add_file(found.name, found)
+        for module in imports.files.values():
+            if module != found:
+                inside = module.is_relative_to(folder)
+                _input_file(str(module.relative_to(folder) if inside else module), may_change)
+    return found
+
+
+def _input_file(name: str, may_change: bool) -> Path:
     if under_way:
         if name not in origin.inputs:
             origin.inputs[name] = find(origin.folder, name)
@@ -104,14 +119,21 @@ def load(
     if str(origin.folder) not in sys.path:
         sys.path.insert(0, str(origin.folder))
     with _loading(), registering():
-        match path.suffix.lower():
-            case ".py":
-                return _program_of(_import_file(path), path)
-            case ".toml":
-                return _from_run_file(path)
-            case ".pickle":
-                program: Program = pickle.loads(path.read_bytes())
-                return program
+        program = _load(path)
+    if program.description and inputs is None:
+        print(program.description, file=sys.stderr, flush=True)
+    return program
+
+
+def _load(path: Path) -> Program:
+    match path.suffix.lower():
+        case ".py":
+            return _program_of(_import_file(path), path)
+        case ".toml":
+            return _from_run_file(path)
+        case ".pickle":
+            program: Program = pickle.loads(path.read_bytes())
+            return program
     raise ProgramError(f"{path} is neither a .py program nor a .toml run file")
 
 

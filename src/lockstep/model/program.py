@@ -83,6 +83,8 @@ class Program:
     """Runs once on each node before workers fork from it: the place to compile kernels."""
     identity: Mapping[str, str] = field(default_factory=dict)
     """What defines the trajectory, such as inputs and seeds. A resume must not change it."""
+    description: str = ""
+    """What the program has made of its inputs. It is printed where the run is started."""
     snapshot_bytes: int = 0
     """The largest snapshot expected, over all partitions. A run that cannot fit is refused."""
     keep_every: int = 0

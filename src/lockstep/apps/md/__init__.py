@@ -3,7 +3,7 @@
 In reading order:
 
     From a run file to a program  program, settings, units, inputs, potentials, split_check,
-                                  decomposition
+                                  elements, periodic_table, decomposition
     A step                        snapshot, start, simulation, layout
     Following the density         domains, balance, teams, dealing
     A timestep                    halo, forces, integrator, noise

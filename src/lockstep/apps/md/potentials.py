@@ -1,5 +1,6 @@
 """Chooses the potential that the run file and the input ask for."""
 
+import dataclasses
 import itertools
 from pathlib import Path
 from typing import NamedTuple
@@ -10,69 +11,92 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import settings as keys
 from lockstep.apps.md import split_check
+from lockstep.apps.md.elements import Claims, number_types, real_elements
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.forces.custom import CustomPair, find_function
 from lockstep.apps.md.forces.eam import EmbeddedAtom
 from lockstep.apps.md.forces.lennard_jones import LennardJones
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
-from lockstep.apps.md.forces.user import UserPotential
+from lockstep.apps.md.forces.user import BUNDLED, UserPotential
 from lockstep.apps.md.inputs import eam_files
 from lockstep.apps.md.inputs.source import Source
 from lockstep.apps.md.inputs.text import reading
 from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.periodic_table import by_mass, by_number
 
 _CUTOFF_SIGMAS = 2.5
 
 
 class Choice(NamedTuple):
     potential: Potential
+    description: str
     files: list[Path]
-    masses: dict[int, float]
-    type_names: dict[int, str]
+    claims: Claims
 
 
 def choose(settings: keys.Settings, source: Source, units: str) -> Choice:
+    """Also numbers the types of an input that only names them."""
     given = {"an EAM file": settings.eam, "a pair_style": settings.pair_style}
     for what, value in (given | {"a [potential]": settings.potential}).items():
         if value is not None and settings.cutoff is not None:
             raise ProgramError(f"{what} has its own cutoff, so remove cutoff from the run file")
     if settings.pair_style is not None:
         return _pair_style(settings, source, units)
+    if settings.eam is not None:
+        return _eam(settings, source)
     if settings.potential is not None:
         users = UserPotential(settings.potential)
+        claims = Claims(by_number=users.name not in BUNDLED)
+        choice = Choice(users, users.name, _file_of(users.name), claims)
         split_check.check(users, source.types, units)
-        return Choice(users, _file_of(users.name), {}, {})
-    if settings.eam is not None:
-        return _eam([settings.eam] if isinstance(settings.eam, str) else [*settings.eam], source)
-    if settings.force is not None:
+    elif settings.force is not None:
         if settings.cutoff is None:
             raise ProgramError("a force function needs a cutoff in the run file")
-        potential = CustomPair(find_function(settings.force), settings.cutoff)
-        return Choice(potential, _file_of(settings.force), {}, {})
-    return Choice(_lennard_jones(settings, source, units), [], {}, {})
+        pair = CustomPair(find_function(settings.force), settings.cutoff)
+        claims = Claims(by_number=pair.is_typed)
+        choice = Choice(pair, settings.force, _file_of(settings.force), claims)
+    else:
+        _refuse_default_for_elements(settings, source)
+        table = settings.lj or keys.LennardJones()
+        listed = any(isinstance(each, tuple) for each in (table.epsilon, table.sigma))
+        claims = Claims(by_number=listed or bool(table.pairs))
+        choice = Choice(_lennard_jones(settings, source, units), "Lennard-Jones", [], claims)
+    number_types(settings, source, choice.claims)
+    return choice
 
 
 def _file_of(reference: str) -> list[Path]:
     file = reference.rpartition(":")[0]
-    return [lockstep.input_file(file)] if file else []
+    return [lockstep.input_file(file, with_imports=True)] if file else []
+
+
+def _refuse_default_for_elements(settings: keys.Settings, source: Source) -> None:
+    chosen = settings.lj is not None or source.pair_style or "lj" in (settings.units, source.units)
+    if not chosen and (found := real_elements(source)):
+        raise ProgramError(
+            f"the atoms are {', '.join(dict.fromkeys(found))}, so choose a potential for them in "
+            "the run file, such as eam or pair_style. For Lennard-Jones in reduced units, set "
+            'units = "lj"'
+        )
 
 
 def _pair_style(settings: keys.Settings, source: Source, units: str) -> Choice:
     assert settings.pair_style is not None and settings.pair_coeff is not None
     lines = settings.pair_coeff
     lines = tuple(filter(str.strip, lines.splitlines())) if isinstance(lines, str) else lines
-    commands = Commands(settings.pair_style, lines, settings.pair_modify)
-    elements = commands.elements(source.types) or []
-    if elements and not source.numbered and settings.type_names is None:
-        source.name_types(elements)
-    for kind, element in enumerate(elements, 1):
-        if (name := source.type_names.get(kind, element)) != element and name in elements:
-            raise ProgramError(f"type {kind} is named {name}, but pair_coeff makes it {element}")
+    given = Commands(settings.pair_style, lines, settings.pair_modify)
+    labels, commands = given.labels(source.types), given.numbered(source.type_names)
     potential = PairStyle(commands, source.types, units)
+    claims = Claims("pair_coeff", labels, potential.masses, given.tells_types_by_number)
+    number_types(settings, source, claims)
+    if (renumbered := given.numbered(source.type_names)).coefficients != commands.coefficients:
+        potential = PairStyle(renumbered, source.types, units)
+        claims = dataclasses.replace(claims, masses=potential.masses)
     split_check.check(potential, source.types, units)
-    names = dict(enumerate(elements, 1)) | source.type_names
-    return Choice(potential, [*commands.files.values()], potential.masses, names)
+    description = f"pair_style {' '.join(given.style)}"
+    description += f" with {', '.join(given.files)}" if given.files else ""
+    return Choice(potential, description, [*given.files.values()], claims)
 
 
 def _lennard_jones(settings: keys.Settings, source: Source, units: str) -> LennardJones:
@@ -122,20 +146,29 @@ def _per_type(key: str, values: float | tuple[float, ...] | None, count: int) ->
     return np.full(count, np.nan if values is None else values, float)
 
 
-def _eam(files: list[str], source: Source) -> Choice:
+def _eam(settings: keys.Settings, source: Source) -> Choice:
+    assert settings.eam is not None
+    files = [settings.eam] if isinstance(settings.eam, str) else [*settings.eam]
     parts = []
     for file in files:
         with reading(lockstep.input_file(file), file) as text:
             parts.append(eam_files.read_tables(text))
-    kinds, names = range(1, source.types + 1), source.type_names
+    kinds = range(1, source.types + 1)
     if not any(part.elements for part in parts):
         if len(parts) != source.types:
             raise ProgramError(f"eam needs a funcfl file for each of the {source.types} types")
         tables, elements = eam_files.combine(parts), list(range(source.types))
+        # The header's atomic number is often a dummy, so the mass comes first.
+        found = [by_mass(part.masses[0]) or by_number(part.atomic_number) for part in parts]
+        labels = {kind: name for kind, name in enumerate(found, 1) if name}
+        claims = Claims("eam", labels, dict(enumerate(tables.masses, 1)))
+        number_types(settings, source, claims)
     elif len(parts) > 1:
         raise ProgramError("eam takes one setfl file, or a funcfl file for each type")
     else:
         [tables] = parts
+        number_types(settings, source, Claims(by_number=False))
+        names = source.type_names
         if not names and len(tables.elements) == 1:
             names = dict.fromkeys(kinds, tables.elements[0])
         for kind in kinds:
@@ -145,5 +178,7 @@ def _eam(files: list[str], source: Source) -> Choice:
                     f"{files[0]}; give each type's element in type_names"
                 )
         elements = [tables.elements.index(names[kind]) for kind in kinds]
-    masses = {kind: tables.masses[element] for kind, element in enumerate(elements, 1)}
-    return Choice(EmbeddedAtom(tables, elements), [*map(lockstep.input_file, files)], masses, names)
+        masses = {kind: tables.masses[element] for kind, element in enumerate(elements, 1)}
+        claims = Claims("eam", names, masses)
+    paths = [*map(lockstep.input_file, files)]
+    return Choice(EmbeddedAtom(tables, elements), f"EAM from {', '.join(files)}", paths, claims)

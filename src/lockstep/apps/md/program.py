@@ -1,6 +1,7 @@
 """Turns a run file into a program."""
 
 import hashlib
+import math
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -10,7 +11,7 @@ import numpy as np
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.md import potentials, snapshot
+from lockstep.apps.md import elements, potentials, snapshot
 from lockstep.apps.md.analysis import Analysis
 from lockstep.apps.md.decomposition import choose_grid
 from lockstep.apps.md.inputs import kept, read_configuration
@@ -34,16 +35,16 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     if settings.initial_temperature is None:
         source.name_velocity_units(settings.velocity_units, units)
     choice = potentials.choose(settings, source, units)
-    names, cutoff = source.type_names | choice.type_names, choice.potential.cutoff
+    names, masses = elements.settle(settings, source, choice.claims, units)
     system = System(
         origin=source.origin,
         lengths=source.lengths,
         grid=choose_grid(source, choice.potential, units, settings),
         atoms=source.count,
-        masses=_masses(settings, source.masses | choice.masses, source.types, units),
-        type_names=tuple(names.get(kind, str(kind)) for kind in range(1, source.types + 1)),
+        masses=masses,
+        type_names=names,
         units=units,
-        cutoff=cutoff,
+        cutoff=choice.potential.cutoff,
         dt=settings.dt or UNITS[units].dt,
         timesteps_per_step=settings.timesteps_per_step,
     )
@@ -77,7 +78,8 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         keep_every=settings.keep_every,
         neighbours=system.grid,
         warm_up=warm_up,
-        identity=_identity(settings, system, source, choice.files),
+        identity=_identity(settings, system, source, choice),
+        description=_describe(system, source, choice.description),
         snapshot_bytes=system.atoms * snapshot.BYTES_PER_ATOM,
     )
 
@@ -109,36 +111,43 @@ def _units(settings: Settings, source: Source) -> str:
     return units
 
 
-def _masses(
-    settings: Settings, known: dict[int, float], types: int, units: str
-) -> tuple[float, ...]:
-    if settings.masses is not None:
-        if len(settings.masses) != types:
-            raise ProgramError(f"masses lists {len(settings.masses)} values for {types} types")
-        return settings.masses
-    if units != "lj" and len(known) < types:
-        raise ProgramError(
-            "the input does not give every type's mass, so set masses in the run file"
-        )
-    return tuple(known.get(kind, 1.0) for kind in range(1, types + 1))
+def _describe(system: System, source: Source, potential: str) -> str:
+    length, time = (" Å", " ps") if system.units == "metal" else ("", "")
+    box = " x ".join(f"{side:g}" for side in system.lengths)
+    lines = [f"{system.atoms:,} atoms in a box of {box}{length}, in {system.units} units"]
+    for kind, (name, mass) in enumerate(zip(system.type_names, system.masses, strict=True), 1):
+        line = f"Type {kind}: " + (f"{name}, " if name != str(kind) else "") + f"mass {mass:g}"
+        if not math.isclose(stated := source.masses.get(kind, mass), mass, rel_tol=0.01):
+            line += f", in place of the input's {stated:g}"
+        lines.append(line)
+    lines.append(f"Potential: {potential}, cutoff {system.cutoff:g}{length}")
+    lines.append(f"Timestep: {system.dt:g}{time}, {system.timesteps_per_step:,} to a step")
+    lines.append(f"Grid: {' x '.join(map(str, system.grid.shape))} partitions")
+    return "\n".join(lines)
 
 
 def _identity(
-    settings: Settings, system: System, source: Source, potential_files: list[Path]
+    settings: Settings, system: System, source: Source, choice: potentials.Choice
 ) -> dict[str, str]:
     """Files count by their content, and `steps`, `keep_every` and the analysis not at all."""
     values = msgspec.structs.asdict(settings)
     values |= {"units": system.units, "dt": system.dt, "cutoff": system.cutoff}
     values |= {"grid": system.grid.shape, "masses": system.masses}
     del values["steps"], values["keep_every"], values["analysis"]
+    if not source.numbered and settings.type_names is None:
+        # An order that was derived. Runs of earlier releases had one of these two, and no entry.
+        labels = tuple(label for _, label in sorted(choice.claims.labels.items()))
+        stated = [labels] if settings.pair_style else []
+        if system.type_names not in (tuple(sorted(system.type_names)), *stated):
+            values["type_names"] = system.type_names
     if settings.velocity_units == "angstrom/ps":  # The run's own units, so it changes nothing.
         del values["velocity_units"]
     identity = {k: msgspec.json.encode(v).decode() for k, v in values.items() if v is not None}
     if settings.input is not None:
         identity["input"] = source.digest
-    if potential_files:
+    if choice.files:
         identity.pop("eam", None)
-        identity["potential files"] = " ".join(map(_digest, potential_files))
+        identity["potential files"] = " ".join(map(_digest, choice.files))
     return identity | {"md format": _FORMAT}
 
 

@@ -18,6 +18,8 @@ from lockstep.apps.md.units import UNITS
 _SITES = 7
 _FILLED = 0.55
 _SHAKE = 0.2  # In spacings.
+# Spacings in cutoffs, and their shakes. The later ones are for tables that start far out.
+_SPARSE = ((0.7, _SHAKE), (0.85, 0.08), (0.95, 0.02), (0.995, 0.002))
 _CHUNKS = 12
 _TOLERANCE = 1e-6  # Some potentials compute in single precision.
 
@@ -25,9 +27,12 @@ _TOLERANCE = 1e-6  # Some potentials compute in single precision.
 def check(potential: ManyBody, types: int, units: str) -> None:
     """The samples' atoms are as far apart as in a solid, and then near the cutoff."""
     usual = min(max(UNITS[units].spacing, potential.cutoff / 8), potential.cutoff)
-    failures = []
-    for spacing in (usual, 0.7 * potential.cutoff):
-        sample = _sample(spacing, types)
+    failures: list[str] = []
+    sparse = [(share * potential.cutoff, shake) for share, shake in _SPARSE]
+    for tried, (spacing, shake) in enumerate([(usual, _SHAKE), *sparse]):
+        if tried >= 2 and len(failures) < tried:
+            return
+        sample = _sample(spacing, shake, types)
         try:
             whole = potential.whole(sample) or _split(potential, sample, 2 * potential.cutoff, 1)
         except LockstepError as error:  # A table, for one, may start at a greater distance.
@@ -51,14 +56,14 @@ def check(potential: ManyBody, types: int, units: str) -> None:
                     f"{len(sample.types)} atoms, splitting changes the {what} by {gap:.2g}. An "
                     f"atom's energy must depend only on the atoms within {potential.cutoff:.6g}"
                 )
-    if len(failures) == 2:
+    if len(failures) > len(sparse):
         raise ProgramError(f"{potential.name} fails on a small sample: {failures[0]}")
 
 
-def _sample(spacing: float, types: int) -> Sample:
+def _sample(spacing: float, shake: float, types: int) -> Sample:
     sites = np.indices((_SITES,) * 3).reshape(3, -1).T
     kept, kinds, *shakes = (noise.uniform(1, n, np.arange(len(sites))) for n in range(5))
-    positions = (sites + 0.5 + (2 * np.column_stack(shakes) - 1) * _SHAKE) * spacing
+    positions = (sites + 0.5 + (2 * np.column_stack(shakes) - 1) * shake) * spacing
     chosen = kept < _FILLED
     return Sample(positions[chosen], (kinds[chosen] * types).astype(np.int32) + 1, _SITES * spacing)
 

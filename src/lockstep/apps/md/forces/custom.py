@@ -25,7 +25,7 @@ class CustomPair:
         required = sum(each.default is each.empty for each in parameters)
         if required not in (1, 3):
             raise lockstep.ProgramError("a force function takes (r) or (r, type_a, type_b)")
-        self._typed = required == 3
+        self.is_typed = required == 3
 
     def load(self) -> None:
         columns.load(listing=True)
@@ -39,7 +39,7 @@ class CustomPair:
         r = np.sqrt(apart[0] ** 2 + apart[1] ** 2 + apart[2] ** 2)
         kinds = table[TYPE].astype(np.int32) + 1
         # In sorted order, so that a pair gets the same answer from whichever side it is seen.
-        types = [f(kinds[i], kinds[j]) for f in (np.minimum, np.maximum)] if self._typed else []
+        types = [f(kinds[i], kinds[j]) for f in (np.minimum, np.maximum)] if self.is_typed else []
         energy, force = self._evaluate(r, types)
         push = force / r
         rows = [

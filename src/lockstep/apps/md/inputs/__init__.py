@@ -36,7 +36,13 @@ def read_configuration(name: str, frame: int, atom_style: str | None) -> Configu
     prepared = lockstep.prepared_input(
         name, functools.partial(prepare, name), frame=frame, atom_style=atom_style
     )
-    return Configuration(prepared.summary, prepared.file)
+    found = Configuration(prepared.summary, prepared.file)
+    found.is_snapshot = _is_snapshot(name)
+    return found
+
+
+def _is_snapshot(name: str) -> bool:
+    return name.lower().endswith(".snapshot")
 
 
 def prepare(
@@ -55,7 +61,7 @@ def prepare(
 
 def _find_frame(path: Path, name: str, frame: int, atom_style: str | None) -> Frame:
     """Tells the format by content, because `data.x`, `x.lmp` and `dump.x` are all customary."""
-    if name.lower().endswith(".snapshot"):
+    if _is_snapshot(name):
         return read_kept(path, name)
     with reading(path, name) as text:
         first, second = _opening(text)

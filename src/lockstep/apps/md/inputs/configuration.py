@@ -64,6 +64,7 @@ class Configuration(Source):
         known = msgspec.structs.asdict(summary)
         del known["format"], known["bins"], known["has_images"]
         known["pair_coefficients"] = dict(known.pop("pairs"))
+        known["is_resumed"] = path is None
         super().__init__(origin=summary.bins.origin, lengths=summary.bins.lengths, **known)
 
     def name_types(self, names: Sequence[str]) -> None:

@@ -27,6 +27,8 @@ class Tables:
     """By the element that gives it, then the element that feels it."""
     pair: Reals
     """The pair energy times the distance, by both elements."""
+    atomic_number: float = 0
+    """Of a funcfl file."""
 
 
 def read_tables(text: Text) -> Tables:
@@ -43,7 +45,8 @@ def read_tables(text: Text) -> Tables:
         values = _values(text, rhos + 2 * radii, fourth)
         embedding, charge, density = np.split(values, [rhos, rhos + radii])
         rho_max = (rhos - 1) * drho
-        tables = Tables([], [mass], cutoff, dr, drho, rho_max, embedding, density, charge)
+        functions = (embedding, density, charge)
+        tables = Tables([], [mass], cutoff, dr, drho, rho_max, *functions, float(second[0]))
     # LAMMPS ignores what follows the tables. A whole table more is another format, though.
     line = text.line + 1
     spare = sum(len(each.partition("#")[0].split()) for each in text)

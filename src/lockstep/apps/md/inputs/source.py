@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from lockstep import ProgramError
 from lockstep.apps.md.kernel import Indices, Reals
+from lockstep.apps.md.periodic_table import by_label
 from lockstep.apps.md.snapshot import System, Vector
 from lockstep.apps.md.units import UNITS
 
@@ -50,6 +51,9 @@ class Source:
     type_names: dict[int, str] = field(default_factory=dict)
     numbered: bool = True
     """False if the input names its types without numbering them."""
+    is_snapshot: bool = False
+    is_resumed: bool = False
+    """The run has a saved step, so the numbers of its types are settled."""
     pair_style: str | None = None
     pair_coefficients: dict[tuple[int, int], list[float]] = field(default_factory=dict)
 
@@ -57,7 +61,22 @@ class Source:
         """There may be more names than types, as when a dump has no atom of the last type."""
         if len(names) < self.types:
             raise ProgramError(f"type_names lists {len(names)} names for {self.types} types")
-        self.types, self.type_names = len(names), dict(enumerate(names, 1))
+        before, new = self.type_names if self.numbered else {}, dict(enumerate(names, 1))
+        moved = [
+            kind
+            for kind, name in before.items()
+            if name != new[kind] and name in names and new[kind] in before.values()
+        ]
+        if moved:
+            raise ProgramError(
+                f"type {moved[0]} is {before[moved[0]]} in the input, but {new[moved[0]]} in "
+                "type_names, which cannot change the numbers that the input gives its types"
+            )
+        for kind, name in new.items():
+            was = by_label(before.get(kind, ""))
+            if was and by_label(name) not in (None, was):
+                self.masses.pop(kind, None)  # It was another element's.
+        self.types, self.type_names = len(names), new
 
     def name_velocity_units(self, name: str | None, units: str) -> None:
         if name is not None:

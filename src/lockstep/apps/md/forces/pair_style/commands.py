@@ -1,39 +1,81 @@
 """The run file's `pair_style`, `pair_coeff` and `pair_modify`, and the files that they name."""
 
 import contextlib
+import copy
+import itertools
 import os
 import re
 import shlex
 import sys
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md.forces.pair_style import library
+from lockstep.apps.md.periodic_table import by_label, by_number
 
-_ELEMENT = re.compile(r"[A-Z][a-z]?")
+_LABEL = re.compile(r"[A-Za-z].*")
+_TYPES = re.compile(r"\d*\*?\d*")
 
 
 class Commands:
     def __init__(self, style: str, coefficients: Sequence[str], modify: str | None) -> None:
         self.style = _words("pair_style", style)
         self.coefficients = [_words("pair_coeff", each) for each in coefficients]
-        self._lines = [["pair_style", *self.style]]
-        self._lines += [["pair_coeff", *each] for each in self.coefficients]
-        self._lines += [["pair_modify", *_words("pair_modify", modify)]] if modify else []
+        self._modify = [["pair_modify", *_words("pair_modify", modify)]] if modify else []
         self.name = f"pair_style {self.style[0]}"
         words = dict.fromkeys(word for line in self._lines for word in line[1:])
         self.files = {word: path for word in words if (path := _find(word))}
 
-    def elements(self, types: int) -> list[str] | None:
-        """The element of each type, where the lines for all types end in them."""
-        ends = [line[-types:] for line in self.coefficients if line[:2] == ["*", "*"]]
-        named = [{each for each in kind if _ELEMENT.fullmatch(each)} for kind in zip(*ends)]  # noqa: B905
-        if len(named) == types and all(len(each) == 1 for each in named):
-            return [each.pop() for each in named]
-        return None
+    @property
+    def _lines(self) -> list[list[str]]:
+        coefficients = [["pair_coeff", *each] for each in self.coefficients]
+        return [["pair_style", *self.style], *coefficients, *self._modify]
+
+    @property
+    def tells_types_by_number(self) -> bool:
+        """Not if each line is for all types alike, or for types that it names."""
+        return any(
+            bool(self.files) if line[:2] == ["*", "*"] else any(map(_TYPES.fullmatch, line[:2]))
+            for line in self.coefficients
+        )
+
+    def labels(self, types: int) -> dict[int, str]:
+        """What the lines call each type, where they agree on its element."""
+        found: dict[int, list[str]] = defaultdict(list)
+        for line in self.coefficients:
+            is_hybrid = self.style[0].startswith("hybrid")
+            style, ends = "".join(line[2:3]) if is_hybrid else self.style[0], line[2:][-types:]
+            are_labels = all(_LABEL.fullmatch(w) and w not in (style, *self.files) for w in ends)
+            if line[:2] == ["*", "*"] and are_labels and not style.startswith("table"):
+                for kind, label in enumerate(ends, 1):
+                    found[kind] += [label] * (label != "NULL")
+            elif style == "zbl" and line[0].isdigit() and line[1:2] == line[:1]:
+                with contextlib.suppress(ValueError):  # LAMMPS will say what is wrong.
+                    found[int(line[0])] += filter(None, [by_number(float(line[-1]))])
+        return {
+            kind: each[0]
+            for kind, each in found.items()
+            if kind <= types and len({by_label(label) or label for label in each}) == 1
+        }
+
+    def numbered(self, names: Mapping[int, str]) -> "Commands":
+        """With numbers in place of the type labels that begin a `pair_coeff` line."""
+
+        def numbers(word: str) -> list[str]:
+            named = [str(kind) for kind, name in names.items() if name == word]
+            return named if named and not _TYPES.fullmatch(word) else [word]
+
+        result = copy.copy(self)
+        result.coefficients = [
+            [*pair, *line[2:]]
+            for line in self.coefficients
+            for pair in itertools.product(*map(numbers, line[:2]))
+        ]
+        return result
 
     @contextlib.contextmanager
     def lines(self) -> Iterator[list[str]]:

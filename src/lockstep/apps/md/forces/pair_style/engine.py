@@ -50,8 +50,9 @@ class PairStyle(ManyBody):
                     raise StyleFailed("it keeps a state of its own, in a fix")
                 masses = [lammps.extract_atom("mass")[kind] for kind in range(1, types + 1)]
                 self.masses = {kind: x for kind, x in enumerate(masses, 1) if x != _NO_MASS}
-                self.cutoff = Shim.cutoff_of(lammps) * reach
-                skin = self.cutoff * (1 - 1 / reach)
+                own = Shim.cutoff_of(lammps)
+                self.cutoff = own * reach + styles.shift(names)
+                skin = self.cutoff - own
                 lammps.commands_list([f"neighbor {skin!r} bin", "run 0 post no"])
             if not self.cutoff > 0:
                 raise StyleFailed("it has no cutoff")

@@ -207,7 +207,13 @@ extern "C" {
 double lockstep_cutoff(LAMMPS *lammps) { return lammps->force->pair->cutforce; }
 
 int lockstep_widest(LAMMPS *lammps) {
-  return std::max(lammps->force->pair->comm_forward, lammps->force->pair->comm_reverse);
+  int widest = std::max(lammps->force->pair->comm_forward, lammps->force->pair->comm_reverse);
+  // A hybrid style misses the width of a part that learns it only from its file.
+  for (int index = 0; index < lammps->neighbor->nlist; index++) {
+    const Pair *part = user_of(lammps->neighbor->lists[index]);
+    if (part) widest = std::max({widest, part->comm_forward, part->comm_reverse});
+  }
+  return widest;
 }
 
 // `crowd` has two atoms of each type, all close. Returns whether every list can be lent its pairs.

@@ -26,7 +26,8 @@ from lockstep.apps.md.kernel import Reals
 
 _SOURCE = Path(__file__).with_name("shim.cpp")
 _FORWARD = 1
-_TAGS = 2**31 - 2  # Atoms whose tags are equal are told apart by their positions.
+# Styles add two tags in 32 bits. Atoms whose tags are equal are told apart by their positions.
+_TAGS = 2**30 - 2
 _NUMBERS = ("owned", "count", "tally", "is_last", "is_local", "answered")
 _GIVEN = ("positions", "types", "tags", "firsts", "others", "box", "answers")
 

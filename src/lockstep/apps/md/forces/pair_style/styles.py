@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from lockstep.apps.md.forces import Cost
@@ -70,6 +70,11 @@ def reach(words: Iterable[str], files: Iterable[Path]) -> float:
         return 1.0
     limits = [_C_MAX, *_values(r"Cmax\s*\([\d,\s]*\)\s*=", _parameters(files))]
     return max(each / (2 * math.sqrt(each - 1)) for each in limits if each > 1)
+
+
+def shift(words: Sequence[str]) -> float:
+    """How far a negative `shift` takes Tersoff's styles beyond the cutoff that they report."""
+    return max([0.0, *(-each for each in _values(r".*\btersoff\S* shift\s", " ".join(words)))])
 
 
 def _parameters(files: Iterable[Path]) -> str:
