@@ -45,7 +45,7 @@ def test_results_on_a_silent_keeper_are_not_called_gone(run_file, tmp_path, monk
             with lab.down("n1"):
                 shutil.rmtree(lab.disk("n1") / "runs" / run.id / "results")
             eventually(lambda: [each.name for each in run.status().stores] == ["n1"])
-            with pytest.raises(lockstep.LockstepError, match=r"steps 0 to 2 is .* may be on n0$"):
+            with pytest.raises(lockstep.LockstepError, match=r"steps 0 to 2 is .* may be on n0\. "):
                 run.fetch(tmp_path / "out")
         eventually(lambda: len(run.status().stores) == 2)
         assert run.fetch(tmp_path / "out")["steps"] == 3

@@ -4,7 +4,6 @@ The load is held at a step while the state is set up, so a slow machine cannot m
 """
 
 import contextlib
-import re
 import time
 
 import pytest
@@ -189,14 +188,16 @@ def test_with_both_keepers_lost_fetch_names_the_gone_steps_and_gets_the_rest(tmp
 
         fetch = ("fetch", trial.run.id, out := tmp_path / "again", "--cluster", lab.access)
         complaint = rig.lockstep(*fetch, check=False).stderr
-        assert re.search(f"steps 0 to {step - 1} is gone.* --from-step {step}", complaint), (
-            complaint
-        )
-        rig.lockstep(*fetch, "--from-step", step)
+        gone = f"steps 0 to {step - 1} is gone"
+        assert gone in complaint
         trial.finish(first=step)
-        trial.run.fetch(out)
+        with pytest.raises(lockstep.LockstepError, match=gone):
+            trial.run.fetch(out)
         lines = [(each / "results.jsonl").read_bytes().splitlines() for each in (trial.out, out)]
         assert lines[0][step:] == lines[1]
-        assert f"lacks steps 0 to {step - 1}." in rig.lockstep("verify", out).stdout
+        [problem] = lockstep.verify(out).problems
+        assert gone in problem
+        trial.run.fetch(later := tmp_path / "later", start=step)
+        assert f"lacks steps 0 to {step - 1}." in rig.lockstep("verify", later).stdout
         with pytest.raises(lockstep.LockstepError, match="choose a new one"):
-            trial.run.fetch(out, start=step - 1)
+            trial.run.fetch(later, start=step - 1)

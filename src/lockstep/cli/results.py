@@ -9,7 +9,7 @@ import msgspec
 from lockstep.cli.completion import run_argument
 from lockstep.cli.options import cluster_option, json_option, print_json
 from lockstep.cli.runs import provenance_of
-from lockstep.client import exports, folder
+from lockstep.client import exports, folder, snapshots
 from lockstep.client.logs import saved_logs
 from lockstep.client.remote import Run, connect
 from lockstep.client.verify import verify
@@ -40,6 +40,10 @@ def verify_command(out: Path, as_json: bool) -> None:
             )
         else:
             click.echo(f"{out} is sound: {holds}.")
+    if verdict.problems and (folder.read_gaps(out) or snapshots.losses(out)):
+        raise LockstepError(
+            f"{out} is incomplete: if the nodes come back with their disks, fetch again"
+        )
     if verdict.problems:
         raise LockstepError(
             f"{out} is damaged: if the nodes' disks still hold the run, remove the lines of "

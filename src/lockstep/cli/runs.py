@@ -117,6 +117,7 @@ def provenance_of(run: str) -> Provenance | None:
 @click.option("--out", type=_FOLDER, help="The same as FOLDER.")
 @click.option("--follow", "-f", is_flag=True, help="Go on until the run stops.")
 @click.option("--from-step", "start", type=int, metavar="N", help="Begin a new FOLDER at step N.")
+@click.option("--allow-gaps", is_flag=True, help="Go past results that only silent nodes may have.")
 @cluster_option
 @json_option
 def fetch(
@@ -124,12 +125,14 @@ def fetch(
     folder: Path | None,
     out: Path | None,
     follow: bool,
-    start: int | None,
     cluster: Path | None,
     as_json: bool,
+    **choices: Any,
 ) -> None:
     """Write RUN's results to FOLDER (by default out/RUN), or add those that it lacks."""
-    _fetch(connect(cluster).run(run), folder or out or Path("out") / run, follow, as_json, start)
+    _fetch(
+        connect(cluster).run(run), folder or out or Path("out") / run, follow, as_json, **choices
+    )
 
 
 @click.command()
@@ -216,11 +219,11 @@ def _show(status: RunStatus, as_json: bool) -> None:
         click.echo(views.run_text(status))
 
 
-def _fetch(run: Run, out: Path, follow: bool, as_json: bool, start: int | None = None) -> None:
+def _fetch(run: Run, out: Path, follow: bool, as_json: bool, **choices: Any) -> None:
     stopped = None
     with LiveLine() as live:
         while True:
-            summary = run.fetch(out, follow, live, start)
+            summary = run.fetch(out, follow, live, **choices)
             if not follow or summary["phase"] in (Phase.FINISHED, Phase.PAUSED):
                 break
             if (record := run.status().record).phase == summary["phase"]:  # Or it was resumed.

@@ -47,6 +47,8 @@ def begin(out: Path, provenance: Provenance, first: int) -> None:
     (draft / folder.HIDDEN).mkdir(parents=True)
     own = structs.replace(provenance, first_step=first, local=None)
     durable.replace_file(draft / folder.PROVENANCE, msgspec.json.format(msgspec.json.encode(own)))
+    if gaps := [gap for gap in folder.read_gaps(out) if gap.first >= first]:
+        durable.replace_file(draft / folder.GAPS, msgspec.json.format(msgspec.json.encode(gaps)))
     durable.sync(draft.parent)
     for name in (folder.SEALS, folder.RESULTS):
         durable.replace_file(draft / name, _lines_from(out / name, first))

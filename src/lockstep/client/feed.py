@@ -35,6 +35,19 @@ class _Behind(Unavailable):
     """A store has not heard that the step is published, so it may well have the result."""
 
 
+def unpack(packed: bytes) -> Result:
+    if (found := result.unpack(packed)).format != RESULT_FORMAT:
+        raise LockstepError(f"the results have format {found.format}: upgrade Lockstep")
+    return found
+
+
+def stranger(step: int) -> LockstepError:
+    return LockstepError(
+        f"the run's step {step} does not follow from the results before it, "
+        "which must come from another run: use an empty folder"
+    )
+
+
 class Feed:
     """One thread listens to the leader and one reads from a store, at most a batch ahead."""
 
@@ -45,8 +58,13 @@ class Feed:
         step: int,
         chain: bytes | None,
         on_status: Callable[[RunStatus], None] = lambda status: None,
+        gives_up: Callable[[gaps.Gap, float], bool] = lambda gap, waited_s: not gap.silent,
     ) -> None:
-        """`chain` is the hash of the result before `step`, if the caller has that result."""
+        """`chain` is the hash of the result before `step`, if the caller has that result.
+
+        It never passes a gap: it raises `Missing` once the caller `gives_up` on one.
+        """
+        self._gives_up = gives_up
         self.status = status
         self._leader = leader
         self._on_status = on_status
@@ -61,7 +79,7 @@ class Feed:
         self._strangers: set[str] = set()
         self._last_store: Member | None = None
         self._gap: gaps.Gap | None = None
-        self._search_at = math.inf
+        self._search_at = self._searching_since = math.inf
 
     def __enter__(self) -> Self:
         for work in (self._listen, self._read):
@@ -99,7 +117,9 @@ class Feed:
             if batch or waits or not self._store_trouble:
                 stalled_at = time.monotonic()
             elif time.monotonic() - stalled_at > PATIENCE_S:
-                raise LockstepError(self._store_trouble)
+                raise (
+                    gaps.Missing(gap) if (gap := self._gap) else LockstepError(self._store_trouble)
+                )
 
     def _guard(self, work: Callable[[], None]) -> None:
         try:
@@ -144,10 +164,7 @@ class Feed:
                 if isinstance(error, TimeoutError) and timeout_s == _STORE_SILENCE_S:
                     waiting.append((store, 4 * timeout_s))
         if self._strangers and step == self._step:
-            raise LockstepError(
-                f"the run's step {self._step} does not follow from the results before it, "
-                "which must come from another run: use an empty folder"
-            )
+            raise stranger(step)
         if step == self._step <= self.status.record.published:
             why = "; ".join(troubles[:4]) or "no node that keeps its results is up"
             self._search(in_flux=behind)
@@ -158,21 +175,29 @@ class Feed:
         self._closed.wait(self._retry_s)
 
     def _search(self, in_flux: bool) -> None:
-        """Gives up on results that all nodes which ever kept any have twice said that they lack."""
+        """Asks all nodes that ever kept results, and twice before it gives up on any."""
         status, before, now = self.status, self._gap, time.monotonic()
-        if in_flux or self._leader_trouble or status.record.phase is Phase.RECOVERING:
+        if in_flux or self._leader_trouble:
             self._gap, self._search_at = None, math.inf
-        elif now < self._search_at:
-            self._search_at = min(self._search_at, now + _SEARCH_AFTER_S)
-        else:
+        elif self._search_at == math.inf:
+            self._searching_since, self._search_at = now, now + _SEARCH_AFTER_S
+        elif now >= self._search_at:
             try:
                 status = self._leader.ask(Inspect(status.record.id))
             except Unreachable:
                 return
-            self._gap = gap = gaps.find(self._leader.access.credential, status, self._step)
-            self._search_at = time.monotonic() + _SEARCH_AFTER_S
-            if gap and before and not (gap.silent or before.silent):
-                raise LockstepError(str(gap))
+            search = gaps.Search(self._leader.access.credential, status)
+            gap = search.gap(range(self._step, status.record.published + 1))
+            if gap and not gap.silent and status.record.phase is Phase.RECOVERING:
+                gap = None  # The nodes may be about to name other keepers.
+            self._gap, self._search_at = gap, time.monotonic() + _SEARCH_AFTER_S
+            if (
+                gap
+                and before
+                and gap.silent == before.silent
+                and self._gives_up(gap, now - self._searching_since)
+            ):
+                raise gaps.Missing(gap)
 
     def _read_from(self, store: Member, timeout_s: float) -> None:
         with VaultClient(self._leader.access.credential, store, timeout_s) as vault:
@@ -186,11 +211,9 @@ class Feed:
 
     def _accept(self, store: Member, packed: bytes) -> None:
         try:
-            found = result.unpack(packed)
+            found = unpack(packed)
         except msgspec.DecodeError as error:
             raise Unavailable(f"node {store.name} sent a damaged result: {error}") from None
-        if found.format != RESULT_FORMAT:
-            raise LockstepError(f"the results have format {found.format}: upgrade Lockstep")
         hash, record = result.hash_of(packed), self.status.record
         if found.step != self._step or (found.step == record.published and hash != record.chain):
             raise Unavailable(f"node {store.name} sent a result that was not the published one")

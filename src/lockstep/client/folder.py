@@ -1,11 +1,12 @@
 """The layout of an output folder, and how to read one."""
 
+import bisect
 import json
 import mmap
 import os
 import re
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +25,7 @@ VALUES = "values.csv"
 SUMMARY = "summary.json"
 TIMELINE = "timeline.png"
 PROVENANCE = "run.json"
+GAPS = "gaps.json"
 SNAPSHOTS = "snapshots"
 FILE_FOLDERS = ("frames", "files", SNAPSHOTS)
 
@@ -91,6 +93,14 @@ class Seal(Struct, frozen=True):
         return cls(sealed.step, *digests, checksum(sealed.line), files)
 
 
+class NamedGap(Struct, frozen=True):
+    """Published steps that a folder lacks. It is on disk before any later step's line."""
+
+    first: int
+    last: int
+    reason: str
+
+
 class _Numbered(Struct):
     step: int
 
@@ -126,6 +136,16 @@ def read_provenance(folder: Path) -> Provenance | None:
     return found
 
 
+def read_gaps(folder: Path) -> list[NamedGap]:
+    path = folder / GAPS
+    try:
+        return msgspec.json.decode(path.read_text("utf-8-sig"), type=list[NamedGap])
+    except FileNotFoundError:
+        return []
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise LockstepError(f"{path} is damaged: {error}") from None
+
+
 def read_access(folder: Path) -> Path | None:
     """The access file with which the folder was last fetched, if this user can read it."""
     with suppress(OSError):
@@ -140,6 +160,20 @@ def last_step(folder: Path) -> int:
     line, _ = next(lines_backwards(folder / RESULTS), (b"", 0))
     step = step_of(line)
     return -1 if step is None else step
+
+
+def line_of(folder: Path, step: int) -> bytes | None:
+    """Found by bisection, so gaps and rewrites of the file do no harm."""
+    with suppress(FileNotFoundError, ValueError), _mapped(folder / RESULTS) as text:
+
+        def line_at(offset: int) -> bytes:
+            return text[text.rfind(b"\n", 0, offset) + 1 : text.find(b"\n", offset)]
+
+        offsets = range(text.rfind(b"\n") + 1)
+        at = bisect.bisect_left(offsets, step, key=lambda at: step_of(line_at(at)) or 0)
+        if at in offsets and step_of(line := line_at(at)) == step:
+            return line
+    return None
 
 
 def read_summary(folder: Path) -> dict[str, Any]:
@@ -163,9 +197,16 @@ def lines_backwards(path: Path) -> Iterator[tuple[bytes, int]]:
     """Each whole line from the last to the first, with the offset just after it."""
     if not path.exists() or path.stat().st_size == 0:
         return
-    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as text:
+    with _mapped(path) as text:
         end = text.rfind(b"\n") + 1
         while end:
             start = text.rfind(b"\n", 0, end - 1) + 1
             yield text[start : end - 1], end
             end = start
+
+
+@contextmanager
+def _mapped(path: Path) -> Iterator[mmap.mmap]:
+    """Raises `ValueError` for an empty file."""
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as text:
+        yield text

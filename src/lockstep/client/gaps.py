@@ -1,12 +1,14 @@
-"""Finds out which published results the nodes no longer have, so that a reader can go past them."""
+"""Reads results straight from the nodes that hold them, and finds those that no node has."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 
+from lockstep.errors import LockstepError
 from lockstep.net.credentials import Credential
-from lockstep.net.vault_client import VaultClient
+from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol import homes
 from lockstep.protocol.client import RunStatus
-from lockstep.protocol.record import Kind, RunRecord
+from lockstep.protocol.record import Kind, Member
 from lockstep.words import few, span
 
 _STEPS_AT_ONCE = 4096
@@ -16,47 +18,73 @@ _STEPS_AT_ONCE = 4096
 class Gap:
     steps: range
     silent: list[str]  # Nodes that have kept the run's results, and did not answer.
-    is_final: bool  # The run has no step after it.
 
     def __str__(self) -> str:
-        what = f"what was published for {span(self.steps)}"
-        if self.silent:
-            text = f"{what} is on no node that is up, but may be on {few(self.silent)}"
-        else:
-            text = f"{what} is gone: no node has a good copy"
-        if self.is_final:
-            return text
-        after = self.steps.stop
-        return (
-            f"{text}. To get the later steps, fetch into a new folder "
-            f"with --from-step {after} (in Python, start={after})"
-        )
+        return absence(f"what was published for {span(self.steps)}", self.silent)
 
 
-def find(credential: Credential, status: RunStatus, first: int) -> Gap | None:
-    """The results from `first` on that no node has. `None` if one has that step after all.
+class Missing(LockstepError):
+    """A reader has come to results that it cannot get."""
 
-    `status` has the run's plan, which names the homes of its results.
-    """
-    record = status.record
-    steps = range(first, record.published + 1)
-    names = homes.sources(record, record.key(Kind.RESULT, first, 0))
-    members = record.plan.member | {store.name: store for store in status.stores}
-    silent = set(names)
-    for store in (members[name] for name in names if name in members and steps):
+    def __init__(self, gap: Gap) -> None:
+        super().__init__(str(gap))
+        self.gap = gap
+
+
+def absence(what: str, silent: list[str]) -> str:
+    if silent:
+        return f"{what} is on no node that is up, but may be on {few(silent)}"
+    return f"{what} is gone: no node has a good copy"
+
+
+class Search:
+    """A node that fails once is not asked again."""
+
+    def __init__(self, credential: Credential, status: RunStatus) -> None:
+        """`status` has the run's plan, which names the homes of its results."""
+        self._credential = credential
+        self._record = status.record
+        self._members = status.record.plan.member | {store.name: store for store in status.stores}
+
+    def gap(self, steps: range) -> Gap | None:
+        """The first of `steps`, as far as no node has them."""
+        first = steps.start
+        names = self._sources(first)
+        for name in names:
+            if steps and (held := next(self._copies(name, steps), None)):
+                steps = range(first, held[0])
+        silent = sorted(name for name in names if name not in self._members)
+        return Gap(steps, silent) if steps else None
+
+    def read(self, steps: range) -> Iterator[bytes | Gap]:
+        """Each step's packed result in order, and a gap in place of those that cannot be had."""
+        while steps:
+            before = steps
+            for name in self._sources(steps.start):
+                for step, packed in self._copies(name, steps[:_STEPS_AT_ONCE]):
+                    if step != steps.start:
+                        break
+                    yield packed
+                    steps = steps[1:]
+                if steps != before:
+                    break
+            # This second look also finds a copy that was on its way to a new home.
+            if steps == before and (gap := self.gap(steps)):
+                yield gap
+                steps = steps[len(gap.steps) :]
+
+    def _sources(self, step: int) -> list[str]:
+        return homes.sources(self._record, self._record.key(Kind.RESULT, step, 0))
+
+    def _copies(self, name: str, steps: range) -> Iterator[tuple[int, bytes]]:
+        member: Member | None = self._members.get(name)
+        if member is None:
+            return
         try:
-            with VaultClient(credential, store) as vault:
-                steps = range(first, _first_held(vault, record, steps))
-        except OSError:
-            continue
-        silent.discard(store.name)
-    return Gap(steps, sorted(silent), steps.stop >= record.spec.steps) if steps else None
-
-
-def _first_held(vault: VaultClient, record: RunRecord, steps: range) -> int:
-    """Or else the step after `steps`."""
-    for at in range(0, len(steps), _STEPS_AT_ONCE):
-        keys = [record.key(Kind.RESULT, step, 0) for step in steps[at : at + _STEPS_AT_ONCE]]
-        for manifest, _ in vault.copies(keys):
-            return manifest.key.step
-    return steps.stop
+            with VaultClient(self._credential, member) as vault:
+                for at in range(0, len(steps), _STEPS_AT_ONCE):
+                    some = steps[at : at + _STEPS_AT_ONCE]
+                    keys = [self._record.key(Kind.RESULT, step, 0) for step in some]
+                    yield from ((each.key.step, packed) for each, packed in vault.copies(keys))
+        except (OSError, Unavailable):
+            del self._members[name]

@@ -1,13 +1,16 @@
 """Writes an output folder, so that a crash at any moment leaves every step in it once, in order.
 
 A step's files and its seal are durable before its line is appended. The last whole line is the
-only cursor: whatever lies beyond it is written again.
+only cursor: whatever lies beyond it is written again. Steps that cannot be had are named in
+gaps.json before any later line.
 """
 
 import fcntl
+import heapq
+import itertools
 import os
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Self
@@ -17,13 +20,21 @@ import msgspec
 from lockstep import durable
 from lockstep.client import aside, data_link, folder
 from lockstep.client.aside import Aside
-from lockstep.client.folder import Provenance, Seal
+from lockstep.client.folder import NamedGap, Provenance, Seal
 from lockstep.client.table import Table
 from lockstep.errors import LockstepError
 from lockstep.protocol.result import Result
 
 _LOCK = "lock"
-_OURS = (folder.RESULTS, folder.VALUES, folder.SUMMARY, folder.TIMELINE, folder.PROVENANCE)
+_OURS = (
+    folder.RESULTS,
+    folder.VALUES,
+    folder.SUMMARY,
+    folder.TIMELINE,
+    folder.PROVENANCE,
+    folder.GAPS,
+)
+_LINES = (folder.SEALS, folder.RESULTS)  # In the order in which they are written.
 
 
 class InUse(LockstepError):
@@ -34,6 +45,8 @@ class Output:
     """Holds the folder's lock while it is open. Opening only mends what a crash left."""
 
     last: Seal | None
+    gaps: list[NamedGap]
+    _after_gap: int | None  # The next step, while a gap follows the last line.
 
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -73,6 +86,8 @@ class Output:
 
     @property
     def next_step(self) -> int:
+        if self._after_gap is not None:
+            return self._after_gap
         if self.last:
             return self.last.step + 1
         return self.provenance.first_step if self.provenance else 0
@@ -80,7 +95,7 @@ class Output:
     @property
     def chain(self) -> bytes | None:
         """The hash of the last result, which the next one must name."""
-        return bytes.fromhex(self.last.hash) if self.last else None
+        return bytes.fromhex(self.last.hash) if self.last and self._after_gap is None else None
 
     def claim(self, provenance: Provenance) -> None:
         if provenance.local:
@@ -97,13 +112,55 @@ class Output:
     def append(self, batch: Sequence[tuple[Result, bytes]]) -> None:
         """Takes the next results with their hashes. A batch shares its waits for the disk."""
         assert [each.step - self.next_step for each, _ in batch] == list(range(len(batch)))
-        self._write_files([entry for each, _ in batch for entry in each.files.items()])
-        seals = [Seal.of(*each) for each in batch]
+        self.name_gaps(self.gaps_before(self.next_step))
+        seals = self._seal(batch)
         lines = [each.line for each, _ in batch]
         self._extend(folder.SEALS, [msgspec.json.encode(seal) for seal in seals])
         self._extend(folder.RESULTS, lines)
-        self.last = seals[-1]
+        self.last, self._after_gap = seals[-1], None
         self.table.extend(lines)
+
+    def skip(self, gap: NamedGap) -> None:
+        """Goes past the next steps."""
+        assert gap.first == self.next_step
+        self.name_gaps([*self.gaps_before(gap.first), gap])
+        self._after_gap = gap.last + 1
+
+    def gaps_before(self, step: int) -> list[NamedGap]:
+        return [gap for gap in self.gaps if gap.last < step]
+
+    def name_gaps(self, gaps: list[NamedGap]) -> None:
+        if gaps != self.gaps:
+            if gaps:
+                self.write_json(folder.GAPS, gaps)
+            else:
+                (self.path / folder.GAPS).unlink(missing_ok=True)
+                durable.sync(self.path)
+            self.gaps = gaps
+
+    def holes(self) -> list[range]:
+        """The steps before the last line that have none. A crash can leave `gaps` with more."""
+        if not (self.gaps and self.provenance):
+            return []
+        steps = (folder.step_of(line) for line in folder.whole_lines(self.path / folder.RESULTS))
+        there = [self.provenance.first_step - 1, *(step for step in steps if step is not None)]
+        return [range(a + 1, b) for a, b in itertools.pairwise(there) if b > a + 1]
+
+    def insert(self, results: Iterable[tuple[Result, bytes]]) -> None:
+        """Takes results of `holes`, in order. Their lines all appear at once, in their places."""
+        seals, lines = drafts = [self._drafts / Path(name).name for name in _LINES]
+        with seals.open("wb") as seals_file, lines.open("wb") as lines_file:
+            for each in results:
+                seals_file.write(msgspec.json.encode(self._seal([each])[0]) + b"\n")
+                lines_file.write(each[0].line + b"\n")
+        if lines.stat().st_size:
+            _require_chain(_merged(seals, self.path / folder.SEALS))
+            for name, draft in zip(_LINES, drafts, strict=True):
+                durable.replace_file(self.path / name, _merged(draft, self.path / name))
+            self._find_cursor()
+            self.table.rebuild()
+        for draft in drafts:
+            draft.unlink()
 
     def move_aside(self, step: int) -> Aside | None:
         """Makes `step` the next one. Returns where it and the later ones went, if it had any."""
@@ -112,6 +169,7 @@ class Output:
         aside.begin(self.path, self.provenance, max(step, self.provenance.first_step))
         moved = aside.finish(self.path)
         self._find_cursor()
+        self.name_gaps(self.gaps_before(step))
         self.table = Table(self.path)
         versions = tuple(each for each in self.provenance.versions if each.from_step < step)
         if versions:
@@ -120,11 +178,19 @@ class Output:
 
     def hash_at(self, step: int) -> bytes | None:
         """The hash of a step's result, if the folder has it."""
-        if step < self.next_step:
+        seal = self.seal_at(step)
+        return bytes.fromhex(seal.hash) if seal else None
+
+    def seal_at(self, step: int) -> Seal | None:
+        if self.last and step <= self.last.step:
             for text, _ in folder.lines_backwards(self.path / folder.SEALS):
                 if folder.step_of(text) == step:
-                    return bytes.fromhex(msgspec.json.decode(text, type=Seal).hash)
+                    return msgspec.json.decode(text, type=Seal)
         return None
+
+    def _seal(self, batch: Sequence[tuple[Result, bytes]]) -> list[Seal]:
+        self._write_files([entry for each, _ in batch for entry in each.files.items()])
+        return [Seal.of(*each) for each in batch]
 
     def _write_files(self, files: list[tuple[str, bytes]]) -> None:
         """No reader sees half a file, or a later step's file before an earlier one's."""
@@ -165,7 +231,8 @@ class Output:
         self._ends[name] += len(text)
 
     def _find_cursor(self) -> None:
-        self.last = None
+        self.last = self._after_gap = None
+        self.gaps = folder.read_gaps(self.path)
         self._ends = {folder.RESULTS: 0, folder.SEALS: 0}
         line, end = next(folder.lines_backwards(self.path / folder.RESULTS), (b"", 0))
         if not end:
@@ -200,3 +267,21 @@ class Output:
                     f"{path} exists, and is not from a run that Lockstep knows: "
                     "choose another output folder"
                 )
+
+
+def _merged(*paths: Path) -> Iterator[bytes]:
+    """The files' lines in step order. Of several for one step, the first file's counts."""
+    numbered = (((folder.step_of(line), line) for line in folder.whole_lines(p)) for p in paths)
+    sound = (((step, line) for step, line in lines if step is not None) for lines in numbered)
+    merged = heapq.merge(*sound, key=lambda each: each[0])
+    for _, same in itertools.groupby(merged, lambda each: each[0]):
+        yield next(same)[1] + b"\n"
+
+
+def _require_chain(lines: Iterable[bytes]) -> None:
+    for before, seal in itertools.pairwise(msgspec.json.decode(line, type=Seal) for line in lines):
+        if seal.step == before.step + 1 and seal.previous != before.hash:
+            raise LockstepError(
+                f"the run's step {seal.step} does not follow from the folder's step before it: "
+                "use an empty folder"
+            )

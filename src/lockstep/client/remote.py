@@ -1,5 +1,6 @@
 """A running cluster and its runs, from Python. The command line is a thin layer over this."""
 
+import logging
 import math
 import os
 import tempfile
@@ -14,7 +15,7 @@ from msgspec import structs
 from lockstep import durable
 from lockstep.client import access, checkpoint, collect, continuing, exports, folder, stores
 from lockstep.client.checkpoint import Checkpoint
-from lockstep.client.collect import Collector, Observer
+from lockstep.client.collect import Collector, Incomplete, Observer
 from lockstep.client.feed import TICK_S, Feed
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.client.logs import LogReader
@@ -29,6 +30,8 @@ from lockstep.protocol.client import ClusterStatus, RunStatus
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
 from lockstep.words import count, span
+
+log = logging.getLogger(__name__)
 
 Place = str | os.PathLike[str]
 
@@ -137,10 +140,13 @@ class Run:
         follow: bool = False,
         observe: Observer = lambda progress: None,
         start: int | None = None,
+        allow_gaps: bool = False,
     ) -> dict[str, Any]:
         """Adds the steps that the folder lacks, and returns its summary.
 
-        A new folder begins at the step `start`, if that is given.
+        A new folder begins at the step `start`, if that is given. If something cannot be had, it
+        gets the rest and then raises. It stops at results that a silent node may still have,
+        unless it may `allow_gaps`.
         """
         status = self.status()
         if start is not None:
@@ -151,9 +157,11 @@ class Run:
             if not (manifest and versions[-1].bundle == status.record.spec.bundle.hex()):
                 manifest = self._manifest()
             collect.adopt(output, status.record, manifest, start)
-            collector = Collector(self._leader, status, output)
+            collector = Collector(self._leader, status, output, allow_gaps)
             collector.collect(follow, observe, stop=lambda: False)
-            return collector.summarise()
+            summary = collector.summarise()
+            collector.require_all()
+            return summary
 
     def pause(self, wait: bool = True) -> RunStatus:
         """Stops the run once the steps under way are published."""
@@ -215,13 +223,20 @@ class Run:
         into `out`, or else into `path`/results. Without `pause`, the run goes on meanwhile.
         """
         results = Path(path) / "results" if out is None else Path(out)
+
+        def fetch() -> None:
+            try:
+                self.fetch(results)
+            except Incomplete as error:  # That is all the more reason to save the run's state.
+                log.warning("%s", error)
+
         with suppress(InUse):
-            self.fetch(results)  # Refuses a wrong folder while the run still runs.
+            fetch()  # Refuses a wrong folder while the run still runs.
 
         def complete_results(step: int) -> None:
             while folder.last_step(results) < step:
                 try:
-                    self.fetch(results)
+                    fetch()
                     return
                 except InUse:  # By a follower, which is about to get there.
                     time.sleep(TICK_S)

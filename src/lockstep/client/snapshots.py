@@ -5,7 +5,7 @@ import re
 import struct
 from array import array
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -26,7 +26,10 @@ SNAPSHOT_FORMAT = 1
 _MAGIC = b"LSSNAPSH"
 _FOOT = struct.Struct("<Q16s8s")  # The length and the checksum of the index, and the magic.
 _LOST = ".lost"
+_INCOMPLETE = ".incomplete"
+_ABSENT = 2**64 - 1  # The offset of a piece that an incomplete snapshot lacks.
 _NAME = re.compile(r"step-(\d+)\.snapshot")
+_NOTE = re.compile(r"step-(\d+)\.lost")
 
 Place = str | os.PathLike[str]
 
@@ -83,6 +86,7 @@ class Snapshot:
         self.digest = index.digest.hex()  # As the step's result names it.
         self._offsets = array("Q", index.offsets)
         self.partitions = len(self._offsets)
+        self.missing = [at for at, offset in enumerate(self._offsets) if offset == _ABSENT]
 
     def __repr__(self) -> str:
         return f"<lockstep.Snapshot of step {self.step} in {self.path}>"
@@ -110,6 +114,8 @@ class Snapshot:
     def _open(self, partition: int) -> Iterator[tuple[Manifest, BinaryIO]]:
         if not 0 <= partition < self.partitions:
             raise LockstepError(f"{self.path} has partitions 0 to {self.partitions - 1}")
+        if self._offsets[partition] == _ABSENT:
+            raise LockstepError(f"{self.path} lacks partition {partition}")
         with _reading(self.path, self._offsets[partition]) as file:
             manifest = read_manifest(file)
             if manifest.key != _plain_key(self.step, partition):
@@ -148,14 +154,36 @@ class _Piece(Mapping[str, Any]):
 class Writer:
     """Takes a snapshot's pieces in order. The same snapshot always gives the same bytes."""
 
-    def __init__(self, file: BinaryIO) -> None:
+    def __init__(self, file: BinaryIO, earlier: Snapshot | None = None) -> None:
+        """`earlier` has the pieces that an earlier download could get."""
+        self.loss = ""  # Why the first missing piece is missing.
+        self.is_empty = True
         self._file = file
         self._offsets = array("Q")
         self._digest = add_digests()
+        self._earlier = earlier
+        self._surviving = _pieces_of(earlier)
 
     @property
     def pieces(self) -> int:
+        """How many it has taken or skipped."""
         return len(self._offsets)
+
+    def lacked(self, partition: int) -> bool:
+        return partition not in self._surviving
+
+    def add_surviving(self) -> int:
+        """Takes the next pieces from the earlier download, and returns `pieces`."""
+        while self._earlier and self.pieces in self._surviving:
+            self._surviving.remove(self.pieces)
+            with suppress(LockstepError), self._earlier._open(self.pieces) as (manifest, file):
+                self.add(manifest, read_chunks(file, manifest.nbytes))
+        return self.pieces
+
+    def skip(self, end: int, why: str) -> None:
+        """Leaves out the pieces up to the partition `end`."""
+        self._offsets.extend([_ABSENT] * (end - self.pieces))
+        self.loss = self.loss or why
 
     def add(self, manifest: Manifest, chunks: Iterable[Chunk]) -> None:
         """A piece that fails leaves no trace, and may be tried again."""
@@ -168,11 +196,15 @@ class Writer:
             file.truncate(file.seek(start))
             raise
         self._offsets.append(start)
+        self.is_empty = False
         self._digest = add_digests(self._digest, manifest.copy.digest)
 
-    def finish(self, step: int, digest: bytes, name: str, identity: Mapping[str, str]) -> None:
+    def finish(
+        self, step: int, digest: bytes | None, name: str, identity: Mapping[str, str]
+    ) -> None:
         """`digest` is the snapshot's, as the step's result names it."""
-        if digest != self._digest:
+        digest = digest or self._digest
+        if digest != self._digest and not self.loss:
             raise LockstepError(f"the kept pieces of step {step} are not those that were analysed")
         identity, offsets = dict(sorted(identity.items())), self._offsets.tobytes()
         head = _Index(step=step, name=name, identity=identity, digest=digest, offsets=offsets)
@@ -182,31 +214,54 @@ class Writer:
 
 @contextmanager
 def writing(out: Path, step: int) -> Iterator[Writer]:
-    """The file appears whole and durable, or not at all. The caller holds the folder's lock."""
+    """The file appears whole and durable, or not at all. The caller holds the folder's lock.
+
+    One that lacks pieces gets another suffix, and a note that says why.
+    """
     path, draft = path_of(out, step), out / folder.HIDDEN / "drafts" / "snapshot"
+    note, incomplete = path.with_suffix(_LOST), path.with_suffix(_INCOMPLETE)
     try:
         with draft.open("wb") as file:
-            yield Writer(file)
+            yield (writer := Writer(file, _incomplete(out, step)))
         durable.sync(draft)
         if not path.parent.exists():
             path.parent.mkdir()
             durable.sync(out)
-        draft.replace(path)
+        if writer.loss and not path.exists():
+            rest = "" if writer.is_empty else f". The pieces that survive are in {incomplete.name}"
+            durable.replace_file(note, f"{writer.loss}{rest}\n".encode())
+            if not writer.is_empty:
+                draft.replace(incomplete)
+        else:
+            if not writer.loss:
+                draft.replace(path)
+            durable.sync(path.parent)
+            for each in (incomplete, note):
+                each.unlink(missing_ok=True)
         durable.sync(path.parent)
     finally:
         draft.unlink(missing_ok=True)
 
 
-def note_lost(out: Path, step: int, why: str) -> None:
-    """Leaves the reason where the snapshot would be."""
-    path = path_of(out, step).with_suffix(_LOST)
-    path.parent.mkdir(exist_ok=True)
-    durable.sync(out)
-    durable.replace_file(path, f"{why}\n".encode())
+def losses(out: Path) -> dict[int, str]:
+    """By step, why its snapshot is incomplete."""
+    notes = ((_NOTE.fullmatch(path.name), path) for path in (out / folder.SNAPSHOTS).glob("step-*"))
+    return dict(sorted((int(name[1]), path.read_text().strip()) for name, path in notes if name))
 
 
-def losses(out: Path) -> list[str]:
-    return [path.read_text().strip() for path in sorted((out / folder.SNAPSHOTS).glob(f"*{_LOST}"))]
+def surviving_pieces(out: Path, step: int) -> set[int]:
+    """The partitions that the folder has of an incomplete snapshot."""
+    return _pieces_of(_incomplete(out, step))
+
+
+def _incomplete(out: Path, step: int) -> Snapshot | None:
+    with suppress(LockstepError):
+        return Snapshot(path_of(out, step).with_suffix(_INCOMPLETE))
+    return None
+
+
+def _pieces_of(snapshot: Snapshot | None) -> set[int]:
+    return set(range(snapshot.partitions)).difference(snapshot.missing) if snapshot else set()
 
 
 def _plain_key(step: int, partition: int) -> Key:

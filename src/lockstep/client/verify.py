@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from lockstep.client import folder, snapshots
-from lockstep.client.folder import Seal
+from lockstep.client.folder import NamedGap, Seal
 from lockstep.errors import LockstepError
 from lockstep.protocol import result
 from lockstep.protocol.result import Result
@@ -44,6 +44,7 @@ def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
     seals, kept = _seals(out), set(snapshots.kept_steps(out))
     if (out / folder.FORKED).exists():
         yield (out / folder.FORKED).read_text()
+    gaps = folder.read_gaps(out)
     before: Seal | None = None
     seal: Seal | None = None
     for number, line in enumerate(folder.whole_lines(out / folder.RESULTS), 1):
@@ -56,7 +57,7 @@ def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
             yield f"line {number} has step {step} again, or out of order"
             continue
         if step > expected:
-            yield _missing(expected, step)
+            yield _missing(expected, step, gaps)
         expected = step + 1
         while (seal is None or seal.step < step) and (following := next(seals, None)):
             before, seal = seal, following
@@ -69,13 +70,15 @@ def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
         yield from _damage(out, line, seal)
         if step in kept:
             yield from _snapshot_damage(out, seal)
-    yield from snapshots.losses(out)
-    if promised > expected:
-        yield _missing(expected, promised)
+    if (end := max(promised, gaps[-1].last + 1 if gaps else 0)) > expected:
+        yield _missing(expected, end, gaps)
+    yield from snapshots.losses(out).values()
 
 
-def _missing(first: int, end: int) -> str:
-    return f"{span(range(first, end))} {'is' if end == first + 1 else 'are'} missing"
+def _missing(first: int, end: int, gaps: list[NamedGap]) -> str:
+    text = f"{span(range(first, end))} {'is' if end == first + 1 else 'are'} missing"
+    reasons = [gap.reason for gap in gaps if gap.first < end and gap.last >= first]
+    return f"{text} ({'; '.join(reasons)})" if reasons else text
 
 
 def _seals(out: Path) -> Iterator[Seal]:

@@ -12,6 +12,7 @@ from lockstep.client import folder
 from lockstep.client.collect import Progress
 from lockstep.client.packing import Source
 from lockstep.cluster.run import Options, run_local
+from lockstep.errors import LockstepError
 from lockstep.protocol.policy import Policy
 
 Place = str | os.PathLike[str]
@@ -77,8 +78,10 @@ class LocalRun:
         while step < (written := self._await_more_than(step)):
             with (self.out / folder.RESULTS).open("rb") as lines:
                 lines.seek(offset)
-                for _ in range(step, written):
-                    yield {name: self._value(v) for name, v in json.loads(lines.readline()).items()}
+                for number in range(step, written):
+                    if folder.step_of(line := lines.readline()) != number:
+                        raise LockstepError(f"{self.out} lacks step {number}: see {folder.GAPS}")
+                    yield {name: self._value(v) for name, v in json.loads(line).items()}
                 step, offset = written, lines.tell()
         self.wait()
 

@@ -126,6 +126,7 @@ def run_local(
         )
         if not stop.is_set():
             collect.require_finished(collector.status.record)
+        collector.require_all()
         return summary
 
 

@@ -1,7 +1,6 @@
 """Where the figures come from: a running cluster, or an output folder with or without one."""
 
 import threading
-from array import array
 from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import suppress
@@ -128,31 +127,18 @@ class _Stores:
 
 
 class _Files:
-    """Finds a step's line by an index, which grows with the file."""
-
     spent = False
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._lock = threading.Lock()
-        self._offsets = array("q", [0])  # Of each line, and of the end of the last whole one.
 
     def last_step(self, status: RunStatus) -> int:
         return min(status.record.published, folder.last_step(self._path))
 
     def line(self, status: RunStatus, step: int) -> bytes:
-        index, offsets = step - status.record.first_result, self._offsets
-        with self._lock, (self._path / folder.RESULTS).open("rb") as file:
-            file.seek(offsets[-1])
-            while len(offsets) <= index + 1:
-                if not (line := file.readline()).endswith(b"\n"):
-                    raise Unavailable(f"step {step} is not in the folder yet")
-                offsets.append(offsets[-1] + len(line))
-            file.seek(offsets[index])
-            if folder.step_of(line := file.readline()) != step:
-                del offsets[1:]  # The file may have been cut and written again.
-                raise Unavailable(f"the folder lacks step {step}")
-        return line.rstrip()
+        if (line := folder.line_of(self._path, step)) is None:
+            raise Unavailable(f"the folder lacks step {step}")
+        return line
 
     def file(self, status: RunStatus, step: int, path: str) -> bytes:
         if not (folder.FILE_NAME.fullmatch(path) and (self._path / path).is_file()):
