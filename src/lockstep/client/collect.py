@@ -20,9 +20,10 @@ from lockstep.durable import replace_file
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.model.manifest import Manifest
 from lockstep.protocol.client import Inspect, RunStatus
+from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
 from lockstep.protocol.result import Result, hash_of
-from lockstep.words import few, span
+from lockstep.words import span
 
 
 @dataclass(frozen=True)
@@ -77,9 +78,10 @@ class Collector:
         lacking = [gap.reason for gap in self._output.gaps if gap.last >= first]
         lacking += [why for step, why in snapshots.losses(out).items() if step >= first]
         if lacking:
+            more = f"`lockstep verify` lists all {len(lacking):,} gaps. " if lacking[1:] else ""
             raise Incomplete(
-                f"{few(lacking, 2)}. Everything else is in {out}, and `lockstep verify` lists "
-                "what it lacks. If the nodes come back with their disks, fetch again"
+                f"{lacking[0]}. {more}Everything else is in {out}. "
+                "If the nodes come back with their disks, fetch again"
             )
 
     def _read_feed(self, follow: bool) -> bool:
@@ -252,7 +254,7 @@ def adopt(
         provenance = describe(output, record.id, record.spec, manifest, first_step=start)
         versions = (Version(start, record.spec.bundle.hex(), manifest),)
         return output.claim(msgspec.structs.replace(provenance, versions=versions))
-    continues = first > 0 and before.identity == record.spec.identity
+    continues = first > 0 and not changed_names(before.identity, record.spec.identity)
     differs = output.last.step == record.published and output.chain != record.chain
     if differs or not (before.run == record.id or continues):
         raise LockstepError(
