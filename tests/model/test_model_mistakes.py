@@ -23,7 +23,36 @@ def looping(step, body):
     return step.repeat(2, body, same(0))
 
 
+def escaped(step, make):
+    """What `make(state, turn)` gives in the body of a loop."""
+    made = []
+    looping(step, lambda x, turn: made.append(make(x, turn)) or x)
+    return made[0]
+
+
+def from_a_body(step):
+    return escaped(step, lambda x, turn: same(x))
+
+
+def to_the_right(step):
+    return step.exchange(1, to=step.neighbours[1:], sources=step.neighbours[1:])[0]
+
+
+OUTSIDE = "made in the body of repeat() is used outside it"
+NOT_GIVEN = "from partition 1, which gives it only to [2]"
+
 IN_A_STEP = [
+    (lambda s: same(from_a_body(s)), OUTSIDE),
+    (lambda s: s.carry("k", from_a_body(s)), OUTSIDE),
+    (lambda s: s.exchange(from_a_body(s)), OUTSIDE),
+    (lambda s: from_a_body(s).split(2), OUTSIDE),
+    (lambda s: same.options(after=[from_a_body(s)])(1), OUTSIDE),
+    (lambda s: same(escaped(s, lambda x, turn: x)), OUTSIDE),
+    (lambda s: s.publish("k", escaped(s, lambda x, turn: s.allreduce(max, x))), OUTSIDE),
+    (lambda s: (old := from_a_body(s), looping(s, lambda x, turn: same([x, old]))), OUTSIDE),
+    (lambda s: same(escaped(s, lambda x, turn: turn)), "turn of repeat() exists only in its body"),
+    (lambda s: same(to_the_right(s)), NOT_GIVEN),
+    (lambda s: looping(s, lambda x, turn: same(to_the_right(s))), NOT_GIVEN),
     (lambda s: same(1) * 2, "compute with it in a @lockstep.task"),
     (lambda s: same(1) == 1, "compute with it in a @lockstep.task"),
     (lambda s: bool(same(1)), "compute with it in a @lockstep.task"),

@@ -26,7 +26,7 @@ active: "Builder | None" = None
 class Block:
     """A value that will exist: pass it to tasks, which receive the value itself."""
 
-    __slots__ = ("_builder", "_load", "_value", "reduced", "slot")
+    __slots__ = ("_builder", "_load", "_turn", "_value", "reduced", "slot")
 
     def __init__(
         self,
@@ -37,6 +37,7 @@ class Block:
     ) -> None:
         self._builder = builder
         self._load = load
+        self._turn = builder.turn  # The slots of a loop's body mean nothing outside it.
         self._value: Any = _UNKNOWN
         self.slot = slot
         self.reduced = reduced  # It derives from reductions alone, so it is the same everywhere.
@@ -89,6 +90,8 @@ class Turn:
     """Stands for the iteration number inside `repeat`. A task receives the number."""
 
     def __reduce__(self) -> tuple[Any, ...]:
+        if self is not current().turn:
+            raise ProgramError("the turn of repeat() exists only in its body")
         return _turn, ()
 
     def _refuse(self, *_: object) -> NoReturn:
@@ -147,6 +150,7 @@ class Builder:
     def __init__(self) -> None:
         self.graph = Graph()
         self.rank = 0
+        self.turn: Turn | None = None  # While the body of a loop is being declared.
         self._tasks = 0  # With every turn of a loop.
         self.busy = False  # A task has the present rank.
         self._used: list[Block] = []
@@ -167,6 +171,11 @@ class Builder:
     def own(self, block: Block) -> Block:
         if block._builder is not self:
             raise ProgramError("a block belongs to one step and partition: save or carry it")
+        if block._turn is not None and block._turn is not self.turn:
+            raise ProgramError(
+                "a block that was made in the body of repeat() is used outside it: "
+                "make it part of the state, and use what repeat() returns"
+            )
         return block
 
     def use(self, block: Block) -> int:
@@ -206,7 +215,7 @@ class Builder:
             raise ProgramError(f"a partition has at most {TASKS_MAX:,} tasks in one step")
 
     def view(self, parent: Block, index: int, count: int) -> Block:
-        if parent.slot == ELSEWHERE:
+        if self.own(parent).slot == ELSEWHERE:
             return parent
         [block] = self.blocks(1, parent.reduced)
         self.graph.views.append(View(block.slot, parent.slot, index, count))

@@ -20,8 +20,9 @@ def repeat(builder: Builder, times: int, body: Callable[[Any, Any], Any], state:
     marks = [len(each) for each in (graph.tasks, graph.views, graph.imports, graph.exports)]
 
     # The body sees stand-ins for its state, so that they differ from blocks that it closes over.
+    builder.turn = Turn()
     stand_ins = builder.blocks(len(initial))
-    returned = body(_shaped(state, stand_ins), Turn())
+    returned = body(_shaped(state, stand_ins), builder.turn)
     if returned is None and state is not None:
         raise ProgramError("the body of repeat() must return the next state, not None")
     ends = [builder.here(each) for each in _members(returned)]
@@ -30,6 +31,7 @@ def repeat(builder: Builder, times: int, body: Callable[[Any, Any], Any], state:
 
     if len(graph.tasks) == marks[0] or _gives_old_blocks(graph, marks, stand_ins, ends, base):
         builder.copy(None)  # The end of a task is what posts the next turn.
+    builder.turn = None
 
     tasks, views = _cut(graph.tasks, marks[0]), _cut(graph.views, marks[1])
     imports, exports = _cut(graph.imports, marks[2]), _cut(graph.exports, marks[3])
