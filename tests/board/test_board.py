@@ -9,13 +9,16 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+import lockstep
 from lockstep.board import Board, Queue, Seat, bytes_of, pack
+from lockstep.model.unfold import unfold
 from lockstep.node.boards import shared_board
 from lockstep.node.core.flow import Flow, Part
 from lockstep.node.core.table import Terms
 from lockstep.protocol.graph import Blob, Export, Graph, Imports, Loop, Side, Task, View
 from lockstep.protocol.work import Usage
 from tests.board.fatal import Fatal
+from tests.model.small import add, everywhere, nothing, same
 
 USAGE = Usage(0.001, 0.001, 0.001)
 
@@ -318,3 +321,62 @@ def test_a_dropped_board_leaves_no_descriptor():
     for _ in range(5000):
         placed(shared_board(1), number(0))
     assert len(os.listdir("/proc/self/fd")) <= before  # noqa: PTH208
+
+
+def declared(simulate, partitions=1):
+    program = lockstep.Program(simulate=simulate, analyse=nothing, partitions=partitions, steps=1)
+    return [unfold(program, Side.SIMULATION, 0, p, {"x": int}, b"") for p in range(partitions)]
+
+
+def names_in_order(board, limit=10_000):
+    """Runs tasks as a worker does."""
+    seat, names = Seat(open_queue(board).seat(0)), []
+    while len(names) < limit and seat.next() is not None:
+        names.append(seat.where()[3])
+        seat.finish([number(0)], USAGE)
+    return names
+
+
+def test_a_block_is_used_up_before_more_are_made():
+    def simulate(step):
+        samples = [same.options(name="make")(seed) for seed in range(50)]
+        step.save("x", add(*[same.options(name="use")(each) for each in samples]))
+
+    post(board := shared_board(1), declared(simulate))
+    assert names_in_order(board) == ["make", "use"] * 50 + ["add"]
+
+
+def test_a_task_that_needs_nothing_stays_within_a_few_turns_of_its_loop():
+    def simulate(step):
+        def body(x, turn):
+            return add(x, step.receive("never", 0), same(turn))
+
+        step.save("x", step.repeat(1000, body, step.previous("x")))
+
+    post(board := shared_board(1), declared(simulate))
+    assert names_in_order(board) == ["same"] * 4
+
+
+def test_a_loop_may_start_from_what_only_its_own_end_gives():
+    def simulate(step):
+        def body(state, turn):
+            return [*map(same, state)]
+
+        early, late = step.repeat(20, body, [step.previous("x"), step.receive("end", 0)])
+        step.send("end", early, 0)
+        step.save("x", late)
+
+    post(board := shared_board(1), declared(simulate))
+    assert names_in_order(board) == ["same"] * 40
+
+
+def test_readers_that_are_many_turns_apart_each_get_their_turn():
+    def simulate(step):
+        first = step.receive("go", 1) if step.partition == 2 else 0
+        last = step.repeat(300, lambda x, turn: add(x, step.broadcast(same(turn))), first)
+        if step.partition == 1:
+            step.send("go", last, 2)
+        return last
+
+    total = sum(range(300))
+    assert everywhere(simulate) == [total, total, 2 * total]

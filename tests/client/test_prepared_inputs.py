@@ -79,3 +79,40 @@ def test_parallel_map_keeps_the_order_and_passes_errors_on(two_processes):
         list(lockstep.parallel_map(lambda n: 1 / (n - 7), range(20), ""))
     with pytest.raises(lockstep.LockstepError, match="was killed"):
         list(lockstep.parallel_map(lambda _: signal.raise_signal(signal.SIGKILL), range(3), ""))
+
+
+WRITER = """
+import os
+import numpy as np
+import lockstep
+
+def prepare(source, target):
+    numbers = np.loadtxt(source)
+    {write}
+
+prepared = lockstep.prepared_input("numbers.txt", prepare)
+total = lockstep.task(lambda: float(np.load(prepared.file).sum()))
+program = lockstep.Program(
+    start=lambda step: step.save("x", total()),
+    simulate=lambda step: step.save("x", step.previous("x")),
+    analyse=lambda step: step.publish("x", step.gather(step.snapshot("x"))),
+    partitions=1,
+    steps=1,
+)
+"""
+
+
+def prepared_by(folder, write):
+    (folder / "numbers.txt").write_text("1 2 3 4")
+    (folder / "sum.py").write_text(WRITER.format(write=write))
+    return next(lockstep.run_inline(folder / "sum.py"))["x"]
+
+
+@pytest.mark.parametrize("then", ["", "; os.replace(f'{target}.npy', target)"])
+def test_a_writer_may_add_a_suffix_or_rename_a_file_onto_the_target(tmp_path, then):
+    assert prepared_by(tmp_path, f"np.save(target, numbers){then}") == [10.0]
+
+
+def test_a_second_prepared_file_is_refused(tmp_path):
+    with pytest.raises(lockstep.ProgramError, match="as one file, not as several"):
+        prepared_by(tmp_path, "np.save(target, numbers); target.write_text('index')")

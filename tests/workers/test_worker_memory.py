@@ -2,6 +2,7 @@
 
 import ctypes
 import pickle
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from lockstep.node.boards import shared_board
 from lockstep.protocol.graph import Blob
 from lockstep.worker.values import Heap
 
+MAPS = Path("/proc/self/maps")
 ATOM = np.dtype([("kind", "i1"), ("x", "f8")], align=True)
 NESTED = np.dtype([("atoms", ATOM, 2), ("sum", np.longdouble)])
 
@@ -152,3 +154,16 @@ def test_a_task_gets_the_array_that_pickle_would_give_it(bench, array):
 
     expected = traits(pickle.loads(pickle.dumps(array, protocol=5)))
     assert bench.value(bench.run(traits, bench.run(lambda: array))) == expected
+
+
+def test_tasks_that_keep_many_arrays_do_not_use_up_the_mappings_of_their_process(bench):
+    def keep(given):
+        kept.extend([given, made := bench.heap.empty(4, float)])
+        made[:] = given + 1
+        return made
+
+    kept, blob, before = [], bench.run(lambda: np.zeros(4)), len(MAPS.read_text().splitlines())
+    for _ in range(2000):
+        blob = bench.run(keep, blob)
+    assert [each[0] for each in kept] == [turn + made for turn in range(2000) for made in (0, 1)]
+    assert len(MAPS.read_text().splitlines()) < before + 500

@@ -160,8 +160,8 @@ cdef int retire(State *state, Task *task) except -1 nogil:
     """Ends a task whose outputs are filled."""
     cdef Part *part = task.part
     cdef int index
-    if task.loop and task.loop.turn == task.turn + 1:
-        post_turn(state, part, task.loop)
+    if task.loop:
+        count_turn_down(state, part, task.loop, task.turn)
     for index in range(task.output_count):
         drop_cell(state, task.outputs[index])
     for index in range(task.input_count):

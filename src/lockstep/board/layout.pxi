@@ -4,6 +4,7 @@ cdef enum:
     SIDES = 2
     SIZE_CLASSES = 48
     BINS = 192  # Four for each power of two.
+    TURNS_POSTED = 4  # Of one loop. Tasks that need nothing would else fill the memory ahead of it.
 
 cdef enum Fault:  # Why a board is broken, where a recovery would not help.
     NO_FAULT, BOARD_FULL, ARENA_FULL, MALFORMED
@@ -87,8 +88,7 @@ cdef struct Outbox:  # The blocks for one other node.
     bint sleeping
 
 
-cdef struct Box:  # One address in one turn of a loop.
-    Box *next
+cdef struct Box:  # One address in one turn of a loop. Without a cell it is free.
     Cell *cell
     int64_t turn, opened
     bint supplied
@@ -97,8 +97,8 @@ cdef struct Box:  # One address in one turn of a loop.
 cdef struct Address:
     int64_t key  # The address, plus one. 0 marks a free place.
     int64_t readers  # How many imports of this node's graphs open it in each turn.
-    Box *first  # In the order of their turns.
-    Box *last
+    Box *boxes  # By their turn modulo `room`, which doubles until no two collide.
+    int64_t room
 
 
 cdef struct Mail:  # The blocks that the graphs of one step pass to each other.
@@ -145,10 +145,13 @@ cdef struct Loop:  # Each turn is posted when a task of the turn before ends.
     int64_t turn, times, order_step
     int64_t begin, end  # The body's words.
     int64_t slots, carried
+    int64_t unfinished[TURNS_POSTED]  # Tasks, by their turn modulo that.
+    bint due  # A task of the newest turn has ended.
     int64_t *ends
     Cell **cells  # The body's slots, of which the first `carried` are set between turns.
     Cell **handed  # Those, on their way from one turn to the next.
     Cell **finals
+    Cell **awaited  # The cells that it starts from, or NULL for those that were seen filled.
 
 
 cdef struct Task:  # Its edges and outputs follow it.

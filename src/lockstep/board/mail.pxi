@@ -46,32 +46,33 @@ cdef Address *address_of(State *state, Mail *mail, int64_t address) except NULL 
 
 
 cdef Box *box_of(State *state, Address *address, int64_t turn) except NULL nogil:
-    cdef Box **at = &address.first
-    if address.last and address.last.turn < turn:
-        at = &address.last.next
-    while at[0] and at[0].turn < turn:
-        at = &at[0].next
-    if at[0] and at[0].turn == turn:
-        return at[0]
-    cdef Box *box = <Box *>allocate(state, sizeof(Box))
-    box.cell, box.turn, box.next = new_cell(state), turn, at[0]
-    box.cell.key = address.key
-    at[0] = box
-    if not box.next:
-        address.last = box
+    """Valid until the next call."""
+    cdef Box *box = &address.boxes[turn & (address.room - 1)] if address.room else NULL
+    while not box or (box.cell and box.turn != turn):
+        widen(state, address)
+        box = &address.boxes[turn & (address.room - 1)]
+    if not box.cell:
+        box[0] = Box(new_cell(state), turn, 0, False)
+        box.cell.key = address.key
     return box
 
 
-cdef void discard(State *state, Address *address, Box *box) noexcept nogil:
-    cdef Box *before = NULL
-    cdef Box **at = &address.first
-    while at[0] != box:
-        before, at = at[0], &at[0].next
-    at[0] = box.next
-    if not box.next:
-        address.last = before
+cdef int widen(State *state, Address *address) except -1 nogil:
+    cdef Box *old = address.boxes
+    cdef int64_t index, room = address.room
+    address.boxes = <Box *>allocate(state, (2 * room or 1) * sizeof(Box))
+    address.room = 2 * room or 1
+    for index in range(room):
+        if old[index].cell:
+            address.boxes[old[index].turn & (address.room - 1)] = old[index]
+    if old:
+        free(state, old)
+    return 0
+
+
+cdef inline void discard(State *state, Box *box) noexcept nogil:
     drop_cell(state, box.cell)
-    free(state, box)
+    box.cell = NULL
 
 
 cdef inline bint is_spent(Address *address, Box *box) noexcept nogil:
@@ -89,21 +90,21 @@ cdef Cell *open_box(
     box.opened += reading
     box.supplied |= not reading
     if mail.sealed and is_spent(address, box):
-        discard(state, address, box)
+        discard(state, box)
     return cell
 
 
 cdef void sweep(State *state, Mail *mail, bint everything) noexcept nogil:
-    cdef Box *box
-    cdef Box *later
+    cdef Address *address
     cdef size_t index
+    cdef int64_t at
     for index in range(mail.room):
-        box = mail.table[index].first
-        while box:
-            later = box.next
-            if everything or is_spent(&mail.table[index], box):
-                discard(state, &mail.table[index], box)
-            box = later
+        address = &mail.table[index]
+        for at in range(address.room):
+            if address.boxes[at].cell and (everything or is_spent(address, &address.boxes[at])):
+                discard(state, &address.boxes[at])
+        if everything and address.boxes:
+            free(state, address.boxes)
 
 
 cdef void close_mail(State *state, int64_t side, int64_t step) noexcept nogil:

@@ -127,6 +127,8 @@ cdef int post_task(Reader *reader) except -1 nogil:
     task.outputs = <Cell **>(task.edges + task.edge_count)
     (&task.older.newer if task.older else &part.oldest)[0] = task
     part.newest, part.left = task, part.left + 1
+    if loop:
+        loop.unfinished[task.turn % TURNS_POSTED] += 1
     for at in range(task.output_count):
         task.outputs[at] = use(cell_at(reader, output + at))
     for at in range(task.edge_count):
@@ -147,15 +149,17 @@ cdef int post_loop(Reader *reader) except -1 nogil:
     cdef int64_t times = word(reader, INT_MAX), order_step = word(reader, INT64_MAX)
     cdef int64_t slots = word(reader, INT_MAX), carried = word(reader, slots + 1)
     cdef int64_t finals = word(reader, reader.slots + 1), body = length(reader), at
-    cdef size_t tail = (slots + 2 * carried) * sizeof(Cell *)
+    cdef size_t tail = (slots + 3 * carried) * sizeof(Cell *)
     cdef Loop *loop = <Loop *>allocate(reader.state, sizeof(Loop) + tail)
     append(&reader.part.loops, loop)
     loop.times, loop.order_step, loop.slots, loop.carried = times, order_step, slots, carried
     loop.cells = <Cell **>(loop + 1)
     loop.handed = loop.cells + slots
     loop.finals = loop.handed + carried
+    loop.awaited = loop.finals + carried
     for at in range(carried):
         loop.cells[at] = use(next_cell(reader))
+        loop.awaited[at] = use(loop.cells[at])
         loop.finals[at] = use(cell_at(reader, finals + at))
     loop.ends = reader.part.words + reader.at
     for at in range(carried):
@@ -163,6 +167,32 @@ cdef int post_loop(Reader *reader) except -1 nogil:
     loop.begin, loop.end = reader.at, min(reader.at + body, reader.end)
     reader.at = loop.end
     return post_turn(reader.state, reader.part, loop)
+
+
+cdef int count_turn_down(State *state, Part *part, Loop *loop, int64_t turn) except -1 nogil:
+    """A task of this turn has ended."""
+    # What the loop starts from may in turn wait for the loop's end, which must then be free to come.
+    cdef bint is_free = awaits(state, loop)
+    loop.unfinished[turn % TURNS_POSTED] -= 1
+    loop.due |= turn + 1 == loop.turn
+    if loop.due and (is_free or not loop.unfinished[loop.turn % TURNS_POSTED]):
+        loop.due = False
+        post_turn(state, part, loop)
+    return 0
+
+
+cdef bint awaits(State *state, Loop *loop) noexcept nogil:
+    """Whether a block that the loop starts from is still to come."""
+    cdef int64_t at
+    cdef bint found = False
+    for at in range(loop.carried if loop.awaited else 0):
+        if loop.awaited[at] and (loop.awaited[at].block or loop.turn == loop.times):
+            drop_cell(state, loop.awaited[at])
+            loop.awaited[at] = NULL
+        found |= loop.awaited[at] != NULL
+    if not found:
+        loop.awaited = NULL
+    return found
 
 
 cdef int post_turn(State *state, Part *part, Loop *loop) except -1 nogil:

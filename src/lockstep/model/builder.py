@@ -26,7 +26,7 @@ active: "Builder | None" = None
 class Block:
     """A value that will exist: pass it to tasks, which receive the value itself."""
 
-    __slots__ = ("_builder", "_load", "_turn", "_value", "reduced", "slot")
+    __slots__ = ("_builder", "_load", "_turn", "_value", "depth", "reduced", "slot")
 
     def __init__(
         self,
@@ -40,6 +40,7 @@ class Block:
         self._turn = builder.turn  # The slots of a loop's body mean nothing outside it.
         self._value: Any = _UNKNOWN
         self.slot = slot
+        self.depth = 0  # Of the tasks that read it: see `Task.depth`.
         self.reduced = reduced  # It derives from reductions alone, so it is the same everywhere.
 
     @property
@@ -203,9 +204,11 @@ class Builder:
             return [self.elsewhere() for _ in range(count)]
         blocks = self.blocks(count, bool(inputs) and all(each.reduced for each in self._used))
         self.count(1)
-        self.graph.tasks.append(
-            Task(name, call, inputs, blocks[0].slot, count, self.rank, controls, wide=wide)
-        )
+        task = Task(name, call, inputs, blocks[0].slot, count, self.rank, controls, wide=wide)
+        task.depth = max((block.depth for block in self._used), default=0)
+        for block in blocks:
+            block.depth = task.depth + 1
+        self.graph.tasks.append(task)
         self.busy = True
         return blocks
 
@@ -218,6 +221,7 @@ class Builder:
         if self.own(parent).slot == ELSEWHERE:
             return parent
         [block] = self.blocks(1, parent.reduced)
+        block.depth = parent.depth
         self.graph.views.append(View(block.slot, parent.slot, index, count))
         return block
 

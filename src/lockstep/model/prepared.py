@@ -1,6 +1,7 @@
 """Input files that are converted once, where a run is submitted, and travel in that form."""
 
 import os
+import tempfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -41,14 +42,28 @@ def prepared_input(
             return Prepared(known.prepared.summary, copy if copy and copy.exists() else None)
 
     source = copy or loading.find(origin.folder, name)
-    scratch = OpenFile()
     with ThreadPoolExecutor(1) as thread:
         digest = thread.submit(digest_of, source)
-        summary = _through_json(prepare(source, Path(scratch), **options))
+        summary, scratch = _prepare(prepare, source, options)
     inside, size = f"prepared/{len(origin.prepared)}", source.stat().st_size
     described = Input(inside, size, digest.result(), prepared=Preparation(options, summary))
     origin.prepared[name] = described, scratch
     return Prepared(summary, scratch)
+
+
+def _prepare(prepare: Callable[..., Any], source: Path, options: Any) -> tuple[Any, OpenFile]:
+    """Writers such as `np.save` add a suffix to the target, and others rename a file onto it."""
+    scratch = OpenFile()
+    with tempfile.TemporaryDirectory() as folder:
+        target = Path(folder, "prepared")
+        target.symlink_to(scratch)  # What goes through it is not left behind by a crash.
+        summary = _through_json(prepare(source, target, **options))
+        written = [each for each in Path(folder).iterdir() if not each.is_symlink()]
+        if not written:
+            return summary, scratch
+        if len(written) > 1 or Path(scratch).stat().st_size or not written[0].is_file():
+            raise ProgramError(f"{source.name} must be prepared as one file, not as several")
+        return summary, OpenFile(written[0])
 
 
 def _through_json(value: Any) -> Any:

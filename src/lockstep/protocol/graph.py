@@ -15,6 +15,8 @@ DIGEST_MODULUS = 1 << 128
 RANK_SHIFT = 39
 """A node uses the bits of a task's order below this one to tell its partitions apart."""
 
+_DEPTH_SHIFT, _DEPTH_MAX = 17, (1 << 16) - 1  # Bits that a node leaves free.
+
 
 class Side(IntEnum):
     """The two programs of a run."""
@@ -60,6 +62,7 @@ class Task(Struct, array_like=True, gc=False, omit_defaults=True):
     hashed: list[int] = []  # Which of its outputs go to disk. In a loop, of the last turn's.
     wide: bool = False
     builtin: bool = False  # The runtime's own: it is never shipped, and is not useful work.
+    depth: int = 0  # How many tasks of its own partition lead up to it, one after another.
 
 
 class View(Struct, array_like=True, gc=False):
@@ -129,8 +132,13 @@ class Packed(Struct, gc=False):
 
 
 def order_of(task: Task) -> int:
-    """Within a step: what a neighbour awaits, then early rounds. Unfoldings go before any."""
-    return (1 if task.urgent or task.builtin else 2) << 61 | task.rank << RANK_SHIFT
+    """Within a step: what a neighbour awaits, then early rounds. Unfoldings go before any.
+
+    Then tasks that use blocks up go before those that would make more.
+    """
+    shallowness = _DEPTH_MAX - min(task.depth, _DEPTH_MAX)
+    urgency = 1 if task.urgent or task.builtin else 2
+    return urgency << 61 | task.rank << RANK_SHIFT | shallowness << _DEPTH_SHIFT
 
 
 def digest_of(step: int, partition: int, blobs: Mapping[str, Blob]) -> bytes:

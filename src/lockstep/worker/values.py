@@ -22,6 +22,11 @@ from lockstep.protocol.arena import Source, aligned
 from lockstep.protocol.graph import Blob
 from lockstep.worker import forms, padding
 
+# Each array that is kept takes one of the 65,530 mappings that Linux allows a process. A worker
+# whose tasks often keep some therefore copies small ones beforehand.
+_KEEPS_MAX = 200
+_COPIED_BYTES = 4 << 20
+
 _heaps: "weakref.WeakSet[Heap]" = weakref.WeakSet()
 
 
@@ -32,6 +37,7 @@ class Heap:
         self._inputs = Window(source.arena, writable=False)
         self._outputs = Window(source.arena, writable=True)
         self._seat: Seat | None = None
+        self._keeps = 0
         self._turn = threading.Lock()  # A task's threads may call `empty`, even after its end.
         _heaps.add(self)
 
@@ -44,6 +50,7 @@ class Heap:
             self._seat = None
         if self._inputs.lent or self._outputs.lent:
             gc.collect(1)  # Mostly it is only garbage that still refers to them.
+            self._keeps += self._inputs.lent or self._outputs.lent
         self._outputs.take_back()
         if self._inputs.take_back():
             raise ProgramError(
@@ -58,16 +65,16 @@ class Heap:
             raise ProgramError(f"shared memory cannot hold an array of {kind} with shape {shape}")
         nbytes = math.prod(sizes) * kind.itemsize
         with self._turn:
-            if self._seat is None:
+            if self._seat is None or (self._keeps > _KEEPS_MAX and nbytes < _COPIED_BYTES):
                 return np.empty(sizes, kind)
             [offset] = self._seat.allocate([nbytes])
             return np.ndarray(sizes, kind, self._outputs.fresh(offset, nbytes))
 
     def read(self, blob: Blob) -> Any:
-        return forms.read(blob.form, blob.rows, self._inputs.span(blob.offset, blob.nbytes))
+        return self.read_all([blob])[0]
 
     def read_all(self, blobs: Iterable[Blob]) -> list[Any]:
-        read, span = forms.read, self._inputs.span
+        read, span = forms.read, self._copied if self._keeps > _KEEPS_MAX else self._inputs.span
         return [read(blob.form, blob.rows, span(blob.offset, blob.nbytes)) for blob in blobs]
 
     def write(self, values: Iterable[Any]) -> list[Blob]:
@@ -89,6 +96,10 @@ class Heap:
 
     def add_checksum(self, blob: Blob) -> None:
         blob.digest = xxhash.xxh3_128_digest(self._inputs.span(blob.offset, blob.nbytes))
+
+    def _copied(self, offset: int, nbytes: int) -> Any:
+        span: Any = self._inputs.span(offset, nbytes)
+        return bytes(span) if nbytes < _COPIED_BYTES else span
 
     def _plain_copy(self, array: NDArray[Any]) -> NDArray[Any]:
         copy = self.empty(array.shape, array.dtype)
