@@ -69,6 +69,7 @@ def test_nodes_resumes_and_checkpoints_never_prepare_again(tmp_path):
 @pytest.fixture
 def two_processes(monkeypatch):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
+    monkeypatch.setattr("lockstep.model.parallel.processes_max", 2)  # Loading a bundle lowers it.
 
 
 def test_parallel_map_keeps_the_order_and_passes_errors_on(two_processes):
