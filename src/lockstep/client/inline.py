@@ -15,6 +15,7 @@ from lockstep.client.folder import Provenance, values_of
 from lockstep.client.output import Output
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model import context, loading
+from lockstep.model.pairing import check_pairing
 from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
 from lockstep.node.core.flow import Flow, Part
@@ -104,9 +105,13 @@ class _Runner(context.Context):
 
     def _step(self, side: Side, step: int, pieces: Pieces, carries: Pieces) -> Pieces:
         flow = Flow(self._board, side, step, "", len(pieces), lambda partition: "")
-        for partition, piece in sorted(pieces.items()):
-            graph = execute.unfold_piece(self._heap, self._program, side, step, partition, piece)
-            Part(flow, partition, pack_graph(graph), piece).post(sys.maxsize)
+        graphs = {
+            partition: execute.unfold_piece(self._heap, self._program, side, step, partition, piece)
+            for partition, piece in sorted(pieces.items())
+        }
+        check_pairing(graphs)
+        for partition, graph in graphs.items():
+            Part(flow, partition, pack_graph(graph), pieces[partition]).post(sys.maxsize)
         for partition, blobs in carries.items():
             flow.parts[partition].carry(blobs)
         ready: list[Job] = []
