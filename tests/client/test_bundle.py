@@ -10,6 +10,7 @@ import pytest
 
 import lockstep
 from lockstep.client.packing import pack
+from lockstep.model.imports import Imports
 
 PROGRAM = """
 import importlib
@@ -132,3 +133,22 @@ def test_neighbours_are_checked_before_submission():
     )
     with pytest.raises(lockstep.ProgramError, match="not the other way round"):
         pack(program)
+
+
+def test_an_earlier_releases_program_loads_if_it_still_means_the_same(project, tmp_path):
+    data = b"".join(pack(project / "code/main.py").chunks())
+    [result] = run_elsewhere(data, tmp_path / "same", lockstep="0.2.0")
+    assert result["found"][0] == 1
+    changed = run_elsewhere(data, tmp_path / "other", lockstep="0.2.0", identity={"seed": "1"})
+    assert "has other seed" in changed
+    assert "lockstep 0.10.0, but" in run_elsewhere(data, tmp_path / "later", lockstep="0.10.0")
+
+
+def test_a_sites_lammps_on_the_python_path_does_not_travel(tmp_path, monkeypatch):
+    (tmp_path / "lammps").mkdir()
+    (tmp_path / "lammps/__init__.py").write_text("")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.delitem(sys.modules, "lammps", raising=False)
+    imports = Imports()
+    imports.add_module("lammps")
+    assert imports.files == {}

@@ -149,3 +149,23 @@ def test_a_host_that_cannot_start_is_named(tmp_path, setting, words):
     with cluster_file(tmp_path, "ab", setting) as file:
         assert words in refusal("cluster", "start", file)
         assert lockstep("doctor", file, check=False).returncode == 1
+
+
+def test_a_run_goes_on_after_a_start_on_other_ports(tmp_path, etcd_program):
+    program = synthetic(tmp_path / "job.toml", 40)
+    for is_last in (False, True):
+        with cluster_file(tmp_path, "abc", "stand_in = true") as file:
+            lockstep("cluster", "prepare", file)
+            for share in tmp_path.glob("lab.state/hosts/*.json"):
+                lockstep("cluster", "host", "start", share)
+            shared = api.connect(tmp_path / "lab.state/access.pem")
+            if not is_last:
+                run = shared.submit(program)
+                eventually(lambda run=run: run.status().record.published >= 3)
+                run.pause()
+                continue
+            run = shared.run(run.id)
+            run.resume()
+            run.fetch(tmp_path / "out", follow=True)
+    expected = lockstep("run", program, "--inline").stdout
+    assert (tmp_path / "out/results.jsonl").read_text() == expected

@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 from lockstep.ledger.interface import Unavailable
+from tests.launch.rig import free_ports
 from tests.ledger.rig import Etcd, patiently, statuses
 from tests.waiting import eventually
 
@@ -159,3 +160,22 @@ def test_upkeep_drops_history_and_namespaces_are_apart(tmp_path, etcd_program):
 
     with Etcd(tmp_path, 1, etcd_program) as etcd:
         using(etcd, scenario)
+
+
+@pytest.mark.parametrize("moved", [[2], [0, 1, 2]], ids=["one", "all"])
+def test_members_start_again_on_other_addresses(etcd, moved):
+    using(etcd, statuses)
+    etcd.stop(0, 1, 2)
+    first = free_ports(9)
+    for number in moved:
+        etcd.endpoints[number] = f"127.0.0.1:{first + 3 * number}"
+    etcd.url = f"etcd://{','.join(etcd.endpoints)}"
+    etcd.start(0, 1, 2)
+
+    async def main():
+        async with etcd.open() as ledger:
+            await statuses(ledger)
+            listed = await patiently(ledger.gateway.call, "cluster/member/list", {}, True)
+            return len(listed["members"]), await patiently(ledger.read, "")
+
+    assert asyncio.run(main()) == (3, {"kept": b"1"} if len(moved) == 1 else {})

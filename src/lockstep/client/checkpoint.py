@@ -28,6 +28,7 @@ from lockstep.client.feed import TICK_S, Feed
 from lockstep.client.leader import Leader
 from lockstep.client.packing import Packed
 from lockstep.errors import LockstepError, check_format
+from lockstep.locks import flock
 from lockstep.net.checked_files import read_manifest
 from lockstep.net.credentials import Credential
 from lockstep.net.vault_client import Unavailable, VaultClient
@@ -182,7 +183,7 @@ def _writing(folder: Path) -> Iterator[None]:
     path = folder / ".lock"
     while True:
         with path.open("ab") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)
+            flock(lock.fileno(), fcntl.LOCK_EX, folder)
             try:
                 if not os.path.samestat(os.fstat(lock.fileno()), path.stat()):
                     continue

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from lockstep.cluster.supervisor import last_words, lockstep_command
 from lockstep.errors import LockstepError
+from lockstep.locks import flock
 
 _START_S = 60.0
 _STOP_S = 20.0
@@ -27,7 +28,7 @@ def claim(folder: Path) -> Iterator[None]:
         raise LockstepError(f"{folder} belongs to another account, which could read its keys")
     with (folder / "lock").open("a") as lock:
         # Whoever asks for the holder takes the lock for an instant.
-        if not _until(lambda: _try_lock(lock.fileno(), fcntl.LOCK_EX), 0.2):
+        if not _until(lambda: _try_lock(lock.fileno(), fcntl.LOCK_EX, folder), 0.2):
             raise LockstepError(f"another cluster is already running in {folder}")
         lock.truncate(0)
         with contextlib.suppress(OSError):  # On a full disk, the lock still counts.
@@ -39,7 +40,7 @@ def claim(folder: Path) -> Iterator[None]:
 def holder(folder: Path) -> int | None:
     """The process that has claimed the folder."""
     with contextlib.suppress(FileNotFoundError), (folder / "lock").open() as lock:
-        if _try_lock(lock.fileno(), fcntl.LOCK_SH):
+        if _try_lock(lock.fileno(), fcntl.LOCK_SH, folder):
             return None
         host, _, pid = lock.read().partition(" ")
         if host and host != socket.gethostname():
@@ -111,9 +112,9 @@ def stop(folder: Path) -> bool:
     raise LockstepError(f"process {pid} does not end, and still holds {folder}")
 
 
-def _try_lock(descriptor: int, kind: int) -> bool:
+def _try_lock(descriptor: int, kind: int, folder: Path) -> bool:
     try:
-        fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
+        flock(descriptor, kind | fcntl.LOCK_NB, folder)
     except BlockingIOError:
         return False
     return True

@@ -10,7 +10,9 @@ is a week-old copy. So before etcd starts:
 | make an empty majority   | is empty  | founds a new etcd with them, under a new token       |
 | otherwise                | is empty  | waits                                                |
 
-If that leaves the ledger empty or old, the leader rebuilds it from the nodes.
+Raft's data names each member by its address. So a disk counts as empty once this member, or most
+members, have other addresses. If that leaves the ledger empty or old, the leader rebuilds it from
+the nodes.
 Disks of different ages can leave one member unable to follow, so such a member starts again.
 Each member has three ports in a row: etcd's for clients, etcd's for peers, and this module's.
 """
@@ -79,6 +81,11 @@ class EtcdMember:
         self._standing = Standing(
             secrets.token_hex(16), (data / "token").read_text() if has_data else ""
         )
+        self._urls = [self._peer_url(each) for each in range(len(members))]
+        if has_data and self._has_moved():
+            log.warning("the members have other addresses now, so this one's data is set aside")
+            self._begin_empty("")
+        write_private(data / "addresses", " ".join([self._urls[number], *self._urls]).encode())
 
     async def serve(self) -> None:
         """Returns when etcd has to start again. SIGTERM ends it at once, which Raft allows."""
@@ -91,6 +98,15 @@ class EtcdMember:
         finally:
             await self._gateway.close()
             await self._own.close()
+
+    def _has_moved(self) -> bool:
+        if not (self._data / "addresses").exists():  # Releases before 0.3.0 kept none.
+            return False
+        own, *before = (self._data / "addresses").read_text().split()
+        if len(before) == len(self._urls) == 1:  # A lone member calls nobody.
+            return False
+        same = set(before).intersection(self._urls)
+        return own != self._urls[self._number] or len(same) <= max(len(before), len(self._urls)) / 2
 
     async def _settle(self) -> str:
         """Waits until etcd may start, and returns its `--initial-cluster-state`."""
@@ -133,7 +149,7 @@ class EtcdMember:
         url = self._peer_url(self._number)
         listed = await self._gateway.call("cluster/member/list", {}, repeatable=True)
         for member in listed["members"]:
-            if url in member["peerURLs"]:
+            if member["peerURLs"][0] not in map(self._peer_url, self._others):  # Also a former one.
                 await self._gateway.call("cluster/member/remove", {"ID": member["ID"]}, False)
         self._begin_empty("")
         await self._gateway.call("cluster/member/add", {"peerURLs": [url]}, False)
@@ -177,7 +193,7 @@ class EtcdMember:
         host, port = self._members[self._number]
         root = self._data / "root.pem"
         write_private(root, self._credential.roots()[1].encode(), durable=False)
-        everyone = (f"etcd-{each}={self._peer_url(each)}" for each in range(len(self._members)))
+        everyone = (f"etcd-{each}={url}" for each, url in enumerate(self._urls))
         tls = {
             "cert-file": self._credential.path,
             "key-file": self._credential.path,

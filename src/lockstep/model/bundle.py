@@ -20,7 +20,7 @@ import xxhash
 from lockstep import __version__
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model import loading, parallel, pickling, tracebacks
-from lockstep.model.imports import Imports, installed_version
+from lockstep.model.imports import APP_PACKAGES, Imports, installed_version
 from lockstep.model.manifest import (
     BUNDLE_FORMAT,
     MANIFEST_NAME,
@@ -32,11 +32,12 @@ from lockstep.model.manifest import (
 )
 from lockstep.model.program import Program
 from lockstep.model.topology import topology_of
+from lockstep.protocol.identity import changed_names
 from lockstep.protocol.layout import Topology
 from lockstep.scratch import OpenFile
+from lockstep.words import few
 
 BUNDLE_BYTES_MAX = 4 << 30
-_APP_PACKAGES = ("lammps", "numba", "numpy")
 _PICKLE_NAME = "program.pickle"
 
 
@@ -48,7 +49,14 @@ def load(folder: Path) -> Program:
             f"the program was submitted with Python {manifest.python}, "
             f"but this node has {platform.python_version()}"
         )
-    for name, wanted in {"lockstep": manifest.lockstep, **manifest.packages}.items():
+    # A program's files load in later releases too. A pickle holds Lockstep's own objects.
+    is_older = _release(manifest.lockstep) < _release(__version__)
+    own = (
+        {}
+        if is_older and not manifest.entry.endswith(_PICKLE_NAME)
+        else {"lockstep": manifest.lockstep}
+    )
+    for name, wanted in (own | manifest.packages).items():
         if (found := __version__ if name == "lockstep" else installed_version(name)) is None:
             raise ProgramError(f"the program needs the package {name}, which this node lacks")
         if _release(found) != _release(wanted):
@@ -59,7 +67,28 @@ def load(folder: Path) -> Program:
     parallel.processes_max = 1
     with users_errors():
         inputs = {name: (folder / each.path).resolve() for name, each in manifest.inputs.items()}
-        return loading.load(folder / manifest.entry, inputs, manifest.inputs)
+        program = loading.load(folder / manifest.entry, inputs, manifest.inputs)
+    if is_older:
+        _require_same_meaning(program, manifest)
+    return program
+
+
+def _require_same_meaning(program: Program, manifest: Manifest) -> None:
+    changed = changed_names(manifest.identity, _identity(program))
+    changed += [
+        name
+        for name in ("partitions", "steps")
+        if getattr(program, name) != getattr(manifest, name)
+    ]
+    if changed:
+        raise ProgramError(
+            f"the program was submitted with Lockstep {manifest.lockstep}, and has other "
+            f"{few(changed)} under {__version__}: resume with the program's file"
+        )
+
+
+def _identity(program: Program) -> dict[str, str]:
+    return {str(name): str(value) for name, value in sorted(program.identity.items())}
 
 
 def pack_file(path: Path, output: IO[bytes], earlier: Mapping[str, Input]) -> None:
@@ -74,7 +103,7 @@ def pack_file(path: Path, output: IO[bytes], earlier: Mapping[str, Input]) -> No
     for name in sorted(set(sys.modules) - before - {loading.MODULE_NAME}):
         imports.add_module(name, required=False)
     if path.suffix.lower() == ".toml":
-        for name in set(_APP_PACKAGES).intersection(sys.modules):
+        for name in set(APP_PACKAGES).intersection(sys.modules):
             imports.add_module(name)
     inputs, fixed = loading.inputs(), loading.fixed_inputs()
     _pack(output, program, path, path.read_bytes(), imports, inputs, fixed, loading.origin.prepared)
@@ -169,7 +198,7 @@ def _pack(
         | {name: described for name, (described, _) in prepared.items()},
         partitions=program.partitions,
         steps=program.steps,
-        identity={str(name): str(value) for name, value in sorted(program.identity.items())},
+        identity=_identity(program),
         snapshot_bytes=int(program.snapshot_bytes),
         sleeping=bool(program.sleeping),
         keep_every=program.keep_every,
@@ -198,6 +227,6 @@ def _describe(path: Path, inside: str, may_change: bool) -> Input:
     return Input(inside, path.stat().st_size, digest_of(path), may_change)
 
 
-def _release(version: str) -> list[str]:
-    """Versions that differ only in their patch number count as the same."""
-    return version.split(".")[:2]
+def _release(version: str) -> list[tuple[int, str]]:
+    """Versions that differ only in their patch number count as the same. 10 comes after 9."""
+    return [(len(part), part) for part in version.split(".")[:2]]

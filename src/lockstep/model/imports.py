@@ -12,6 +12,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from types import CodeType
 
+APP_PACKAGES = ("lammps", "numba", "numpy")
+"""They count as installed wherever they lie: a site's `module load` puts them on `PYTHONPATH`."""
+
 _SUFFIXES = (".py", *importlib.machinery.EXTENSION_SUFFIXES)
 _NEVER_ON_A_NODE = ("__name__ == '__main__'", "TYPE_CHECKING", "typing.TYPE_CHECKING")
 
@@ -48,7 +51,7 @@ class Imports:
         if name in self._seen or top in ("", "lockstep", "__main__", *sys.builtin_module_names):
             return
         places = _places(name)
-        if not any(map(self._is_own, places or _places(top))):
+        if top in APP_PACKAGES or not any(map(self._is_own, places or _places(top))):
             if required and top not in sys.stdlib_module_names:
                 self._installed.add(top)
             return

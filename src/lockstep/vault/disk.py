@@ -11,6 +11,7 @@ from pathlib import Path
 
 from lockstep import durable
 from lockstep.errors import LockstepError
+from lockstep.locks import flock
 from lockstep.protocol.bulk import RUN_ID
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.drains import Drains
@@ -114,7 +115,7 @@ def _lock(root: Path) -> None:
     deadline = time.monotonic() + _LOCK_WAIT_S
     while True:
         try:
-            return fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB, root)
         except BlockingIOError:
             if time.monotonic() > deadline:
                 raise LockstepError(f"another node is using the data folder {root}") from None

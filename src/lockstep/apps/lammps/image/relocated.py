@@ -5,7 +5,6 @@ The system's loader has linked the original, so the copy takes its imports from 
 
 import ctypes
 import mmap
-import os
 import struct
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -15,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lockstep import ProgramError
+from lockstep.apps.md.forces.pair_style.builds import library_of as library_of
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype = ctypes.c_void_p
@@ -45,13 +45,6 @@ def reserve(address: int, size: int) -> None:
     flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
     if libc.mmap(address, size, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0) != address:
         raise ProgramError(f"LAMMPS needs the memory at {address:#x}, which this process lacks")
-
-
-def library_of(function: Any) -> tuple[Path, int]:
-    """The file that a loaded function is from, and the address at which that file starts."""
-    info = (ctypes.c_size_t * 4)()
-    libc.dladdr(function, info)
-    return Path(os.fsdecode(ctypes.string_at(info[0]))), info[1]
 
 
 class Relocated:

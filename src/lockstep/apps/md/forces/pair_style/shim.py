@@ -22,6 +22,7 @@ from lockstep import LockstepError, ProgramError
 from lockstep.apps.md.forces import Forces
 from lockstep.apps.md.forces.atoms import Atoms
 from lockstep.apps.md.forces.pair_style import library
+from lockstep.apps.md.forces.pair_style.builds import build_of
 from lockstep.apps.md.kernel import Reals
 
 _SOURCE = Path(__file__).with_name("shim.cpp")
@@ -113,8 +114,9 @@ def _load(lammps: Any) -> ctypes.CDLL:
     for prefix in (Path(library.load().__file__).parent, Path(sys.prefix)):
         # The second is for mpi.h, and comes after CPATH because other libraries have an atom.h too.
         options += [f"-I{prefix / 'include/lammps'}", f"-isystem{prefix / 'include'}"]
+    options.append(f"-idirafter{_SOURCE.parent}")  # For json_fwd.h.
     sources = [path.read_text() for path in sorted(_SOURCE.parent.glob("*.cpp"))]
-    built_for = (options, lammps.version(), lammps.installed_packages, sources)
+    built_for = (options, build_of(lammps.lib.lammps_version), sources)
     name = f"pair-style-{xxhash.xxh3_64_hexdigest(repr(built_for).encode())}.so"
     cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "lockstep")
     with contextlib.suppress(OSError):
