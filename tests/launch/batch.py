@@ -50,6 +50,10 @@ class Batch:
         self._before = self.lines()
         self._origin = max(self.checkpointed(), default=-1) if origin is None else origin
 
+    def note_a_kill(self):
+        """The next job gets the same disks, so it should compute no step again."""
+        self.note_the_end(origin=len(self.lines()) - 1)
+
     def check_that_it_went_on(self):
         """Returns the lines that were moved aside."""
         first, lines = self._origin + 1, self.lines()

@@ -109,6 +109,7 @@ def begin(batch, steps, *options, restarts=0):
 
 
 def test_a_job_that_is_killed_again_and_again_makes_one_trajectory(site):
+    """Each job finds empty disks, as it does on other hosts."""
     batch = Batch(site)
     process = begin(batch, 100_000)
     eventually(lambda: len(batch.lines()) >= 3 or process.poll() is not None, 240)
@@ -116,6 +117,7 @@ def test_a_job_that_is_killed_again_and_again_makes_one_trajectory(site):
     kill(processes_in(site))
     batch.note_the_end(origin=-1)
     shutil.rmtree(batch.checkpoints, ignore_errors=True)  # A slow machine has written one.
+    shutil.rmtree(batch.data)
 
     process = begin(batch, 100_000, "--checkpoint-every=0.3", restarts=1)
     eventually(lambda: batch.said().count("Wrote") >= 4 or process.poll() is not None, 240)
@@ -125,6 +127,7 @@ def test_a_job_that_is_killed_again_and_again_makes_one_trajectory(site):
     kill(processes_in(site))
     assert batch.check_that_it_went_on() and "begins at step 0" in batch.said()
 
+    shutil.rmtree(batch.data)
     newest, older, *_ = batch.checkpointed()
     piece = batch.checkpoints / f"step-{newest:06d}/piece-00002"
     piece.write_bytes(piece.read_bytes()[:-1])
@@ -139,6 +142,46 @@ def test_a_job_that_is_killed_again_and_again_makes_one_trajectory(site):
     batch.program.write_text("seed = 5\n" + batch.program.read_text())
     assert "other settings (seed)" in refusal("cluster", "job", batch.program, batch.out)
     assert not (site / "steps").exists()
+
+
+def kill_after_more_steps(batch, process):
+    before = len(batch.lines())
+    eventually(lambda: len(batch.lines()) >= before + 12 or process.poll() is not None, 240)
+    assert process.poll() is None, batch.said()
+    kill(processes_in(batch.out.parent))
+
+
+@pytest.mark.parametrize("hosts", ["n1,n2", "n3,n2"])
+def test_a_job_takes_over_the_copies_on_its_hosts(site, monkeypatch, hosts):
+    batch = Batch(site)
+    kill_after_more_steps(batch, begin(batch, 100_000, "--checkpoint-every=1000"))
+    batch.note_a_kill()
+    monkeypatch.setenv("SLURM_JOB_NODELIST", hosts)
+    steps = len(batch.lines()) + 200
+    process = begin(batch, steps, restarts=1)
+    eventually(lambda: "goes on from" in batch.said() or process.poll() is not None, 240)
+    process.send_signal(signal.SIGUSR1)
+    assert process.wait(240) == 0, batch.said()
+    assert batch.check_that_it_went_on() == [] and not (batch.out / "superseded").exists()
+    assert [path.name for path in batch.data.glob("*/*")] == ([] if "n1" in hosts else ["n1"])
+
+
+def test_copies_that_are_out_of_date_are_not_taken_over(site):
+    batch, old = Batch(site), site / "old disks"
+    process = begin(batch, 100_000, "--checkpoint-every=0.3")
+    eventually(lambda: batch.checkpointed() or process.poll() is not None, 240)
+    for each in (frozen := processes_in(site)):
+        each.suspend()
+    shutil.copytree(batch.data, old, ignore=shutil.ignore_patterns("etcd"))
+    for each in frozen:
+        each.resume()
+    kill_after_more_steps(batch, process)
+    shutil.rmtree(batch.data)
+    old.rename(batch.data)
+    batch.note_the_end()
+    assert begin(batch, len(batch.lines()) + 5, restarts=1).wait(240) == 0, batch.said()
+    batch.check_that_it_went_on()
+    assert "cannot go on from those copies" in batch.said() and not list(batch.data.glob("*/*"))
 
 
 def test_failed_hosts_do_not_fail_the_job(site, monkeypatch):

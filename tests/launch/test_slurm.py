@@ -130,15 +130,16 @@ def test_jobs_go_on_after_a_preemption_a_cancel_and_a_failed_host(slurm, tmp_pat
     urgent = ["--partition=urgent", "--nodes=3", "--output=/dev/null", "--wrap=true"]
     preemptor = slurm("sbatch", "--parsable", *urgent)
     eventually(lambda: state(preemptor) == "COMPLETED", 240)
-    batch.note_the_end()
+    batch.note_a_kill()
     slurm("scontrol", "update", f"JobId={job}", "StartTime=now")  # Or Slurm waits two minutes.
     await_steps_beyond_a_new_checkpoint(job)
     batch.check_that_it_went_on()
-    assert [each.name for each in batch.data.iterdir()] == [f"lockstep-{job}.1"]
+    assert [each.parent.name for each in batch.data.glob("*/n1")] == [f"lockstep-{job}.1"]
 
     slurm("scancel", job)
     finish(job, "CANCELLED")
     batch.note_the_end()
+    shutil.rmtree(batch.data)  # As at a site that clears its disks after each job.
     job = submit(["n1", "n3"], 100_000, "--interface=lo")
     await_steps_beyond_a_new_checkpoint(job)
     assert lost_to_slurm(slurm, job) == "[]"

@@ -14,7 +14,7 @@ import msgspec
 from lockstep.cli.live import LiveLine
 from lockstep.cli.options import changed_inputs_option, cluster_option
 from lockstep.client import access
-from lockstep.cluster import admin, host, launch, probe
+from lockstep.cluster import admin, allocation, host, launch, probe
 from lockstep.cluster.hosts import read_cluster_file, read_share
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.protocol.client import ClusterStatus
@@ -174,23 +174,20 @@ def job(
 ) -> None:
     """Run FILE on this Slurm allocation, with results in OUT and checkpoints in OUT.checkpoints.
 
-    It goes on from the newest checkpoint. On SIGUSR1 it writes a last one, and ends.
+    It goes on where the job before it ended. On SIGUSR1 it writes a last checkpoint, and ends.
     """
     warnings: list[int] = []
     signal.signal(signal.SIGUSR1, lambda number, _: warnings.append(number))
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     from lockstep.cluster.job import Job
 
-    def start(state: Path, earlier: list[str]) -> ClusterStatus:
-        status = launch.start_slurm(state, data, stand_in, interface, earlier, _warn)
-        _announce(status, state)
-        return status
-
     with LiveLine() as live:
         Job(
             file=file,
             out=out,
-            start=start,
+            data=data,
+            describe=functools.partial(allocation.describe, data, stand_in, interface, _warn),
+            announce=_announce,
             say=click.echo,
             observe=live,
             is_ending=lambda: bool(warnings),

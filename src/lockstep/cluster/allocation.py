@@ -1,9 +1,11 @@
 """Turns a Slurm allocation into a cluster file, by asking its hosts."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
+from dataclasses import dataclass
 
 from lockstep.cluster import probe, remote
 from lockstep.cluster.hosts import ClusterFile, Host, is_loopback
+from lockstep.cluster.leftovers import Leftovers
 from lockstep.errors import LockstepError
 from lockstep.words import few
 
@@ -11,17 +13,29 @@ _FAILED_SHARE_MAX = 0.05
 """One host may always fail. If many do, the cause is likelier in the job than in the hosts."""
 
 
+@dataclass(frozen=True)
+class Allocation:
+    cluster: ClusterFile
+    left: dict[str, str]  # By host: the data folder in which an earlier job left its run.
+
+    def delete_left(self) -> None:
+        """A host that misses this is swept by the next job that gets it."""
+        probes = [
+            probe.Probe(name=name, address=name, data=data, leftovers=Leftovers([data]))
+            for name, data in self.left.items()
+        ]
+        remote.through_slurm(self.cluster, probes, "probe")
+
+
 def describe(
     data: str | None,
     stand_in: bool,
     interface: str | None,
-    earlier: Sequence[str],
     warn: Callable[[str], None],
-) -> ClusterFile:
-    """Also deletes what the `earlier` starts of jobs left on these hosts."""
+    leftovers: Leftovers | None = None,
+) -> Allocation:
     cluster = remote.read_allocation(data)
     cluster.stand_in = stand_in
-    leftovers = [remote.slurm_data(data, start) for start in earlier]
     found = probe.examine(cluster, remote.through_slurm, interface, leftovers)
     found.require_own_disks()
     if failed := few([f"{name} ({why})" for name, why in found.failures.items()]):
@@ -40,4 +54,4 @@ def describe(
             address = answer.address
         hosts[name] = Host(address=address or answer.hostname)
     cluster.hosts, cluster.host = list(hosts), hosts
-    return cluster
+    return Allocation(cluster, {n: each.left for n, each in found.answers.items() if each.left})

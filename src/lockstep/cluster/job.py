@@ -4,8 +4,8 @@
     OUT.checkpoints/  the newest two checkpoints
     OUT.jobs/         a lock, and a state folder for each start of a job
 
-The hosts' disks go with the job. So it may be killed at any moment, and the next one relies only
-on those three folders.
+A job may be killed at any moment. The next one needs only those three folders, as it may get other
+hosts. If it gets the same ones, it first takes over the steps that were saved on their disks.
 """
 
 import fcntl
@@ -17,6 +17,8 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec import structs
+
 from lockstep.client import access, checkpoint, continuing, folder, rewind
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import Observer, Progress, require_finished
@@ -24,13 +26,16 @@ from lockstep.client.feed import TICK_S
 from lockstep.client.leader import Unreachable
 from lockstep.client.packing import Packed, pack
 from lockstep.client.remote import Cluster, Run, connect
-from lockstep.cluster import admin, launch, remote
+from lockstep.cluster import admin, launch, remote, takeover
 from lockstep.cluster.admin import ACCESS_FILE
+from lockstep.cluster.allocation import Allocation
+from lockstep.cluster.hosts import read_share
+from lockstep.cluster.leftovers import Leftovers
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.client import ClusterStatus
 from lockstep.protocol.record import Phase
-from lockstep.words import count
+from lockstep.words import count, few
 
 KEPT = 2
 LOSS_S_MAX = 900.0
@@ -52,7 +57,9 @@ def period_s(took_s: float) -> float:
 class Job:
     file: Path
     out: Path
-    start: Callable[[Path, list[str]], ClusterStatus]  # Takes the state folder, and earlier starts.
+    data: str | None
+    describe: Callable[[Leftovers], Allocation]
+    announce: Callable[[ClusterStatus, Path], None]  # Is also given the state folder.
     say: Callable[[str], None]
     observe: Observer
     is_ending: Callable[[], bool]  # Whether the time limit is near.
@@ -71,15 +78,24 @@ class Job:
             packed = pack(self.file, continuing.manifest_of(self.out))
             if self._is_complete(packed):
                 return self.say(f"{self.out} has all {count(packed.manifest.steps, 'step')}.")
-            earlier = [each.name for each in state.parent.iterdir() if each.is_dir()]
+            unfinished = takeover.unfinished_run(self.out, self.checkpoints, packed)
+            hosts = self.describe(Leftovers(self._earlier_data(state.parent), unfinished))
             shutil.rmtree(state, ignore_errors=True)  # Slurm uses its ids again.
+            if hosts.left:
+                self._take_over(unfinished, hosts, state / "takeover")
+                if self._is_complete(packed):
+                    return self.say(f"All {count(packed.manifest.steps, 'step')} are in {self.out}")
+                if hosts.cluster.data in hosts.left.values():  # Left under the same id.
+                    hosts.delete_left()
             erase = True
             try:
-                if len({node.member.machine for node in self.start(state, earlier).nodes}) < 2:
+                status = launch.start_allocation(hosts.cluster, state)
+                self.announce(status, state)
+                if len({node.member.machine for node in status.nodes}) < 2:
                     raise LockstepError("the job needs two machines, as each step is saved on two")
                 run = self._submit(connect(state / ACCESS_FILE), packed)
                 erase = False  # Until the last checkpoint, only the hosts have the last steps.
-                follower = self._accompany(run, state)
+                follower = self._accompany(run, state, hosts)
                 self._checkpoint_last(run)
                 erase = True
                 follower.finish()
@@ -115,6 +131,42 @@ class Job:
         continuing.require_same_run(self.out, before, packed, any_name)
         return written == packed.manifest.steps
 
+    def _earlier_data(self, jobs: Path) -> list[str]:
+        """The data folders of earlier starts. Their `$TMPDIR` may not have been this one's."""
+        folders = set()
+        for start in filter(Path.is_dir, jobs.iterdir()):
+            folders.add(remote.slurm_data(self.data, start.name))
+            with suppress(StopIteration, LockstepError, OSError):
+                folders.add(read_share(next(start.glob("hosts/*.json")).read_bytes()).data)
+        return sorted(folders)
+
+    def _take_over(self, run: str, hosts: Allocation, state: Path) -> None:
+        """The copies stay, unless they have become a checkpoint."""
+        self.say(f"The job takes over the copies of run {run} on {few(list(hosts.left))}.")
+        cluster = structs.replace(hosts.cluster, data=next(iter(hosts.left.values())))
+        erase = False
+        try:
+            launch.start_allocation(cluster, state)
+            deadline = time.monotonic() + _STUCK_S
+
+            def check(reason: str) -> None:
+                if time.monotonic() > deadline:
+                    raise LockstepError(f"the run does not get on ({reason})")
+
+            try:
+                path = takeover.checkpoint_run(
+                    state / ACCESS_FILE, run, self.out, self.checkpoints, check
+                )
+            except Unreachable:
+                raise  # That says nothing about the copies.
+            except LockstepError as error:
+                return self.say(f"The job cannot go on from those copies: {error}")
+            erase = True
+            self.say(f"Wrote {path}")
+            checkpoint.keep_newest(self.checkpoints, KEPT)
+        finally:
+            self._stop(state, erase)
+
     def _submit(self, cluster: Cluster, packed: Packed) -> Run:
         """From the newest checkpoint that is sound, or from the start if none was written."""
         saved, origin, run = checkpoint.saved_in(self.checkpoints), None, None
@@ -141,12 +193,14 @@ class Job:
             self.say(str(moved))
         return run
 
-    def _accompany(self, run: Run, state: Path) -> "_Follower":
+    def _accompany(self, run: Run, state: Path, hosts: Allocation) -> "_Follower":
         """Fetches results and writes checkpoints, until the run stops or the follower fails."""
         follower, over = _Follower(run, self.out, self.observe), threading.Event()
         follower.start()
         while follower.is_alive() and follower.progress is None:
             time.sleep(TICK_S)  # It must have the output folder before any checkpoint takes it.
+        if follower.progress:  # The folder is this run's now, so the one before it has ended.
+            threading.Thread(target=hosts.delete_left, daemon=True).start()
         threading.Thread(target=self._checkpoint_often, args=(run, over), daemon=True).start()
         try:
             self._watch(run, state, follower, over)

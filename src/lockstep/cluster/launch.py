@@ -13,7 +13,7 @@ import logging
 import os
 import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -101,16 +101,15 @@ def start_slurm(
     data: str | None = None,
     stand_in: bool = False,
     interface: str | None = None,
-    earlier: Sequence[str] = (),
     warn: Warn = log.warning,
 ) -> ClusterStatus:
-    """Starts a cluster on this job's allocation, all of whose hosts must see `state`.
+    """Starts a cluster on this job's allocation, all of whose hosts must see `state`."""
+    return start_allocation(allocation.describe(data, stand_in, interface, warn).cluster, state)
 
-    What the `earlier` starts of jobs left on these hosts is deleted.
-    """
+
+def start_allocation(cluster: ClusterFile, state: Path) -> ClusterStatus:
     if (state / "launch.json").exists():
         raise LockstepError(f"a cluster was started in {state} already: stop it first")
-    cluster = allocation.describe(data, stand_in, interface, earlier, warn)
     launch = _Launch(cluster, prepare(cluster, state), slurm=True)
     _remember(launch, state)
     step = remote.begin_slurm_step(cluster, state.absolute() / "hosts", state / "srun.log")

@@ -8,7 +8,6 @@ import contextlib
 import fcntl
 import os
 import secrets
-import shutil
 import socket
 import struct
 from collections.abc import Callable, Sequence
@@ -18,9 +17,9 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct, structs
 
-from lockstep.cluster import daemon
 from lockstep.cluster.host import data_folder
 from lockstep.cluster.hosts import ClusterFile, Host
+from lockstep.cluster.leftovers import Leftovers
 from lockstep.cluster.machine import machine_name
 from lockstep.cluster.remote import Outcome
 from lockstep.errors import LockstepError
@@ -40,7 +39,7 @@ class Probe(Struct, frozen=True, kw_only=True):
     mark: str = ""  # The name of the file to leave.
     others: dict[str, str] | None = None  # By host: the path of its mark.
     interface: str | None = None
-    leftovers: Sequence[str] = ()  # Data folders of earlier jobs, to delete.
+    leftovers: Leftovers | None = None
 
 
 class Answer(Struct, frozen=True, kw_only=True):
@@ -50,6 +49,7 @@ class Answer(Struct, frozen=True, kw_only=True):
     data: str
     in_memory: bool
     sees: str = ""  # A host whose data is on the same file system.
+    left: str = ""  # The folder among the leftovers that has their run.
 
 
 @dataclass
@@ -80,7 +80,7 @@ Way = Callable[[ClusterFile, Sequence[Probe], str], dict[str, Outcome]]
 
 
 def examine(
-    cluster: ClusterFile, way: Way, interface: str | None = None, leftovers: Sequence[str] = ()
+    cluster: ClusterFile, way: Way, interface: str | None = None, leftovers: Leftovers | None = None
 ) -> Findings:
     """Asks every host that has a node. Stand-ins are known to share a disk, so they do not look."""
     found, token = Findings(), secrets.token_hex(8)
@@ -114,7 +114,7 @@ def examine(
     if len(set(place.values())) == 1:
         place = {name: probes[name].address for name in place}
     others = {name: {n: marks[n] for n in marks if place[n] != place[name]} for name in marks}
-    ask([structs.replace(probes[name], others=others[name], leftovers=()) for name in marks])
+    ask([structs.replace(probes[name], others=others[name]) for name in marks])
     return found
 
 
@@ -128,11 +128,7 @@ def read(content: bytes) -> Probe:
 def answer(probe: Probe) -> Answer:
     """Runs on the host."""
     data, address, sees = data_folder(probe.data), _address(probe.interface), ""
-    for folder in (data_folder(each) / probe.name for each in probe.leftovers):
-        if (folder / "share.json").exists() and daemon.holder(folder) is None:
-            shutil.rmtree(folder)
-            with contextlib.suppress(OSError):
-                folder.parent.rmdir()
+    left = probe.leftovers.sweep(probe.name) if probe.leftovers else ""
     if probe.others is not None:
         sees = next((name for name, mark in probe.others.items() if _shares(data, Path(mark))), "")
         # Sharing is mutual, so whichever host looks first has seen the marks of all.
@@ -147,6 +143,7 @@ def answer(probe: Probe) -> Answer:
         data=str(data),
         in_memory=file_system(data) in IN_MEMORY,
         sees=sees,
+        left=left,
     )
 
 
