@@ -1,4 +1,8 @@
-"""A run's fork server: imports and compiles the program once, so that workers start at once."""
+"""A run's fork server: imports and compiles the program once, so that workers start at once.
+
+Threads do not survive a fork. If loading starts any, as JAX does, the server starts again without
+the program, and each worker loads it for itself, on its own core.
+"""
 
 import gc
 import os
@@ -15,35 +19,47 @@ from lockstep.model import bundle
 from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
-from lockstep.worker import prints
+from lockstep.worker import prints, threads
 from lockstep.worker.worker import Worker
 
+NO_PRELOAD = "--no-preload"
 
-def serve(agent: socket.socket, folder: Path, mode: str) -> None:
+
+def serve(agent: socket.socket, folder: Path, mode: str, preload: bool) -> None:
     """`mode` is "timers" where the agent serves the tasks' sleep, and else "real"."""
     # When memory runs out, the kernel should take user code and spare the agent.
     Path("/proc/self/oom_score_adj").write_text("1000")
     linux.keep_freed_memory()
     prints.take_over()
+    environment = dict(os.environ)  # The program may change it.
     try:
-        program = bundle.load(folder)
-        with bundle.users_errors():
-            program.warm_up()
+        program = _load(folder) if preload else None
     except LockstepError as error:
         agent.sendall(frame(Raised(str(error))))
         return
     prints.flush()  # Or each worker would print the rest again.
+    if preload and threads.prevent_forking():
+        os.chdir(folder)
+        os.execve(sys.executable, [*sys.orig_argv, NO_PRELOAD], environment)
     gc.freeze()  # Keeps the collector off the pages that workers share.
     agent.sendall(frame(Loaded()))
     try:
-        _Server(agent, program, mode == "timers").run()
+        _Server(agent, program or folder, mode == "timers").run()
     except Exception as error:
         agent.sendall(frame(Raised(f"{type(error).__name__}: {error}")))
         raise
 
 
+def _load(folder: Path) -> Program:
+    program = bundle.load(folder)
+    with bundle.users_errors():
+        program.warm_up()
+    return program
+
+
 class _Server:
-    def __init__(self, agent: socket.socket, program: Program, timers: bool) -> None:
+    def __init__(self, agent: socket.socket, program: Program | Path, timers: bool) -> None:
+        """`program` is the bundle's folder if the workers are to load it."""
         self._agent = agent
         self._program = program
         self._timers = timers
@@ -86,7 +102,13 @@ class _Server:
             link.set_inheritable(False)
             if numbers := sys.modules.get("numpy.random"):
                 numbers.seed()  # Or every worker would draw the same ones. Python's reseeds itself.
-            Worker(link, self._program, request.cpu, self._timers).run()
+            # Before the program starts its threads, which inherit both.
+            if request.cpu is not None:
+                os.sched_setaffinity(0, {request.cpu})
+            # A batch process never preempts the agent that has just woken it.
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+            program = _load(self._program) if isinstance(self._program, Path) else self._program
+            Worker(link, program, request.cpu, self._timers).run()
         except ConnectionError:
             pass  # The agent has let this worker go.
         except BaseException:

@@ -1,7 +1,8 @@
-"""Gives a wide task's cores to its libraries' threads, and takes them back."""
+"""The threads of a program's libraries: finds them, lends them a wide task's cores, awaits them."""
 
 import contextlib
 import os
+import sys
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -12,6 +13,34 @@ from lockstep import linux
 _NAP_S = 50e-6
 _SPIN_S_MAX = 0.25
 """Of CPU time for each thread. Libraries spin for less, so this one is the task's own."""
+_NOT_MISSED = ("async", "jemalloc_bg_thd")
+"""Threads that a forked process does without: that of UCX, under MPI, and an allocator's."""
+_EXIT_S = 0.05
+
+
+def exist() -> bool:
+    """Whether this process has other threads that it may rely on."""
+    names = []
+    for thread in _others():
+        with contextlib.suppress(OSError):  # It has just ended.
+            names.append(Path(f"/proc/self/task/{thread}/comm").read_text(errors="replace"))
+    return any(name.strip() not in _NOT_MISSED for name in names)
+
+
+def prevent_forking() -> bool:
+    """Whether a fork of this process would wait for threads that it does not have."""
+    if numba := sys.modules.get("numba"):
+        # Once used, its OpenMP layer ends any forked process, even with one thread.
+        with contextlib.suppress(ValueError):
+            return bool(numba.threading_layer())
+    if exist():
+        time.sleep(_EXIT_S)  # A thread that has been joined stays listed for a moment.
+    return exist()
+
+
+def wait_for_others() -> None:
+    """A pool's thread reports that its work is done, and only then goes to sleep."""
+    _wait_until_asleep(_others())
 
 
 @contextlib.contextmanager
@@ -25,8 +54,7 @@ def widened(cpus: Sequence[int], home: int | None) -> Iterator[None]:
     finally:
         # Not back to what they were: a library that the task has loaded may be wide by now, too.
         _limit_pools(1)
-        # A pool's thread reports that its work is done, and only then goes to sleep.
-        _wait_until_asleep(set(_threads()) - {threading.get_native_id()})
+        wait_for_others()
         if home is not None:
             _pin_all([home])
 
@@ -56,6 +84,10 @@ def _pin_all(cpus: Sequence[int]) -> None:
     for thread in _threads():
         with contextlib.suppress(ProcessLookupError):
             os.sched_setaffinity(thread, cpus)
+
+
+def _others() -> set[int]:
+    return set(_threads()) - {threading.get_native_id()}
 
 
 def _threads() -> Iterator[int]:

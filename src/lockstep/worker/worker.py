@@ -45,10 +45,7 @@ class Worker(context.Context):
     def run(self) -> None:
         context.current = self
         os.register_at_fork(after_in_child=self._leave_to_parent)
-        if self._cpu is not None:
-            os.sched_setaffinity(0, {self._cpu})
-        # A batch process never preempts the agent that has just woken it.
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        has_threads = threads.exist()  # Only if it has loaded the program itself.
         while True:
             request = self._agent.next_request()
             if isinstance(request, work.Attach):
@@ -60,6 +57,8 @@ class Worker(context.Context):
             except BaseException as error:  # sys.exit() in a task is its failure, too.
                 reply = work.Raised(_describe(error), isinstance(error, MemoryError))
             prints.flush()
+            if has_threads:
+                threads.wait_for_others()  # The reply gives up the core.
             self._agent.reply(reply)
 
     def empty(self, shape: int | Sequence[int], dtype: DTypeLike) -> NDArray[Any]:

@@ -10,9 +10,13 @@ In reading order:
     Evaluating a pair potential   stage
     And a many-body potential     many_body, reverse_halo, chunks
     What is published             thermo, analysis
-    Kernels and exact digits      kernel, lanes, grouping, elementary, exact_numpy
+    Kernels and exact digits      kernel, kernel_cache, lanes, grouping, elementary, exact_numpy
 """
 
-from lockstep.apps.md.program import build
+from lockstep.apps.md import kernel_cache
+
+kernel_cache.ensure_writable()
+
+from lockstep.apps.md.program import build  # noqa: E402
 
 __all__ = ["build"]
