@@ -8,11 +8,12 @@ import pytest
 
 from lockstep import LockstepError
 from lockstep.client import checkpoint
+from lockstep.client.output import Output
 from lockstep.cluster import daemon
 
 
 @pytest.mark.parametrize("number", [errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP])
-@pytest.mark.parametrize("writer", [checkpoint._writing, daemon.claim])
+@pytest.mark.parametrize("writer", [Output, checkpoint._writing, daemon.claim])
 def test_a_writer_names_the_folder_and_the_locks(writer, number, tmp_path, monkeypatch):
     def flock(*_):
         raise OSError(number, os.strerror(number))

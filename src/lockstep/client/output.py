@@ -23,6 +23,7 @@ from lockstep.client.aside import Aside
 from lockstep.client.folder import NamedGap, Provenance, Seal
 from lockstep.client.table import Table
 from lockstep.errors import LockstepError
+from lockstep.locks import flock
 from lockstep.protocol.result import Result
 
 _LOCK = "lock"
@@ -58,7 +59,7 @@ class Output:
         self._hidden.mkdir(parents=True, exist_ok=True)
         self._lock = (self._hidden / _LOCK).open("ab")
         try:
-            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            flock(self._lock.fileno(), fcntl.LOCK_EX | fcntl.LOCK_NB, path)
             self.provenance = folder.read_provenance(path)
             if self.provenance is None:
                 self._forget()  # `rm DIR/*` leaves the hidden folder of the run before.
