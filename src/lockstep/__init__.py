@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from lockstep.model.context import empty as empty
     from lockstep.model.context import progress as progress
     from lockstep.model.context import sleep as sleep
+    from lockstep.model.listing import input_names as input_names
     from lockstep.model.loading import input_file as input_file
     from lockstep.model.parallel import parallel_map as parallel_map
     from lockstep.model.parallel import show_progress as show_progress
@@ -49,6 +50,7 @@ _MODULES = {
     "errors": ["LockstepError", "ProgramError", "RunFailed"],
     "model.builder": ["Block"],
     "model.context": ["cores", "empty", "progress", "sleep"],
+    "model.listing": ["input_names"],
     "model.loading": ["input_file"],
     "model.parallel": ["parallel_map", "show_progress"],
     "model.prepared": ["prepared_input"],

@@ -5,10 +5,12 @@ import pytest
 from benchmarks.lammps import differential
 from lockstep.apps.lammps import commands, program, survey
 from tests.lammps_app import styles
+from tests.lammps_app.keywords import IGNORED, KEYWORDS
 from tests.lammps_app.rarer_styles import RARER
 
 pytest.importorskip("lammps")
 
+THREADED = styles.THREADED | KEYWORDS
 SERIAL = styles.SERIAL | RARER
 
 
@@ -18,31 +20,48 @@ def write(folder, text):
     return folder / "in.test"
 
 
-@pytest.mark.parametrize("name", styles.THREADED | SERIAL)
+@pytest.mark.parametrize("name", THREADED | SERIAL)
 def test_a_script_gives_what_an_unbroken_lammps_gives(name, machines, tmp_path, monkeypatch):
-    path = write(tmp_path, (styles.THREADED | SERIAL)[name])
+    path = write(tmp_path, (THREADED | SERIAL)[name])
     expected = differential.unbroken(path)
     results = machines.run(path, timesteps_per_step=10)
     assert len(results) >= 3
     # A timestep that tallies energies may round otherwise.
     assert differential.differences(expected, differential.joined(results), 1e-11) == []
-    if name in styles.THREADED:
+    if name in THREADED:
         monkeypatch.setattr(program, "_ATOMS_PER_THREAD", 8)
         results = machines.run(path, cores=(4, 1, 3, 2), timesteps_per_step=10)
         assert [each["threads"] for each in results[:3]] == [4, 1, 3]
         assert differential.differences(expected, differential.joined(results), 1e-8) == []
 
 
+@pytest.mark.parametrize("name", IGNORED)
+def test_a_setting_that_threads_would_ignore_runs_on_one(name, machines, tmp_path, monkeypatch):
+    monkeypatch.setattr(program, "_ATOMS_PER_THREAD", 8)
+    path = write(tmp_path, IGNORED[name])
+    found = differential.joined(machines.run(path, cores=[3], timesteps_per_step=10))
+    assert differential.differences(differential.unbroken(path), found, 1e-11) == []
+
+
+def test_a_style_from_a_restart_file_counts_against_threads(machines, tmp_path, monkeypatch):
+    monkeypatch.setattr(program, "_ATOMS_PER_THREAD", 8)
+    first = write(tmp_path, styles.SERIAL["mie/cut"] + "write_restart s.bin\n")
+    (tmp_path / "s.bin").write_bytes(differential.unbroken(first).files["s.bin"])
+    [result] = machines.run(write(tmp_path, "read_restart s.bin\nrun 5"), cores=[3])
+    assert result["threads"] == 1
+
+
 def test_the_lists_hold_what_these_scripts_use_and_no_more(tmp_path):
-    def features(scripts):
+    def features(scripts, kind="features"):
         request = survey.Request(str(tmp_path / "in.test"), 10, None, [], 1 << 28)
         found = set()
         for text in scripts.values():
             write(tmp_path, text)
-            found.update(survey.survey_all(request, [{}])[0].features)
+            found.update(getattr(survey.survey_all(request, [{}])[0], kind))
         return found
 
-    assert commands.listed("threaded") == features(styles.THREADED)
+    assert commands.listed("threaded") == features(THREADED)
+    assert commands.listed("keywords") == features(THREADED, "keywords")
     assert commands.listed("serial") == features(SERIAL) - commands.listed("threaded")
 
 

@@ -8,4 +8,7 @@ _RETIRED = {"lammps format": "lammps version"}
 
 def changed_names(old: Mapping[str, str], new: Mapping[str, str]) -> list[str]:
     retired = {name for marker, name in _RETIRED.items() if marker in old}
+    if "lammps format" in old:
+        # Earlier releases named no input, and took fewer files along. Contents must still agree.
+        retired |= {name for name in old.keys() ^ new.keys() if name.startswith(("file ", "input"))}
     return sorted(name for name in {*old, *new} - retired if old.get(name) != new.get(name))

@@ -17,6 +17,17 @@ _STYLE_PLACES = {
 }
 _CATEGORIES = {"min_style": "minimize", "run_style": "integrate"}
 _VARIANT = re.compile(r"/(omp|opt|gz)$")
+_SEEN_BY_OMP = (
+    *("pair_style", "pair_modify", "kspace_style", "kspace_modify", "neighbor", "neigh_modify"),
+    *("atom_modify", "comm_modify", "comm_style", "fix_modify"),
+)
+_KEYWORD = re.compile(r"(?!(yes|no|on|off|true|false|v_\w+)$)[a-z][\w/]*")
+_NAMES_AFTER = {
+    **dict.fromkeys(("temp", "press", "dilate", "include", "first"), 1),
+    **dict.fromkeys(("molecule/intra", "molecule/inter"), 1),
+    "group": 2,
+}
+"""So many words after a keyword are the names of groups or computes."""
 
 _OUTSIDE = "a step may run on any node, and more than once"
 _CLOCK = "the result would depend on the clock or the machine"
@@ -42,8 +53,10 @@ _REFUSED = {
     "variable getenv": f"{_OUTSIDE}. Set the value under [variables] in the run file",
     "dump dcd": "each frame rewrites the start of its file. Use `dump xtc` or `dump custom`",
 }
+_TIMINGS = re.compile(r"\b(cpu|tpcpu|spcpu|cpuuse|cpuremain|timeremain)\b")
+_NOT_A_KEYWORD = re.compile(r"\bis_\w+\([^)]*\)|\$\{\w+\}")
 _CLOCK_WORDS = {
-    "variable": re.compile(r"\b(cpu|tpcpu|spcpu|cpuuse|cpuremain|timeremain)\b"),
+    **dict.fromkeys(("variable equal", "variable vector", "variable atom"), _TIMINGS),
     "timer": re.compile(r"\b(timeout)\b(?! +(off|unlimited))"),
     "fix halt": re.compile(r"\b(tlimit|diskfree)\b"),
 }
@@ -51,11 +64,11 @@ _CLOCK_WORDS = {
 
 @functools.cache
 def listed(*names: str) -> frozenset[str]:
-    """Tables of tested.toml, or all of them, as `features_of` names their entries."""
+    """Tables of tested.toml, or all its commands and styles, as `features_of` names them."""
     tables = tomllib.loads(resources.files(__package__).joinpath("tested.toml").read_text())
     return frozenset(
         f"{command} {style}".removeprefix("commands ")
-        for name in names or tables
+        for name in names or tables.keys() - {"keywords"}
         for command, styles in tables[name].items()
         for style in styles.split()
     )
@@ -74,6 +87,27 @@ def features_of(words: list[str], lammps: Any) -> list[str]:
     return [f"{name} {_VARIANT.sub('', style)}" for style in styles if style != "none"]
 
 
+def keywords_of(words: list[str], lammps: Any) -> list[str]:
+    """The settings that an `omp` style must know of, such as `pair_modify shift`."""
+    name, features = words[0], features_of(words, lammps)
+    if name == "fix" and features and _exists(name, f"{features[0][4:]}/omp", lammps):
+        arguments = words[4:]
+    elif name in _SEEN_BY_OMP:
+        arguments = words[2:] if name in ("fix_modify", "kspace_style") else words[1:]
+    else:
+        return []
+    keywords, names = list[str](), 0
+    for word in arguments:
+        is_style = name.startswith("pair_") and _exists("pair_style", word, lammps)
+        is_style &= name == "pair_style" or keywords[-1:] == ["pair"]
+        if not names and not is_style and _KEYWORD.fullmatch(word):
+            keywords.append(word)
+        names = (
+            names - 1 if names else _NAMES_AFTER.get(word, 0) * (name != "fix" or word != "temp")
+        )
+    return [f"{name} {word}" for word in keywords]
+
+
 def check(words: list[str], lammps: Any, allowed: Collection[str]) -> None:
     """`allowed` are features that the run file has taken on trust."""
     for feature in features_of(words, lammps):
@@ -83,7 +117,7 @@ def check(words: list[str], lammps: Any, allowed: Collection[str]) -> None:
             raise ProgramError(f"`{feature}` is not supported: {reason}")
         pattern = _CLOCK_WORDS.get(feature) or _CLOCK_WORDS.get(words[0])
         arguments = words[3:] if words[0] in _STYLE_PLACES else words
-        if pattern and (found := pattern.search(" ".join(arguments))):
+        if pattern and (found := pattern.search(_NOT_A_KEYWORD.sub("", " ".join(arguments)))):
             raise ProgramError(f"`{found[1]}` is not supported: {_CLOCK}. Remove it")
         if feature in listed() or "$" in feature:
             continue

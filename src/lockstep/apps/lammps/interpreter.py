@@ -5,6 +5,7 @@ LAMMPS evaluates everything. Only the flow of control is kept here, in a `Cursor
 
 import contextlib
 import itertools
+import re
 from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
@@ -14,11 +15,13 @@ from msgspec import Struct, field
 from lockstep import LockstepError, ProgramError
 from lockstep.apps.lammps import atoms, commands
 from lockstep.apps.lammps.columns import Columns
-from lockstep.apps.lammps.image import Instance, ascii_name
+from lockstep.apps.lammps.image import Instance, Span, ascii_name
 from lockstep.apps.lammps.script import Line, read_lines, unquoted, words_of
 
 COMMANDS_MAX = 1_000_000
 """Between two runs. More is taken for a loop that never ends."""
+_OPTIONS = {"start": r"\+?\d+", "stop": r"\+?\d+", "pre": r"\w+", "post": r"\w+"}
+_NEXT_TURN, _AFTER_RUN = "# next turn", "# after run"  # In place of commands, in a `Loop`.
 
 
 class Run(Struct, frozen=True):
@@ -28,11 +31,27 @@ class Run(Struct, frozen=True):
     options: dict[str, str]
 
 
+class Loop(Struct):
+    """A `run ... every`, which is a series of runs with commands after each."""
+
+    line: Line
+    left: int  # Timesteps.
+    every: int
+    options: dict[str, str]
+    commands: list[str]
+    latest: Span | None = None  # The run that LAMMPS counts as going on while the commands do.
+    turns: int = 0
+
+
 class Cursor(Struct):
     pending: list[list[Line]]  # What is left of each open file, the innermost last, in reverse.
     run: Run | None = None  # One that has timesteps left.
     skip_jump: bool = False
     columns: Columns = field(default_factory=Columns)
+    loops: list[Loop] = []  # The innermost last. Each has a line `_NEXT_TURN` in `pending`.
+
+    def lines_left(self) -> list[Line]:
+        return [*itertools.chain(*self.pending), *(loop.line for loop in self.loops)]
 
 
 def start(instance: Instance, variables: dict[str, str], threads: int, has_omp: bool) -> None:
@@ -55,6 +74,10 @@ class Interpreter:
     def lammps(self) -> Any:
         return self.instance.lammps
 
+    @property
+    def _amid(self) -> Span | None:
+        return self.cursor.loops[-1].latest if self.cursor.loops else None
+
     def include(self, name: str) -> None:
         self.cursor.pending.append(self.read(name)[::-1])
 
@@ -67,10 +90,14 @@ class Interpreter:
             if self.cursor.run or not pending:
                 break
             line = pending[-1].pop()
-            with blamed_on(line):
+            is_ours = line.text in (_NEXT_TURN, _AFTER_RUN)
+            with blamed_on(self.cursor.loops[-1].line if is_ours else line):
                 if count > COMMANDS_MAX:
                     raise ProgramError(f"{COMMANDS_MAX:,} commands went by without a run")
-                self.interpret(line)
+                if is_ours:
+                    self._go_on_with_loop(line)
+                else:
+                    self.interpret(line)
         return self.cursor.run
 
     def run(self, timesteps: int, prints_thermo: bool = False) -> None:
@@ -79,7 +106,7 @@ class Interpreter:
         assert run is not None
         timesteps = min(timesteps, run.last - now)
         options = {k: v for k, v in run.options.items() if k != "pre" or now == run.first}
-        command = " ".join(["run", str(run.last - run.first), *itertools.chain(*options.items())])
+        command = " ".join(_words_of(run, options))
         with blamed_on(run.line):
             atoms.ask_for_energies(self.lammps, now + timesteps)
             if self.instance.run_part(
@@ -88,48 +115,49 @@ class Interpreter:
                 self.cursor.run = None
 
     def interpret(self, line: Line) -> None:
-        cursor, words = self.cursor, words_of(self.lammps.expand(line.text) or "")
+        cursor, words = self.cursor, words_of(self.instance.expand(line.text, self._amid))
         plain = [unquoted(word) for word in words]
         self.check(plain)
         match plain:
             case ["run", *_] if "every" in plain:
-                cursor.pending[-1] += self._split_run(line, words)[::-1]
+                cursor.loops.append(self._plan_loop(line, plain))
+                cursor.pending[-1].append(line._replace(text=_NEXT_TURN))
             case ["run", *arguments]:
-                run = self._plan_run(line, arguments)
-                if run.last > run.first:
-                    cursor.run = run
-                else:
-                    self.execute(words)
+                self._begin(self._plan_run(line, arguments))
             case ["include", file]:
                 self.include(file)
             case ["jump", file, *label]:
                 if not cursor.skip_jump:
-                    cursor.pending[-1] = self._after_label(line, file, label)[::-1]
+                    self._jump(line, file, label)
                 cursor.skip_jump = False
             case ["if", *_]:
                 chosen = [line._replace(text=unquoted(each)) for each in self._choose(words)]
                 cursor.pending[-1] += chosen[::-1]
             case ["quit", *_]:
-                cursor.pending.clear()
+                self.quit()
             case ["next", variable, *_]:
                 self.execute(words)
                 cursor.skip_jump = not self.lammps.has_id("variable", variable)
             case _ if not _is_ignored(plain):
                 self.execute(words)
 
+    def quit(self) -> None:
+        self.cursor.pending.clear()
+        self.cursor.loops.clear()
+
     def check(self, words: list[str]) -> None:
         if not _is_ignored(words):
             commands.check(words, self.lammps, self.allowed)
 
     def execute(self, words: list[str]) -> None:
-        if words[0] == "dump" and len(words) > 5 and unquoted(words[5]).endswith(".gz"):
-            # zlib's state cannot be saved. The plain styles write the same through gzip.
-            words = [*words[:3], words[3].removesuffix("/gz"), *words[4:]]
-        elif words[0] == "minimize" and len(words) > 3 and words[3].isdecimal():
+        if words[0] == "minimize" and len(words) > 3 and words[3].isdecimal():
             atoms.ask_for_energies(self.lammps, self.instance.timestep + int(words[3]))
         elif words[0] == "run":
             atoms.ask_for_energies(self.lammps, self.instance.timestep)
-        self.lammps.command(" ".join(map(self._passable, words)))
+        if words[0] in ("minimize", "clear"):
+            self._leave_runs()
+        amid = None if words[0] == "run" else self._amid
+        self.instance.command(" ".join(map(self._passable, words)), amid)
         self.cursor.columns.note([unquoted(word) for word in words])
 
     def read(self, name: str) -> list[Line]:
@@ -152,23 +180,53 @@ class Interpreter:
         if not arguments or not arguments[0].removeprefix("+").isdecimal():
             raise ProgramError("`run` needs whole numbers of timesteps")
         last = int(arguments[0]) + (0 if "upto" in arguments else now)
-        if len(options) % 2 or set(values) - {"start", "stop", "pre", "post"} or last < now:
+        is_valid = all(re.fullmatch(_OPTIONS.get(k, "$."), v) for k, v in values.items())
+        if len(options) % 2 or not is_valid or last < now:
             raise ProgramError("this is no valid `run` command")
         return Run(line, now, last, values)
 
-    def _split_run(self, line: Line, words: list[str]) -> list[Line]:
-        """`run ... every` is a series of runs. This gives the first, and the rest as one line."""
+    def _begin(self, run: Run) -> None:
+        self._leave_runs()
+        if run.last > run.first:
+            self.cursor.run = run
+        else:
+            self.execute(_words_of(run, run.options))
+
+    def _leave_runs(self) -> None:
+        for loop in self.cursor.loops:
+            loop.latest = None
+
+    def _plan_loop(self, line: Line, words: list[str]) -> Loop:
         at = words.index("every")
         run, (every, *between) = self._plan_run(line, words[1:at]), words[at + 1 :] or [""]
         if not every.isdecimal() or not int(every) or not between:
             raise ProgramError("`every` needs a number of timesteps and a command")
-        left = run.last - run.first - int(every)
-        options = list(itertools.chain(*run.options.items()))
-        texts = [" ".join(["run", str(int(every) + min(left, 0)), *options])]
-        texts += [unquoted(each) for each in between if each != "NULL"]
-        if left > 0:
-            texts.append(" ".join(["run", str(left), *options, *words[at:]]))
-        return [line._replace(text=text) for text in texts]
+        between = [] if between == ["NULL"] else between
+        return Loop(line, run.last - run.first, int(every), run.options, between)
+
+    def _go_on_with_loop(self, mark: Line) -> None:
+        """Does what `Run::command` does around each run of the series."""
+        loop, lines, now = self.cursor.loops[-1], self.cursor.pending[-1], self.instance.timestep
+        if mark.text == _AFTER_RUN:
+            assert loop.latest is not None
+            if now == loop.latest.first < loop.latest.last:  # A `fix halt` has ended the series.
+                self.cursor.loops.pop()
+                return
+            lines += [mark._replace(text=text) for text in (_NEXT_TURN, *loop.commands[::-1])]
+            if loop.commands:
+                self.lammps.clearstep_compute()
+        elif loop.turns and not loop.left:
+            self.cursor.loops.pop()
+        else:
+            last = now + min(loop.left, loop.every)
+            loop.left -= last - now
+            # The first run always sets up, and the last one always reports.
+            dropped = {"pre": not loop.turns, "post": not loop.left}
+            options = {key: value for key, value in loop.options.items() if not dropped.get(key)}
+            lines.append(mark._replace(text=_AFTER_RUN))
+            self._begin(Run(loop.line, now, last, options))
+            ramp = int(options.get("start", now)), int(options.get("stop", last))
+            loop.latest, loop.turns = Span(now, last, *ramp), loop.turns + 1
 
     def _choose(self, words: list[str]) -> list[str]:
         """The commands of the branch that LAMMPS takes."""
@@ -179,10 +237,21 @@ class Interpreter:
             if words[start] == "else":
                 return words[start + 1 : end]
             mark = '"variable lockstep_if string {}"'.format
-            self.lammps.command(f"if {words[start + 1]} then {mark('yes')} else {mark('no')}")
+            test = f"if {words[start + 1]} then {mark('yes')} else {mark('no')}"
+            self.instance.command(test, self._amid)
             if self.lammps.extract_variable("lockstep_if") == "yes":
                 return words[start + (2 if start else 3) : end]
         return []
+
+    def _jump(self, line: Line, file: str, label: list[str]) -> None:
+        """The rest of an `if` or an `every` still happens, but a search for a label skips it."""
+        lines, loops = self.cursor.pending[-1], self.cursor.loops
+        rest = [*itertools.takewhile(lambda each: each[:2] == line[:2], reversed(lines))]
+        if label:
+            rest = [each for each in rest if each.text == _NEXT_TURN]
+            for loop in loops[len(loops) - len(rest) :]:
+                loop.commands = []
+        self.cursor.pending[-1] = [*rest, *self._after_label(line, file, label)][::-1]
 
     def _after_label(self, line: Line, file: str, label: list[str]) -> list[Line]:
         lines = self.read(line.file if file == "SELF" else file)
@@ -192,6 +261,10 @@ class Interpreter:
             if words_of(each.text) == ["label", *label]:
                 return lines[index + 1 :]
         raise ProgramError(f"there is no label {label[0]}")
+
+
+def _words_of(run: Run, options: dict[str, str]) -> list[str]:
+    return ["run", str(run.last - run.first), *itertools.chain(*options.items())]
 
 
 def _is_ignored(words: list[str]) -> bool:

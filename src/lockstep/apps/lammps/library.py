@@ -4,6 +4,7 @@ import contextlib
 import os
 import tempfile
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import Any
 
 from lockstep.apps.md.forces.pair_style.library import load, remove_mpi_segments, shared_folder
@@ -11,6 +12,10 @@ from lockstep.apps.md.forces.pair_style.library import load, remove_mpi_segments
 __all__ = ["end_threads", "instance", "load", "remove_mpi_segments", "shared_folder"]
 
 _OMP_PAUSE_SOFT = 1
+
+
+def potentials_folder() -> Path:
+    return shared_folder() / "potentials"
 
 
 def end_threads(lib: Any) -> None:
@@ -23,7 +28,7 @@ def end_threads(lib: Any) -> None:
 def instance(variables: Mapping[str, str], threads: int) -> Iterator[Any]:
     """While it lives, the working directory is an empty folder for whatever LAMMPS writes."""
     module = load()
-    os.environ.setdefault("LAMMPS_POTENTIALS", str(shared_folder() / "potentials"))
+    os.environ.setdefault("LAMMPS_POTENTIALS", str(potentials_folder()))
     arguments = ["-screen", "none", "-nocite"]
     for name, value in variables.items():
         arguments += ["-var", name, value]

@@ -93,6 +93,7 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         warm_up=analyses[0].warm_up,
         identity={
             "lammps format": "1",  # Of the run. Each snapshot names its own.
+            "input": replicas[0].script,
             "timesteps_per_step": str(settings.timesteps_per_step),
             "variables": json.dumps(variables, sort_keys=True),
             **{f"file {name}": _digest(path) for name, path in replicas[0].files.items()},
@@ -123,11 +124,15 @@ def _analyse(step: lockstep.AnalysisStep, analysis: Analysis) -> None:
 def _replicas(settings: Settings, variables: list[dict[str, str]]) -> list[Replica]:
     output_bytes = outputs.bytes_per_step(len(variables))
     request = Request(
-        settings.input, settings.timesteps_per_step, settings.steps, settings.allow, output_bytes
+        settings.input,
+        settings.timesteps_per_step,
+        settings.steps,
+        settings.allow,
+        output_bytes,
+        settings.files,
     )
     surveys = survey_all(request, variables)
-    folder = PurePath(settings.input).parent
-    names = {name: str(folder / name) for name in settings.files}
+    names: dict[str, str] = {}
     for survey in surveys:
         _check(survey, settings)
         names |= survey.files

@@ -1,6 +1,8 @@
 """Splits a LAMMPS input into commands and words, as LAMMPS's own parser does."""
 
+import itertools
 import re
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -40,6 +42,20 @@ def read_lines(path: Path, name: str) -> list[Line]:
 def words_of(text: str) -> list[str]:
     """With their quotes, so that joining them gives the same command."""
     return _WORD.findall(text)
+
+
+def commands_in(text: str) -> Iterator[list[str]]:
+    """A command's words without quotes, then those of the commands in its `if` or its `every`."""
+    words = [unquoted(word) for word in words_of(text)]
+    inner = []
+    if words[:1] == ["if"]:
+        pairs = itertools.pairwise(words[1:])
+        inner = [b for a, b in pairs if b not in ("then", "elif", "else") and a != "elif"]
+    elif words[:1] == ["run"] and "every" in words:
+        inner = [word for word in words[words.index("every") + 2 :] if word != "NULL"]
+    yield from filter(None, [words])
+    for each in inner:
+        yield from commands_in(each)
 
 
 def unquoted(word: str) -> str:

@@ -4,7 +4,7 @@ import contextlib
 import copy
 import math
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +19,7 @@ from lockstep.apps.lammps.image import Image, Instance, Piece
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter
 from lockstep.apps.lammps.survey import Survey
 
-FORMAT = 2
+FORMAT = 3
 STATE = ("pages", "state", "backlog")
 BLOCKS = (*STATE, "outputs", "renumbered", "report", *atoms.BLOCKS)
 
@@ -98,7 +98,7 @@ class _Live(Interpreter):
 
 def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[Any]:
     """The blocks in `BLOCKS`, from those in `STATE` and the last report."""
-    with image.session(replica.files.get, lockstep.cores()) as instance:
+    with image.session(replica.files, lockstep.cores()) as instance:
         remarks = {}
         # The node that declared the task has judged by its own build, which may not be this one's.
         if "state" in before and not can_load(before["state"]) and replay.BLOCKS[0] in before:
@@ -127,7 +127,8 @@ def can_load(state: bytes) -> bool:
     head = msgspec.msgpack.decode(state, type=_Head)
     if head.format > FORMAT:
         raise ProgramError(f"the snapshot has format {head.format}: upgrade Lockstep")
-    return head.format == FORMAT and image.fits(head.contents)
+    is_known = head.format == FORMAT or (head.format, FORMAT) == (2, 3)  # That only added fields.
+    return is_known and image.fits(head.contents)
 
 
 def publish(replica: Replica, step: int, pieces: list[Piece]) -> list[Any]:
@@ -165,7 +166,8 @@ def _from_start(instance: Instance, replica: Replica, steps: int) -> _Live:
     for _ in replay.steps(replica.script, steps) if steps else ():
         _run_one_step(live, replica, None)
         files.take_pieces()
-        files.load(files.save(replica.survey.read))  # Or a whole trajectory would fill the disk.
+        # Or a whole trajectory would fill the disk.
+        files.load(files.save(_read_later(live, replica)))
     return live
 
 
@@ -213,7 +215,7 @@ def _without_atoms(report: Report, renumbered: renumbering.Pairs | None) -> list
 def _save(live: _Live, replica: Replica) -> list[Any]:
     """The blocks `pages` and `state`. What the instance does after saving is thrown away."""
     instance, run, ahead = live.instance, live.cursor.run, None
-    saved, now = instance.save(replica.survey.read), instance.timestep
+    saved, now = instance.save(_read_later(live, replica)), instance.timestep
     cursor = copy.copy(live.cursor)
     if run and now > run.first:
         has_thermo = live.lammps.last_thermo_step == now
@@ -236,6 +238,10 @@ def _save(live: _Live, replica: Replica) -> list[Any]:
                 live.seen[1].values.update(live.thermo())
     state = _State(FORMAT, saved.contents, cursor=cursor, ahead=ahead)
     return [saved.pages, msgspec.msgpack.encode(state)]
+
+
+def _read_later(live: _Live, replica: Replica) -> Callable[[list[str]], set[str]]:
+    return replica.survey.names.read(live.cursor.lines_left()).choose
 
 
 def _fingerprint(live: _Live) -> list[float]:

@@ -1,26 +1,25 @@
 """Rehearses a script without its dynamics: checks it, and finds its files, system and length."""
 
 import functools
-import itertools
 import math
 import mmap
 import multiprocessing
-import os
 import re
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
-from pathlib import Path, PurePath
+from pathlib import PurePath
 
-from msgspec import Struct
+from msgspec import Struct, field
 
-import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import atoms, commands, image, interpreter, library
+from lockstep.apps.lammps import atoms, commands, image, interpreter
+from lockstep.apps.lammps.file_names import FileNames
 from lockstep.apps.lammps.foresight import Foresight
+from lockstep.apps.lammps.inputs import Inputs
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
-from lockstep.apps.lammps.script import Line, unquoted, words_of
+from lockstep.apps.lammps.script import Line, commands_in, unquoted, words_of
 
 RUNS_MAX = 100_000
 _TURNS_MAX = 20
@@ -29,7 +28,9 @@ _MINIMISED_MAX = 2_000_000
 """Atoms times iterations, where the length of a later `run ... upto` depends on them."""
 _BYTES_PER_NUMBER = 10  # In a dump.
 _GROWTH = 4  # Of a written file, once its numbers are no longer those of a lattice at rest.
-_READERS = re.compile(r"read_\w+|molecule|\w+_coeff|pair_style|include|jump")
+_RESTARTS_MAX = 100  # Of those that one run would write, the rehearsal writes the last so many.
+_IN_RESTARTS = ("atom", "pair", "bond", "angle", "dihedral", "improper")  # Styles.
+_NO_FILE = "Cannot open|[Ff]ile .* does not exist|no restart file"
 _WRONG_NAME = "Unknown|Unrecognized|Could not find|not exist"
 _MISTAKE = (
     f"{_WRONG_NAME}|Illegal|Expected|Incorrect|Invalid|Cannot use|[Mm]ust |requires|compatible|"
@@ -46,6 +47,7 @@ class Request(Struct, frozen=True):
     steps: int | None
     allowed: list[str]
     output_bytes: int
+    files: list[str] = []
 
 
 class Sample(Struct, frozen=True):
@@ -62,18 +64,19 @@ class Survey(Struct):
     has_ended: bool = False  # Within them.
     unpublished_bytes: int = 0  # Of written files, after those steps.
     files: dict[str, str] = {}  # From the script's name for a file to the name for `input_file`.
-    read: set[str] = set()  # Files that it reads, and may have written before.
+    names: FileNames = field(default_factory=FileNames)
     sample: Sample | None = None
     obstacle: str | None = None  # To the analysis, with its line.
     atoms: int = 0  # The most.
     memory_bytes: int = 0
     features: dict[str, Line] = {}  # With the line that first uses each.
+    keywords: dict[str, Line] = {}  # Likewise.
     names_omp: bool = False
 
     @property
     def obstacle_to_threads(self) -> Line | None:
-        serial = self.features.keys() - commands.listed("threaded")
-        return next((line for name, line in self.features.items() if name in serial), None)
+        used, known = self.features | self.keywords, commands.listed("threaded", "keywords")
+        return next((line for name, line in used.items() if name not in known), None)
 
 
 def survey_all(request: Request, replicas: list[dict[str, str]]) -> list[Survey]:
@@ -91,23 +94,9 @@ def survey_all(request: Request, replicas: list[dict[str, str]]) -> list[Survey]
 
 
 def _survey(request: Request, variables: dict[str, str]) -> Survey:
-    survey = Survey()
-    # The wheel's own potentials are on every node. A lab's collection has to travel.
-    potentials = map(PurePath, filter(None, os.environ.get("LAMMPS_POTENTIALS", "").split(":")))
-    folders = [PurePath(request.script).parent]
-    folders += [each for each in potentials if each != library.shared_folder() / "potentials"]
-
-    def find_file(name: str) -> Path | None:
-        for folder in folders:
-            try:
-                path = lockstep.input_file(folder / name)
-            except (ProgramError, OSError):
-                continue
-            survey.files[name] = str(folder / name)
-            return path
-        return None
-
-    with image.session(find_file, cores=1) as instance:
+    inputs = Inputs(request.script, variables, request.files)
+    survey = Survey(names=inputs.names)
+    with image.session(inputs, cores=1) as instance:
         lammps_has_omp = instance.has_package("OPENMP")
         rehearsal = _Rehearsal(instance, request, survey)
         try:
@@ -118,7 +107,7 @@ def _survey(request: Request, variables: dict[str, str]) -> Survey:
             _Rehearsal(instance, request, survey).perform(variables, has_omp=lammps_has_omp)
         if not lammps_has_omp:
             survey.features["no OPENMP package"] = Line(request.script, 1, "")
-        survey.read = instance.files.read
+    survey.files = inputs.given
     if survey.sample is None:
         raise ProgramError(
             f"{request.script} has no `run` and no `minimize`, so it computes nothing"
@@ -135,6 +124,8 @@ class _Rehearsal(Interpreter):
         super().__init__(instance, Cursor([]), request.allowed)
         self._request, self._survey, self._foresight = request, survey, Foresight()
         self._scripts: dict[str, list[Line]] = {}
+        self._restarts: dict[int, tuple[int, list[str]]] = {}  # By the number of their names.
+        self._read = survey.names.read()
         self._line = Line(request.script, 1, "")
         self._dumps: dict[str, tuple[Line, float]] = {}  # Bytes for each timestep.
         self._turns: Counter[Line] = Counter()
@@ -158,8 +149,8 @@ class _Rehearsal(Interpreter):
                 f"{request.script} has over {RUNS_MAX:,} runs; set `steps` to end it"
             )
         survey.has_ended = run is None and survey.steps <= (request.steps or math.inf)
-        if self._has_branched:
-            self._check_all_branches()
+        if self._has_branched or not survey.has_ended:
+            self._check_all_lines()
 
     def read(self, name: str) -> list[Line]:
         self._scripts[name] = super().read(name)
@@ -179,7 +170,7 @@ class _Rehearsal(Interpreter):
             self._has_branched = True
             self._turns[line] += 1
             if self._turns[line] > _TURNS_MAX and self._request.steps is None:
-                return self.cursor.pending.clear()
+                return self.quit()
         act, changes = functools.partial(super().interpret, line), words[0] not in _STATELESS
         if not self._attempt(act, depends, undo=depends and changes):
             self._has_failed |= changes and words[0] != "run"
@@ -190,11 +181,7 @@ class _Rehearsal(Interpreter):
 
     def check(self, words: list[str]) -> None:
         super().check(words)
-        if words[:2] == ["suffix", "off"]:
-            self._survey.features.setdefault("suffix off", self._line)
-        elif words[:1] not in ([], ["suffix"], ["package"], ["shell"]):
-            for feature in commands.features_of(words, self.lammps):
-                self._survey.features.setdefault(feature, self._line)
+        self._note_features(words)
         if any(word.endswith("/omp") for word in words) and not self._survey.names_omp:
             raise _NeedsOmp
 
@@ -211,7 +198,9 @@ class _Rehearsal(Interpreter):
                 self._set_up(words)
             case _:
                 super().execute(words)
-                self._note_dumps(words)
+                self._note_outputs([unquoted(word) for word in words])
+                if words[0] == "read_restart":
+                    self._note_restored_styles()
 
     def _skip(self, run: Run) -> None:
         request, survey = self._request, self._survey
@@ -221,6 +210,7 @@ class _Rehearsal(Interpreter):
         with blamed_on(run.line):
             if is_new:  # Setting up each turn of a loop would take long, and tell little.
                 self._set_up(["run", "0", *options, "post", "no"])
+            self._write_restarts(run)
             self.instance.timestep, self.cursor.run, self._has_skipped = run.last, None, True
             # Commands after a run may ask for the energy, which only a set-up makes current.
             if is_new and any(self.cursor.pending):
@@ -263,29 +253,45 @@ class _Rehearsal(Interpreter):
 
     def _attempt(self, act: Callable[[], None], depends: bool, undo: bool) -> bool:
         """What fails on atoms that never moved, or on results that `depends` on them, may work."""
-        saved = self.instance.save(self.instance.files.names()) if undo else None
+        saved = self.instance.save(list) if undo else None
         try:
             act()
         except Exception as error:
-            if not interpreter.is_from_lammps(error) and not (depends and "`run`" in str(error)):
+            may_work = re.search(_NO_FILE, str(error)) or (depends and "`run`" in str(error))
+            if not interpreter.is_from_lammps(error) and not may_work:
                 raise
             message = str(error).partition("Last input line")[0]
-            if "Cannot open" in message:
-                raise ProgramError(
-                    f"{message}. Lockstep checks a script without its dynamics, so it can read "
-                    "back what `write_restart` or `write_dump` wrote, but not `restart` or `dump`"
-                ) from None
-            if re.search(_WRONG_NAME if depends else _MISTAKE, message) and not self._has_failed:
+            if re.search(_NO_FILE, message):
+                is_wrong = not (depends or self._has_branched or self._may_have_written(message))
+            else:
+                is_wrong = bool(re.search(_WRONG_NAME if depends else _MISTAKE, message))
+            if is_wrong and not self._has_failed:
                 raise
             if saved:
                 self.instance.load(saved)
             return False
         return True
 
+    def _may_have_written(self, message: str) -> bool:
+        """Whether the file that LAMMPS misses is one that the skipped dynamics would have made."""
+        written = self._survey.names.written()
+        return any(word.rstrip(":") in written for word in message.split())
+
+    def _write_restarts(self, run: Run) -> None:
+        """Those of `restart` that the script may read, since the rest of it needs a system."""
+        for every, names in self._restarts.values():
+            due = range(run.last - run.last % every, run.first, -every)[:_RESTARTS_MAX]
+            files = {names[at // every % len(names)].replace("*", str(at)): at for at in due[::-1]}
+            for name in sorted(self._read.choose(each.replace("%", "base") for each in files)):
+                given = next(each for each in files if each.replace("%", "base") == name)
+                self.instance.timestep = files[given]
+                write = functools.partial(super().execute, ["write_restart", f'"{given}"'])
+                self._attempt(write, depends=True, undo=False)
+
     def _written(self) -> int:
         return sum(len(each.data) for each in self.instance.files.take_pieces())
 
-    def _note_dumps(self, words: list[str]) -> None:
+    def _note_outputs(self, words: list[str]) -> None:
         match words:
             case ["dump", name, group, style, every, _, *columns] if every.isdecimal() and int(
                 every
@@ -295,28 +301,40 @@ class _Rehearsal(Interpreter):
                 self._dumps[name] = (self._line, frame / int(every))
             case ["undump", name]:
                 self._dumps.pop(name, None)
+            case ["restart", "0"]:
+                self._restarts.clear()
+            case ["restart", every, *names] if every.isdecimal():
+                names = names if len(names) == 2 else names[:1]
+                is_plain = len(names) == 1 and "*" not in names[0]
+                self._restarts[len(names)] = int(every), [f"{names[0]}.*"] if is_plain else names
             case ["clear"]:
                 self._dumps.clear()
+                self._restarts.clear()
 
-    def _check_all_branches(self) -> None:
-        """The true results may lead to any line, so each is checked, and its files travel."""
-        seen: set[str] = set()
-        while unseen := self._scripts.keys() - seen:
-            seen.add(name := min(unseen))
-            for line in self._scripts[name]:
-                self._line = line
-                with blamed_on(line):
-                    self._check_text(line.text, seen)
+    def _note_features(self, words: list[str]) -> None:
+        if words[:2] == ["suffix", "off"]:
+            self._survey.features.setdefault("suffix off", self._line)
+        elif words[:1] not in ([], ["suffix"], ["package"], ["shell"]):
+            for feature in commands.features_of(words, self.lammps):
+                self._survey.features.setdefault(feature, self._line)
+            for keyword in commands.keywords_of(words, self.lammps):
+                self._survey.keywords.setdefault(keyword, self._line)
 
-    def _check_text(self, text: str, seen: Collection[str]) -> None:
-        words = [unquoted(word) for word in words_of(text)]
-        self.check(words)
-        if words[:1] == ["if"]:
-            for before, word in itertools.pairwise(words[1:]):
-                if word not in ("then", "elif", "else") and before != "elif":
-                    self._check_text(word, seen)
-        elif words and _READERS.fullmatch(words[0]):
-            for word in words[1:2] if words[0] in ("include", "jump") else words[1:]:
-                is_found = not re.fullmatch(r"[-+.*\d]+", word) and self.instance.files.find(word)
-                if is_found and words[0] in ("include", "jump") and word not in seen:
-                    self.read(word)
+    def _note_restored_styles(self) -> None:
+        """A restart file brings styles that no line names. Those within a hybrid stay unknown."""
+        for name in (f"{kind}_style" for kind in _IN_RESTARTS):
+            style = self.lammps.extract_global(name) or "none"
+            self._note_features([name, style])
+            if style.startswith("hybrid"):
+                self._survey.keywords.setdefault("read_restart hybrid", self._line)
+
+    def _check_all_lines(self) -> None:
+        """The true results, or more `steps`, may lead to any of them."""
+        for lines in (self._survey.names.scripts | self._scripts).values():
+            for self._line in lines:
+                with blamed_on(self._line):
+                    for words in commands_in(self._line.text):
+                        if self._has_branched and not words[0].startswith("$"):
+                            self.check(words)
+                        else:  # It may well be a branch for another machine.
+                            self._note_features(words)

@@ -3,14 +3,15 @@
 Its code and its heap lie at fixed addresses, so every pointer in a saved image stays valid.
 """
 
-from lockstep.apps.lammps.image.files import FindFile, Piece, ascii_name
+from lockstep.apps.lammps.image.files import Piece, ascii_name
 from lockstep.apps.lammps.image.instance import Image, Instance, fits, prepare, session
+from lockstep.apps.lammps.image.running import Span
 
 __all__ = [
-    "FindFile",
     "Image",
     "Instance",
     "Piece",
+    "Span",
     "ascii_name",
     "fits",
     "prepare",

@@ -4,20 +4,24 @@ import ctypes
 import os
 import re
 import shlex
-from collections.abc import Callable, Collection
+import shutil
+from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path, PurePath
 
 from msgspec import Struct
 
 from lockstep.apps.lammps.image.relocated import libc
 
-FindFile = Callable[[str], Path | None]
+ReadLater = Callable[[list[str]], Collection[str]]
+"""Chooses, among the files that the script has written, those that it may yet read."""
 
 STREAM_BYTES = 224  # A FILE of glibc, with its table of functions.
 STREAMS_MAX = 4096
 _HEAD_BYTES = 4096  # Of an open file. The keyword `overwrite` replaces all but the header.
 _UNBUFFERED = 2
-_SYSTEM = ("/dev/", "/proc/", "/sys/", "/etc/")
+_DEVICES = ("/dev/null", "/dev/stdout", "/dev/stderr")
+_SYSTEM = ("/proc/", "/sys/", "/etc/os-release")  # LAMMPS describes the machine from these.
+_ENTRY_NAME_AT = 19  # In glibc's `dirent`.
 _PIPE = re.compile(r'(?P<program>[^"]*?)(?P<writes>> *)?"(?P<name>.*)"')
 
 for _name in ("fopen", "popen", "ftell"):
@@ -46,6 +50,7 @@ class Stream(Struct):
 class SavedFiles(Struct):
     streams: dict[int, Stream]  # By the address that LAMMPS knows.
     contents: dict[str, tuple[bytes, int]]  # The start of a file, and its length.
+    spellings: dict[str, str] = {}
 
 
 def ascii_name(name: str) -> str:
@@ -56,9 +61,11 @@ def ascii_name(name: str) -> str:
 class Files:
     """Whatever path the script names, it writes within the working directory."""
 
-    def __init__(self, base: int, find_file: FindFile, potentials: Path) -> None:
-        self.read: set[str] = set()
-        self._base, self._find_file, self._potentials = base, find_file, potentials
+    def __init__(self, base: int, inputs: Mapping[str, Path], potentials: Path) -> None:
+        self._base, self._inputs, self._potentials = base, inputs, potentials
+        self._entries: Iterator[str] = iter(())  # Of the folder that is being listed.
+        self._entry = ctypes.create_string_buffer(_ENTRY_NAME_AT + 256)
+        self._spellings: dict[str, str] = {}  # The script's names, where the local ones differ.
         self._streams: dict[int, Stream] = {}
         self._originals: dict[int, int] = {}
         self._taken: dict[str, int] = {}  # Of files that go on: the bytes that are in pieces.
@@ -66,20 +73,64 @@ class Files:
     def open(self, name: str, mode: str, program: str | None = None) -> int:
         free = (self._base + STREAM_BYTES * slot for slot in range(STREAMS_MAX))
         address = next((each for each in free if each not in self._streams), 0)
-        name = re.sub(r"\+U([\da-f]{6})", lambda match: chr(int(match[1], 16)), name)
         if not address:
             return 0
+        name = _true_name(name)
         local = _local(name)
+        if local != name and not mode.startswith("r"):
+            self._spellings[local] = name
         if mode.startswith("w"):
             self._taken.pop(local, None)
         elif mode.startswith("a") and not os.path.lexists(local):
             self._taken[local] = 0
+            if os.path.normpath(name) in set(self._inputs):  # The script reads it too.
+                Path(local).parent.mkdir(parents=True, exist_ok=True)
+                shutil.copyfile(self._inputs[os.path.normpath(name)], local)
+                self._taken[local] = Path(local).stat().st_size
         return self._open_at(address, Stream(name, mode, program), mode)
 
     def open_pipe(self, command: str, mode: str) -> int:
         """LAMMPS reads and writes compressed files through programs such as gzip."""
         match = _PIPE.fullmatch(command)
         return self.open(match["name"], mode, match["program"]) if match else 0
+
+    def open_gzip(self, name: str, mode: str) -> int:
+        """For zlib's `gzopen`, whose state an image could not hold. Its mode may end in a level."""
+        level = f" -{max(1, int(mode[-1]))}" if mode[-1].isdecimal() else ""
+        return self.open(name, mode[0], f"gzip{level}")
+
+    def remove(self, name: str) -> int:
+        """What has been published stays, and so does an input file."""
+        local = _local(_true_name(name))
+        self._taken.pop(local, None)
+        self._spellings.pop(local, None)
+        Path(local).unlink(missing_ok=True)
+        return 0
+
+    def rename(self, old: str, new: str) -> int:
+        old, new = (_local(_true_name(name)) for name in (old, new))
+        Path(old).rename(new)
+        self._taken = {name: size for name, size in self._taken.items() if name not in (old, new)}
+        return 0
+
+    def open_folder(self, name: str) -> int:
+        """For `opendir`. A folder holds the inputs and what the script has written."""
+        self._entries = iter(self.names_in(name))
+        return ctypes.addressof(self._entry)
+
+    def next_entry(self) -> int:
+        if (name := next(self._entries, None)) is None:
+            return 0
+        self._entry.value = bytes(_ENTRY_NAME_AT) + os.fsencode(ascii_name(name))[:255]
+        return ctypes.addressof(self._entry)
+
+    def names_in(self, folder: str) -> list[str]:
+        paths = map(PurePath, [*map(_local, self._inputs), *self.names()])
+        local = PurePath(_local(_true_name(folder)))
+        return sorted({path.name for path in paths if path.parent == local})
+
+    def is_folder(self, name: str) -> bool:
+        return name == "." or bool(self.names_in(name))
 
     def close(self, address: int) -> int:
         stream, handle = self._streams.pop(address, None), ctypes.c_void_p(address)
@@ -101,8 +152,9 @@ class Files:
         """What the script has written under a name, or else its input file."""
         if name.startswith(_SYSTEM) or PurePath(name).is_relative_to(self._potentials):
             return Path(name)
-        self.read.add(_local(name))
-        return Path(_local(name)) if os.path.lexists(_local(name)) else self._find_file(name)
+        if name in _DEVICES or os.path.lexists(_local(name)):
+            return Path(name if name in _DEVICES else _local(name))
+        return self._inputs.get(os.path.normpath(name))
 
     def names(self) -> list[str]:
         return sorted(str(path) for path in Path().rglob("*") if path.is_file())
@@ -120,14 +172,16 @@ class Files:
                     self._taken[name] = file.tell()
         return pieces
 
-    def save(self, read_later: Collection[str]) -> SavedFiles:
+    def save(self, read_later: ReadLater) -> SavedFiles:
         """Of what is only written, little need be kept: the rest is in pieces."""
         self._flush()
         contents = {}
-        for name in {_local(each.name) for each in self._streams.values()} | set(read_later):
+        whole = set(map(_local, read_later([self._spellings.get(n, n) for n in self.names()])))
+        whole.update(_local(each.name) for each in self._streams.values() if not each.writes)
+        for name in sorted(whole.union(_local(each.name) for each in self._streams.values())):
             if os.path.isfile(name):  # noqa: PTH113 (a Path raises on a name that is too long)
                 with Path(name).open("rb") as file:
-                    start = file.read(-1 if name in read_later else _HEAD_BYTES)
+                    start = file.read(-1 if name in whole else _HEAD_BYTES)
                     contents[name] = (start, file.seek(0, os.SEEK_END))
         streams = {
             address: Stream(
@@ -135,12 +189,14 @@ class Files:
             )
             for address, each in self._streams.items()
         }
-        return SavedFiles(streams, contents)
+        spellings = {name: each for name, each in self._spellings.items() if name in contents}
+        return SavedFiles(streams, contents, spellings)
 
     def load(self, saved: SavedFiles) -> None:
         self.close_all()
         for name in self.names():
             Path(name).unlink()
+        self._spellings = dict(saved.spellings)
         self._taken = {name: length for name, (_, length) in saved.contents.items()}
         for name, (start, length) in saved.contents.items():
             Path(name).parent.mkdir(parents=True, exist_ok=True)
@@ -174,7 +230,7 @@ class Files:
         path: Path | None = Path(stream.name)
         if not stream.writes:
             path = self.find(stream.name)
-        elif not stream.name.startswith(_SYSTEM):
+        elif stream.name not in _DEVICES:
             path = Path(_local(stream.name))
             path.parent.mkdir(parents=True, exist_ok=True)
         if stream.program and path:
@@ -189,6 +245,10 @@ class Files:
         ctypes.memmove(address, original, STREAM_BYTES)
         self._streams[address], self._originals[address] = stream, original
         return address
+
+
+def _true_name(name: str) -> str:
+    return re.sub(r"\+U([\da-f]{6})", lambda match: chr(int(match[1], 16)), name)
 
 
 def _local(name: str) -> str:

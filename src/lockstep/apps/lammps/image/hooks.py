@@ -4,13 +4,14 @@ import ctypes
 import functools
 import importlib.util
 import os
+import zlib
 from ctypes import CFUNCTYPE, POINTER, c_char_p, c_int, c_int64, c_void_p
 from pathlib import Path
 from typing import Any
 
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.image import relocated
+from lockstep.apps.lammps.image import outside, relocated
 from lockstep.apps.lammps.image.files import STREAM_BYTES, STREAMS_MAX, Files
 from lockstep.apps.lammps.image.relocated import Relocated, address_of
 
@@ -33,20 +34,29 @@ _LIBRARIES = (
 )
 """A function of each library that is relocated, in the order of their addresses."""
 
+_STRING = "NSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEEE"
 _ALLOCATORS = ("malloc", "calloc", "realloc", "free", "aligned_alloc", "posix_memalign", "strdup")
 _REPLACED = {
     **{name: name for name in _ALLOCATORS},
     "memalign": "aligned_alloc",
+    **{name: name for name in ("gzwrite", "gzflush")},
     "omp_get_max_threads": "max_threads",
     **dict.fromkeys(("omp_set_num_threads", "__cxa_atexit", "MPI_Comm_free"), "nothing"),
 }
 _WRAPPED = {f"GOMP_{name}": name for name in ("parallel", "barrier", "loop_end")}
+_MPI_REPLACED = {
+    "Op_create": "make_operation",
+    "Op_free": "nothing",
+    "Type_contiguous": "make_type",
+}
+_MPI_WRAPPED = {"Allreduce": "allreduce", "Type_commit": "commit", "Type_free": "free_type"}
 _METHODS = {
     "6LAMMPS4initEv": "init",
     "7AtomVec4growEi": "grow",
     "3Min3runEi": "minimise",
     "6Finish3endEi": "finish",
     "6Thermo6headerEv": "thermo_header",
+    f"5Input3oneERK{_STRING}": "command",
     **{
         f"{len(style)}{style.title()}{method}": f"{style}_{name}"
         for style in ("verlet", "respa")
@@ -75,6 +85,7 @@ class Hooked:
     """Stands in for the `ctypes.CDLL` of LAMMPS."""
 
     files: Files  # Of the living instance.
+    refusal: str | None = None  # A function that it has called, and that an image cannot carry.
 
     def __init__(self) -> None:
         beside = Path(library.load().__file__).with_name("liblammps.so")  # As its module looks.
@@ -102,7 +113,11 @@ class Hooked:
             copy.link(copies)
             self._redirect(copy)
         self._wrap_methods()
+        self._outer_callbacks = self._make_outer_callbacks()
+        for name, callback in self._outer_callbacks.items():
+            self._lammps.redirect(name, address_of(callback))
         self._fix_open_mpi_handles()
+        self._fix_made_handles()
         for copy in standard:
             copy.construct()
             copy.function(ctypes.CDLL(str(copy.path))[_CONSTRUCT_STREAMS])(ctypes.byref(c_int64()))
@@ -145,22 +160,67 @@ class Hooked:
             if name.startswith("MPI_") and hasattr(self.native, f"real_{name}"):
                 self._wrap(self._lammps, name, name)
 
+    def _fix_made_handles(self) -> None:
+        if "MPI_Op_create" not in self._lammps.imports():  # LAMMPS's own stubs are in the image.
+            return
+        size = self._original.lammps_config_has_mpi_support()
+        ctypes.c_size_t.in_dll(self.native, "handle_bytes").value = size
+        type_size = address_of(self._original.MPI_Type_size)
+        c_void_p.in_dll(self.native, "real_MPI_Type_size").value = type_size
+        for name, hook in _MPI_REPLACED.items():
+            self._lammps.redirect(f"MPI_{name}", address_of(self.native[f"hook_{hook}"]))
+        for name, hook in _MPI_WRAPPED.items():
+            self._wrap(self._lammps, f"MPI_{name}", hook)
+
     def _wrap(self, copy: Relocated, name: str, hook: str) -> bool:
         if real := copy.redirect(name, address_of(self.native[f"hook_{hook}"])):
             c_void_p.in_dll(self.native, f"real_{hook}").value = real
         return bool(real)
 
+    def _on_files(self, method: Any, names: int, result: Any = c_void_p) -> Any:
+        """A C function of so many strings."""
+
+        def call(*given: bytes) -> int:
+            try:
+                return int(method(self.files, *map(os.fsdecode, given)))
+            except OSError as error:  # LAMMPS reports it.
+                ctypes.set_errno(error.errno or 0)
+                return -1 if result is c_int else 0
+
+        return CFUNCTYPE(result, *[c_char_p] * names, use_errno=True)(call)
+
+    def _make_outer_callbacks(self) -> dict[str, Any]:
+        """For LAMMPS alone: the C++ library and FFTW call some of these for their own ends."""
+
+        def refuse(name: str, failure: int) -> int:
+            self.refusal = self.refusal or name
+            return failure
+
+        def draw() -> int:
+            """Any number will do, but a step that runs again must get the same."""
+            return zlib.crc32(
+                ctypes.string_at(self.part.timestep, 8) if self.part.timestep else b""
+            )
+
+        return {
+            **{
+                name: CFUNCTYPE(c_int64)(functools.partial(refuse, name, failure))
+                for name, failure in outside.refused(self._lammps.imports()).items()
+            },
+            **dict.fromkeys(("remove", "unlink"), self._on_files(Files.remove, 1, c_int)),
+            **dict.fromkeys(("gzopen", "gzopen64"), self._on_files(Files.open_gzip, 2)),
+            **dict.fromkeys(("readdir", "readdir64"), self._on_files(Files.next_entry, 0)),
+            "rename": self._on_files(Files.rename, 2, c_int),
+            "opendir": self._on_files(Files.open_folder, 1),
+            "closedir": self.native.hook_nothing,
+            "gzclose": self._callbacks["fclose"],
+            f"_ZN9LAMMPS_NS8platform17path_is_directoryERK{_STRING}": CFUNCTYPE(
+                c_int, POINTER(c_char_p)
+            )(lambda name: self.files.is_folder(os.fsdecode(name[0]))),
+            "_ZNSt13random_device9_M_getvalEv": CFUNCTYPE(ctypes.c_uint)(draw),
+        }
+
     def _make_callbacks(self) -> dict[str, Any]:
-        def opener(method: Any) -> Any:
-            def call(name: bytes, mode: bytes) -> int:
-                try:
-                    return int(method(self.files, os.fsdecode(name), mode.decode()))
-                except OSError as error:  # LAMMPS reports it.
-                    ctypes.set_errno(error.errno or 0)
-                    return 0
-
-            return CFUNCTYPE(c_void_p, c_char_p, c_char_p, use_errno=True)(call)
-
         handle = c_int64 if self._original.lammps_config_has_mpi_support() == 8 else c_int
 
         def same_communicator(*between: Any) -> Any:
@@ -171,10 +231,10 @@ class Hooked:
         close = CFUNCTYPE(c_int, c_void_p)(lambda stream: self.files.close(stream))
         truncate = CFUNCTYPE(c_int, c_int, c_int64)(lambda *given: self.files.truncate(*given))
         return {
-            **dict.fromkeys(("fopen", "fopen64"), opener(Files.open)),
+            **dict.fromkeys(("fopen", "fopen64"), self._on_files(Files.open, 2)),
             **dict.fromkeys(("fclose", "pclose"), close),
             **dict.fromkeys(("ftruncate", "ftruncate64"), truncate),
-            "popen": opener(Files.open_pipe),
+            "popen": self._on_files(Files.open_pipe, 2),
             "MPI_Comm_dup": same_communicator(),
             "MPI_Comm_create": same_communicator(handle),
             "MPI_Comm_split": same_communicator(c_int, c_int),

@@ -7,7 +7,7 @@ import hashlib
 import mmap
 import os
 import tempfile
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -19,8 +19,8 @@ from numpy.typing import NDArray
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.image import hooks
-from lockstep.apps.lammps.image.files import Files, FindFile, SavedFiles
+from lockstep.apps.lammps.image import hooks, running
+from lockstep.apps.lammps.image.files import Files, ReadLater, SavedFiles
 from lockstep.apps.lammps.image.relocated import words_at
 
 _PAGE_BYTES = 4096
@@ -65,13 +65,13 @@ def fits(contents: bytes) -> bool:
 
 
 @contextlib.contextmanager
-def session(find_file: FindFile, cores: int) -> Iterator["Instance"]:
+def session(inputs: Mapping[str, Path], cores: int) -> Iterator["Instance"]:
     """While it lasts, the working directory is an empty folder for whatever LAMMPS writes."""
-    hooked, potentials = hooks.hooked(), library.shared_folder() / "potentials"
+    hooked, potentials = hooks.hooked(), library.potentials_folder()
     before = os.environ.get("LAMMPS_POTENTIALS")
     with tempfile.TemporaryDirectory(prefix="lockstep-lammps-") as folder, contextlib.chdir(folder):
-        os.environ["LAMMPS_POTENTIALS"] = str(potentials)  # `find_file` knows a lab's own.
-        hooked.files = Files(hooks.STREAMS_AT, find_file, potentials)
+        os.environ["LAMMPS_POTENTIALS"] = str(potentials)  # `inputs` has a lab's own.
+        hooked.files, hooked.refusal = Files(hooks.STREAMS_AT, inputs, potentials), None
         hooked.lammps_mpi_init()
         library.remove_mpi_segments()
         try:
@@ -129,7 +129,7 @@ class Instance:
         if threads > 1 and self._hooked.native.thread_count(self.lammps.lmp)[0] != threads:
             raise ProgramError("this LAMMPS cannot change its number of threads: set threads = 1")
 
-    def save(self, read_later: Collection[str] = ()) -> Image:
+    def save(self, read_later: ReadLater = lambda _: ()) -> Image:
         heap = self._heap()
         numbers = _pages_in_use(heap)
         pages = lockstep.empty((len(numbers), heap.shape[1]), np.int64)
@@ -158,6 +158,28 @@ class Instance:
         self.files.load(contents.files)
         self._attach(contents.handle)
 
+    def expand(self, text: str, amid: running.Span | None = None) -> str:
+        """Substitutes variables, as if the run `amid` were still going on."""
+        with self._amid(amid) as update:
+            if update:
+                update.whichflag = 1
+            return self.lammps.expand(text) or ""
+
+    def command(self, text: str, amid: running.Span | None = None) -> None:
+        is_running = ctypes.c_void_p.in_dll(self._hooked.native, "is_running")
+        try:
+            with self._amid(amid) as update:
+                if update:
+                    is_running.value = ctypes.addressof(update) + running.Update.whichflag.offset
+                self.lammps.command(text)
+        finally:
+            is_running.value = None
+            if function := self._hooked.refusal:
+                raise ProgramError(
+                    f"LAMMPS calls `{function}` here, and a snapshot cannot carry what that does. "
+                    "Run it in plain LAMMPS"
+                )
+
     def run_part(
         self, command: str, span: range, timesteps: int, prints_thermo: bool = False
     ) -> bool:
@@ -169,7 +191,7 @@ class Instance:
         part.prints_thermo, part.was_entered = prints_thermo, False
         self.timestep = span.start
         try:
-            self.lammps.command(command)
+            self.command(command)
         finally:
             part.timestep = None
             if not part.was_entered:  # After a `fix halt`, LAMMPS ignores runs.
@@ -178,10 +200,20 @@ class Instance:
             self._hooked.native.clean_up()
         return bool(part.is_last or not part.was_entered)
 
+    def _amid(
+        self, span: running.Span | None
+    ) -> contextlib.AbstractContextManager[running.Update | None]:
+        if span is None:
+            return contextlib.nullcontext()
+        return running.amid(span, self._address(b"ntimestep"), self._address(b"atimestep"))
+
     def _counter(self) -> ctypes.c_int64:
+        return ctypes.c_int64.from_address(self._address(b"ntimestep"))
+
+    def _address(self, name: bytes) -> int:
         extract = self._hooked.lammps_extract_global
         extract.restype = ctypes.c_void_p
-        return ctypes.c_int64.from_address(extract(self.lammps.lmp, b"ntimestep"))
+        return int(extract(self.lammps.lmp, name))
 
     def _heap(self, pages: int = 0) -> NDArray[np.int64]:
         pages = pages or -(-int(words_at(hooks.HEAP_AT, 8)[0]) // _PAGE_BYTES)  # Its first field.

@@ -7,6 +7,7 @@
 #include <semaphore.h>
 #include <stdatomic.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -140,6 +141,11 @@ char *hook_strdup(const char *text) {
 
 int hook_nothing(void) { return 0; }
 
+// In place of zlib's `gzopen`, LAMMPS gets a pipe to gzip.
+
+int hook_gzwrite(FILE *file, const void *data, unsigned size) { return fwrite(data, 1, size, file); }
+int hook_gzflush(FILE *file) { return fflush(file); }
+
 // Threads. LAMMPS sets up for the `most` that it will ever have, and so has arrays for them all.
 // Its timesteps are computed by `now` of them. While it sets up, they take turns on the cores.
 
@@ -210,6 +216,37 @@ MPI(Gatherv) MPI(Iprobe) MPI(Irecv) MPI(Isend) MPI(Recv) MPI(Reduce) MPI(Reduce_
 MPI(Scan) MPI(Scatter) MPI(Scatterv) MPI(Send) MPI(Sendrecv) MPI(Get_count) MPI(Type_size)
 MPI(Type_contiguous) MPI(Type_create_resized) MPI(Type_create_subarray)
 
+// The operations and types that LAMMPS makes would exist in one process only. With one rank, a
+// reduction is a copy: an operation needs no state, and a type's handle can be its size.
+
+#define MADE ((uintptr_t)0x7FED0000)
+size_t handle_bytes;
+int (*real_allreduce)(void *, void *, int, uintptr_t, uintptr_t, uintptr_t);
+int (*real_commit)(void *), (*real_free_type)(void *);
+
+static uintptr_t read_handle(void *at) {
+    return handle_bytes == sizeof(int) ? *(uint32_t *)at : *(uintptr_t *)at;
+}
+
+static int is_made(uintptr_t handle) { return read_handle(&handle) >> 16 == MADE >> 16; }
+static int make(void *at, uintptr_t handle) { return memcpy(at, &handle, handle_bytes), 0; }
+
+static int size_of(uintptr_t type) {
+    int size = type & 0xFFFF;
+    if (!is_made(type)) hook_MPI_Type_size(type, (uintptr_t)&size, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return size;
+}
+
+int hook_make_operation(void *function, int commutes, void *made) { return make(made, MADE); }
+int hook_make_type(int n, uintptr_t of, void *made) { return make(made, MADE + n * size_of(of)); }
+int hook_commit(void *type) { return is_made(read_handle(type)) ? 0 : real_commit(type); }
+int hook_free_type(void *type) { return is_made(read_handle(type)) ? 0 : real_free_type(type); }
+
+int hook_allreduce(void *from, void *to, int n, uintptr_t type, uintptr_t op, uintptr_t ranks) {
+    if (!is_made(op)) return real_allreduce(from, to, n, type, op, ranks);
+    return memcpy(to, from, (size_t)n * size_of(type)), 0;
+}
+
 // A `run` in parts. Each part issues the same command from the run's first timestep, so that
 // LAMMPS sees one run. Only the first part sets up, and only the last one cleans up.
 
@@ -247,6 +284,17 @@ static void run_part(void (*run)(void *, int), void (*clean)(void *), void *self
 void hook_init(void *self) { if (sets_up()) real_init(heap->lammps = self); }
 void hook_finish(void *self, int flag) { if (cleans_up()) real_finish(self, flag); }
 void hook_thermo_header(void *self) { real_thermo_header(heap->thermo = self); }
+
+// Between the parts of `run ... every`, LAMMPS counts as running. Its library takes no command
+// in that state, so the flag is raised only once the command has been accepted.
+
+int *is_running;
+char *(*real_command)(void *, void *);
+
+char *hook_command(void *self, void *text) {
+    if (is_running) *is_running = 1, is_running = NULL;
+    return real_command(self, text);
+}
 
 #define INTEGRATOR(name)                                                         \
     void (*real_##name##_setup)(void *, int), (*real_##name##_run)(void *, int); \

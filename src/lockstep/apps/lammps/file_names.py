@@ -1,0 +1,177 @@
+"""Tells from a script's text which files it may read, whatever its results turn out to be.
+
+A name is a pattern: a variable stands for each value that the script or the run file may give it.
+"""
+
+import functools
+import itertools
+import math
+import os
+import re
+from collections.abc import Collection, Iterable, Iterator
+from pathlib import PurePath
+
+from msgspec import Struct
+
+from lockstep.apps.lammps.script import Line, commands_in, words_of
+
+# No script has these characters.
+_NUMBER, _ANY, _NEWEST, _PART = "\1", "\2", "\3", "\4"
+_WILDCARDS = {_NUMBER: r"[-+. \de]+", _ANY: ".*", _NEWEST: r"(\d+)", _PART: r"(?:base|\d+)"}
+_SPELLINGS_MAX = 4096  # Of a word. Beyond that, its variables stand for any text.
+_NESTED = r"[^()]*"
+for _ in range(8):
+    _NESTED = rf"(?:[^()]|\({_NESTED}\))*"
+_IMMEDIATE = re.compile(rf"\$\({_NESTED}\)")
+_VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\w)")
+_IS_FILE = re.compile(r"\bis_file\(([^)]+)\)")
+_WRITERS = re.compile(r"write_\w+|dump(_modify)?|restart|log")
+_WITHOUT_FILES = ("if", "print", "variable", "label", "next", "run", "shell", "thermo_style")
+
+
+class Patterns(frozenset[str]):
+    def __contains__(self, name: object) -> bool:
+        return bool(_regex_of(self).fullmatch(os.path.normpath(str(name))))
+
+    def globs(self) -> list[str]:
+        """They match all that the patterns do, and more."""
+        escaped = (re.sub(r"([*?[])", r"[\1]", each) for each in self)
+        return sorted({re.sub("[\1-\4]+", "*", each) for each in escaped})
+
+    def choose(self, names: Iterable[str]) -> set[str]:
+        """Those that may be read. `read_restart state.*` reads only the newest."""
+        chosen, names = set(), [name for name in names if name in self]
+        for pattern in self:
+            regex, series = _regex_of(frozenset([pattern])), dict[str, tuple[int, str]]()
+            for name in names:
+                if (found := regex.fullmatch(os.path.normpath(name))) and found.lastindex:
+                    key = found.string[: found.start(1)] + _NEWEST + found.string[found.end(1) :]
+                    series[key] = max(series.get(key, (-1, "")), (int(found[1]), name))
+                elif found:
+                    chosen.add(name)
+            chosen.update(name for _, name in series.values())
+        return chosen
+
+
+class FileNames(Struct):
+    scripts: dict[str, list[Line]] = {}
+    values: dict[str, set[str]] = {}  # Of each variable, which may name further variables.
+
+    def learn(self, name: str, lines: list[Line]) -> None:
+        self.scripts[name] = lines
+        for words in _commands(lines):
+            match words:
+                case ["variable", variable, "index" | "string" | "world" | "universe", *values]:
+                    self.values.setdefault(variable, set()).update(values)
+                case ["variable", variable, style, *_] if style not in ("delete", "file"):
+                    self.values.setdefault(variable, set()).add(_NUMBER)
+
+    def lists(self) -> Iterator[tuple[str, Patterns]]:
+        """Each variable that takes its values from the lines of a file, with that file."""
+        for words in _commands(self._all()):
+            if words[0] == "variable" and words[2:3] == ["file"]:
+                yield words[1], self._patterns(words[3:])
+
+    def printed(self) -> set[str]:
+        """The lines that the script may write into such a list."""
+        commands = _commands(self._all())
+        return {each[1] for each in commands if each[0] == "print" and _after_keywords(each[2:])}
+
+    def included(self) -> Patterns:
+        commands = _commands(self._all())
+        return self._patterns(w for each in commands if _is_flow(each) for w in each[1:2])
+
+    def read(self, lines: Iterable[Line] | None = None) -> Patterns:
+        """By the whole script, or by `lines` and all that they may lead to."""
+        words = [word for each in self._reach(lines) for word in _read_by(each)]
+        # A formula may be evaluated long after the line that gave it.
+        words += [name for line in self._all() for name in _IS_FILE.findall(line.text)]
+        return self._patterns(words)
+
+    def written(self) -> Patterns:
+        words = []
+        for each in _commands(self._all()):
+            words += each[1:] if _WRITERS.fullmatch(each[0]) else _after_keywords(each)
+        return self._patterns(_with_wildcards(word) for word in words)
+
+    def _all(self) -> Iterator[Line]:
+        return itertools.chain(*self.scripts.values())
+
+    def _reach(self, lines: Iterable[Line] | None) -> Iterator[list[str]]:
+        queue, seen = list(self._all() if lines is None else lines), set[Line]()
+        while queue:
+            if (line := queue.pop()) in seen:
+                continue
+            seen.add(line)
+            for words in _commands([line]):
+                yield words
+                if words[0].startswith("$"):  # It may be any command.
+                    queue += self._all()
+                elif _is_flow(words):
+                    files = self._patterns([line.file if words[1] == "SELF" else words[1]])
+                    for name in filter(files.__contains__, self.scripts):
+                        queue += _from_label(self.scripts[name], words[2:])
+
+    def _patterns(self, words: Iterable[str]) -> Patterns:
+        texts = {text for word in set(words) for text in self._spellings(word, ())}
+        texts.update([part for text in texts for part in text.split()])
+        return Patterns(os.path.normpath(text) for text in texts if PurePath(text).name)
+
+    def _spellings(self, word: str, outer: Collection[str]) -> list[str]:
+        parts = _VARIABLE.split(_IMMEDIATE.sub(_NUMBER, word))
+        choices = [[parts[0]]]
+        for long, short, text in zip(parts[1::3], parts[2::3], parts[3::3], strict=True):
+            name = long or short
+            given = [_ANY] if name in outer else self.values.get(name, ())
+            values = {each for value in given for each in self._spellings(value, [*outer, name])}
+            choices += [sorted(values), [text]]
+        if math.prod(map(len, choices)) > _SPELLINGS_MAX:
+            choices[1::2] = [[_ANY]] * (len(choices) // 2)
+        return ["".join(each) for each in itertools.product(*choices)]
+
+
+def _commands(lines: Iterable[Line]) -> Iterator[list[str]]:
+    """With those that the script prints into a file, since it may include that."""
+    for line in lines:
+        for words in commands_in(_IMMEDIATE.sub(_NUMBER, line.text)):
+            yield words
+            if words[0] == "print" and _after_keywords(words[2:]):
+                yield from _commands(line._replace(text=row) for row in words[1].splitlines())
+
+
+def _read_by(words: list[str]) -> list[str]:
+    """Any argument may be a file's name, unless it is known not to be."""
+    match words:
+        case ["read_restart", name, *_]:
+            return [_with_wildcards(name)]
+        case ["read_dump", name, *_]:
+            return [name.replace("%", _PART)]
+        case ["variable", _, "file" | "atomfile", name]:
+            return [name]
+        case [command, *_] if command in _WITHOUT_FILES or _WRITERS.fullmatch(command):
+            return []
+    outputs = _after_keywords(words) if words[0] == "fix" else []
+    return [word for word in words[not words[0].startswith("$") :] if word not in outputs]
+
+
+def _with_wildcards(name: str) -> str:
+    return name.replace("*", _NEWEST, 1).replace("%", _PART, 1)
+
+
+def _after_keywords(words: list[str]) -> list[str]:
+    return [word for key, word in itertools.pairwise(words) if key in ("file", "append")]
+
+
+def _is_flow(words: list[str]) -> bool:
+    return words[0] in ("include", "jump") and len(words) > 1
+
+
+def _from_label(lines: list[Line], label: list[str]) -> list[Line]:
+    places = (at for at, line in enumerate(lines) if words_of(line.text) == ["label", *label])
+    return lines[next(places, 0) :]
+
+
+@functools.lru_cache(1024)
+def _regex_of(patterns: frozenset[str]) -> re.Pattern[str]:
+    each = ("".join(_WILDCARDS.get(c) or re.escape(c) for c in pattern) for pattern in patterns)
+    return re.compile("|".join(each))

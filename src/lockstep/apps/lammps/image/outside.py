@@ -1,0 +1,24 @@
+"""Sorts the functions by which LAMMPS can reach state that is not in its memory.
+
+Each is carried, in that `hooks` puts a function of `Files` or of native.c in its place, or refused.
+"""
+
+import re
+
+_FAILURE = {
+    # Other processes and machines, the environment, and files under another name than their own.
+    **dict.fromkeys(("system", "fork", "socket", "pipe", "chdir", "setenv", "unsetenv"), -1),
+    **dict.fromkeys(("open", "open64", "shm_open", "statvfs", "statvfs64", "rmdir"), -1),
+    **dict.fromkeys(("dup", "dup2", "mmap", "mmap64"), -1),
+    **dict.fromkeys(("dlopen", "rand", "random", "drand48"), 0),
+}
+_LIBRARIES_WITH_STATE = re.compile(r"(KIM_|plumed_|ZSTD_|curl_|MDI_|H5|h5md_|nc_|ncmpi_|adios2_).*")
+
+
+def refused(imports: list[str]) -> dict[str, int]:
+    """With the value by which each reports a failure."""
+    return {
+        name: _FAILURE.get(name, 0)
+        for name in imports
+        if name in _FAILURE or _LIBRARIES_WITH_STATE.fullmatch(name)
+    }

@@ -1,0 +1,67 @@
+"""Finds the files that a script may read, and makes them travel with the run."""
+
+import os
+from collections.abc import Iterator, Mapping
+from pathlib import Path, PurePath
+
+import lockstep
+from lockstep import ProgramError
+from lockstep.apps.lammps import library
+from lockstep.apps.lammps.file_names import FileNames, Patterns
+from lockstep.apps.lammps.script import read_lines
+
+
+class Inputs(Mapping[str, Path]):
+    """By the script's names for them. It takes on a file that only another file names."""
+
+    def __init__(self, script: str, variables: dict[str, str], files: list[str]) -> None:
+        self.names = FileNames(values={name: {value} for name, value in variables.items()})
+        self.given: dict[str, str] = {}  # The names for `input_file`.
+        # The wheel's own potentials are on every node. A lab's collection has to travel.
+        potentials = filter(None, os.environ.get("LAMMPS_POTENTIALS", "").split(":"))
+        self._folders = [PurePath(script).parent, *map(PurePath, potentials)]
+        self._folders[1:] = [f for f in self._folders[1:] if f != library.potentials_folder()]
+        self._read = self._written = Patterns()
+        self._follow({PurePath(script).name})
+        self._find(self.names.read())
+        for name in files:
+            self.given[os.path.normpath(name)] = str(self._folders[0] / name)
+        self._read, self._written = self.names.read(), self.names.written()
+
+    def __getitem__(self, name: str) -> Path:
+        if name in self.given:
+            return lockstep.input_file(self.given[name])
+        # LAMMPS also opens a file to see whether it can write there. An old output need not travel.
+        if name in self._read or name not in self._written:
+            for folder in self._folders:
+                try:
+                    path = lockstep.input_file(folder / name)
+                except (ProgramError, OSError):
+                    continue
+                self.given[name] = str(folder / name)
+                return path
+        raise KeyError(name)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self.given)
+
+    def __len__(self) -> int:
+        return len(self.given)
+
+    def _follow(self, scripts: set[str]) -> None:
+        """Included files give further variables, and those may name further files."""
+        while scripts:
+            for name in sorted(scripts):
+                self.names.learn(name, read_lines(self[name], name))
+            for variable, patterns in list(self.names.lists()):
+                lines = (read_lines(self[name], name) for name in self._find(patterns))
+                values = self.names.values.setdefault(variable, set())
+                values.update(self.names.printed(), (row.text for each in lines for row in each))
+            scripts = self._find(self.names.included()) - self.names.scripts.keys()
+
+    def _find(self, patterns: Patterns) -> set[str]:
+        found = set()
+        for folder in self._folders:
+            for glob in patterns.globs():
+                found.update(lockstep.input_names(glob, folder))
+        return {name for name in sorted(patterns.choose(found)) if name in self}
