@@ -1,9 +1,11 @@
 """The board alone: real processes take tasks from it, and die at the worst moment."""
 
+import contextlib
 import itertools
 import mmap
 import os
 import signal
+import sys
 
 import pytest
 from hypothesis import given
@@ -380,3 +382,39 @@ def test_readers_that_are_many_turns_apart_each_get_their_turn():
 
     total = sum(range(300))
     assert everywhere(simulate) == [total, total, 2 * total]
+
+
+@pytest.mark.parametrize("reader", ["sender", "reader"])
+def test_a_sender_waits_for_a_slow_reader_once_memory_is_short(reader):
+    def simulate(step):
+        def body(x, turn):
+            return step.broadcast(same.options(name=f"make {step.partition}")(x))
+
+        step.save("x", step.repeat(60, body, step.previous("x")))
+
+    boards = {node: shared_board(1) for node in {"sender", reader}}
+    owners, graphs = ["sender", reader], declared(simulate, 2)
+    for node, board in boards.items():
+        board.limit(40 << 20)
+        flow = Flow(board, Side.SIMULATION, 0, node, owners.count(node), owners.__getitem__)
+        for partition in (each for each in (0, 1) if owners[each] == node):
+            Part(flow, partition, pack(graphs[partition]), {"x": number(0)}).post(sys.maxsize)
+
+    ready, ended, most = [], [], 0
+    while len(ended) < 2:
+        for node, board in [*boards.items()] * 2:
+            jobs, _, done = board.collect() or ([], [], [])
+            ready, ended = ready + [(job, board) for job in jobs], ended + done
+            for other in {"sender", reader} - {node}:
+                with contextlib.suppress(KeyError):  # It has not yet heard of that node.
+                    blocks = [(at, Blob(b"", -1, 0, each.nbytes)) for at, each in board.take(other)]
+                    boards[other].deliver(
+                        [(at, placed(boards[other], b)) for at, b in blocks], node, 0
+                    )
+                    del blocks
+            most = max(most, board.used)
+        if len(ended) < 2:
+            ready.sort(key=lambda each: each[0].name)  # The sender whenever it can.
+            job, board = ready.pop(0)
+            job.finish([placed(board, Blob(b"", -1, 0, 1 << 20))])
+    assert most < 20 << 20

@@ -152,21 +152,18 @@ cdef class Board:
             return False
         try:
             for label, blob in blocks:
-                deliver(self.state, label, self.block(blob))
+                deliver(self.state, label, self.block(blob), self.outbox(node))
             origin.explain(self.state, transit_s)
             return nudges(self.state, NULL)
         finally:
             unlock(self.state)
 
     def seal(self, bint side, int64_t step):
-        cdef Mail *mail
         if not self.lock():
             return
         try:
             if is_open(self.state, side, step):
-                mail = mail_of(self.state, side, step)
-                mail.sealed = True
-                sweep(self.state, mail, everything=False)
+                seal_mail(self.state, mail_of(self.state, side, step))
         except Broken:
             pass
         finally:

@@ -5,6 +5,7 @@ cdef enum:
     SIZE_CLASSES = 48
     BINS = 192  # Four for each power of two.
     TURNS_POSTED = 4  # Of one loop. Tasks that need nothing would else fill the memory ahead of it.
+    ACKNOWLEDGED_BYTES = 1 << 20  # Of one address. Less than this is not worth a message.
 
 cdef enum Fault:  # Why a board is broken, where a recovery would not help.
     NO_FAULT, BOARD_FULL, ARENA_FULL, MALFORMED
@@ -67,7 +68,8 @@ cdef struct Edge:  # A task waits for a cell.
 
 
 cdef struct Label:  # Names a block between partitions.
-    int64_t side, step, address, turn
+    int64_t side, step, address
+    int64_t turn  # Below 0, it acknowledges so many bytes as used up.
 
 
 cdef struct Link:  # A cell's block goes on to another cell, or else to another node.
@@ -90,7 +92,7 @@ cdef struct Outbox:  # The blocks for one other node.
 
 cdef struct Box:  # One address in one turn of a loop. Without a cell it is free.
     Cell *cell
-    int64_t turn, opened
+    int64_t turn, opened, nbytes
     bint supplied
 
 
@@ -98,13 +100,17 @@ cdef struct Address:
     int64_t key  # The address, plus one. 0 marks a free place.
     int64_t readers  # How many imports of this node's graphs open it in each turn.
     Box *boxes  # By their turn modulo `room`, which doubles until no two collide.
-    int64_t room
+    int64_t room, count
+    int64_t unacknowledged  # Bytes sent to other nodes.
+    int64_t used_up  # Bytes from `origin` that are still to be acknowledged.
+    Outbox *origin
 
 
 cdef struct Mail:  # The blocks that the graphs of one step pass to each other.
     Mail *next
     int64_t side, step
     int64_t in_flight  # Blocks sent to other nodes, less those received.
+    int64_t unacknowledged
     Address *table  # Open addressing, and at most half full.
     size_t count, room
     bint sealed
@@ -147,6 +153,11 @@ cdef struct Loop:  # Each turn is posted when a task of the turn before ends.
     int64_t slots, carried
     int64_t unfinished[TURNS_POSTED]  # Tasks, by their turn modulo that.
     bint due  # A task of the newest turn has ended.
+    Part *part
+    Route *jammed  # Where it gives out blocks faster than they are read, or NULL.
+    int64_t jammed_address
+    Loop *next_held
+    bint is_held
     int64_t *ends
     Cell **cells  # The body's slots, of which the first `carried` are set between turns.
     Cell **handed  # Those, on their way from one turn to the next.
@@ -219,6 +230,7 @@ cdef struct State:  # Its places follow it.
     List handed, outboxes, done  # For the agent: tasks, outboxes and parts.
     Ready ready[SIDES]
     Mail *mail
+    Loop *held  # Those whose next turn waits for their readers.
     int64_t closed[SIDES]  # Steps up to here take no more mail.
     void *clock  # A Python function, in a simulation.
     double now  # When the lock was last taken.

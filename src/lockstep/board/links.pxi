@@ -142,6 +142,7 @@ cdef class Sender(Carrier):
 cdef class Receiver(Carrier):
     cdef Block *blocks[BATCH_BLOCKS]
     cdef Origin origin
+    cdef Outbox *back
     # The quickest delivery has taken `latency_s`. That gives the difference between the two clocks.
     cdef double latency_s, quickest_s, heard_at
 
@@ -149,6 +150,12 @@ cdef class Receiver(Carrier):
         cdef State *state = self.board.state
         cdef char nudge = 0
         self.origin, self.latency_s, self.quickest_s = self.board.origin(node), latency_s, INFINITY
+        if not self.board.lock():
+            raise Broken
+        try:
+            self.back = self.board.outbox(node)
+        finally:
+            unlock(state)
         with nogil:
             while True:
                 self.read_headings()
@@ -224,7 +231,7 @@ cdef class Receiver(Carrier):
         insist(state)
         try:
             for index in range(self.count):
-                deliver(state, self.headings[index].label, self.blocks[index])
+                deliver(state, self.headings[index].label, self.blocks[index], self.back)
                 self.origin.explain(state, state.now - offset_s - self.headings[index].since)
             return nudges(state, NULL)
         finally:

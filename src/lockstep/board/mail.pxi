@@ -52,7 +52,8 @@ cdef Box *box_of(State *state, Address *address, int64_t turn) except NULL nogil
         widen(state, address)
         box = &address.boxes[turn & (address.room - 1)]
     if not box.cell:
-        box[0] = Box(new_cell(state), turn, 0, False)
+        box[0] = Box(new_cell(state), turn, 0, 0, False)
+        address.count += 1
         box.cell.key = address.key
     return box
 
@@ -70,9 +71,34 @@ cdef int widen(State *state, Address *address) except -1 nogil:
     return 0
 
 
-cdef inline void discard(State *state, Box *box) noexcept nogil:
+cdef inline void discard(State *state, Address *address, Box *box) noexcept nogil:
     drop_cell(state, box.cell)
-    box.cell = NULL
+    box.cell, address.count = NULL, address.count - 1
+
+
+cdef int use_up(State *state, Mail *mail, Address *address, Box *box) except -1 nogil:
+    """Discards a box that all its readers have opened, and lets its sender know."""
+    cdef Link *link
+    address.used_up += box.nbytes
+    discard(state, address, box)
+    if address.used_up >= ACKNOWLEDGED_BYTES:
+        link = <Link *>allocate(state, sizeof(Link))
+        link.outbox, link.block = address.origin, new_block(state, NULL, 0, 0)
+        link.label = Label(mail.side, mail.step, address.key - 1, -address.used_up)
+        address.used_up = 0
+        enqueue(state, link)
+    return 0
+
+
+cdef bint is_jammed(State *state, Mail *mail, int64_t number, Route *route) except -1 nogil:
+    """Whether blocks of this address pile up unread, here or elsewhere, while memory is short."""
+    cdef Arena *arena = &state.arena
+    if arena.used <= arena.limit // 4 and mail.unacknowledged <= arena.limit // 8:
+        return False
+    cdef Address *address = address_of(state, mail, number)
+    return address.count > 2 * TURNS_POSTED or (
+        address.unacknowledged > ACKNOWLEDGED_BYTES * route.count
+    )
 
 
 cdef inline bint is_spent(Address *address, Box *box) noexcept nogil:
@@ -80,31 +106,46 @@ cdef inline bint is_spent(Address *address, Box *box) noexcept nogil:
 
 
 cdef Cell *open_box(
-    State *state, Mail *mail, int64_t number, int64_t turn, bint reading
+    State *state, Mail *mail, Address *address, int64_t turn, bint reading
 ) except NULL nogil:
     """The cell to read from, or else to fill. The caller becomes a user of it."""
-    cdef Address *address = address_of(state, mail, number)
     cdef Box *box = box_of(state, address, turn)
     cdef Cell *cell = use(box.cell)
     address.readers += reading and not turn
     box.opened += reading
     box.supplied |= not reading
     if mail.sealed and is_spent(address, box):
-        discard(state, box)
+        use_up(state, mail, address, box)
     return cell
 
 
-cdef void sweep(State *state, Mail *mail, bint everything) noexcept nogil:
+cdef int seal_mail(State *state, Mail *mail) except -1 nogil:
+    cdef Address *address
+    cdef size_t index
+    cdef int64_t at
+    mail.sealed = True
+    for index in range(mail.room):
+        address = &mail.table[index]
+        for at in range(address.room):
+            if address.boxes[at].cell and is_spent(address, &address.boxes[at]):
+                use_up(state, mail, address, &address.boxes[at])
+    return release_loops(state)
+
+
+cdef void free_mail(State *state, Mail *mail) noexcept nogil:
     cdef Address *address
     cdef size_t index
     cdef int64_t at
     for index in range(mail.room):
         address = &mail.table[index]
         for at in range(address.room):
-            if address.boxes[at].cell and (everything or is_spent(address, &address.boxes[at])):
-                discard(state, &address.boxes[at])
-        if everything and address.boxes:
+            if address.boxes[at].cell:
+                discard(state, address, &address.boxes[at])
+        if address.boxes:
             free(state, address.boxes)
+    if mail.table:
+        free(state, mail.table)
+    free(state, mail)
 
 
 cdef void close_mail(State *state, int64_t side, int64_t step) noexcept nogil:
@@ -118,17 +159,19 @@ cdef void close_mail(State *state, int64_t side, int64_t step) noexcept nogil:
             at = &mail.next
             continue
         at[0] = mail.next
-        sweep(state, mail, everything=True)
-        if mail.table:
-            free(state, mail.table)
-        free(state, mail)
+        free_mail(state, mail)
 
 
 cdef int enqueue(State *state, Link *link) except -1 nogil:
     """For a link to another node that has its block."""
     cdef Outbox *outbox = link.outbox
+    cdef Mail *mail
     if is_open(state, link.label.side, link.label.step):
-        mail_of(state, link.label.side, link.label.step).in_flight += 1
+        mail = mail_of(state, link.label.side, link.label.step)
+        mail.in_flight += 1
+        if link.label.turn > 0:  # Only a loop can wait for its readers.
+            mail.unacknowledged += link.block.nbytes
+            address_of(state, mail, link.label.address).unacknowledged += link.block.nbytes
     link.since = state.now
     append(&outbox.links, link)
     announce(state, outbox)
@@ -152,14 +195,22 @@ cdef void drop_links(State *state, List *links) noexcept nogil:
         free(state, link)
 
 
-cdef int deliver(State *state, Label label, Block *block) except -1 nogil:
+cdef int deliver(State *state, Label label, Block *block, Outbox *origin) except -1 nogil:
     """Takes a block from another node, and the caller's use of it."""
     if not is_open(state, label.side != 0, label.step):
         drop_block(state, block)
         return 0
     cdef Mail *mail = mail_of(state, label.side != 0, label.step)
-    cdef Cell *cell = open_box(state, mail, label.address, label.turn, reading=False)
+    cdef Address *address = address_of(state, mail, label.address)
     mail.in_flight -= 1
+    if label.turn < 0:
+        address.unacknowledged += label.turn
+        mail.unacknowledged += label.turn
+        drop_block(state, block)
+        return release_loops(state)
+    if label.turn:
+        address.origin, box_of(state, address, label.turn).nbytes = origin, block.nbytes
+    cdef Cell *cell = open_box(state, mail, address, label.turn, reading=False)
     fill(state, cell, block)
     drop_cell(state, cell)
     return 0

@@ -68,13 +68,15 @@ cdef int post_words(Reader *reader, int64_t until) except -1 nogil:
 cdef int post_import(Reader *reader) except -1 nogil:
     cdef int64_t first = word(reader, reader.slots + 1), address = word(reader, ADDRESSES)
     cdef int64_t slot, source
+    cdef Address *found
     cdef int label_bytes
     text(reader, &label_bytes)
     for slot in range(first, first + word(reader, reader.slots - first + 1)):
         source = word(reader, ADDRESSES)
         if reader.cells[slot]:
             spoil(reader.state, MALFORMED)
-        reader.cells[slot] = open_box(reader.state, reader.mail, address + source, reader.turn, True)
+        found = address_of(reader.state, reader.mail, address + source)
+        reader.cells[slot] = open_box(reader.state, reader.mail, found, reader.turn, True)
     return 0
 
 
@@ -84,13 +86,17 @@ cdef int post_export(Reader *reader) except -1 nogil:
     cdef Label label = Label(part.side, part.step, word(reader, ADDRESSES), reader.turn)
     cdef Route *route = &part.routes[word(reader, part.route_count)]
     cdef Cell *shared
+    cdef Address *address
     cdef int64_t index
     for index in range(route.count):
         send_off(reader.state, cell, route.outboxes[index], label)
     if route.here:
-        shared = open_box(reader.state, reader.mail, label.address, label.turn, False)
+        address = address_of(reader.state, reader.mail, label.address)
+        shared = open_box(reader.state, reader.mail, address, label.turn, False)
         forward(reader.state, cell, shared, 0, 0)
         drop_cell(reader.state, shared)
+    if reader.loop and is_jammed(reader.state, reader.mail, label.address, route):
+        reader.loop.jammed, reader.loop.jammed_address = route, label.address
     return 0
 
 
@@ -153,7 +159,7 @@ cdef int post_loop(Reader *reader) except -1 nogil:
     cdef Loop *loop = <Loop *>allocate(reader.state, sizeof(Loop) + tail)
     append(&reader.part.loops, loop)
     loop.times, loop.order_step, loop.slots, loop.carried = times, order_step, slots, carried
-    loop.cells = <Cell **>(loop + 1)
+    loop.part, loop.cells = reader.part, <Cell **>(loop + 1)
     loop.handed = loop.cells + slots
     loop.finals = loop.handed + carried
     loop.awaited = loop.finals + carried
@@ -174,10 +180,33 @@ cdef int count_turn_down(State *state, Part *part, Loop *loop, int64_t turn) exc
     # What the loop starts from may in turn wait for the loop's end, which must then be free to come.
     cdef bint is_free = awaits(state, loop)
     loop.unfinished[turn % TURNS_POSTED] -= 1
-    loop.due |= turn + 1 == loop.turn
+    loop.due |= turn + 1 == loop.turn and not loop.is_held
     if loop.due and (is_free or not loop.unfinished[loop.turn % TURNS_POSTED]):
         loop.due = False
+        if loop.jammed and loop.turn < loop.times and not is_free:
+            loop.next_held, state.held, loop.is_held = state.held, loop, True
+            part.left += 1
+        else:
+            post_turn(state, part, loop)
+    return release_loops(state)
+
+
+cdef int release_loops(State *state) except -1 nogil:
+    """Lets those go on whose readers have caught up."""
+    cdef Loop **at = &state.held
+    cdef Loop *loop
+    cdef Part *part
+    while at[0]:
+        loop, part = at[0], at[0].part
+        if is_open(state, part.side, part.step) and is_jammed(
+            state, mail_of(state, part.side, part.step), loop.jammed_address, loop.jammed
+        ):
+            at = &loop.next_held
+            continue
+        at[0], loop.jammed, loop.is_held = loop.next_held, NULL, False
         post_turn(state, part, loop)
+        count_down(state, part)
+        at = &state.held  # That turn may have read what an earlier one waits for.
     return 0
 
 
