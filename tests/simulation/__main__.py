@@ -11,6 +11,7 @@ from collections import Counter
 from lockstep.protocol.record import Phase
 from tests.promises import history
 from tests.simulation.faults import FAULTS
+from tests.simulation.resting import rest
 from tests.simulation.scenario import heal, play, shuffle
 from tests.simulation.storage import store
 
@@ -57,6 +58,13 @@ def main():
         action="store_const",
         const=store,
         help="also spread results, keep snapshots and delete a run",
+    )
+    parser.add_argument(
+        "--resting",
+        dest="play",
+        action="store_const",
+        const=rest,
+        help="judge the copies of runs that are stopped or queued",
     )
     parser.add_argument(
         "--moving",

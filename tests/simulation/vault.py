@@ -1,15 +1,15 @@
 """A simulated vault. It keeps the contract of `protocol.vault`, by the real `vault.rules`."""
 
-from lockstep.protocol import homes
+from lockstep.protocol import homes, replicas
 from lockstep.protocol import vault as messages
-from lockstep.protocol.control import Disk
+from lockstep.protocol.control import Disk, Lack
 from lockstep.protocol.graph import digest_of
 from lockstep.protocol.record import Copy, Kind, Phase
 from lockstep.protocol.result import Kept
 from lockstep.protocol.vault import Cause, Done, Failed
 from lockstep.vault import rules
 from lockstep.vault.rules import Urgency
-from lockstep.vault.searches import Searches
+from lockstep.vault.searches import Searches, plan_serial
 from lockstep.vault.sender import UNREACHABLE_AFTER_S
 from tests.simulation.clock import Process
 from tests.simulation.disk import File
@@ -49,6 +49,8 @@ class Vault(Process):
         self._transfers = {}
         self._complete = {}
         self._searches = Searches()
+        self._holder_searches = Searches(plan_serial)
+        self._restoring = set()
         self._forgotten = set()  # Stands for the serial that each offer carries.
         self.spreader = Spreader(self, world.audit, host)
         self._forget_deleted()
@@ -342,6 +344,23 @@ class Vault(Process):
         else:
             self._searches.forget(record.id)
 
+    def _lacking(self, record):
+        return replicas.count_lacking(record, self.name, self.disk.files.__contains__)
+
+    def _restore(self, kept):
+        """A holder fetches the pieces and carried state that it lacks."""
+        before, failed, stored = self._lacking(kept), set(), True
+        for keys in replicas.lacking(kept, self.name, self.disk.files.__contains__):
+            for key in keys:
+                names = replicas.sources(kept, key)
+                yield self._network.delay_s()
+                if file := next(filter(None, (v.read(key) for v in self.reach(kept, names))), None):
+                    stored &= (yield from self.take(file, kept.generation)) == Done()
+                else:
+                    failed.update(self.unreachable(kept, names))
+        self._holder_searches.note(kept, failed, stored and self._lacking(kept) == before)
+        self._restoring.remove(kept.id)
+
     def _archived(self, record):
         step = min(self._complete.get(record.id, -1), record.published)
         step = rules.still_complete(record, step, self.disk.results.__contains__)
@@ -365,13 +384,24 @@ class Vault(Process):
         searches = {
             "keeper_searches": self._searches.repeated.copy(),
             "home_searches": self.spreader.searches.repeated.copy(),
+            "holder_searches": self._holder_searches.repeated.copy(),
         }
-        return Disk(1 << 50, full, archived=archived, filled=filled, **searches)
+        lacking = {
+            record.id: Lack(record.attempt, copies)
+            for record in self.disk.records.values()
+            if (copies := self._lacking(record)) or replicas.is_moving(record)
+        }
+        return Disk(1 << 50, full, archived=archived, filled=filled, lacking=lacking, **searches)
 
     def _tick(self):
         self._forget_deleted()
         for record in self.disk.records.values():
             self.spreader.tend(record)
+            if not self._lacking(record):
+                self._holder_searches.forget(record.id)
+            elif record.id not in self._restoring:
+                self._restoring.add(record.id)
+                self.spawn(self._restore(record))
         for record in self._kept_here():
             if record.phase is not Phase.UPLOADING:
                 self._heal(record)

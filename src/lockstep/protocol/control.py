@@ -89,11 +89,18 @@ class Meter(Struct, frozen=True, array_like=True):
 
 
 class Search(Struct, frozen=True, array_like=True):
-    """A vault lacks results or kept pieces of a run, and has asked every source for them."""
+    """A vault lacks copies of a run, and has asked every source for them."""
 
-    serial: int  # Of the run's homes.
+    serial: int  # Of the run's homes. For pieces and carried state, of its plan.
     through: int  # The last step that it covered.
     failed: tuple[str, ...]  # Only these sources may still have one of the copies.
+
+
+class Lack(Struct, frozen=True, array_like=True):
+    """How many of the copies that `replicas` assigns to a node are not on its disk."""
+
+    attempt: int  # Of the record that it compared with.
+    copies: int
 
 
 class Disk(Struct, frozen=True):
@@ -109,6 +116,8 @@ class Disk(Struct, frozen=True):
     volume: str = ""  # The same for nodes that share a file system on one host.
     keeper_searches: dict[str, Search] = {}  # By run.
     home_searches: dict[str, Search] = {}
+    holder_searches: dict[str, Search] = {}
+    lacking: dict[str, Lack] = {}  # By run, if it lacks any or the run's copies are moving.
 
 
 class LongTask(Struct, frozen=True, array_like=True):
@@ -264,7 +273,7 @@ class Recall(Command, frozen=True):
 
 
 class Duplicate(Command, frozen=True):
-    """For a stopped run: each of these copies is to go to the node that is named with it."""
+    """A draining node is to send each of these copies to the node that is named with it."""
 
     run: str
     generation: int

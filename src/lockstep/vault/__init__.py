@@ -8,8 +8,8 @@ In reading order:
     Pieces and carried state   shelf, segment
     Its way to a second disk   sender, unchanged, wire, server, visit
     Results and kept pieces    archive, database, large_files
-    Their way to their homes   share, spreader, relay
+    Their way to their homes   share, relay
     Programs and logs          bundles, logs
-    Finding and mending rot    scrub, fetcher
+    Restoring what is missing  repair, searches, fetcher, scrub
     Parts                      files, lanes, links, meter, huddle
 """

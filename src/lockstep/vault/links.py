@@ -33,7 +33,7 @@ class Links:
     def __init__(self, dialer: Dialer, timeout_s: float) -> None:
         self.failed: dict[Member, Exception] = {}
         self._dialer = dialer
-        self._timeout_s = timeout_s
+        self.timeout_s = timeout_s
         self._open: dict[Member, VaultClient] = {}  # The last one used comes last.
 
     def __enter__(self) -> Self:
@@ -54,7 +54,7 @@ class Links:
         with contextlib.ExitStack() as closing:
             try:
                 client = self._open.pop(member, None)
-                client = client or self._dialer.connect(member, self._timeout_s)
+                client = client or self._dialer.connect(member, self.timeout_s)
                 closing.callback(client.close)
                 answer = talk(client)
             except (OSError, LockstepError) as error:

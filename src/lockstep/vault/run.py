@@ -11,8 +11,9 @@ from pathlib import Path
 from typing import Any
 
 from lockstep import durable
-from lockstep.protocol import homes
+from lockstep.protocol import homes, replicas
 from lockstep.protocol.bulk import Damaged, Manifest
+from lockstep.protocol.control import Lack
 from lockstep.protocol.record import Key, Kind, Phase, RunRecord
 from lockstep.protocol.vault import Cause, Done, Failed, Reply, Surveyed
 from lockstep.vault import rules
@@ -51,6 +52,8 @@ class Run:
         self._tidying: Lanes[None] = Lanes(self._tidy)
         self._step_bytes = 0
         self._attempt_tidied = 0
+        self._counting = threading.Lock()
+        self.lack: Lack | None = None  # For `Disk.lacking`.
 
         lock = threading.RLock()  # For the four values below.
         self.changed = threading.Condition(lock)  # A record is on disk, or the fence has moved.
@@ -93,24 +96,23 @@ class Run:
             return False
         return kept.phase is not Phase.QUEUED or self.bundles.exists(kept.spec.bundle)
 
-    def rotten(self) -> list[Key]:
-        """A stopped run's copies that were found bad here. A running run recovers instead."""
-        kept = self.kept
-        if kept is None or not kept.phase.stopped:
-            return []
-        return self.pieces.dropped(kept) + self.carried.dropped(kept)
+    def holds(self, key: Key) -> bool:
+        """Of a piece or carried state."""
+        return (self.carried if key.kind is Kind.CARRY else self.pieces).lists(key)
 
-    def needs_healing(self) -> bool:
-        """Whether a copy has rotted, or a keeper lacks the program or one of the latest results."""
-        kept = self.kept
-        if kept is None or not self.is_keeper or kept.phase is Phase.UPLOADING:
-            return bool(self.rotten())
-        whole = self.archive.complete >= kept.published and self.bundles.known(kept.spec.bundle)
-        return bool(self.rotten()) or not whole
+    def rotten(self, kept: RunRecord) -> list[list[Key]]:
+        """By kind, the copies that were found bad here. An active run recovers instead."""
+        shelves = () if kept.phase.active else (self.pieces, self.carried)
+        return [keys for shelf in shelves if (keys := shelf.dropped(kept))]
 
-    def is_share_due(self, kept: RunRecord) -> bool:
-        """Whether it may lack a copy of which it is a home, or hold one of which it is not."""
-        return any(share.is_due(kept) for share in self.shares.values())
+    def count_lacking(self) -> int:
+        """Also brings `lack` up to date."""
+        with self._counting:
+            if (kept := self.kept) is None:
+                return 0
+            copies = replicas.count_lacking(kept, self._node, self.holds)
+            self.lack = Lack(kept.attempt, copies) if copies or replicas.is_moving(kept) else None
+            return copies
 
     def filled(self) -> tuple[int, int] | None:
         """For `Disk.filled`."""
@@ -267,6 +269,7 @@ class Run:
             respond(Failed(Cause.DAMAGED, str(failure)) if failure else Done())
 
     def _remove(self) -> None:
+        self.lack = None
         for archive in self.archives.values():
             archive.close()
         self.pieces.forget()
@@ -307,4 +310,5 @@ def _chores(record: RunRecord | None) -> object:
         return None
     steps = record.published, record.released
     holders = record.keepers, record.plan.homes.serial
-    return steps, holders, record.phase, record.attempt, record.spec.bundle
+    at_rest = replicas.is_at_rest(record) and record.revision
+    return steps, holders, at_rest, record.phase, record.attempt, record.spec.bundle

@@ -1,6 +1,6 @@
 """Reads back what lies at rest, so that a copy that rots is mended while the other is still good.
 
-It only reads. A store that meets a bad copy drops it, as on any read, and the fetcher mends it.
+It only reads. A store that meets a bad copy drops it, as on any read, and `repair` replaces it.
 """
 
 import contextlib

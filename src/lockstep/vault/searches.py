@@ -1,15 +1,24 @@
 """Remembers whom a vault has asked in vain for the copies that it lacks. It does no I/O."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from lockstep.protocol.control import Search
 from lockstep.protocol.record import RunRecord
 
 
+def homes_serial(record: RunRecord) -> int:
+    return record.plan.homes.serial
+
+
+def plan_serial(record: RunRecord) -> int:
+    return record.plan.serial
+
+
 class Searches:
     """A source may not have heard of a step yet, so a search counts once it has been repeated."""
 
-    def __init__(self) -> None:
+    def __init__(self, serial_of: Callable[[RunRecord], int] = homes_serial) -> None:
+        self.serial_of = serial_of  # It changes with the holders and the sources.
         self.repeated: dict[str, Search] = {}  # By run.
         self._last: dict[str, Search] = {}
 
@@ -18,7 +27,7 @@ class Searches:
         if not stored:
             self.forget(kept.id)
             return
-        search = Search(kept.plan.homes.serial, kept.published, tuple(sorted(failed)))
+        search = Search(self.serial_of(kept), kept.published, tuple(sorted(failed)))
         last, self._last[kept.id] = self._last.get(kept.id), search
         if last is not None and last.serial == search.serial:
             either = tuple(sorted({*last.failed, *search.failed}))

@@ -34,11 +34,11 @@ from lockstep.vault.lanes import Lanes, spawn
 from lockstep.vault.links import Dialer
 from lockstep.vault.meter import Meter
 from lockstep.vault.outbox import Outbox
+from lockstep.vault.repair import HolderRepair, HomeRepair, KeeperRepair
 from lockstep.vault.run import FENCED, Respond, Run
 from lockstep.vault.scrub import Scrubber
 from lockstep.vault.sender import Outlet
 from lockstep.vault.server import Server
-from lockstep.vault.spreader import Spreader
 
 _TICK_S = 0.5
 _IDLE_TICK_S = 5.0
@@ -67,7 +67,10 @@ class Service:
         self._revoked: set[str] = set()
         dialer = Dialer(credential, self._revoked)
         self._fetcher = Fetcher(dialer, node)
-        self._spreader = Spreader(dialer, node)
+        self._as_holder = HolderRepair(dialer, node)
+        self._as_keeper = KeeperRepair(dialer, node, self._fetcher)
+        self._as_home = HomeRepair(dialer, node)
+        self._repairs = (self._as_holder, self._as_keeper, self._as_home)
         self._disk = disk = DataFolder(folder, node, self._mend)
         self._revoked.update(disk.revoked.load() or ())
         self._outlet = Outlet(credential, self._revoked, Meter())
@@ -151,8 +154,10 @@ class Service:
                 self._registering.put((lambda: self._register(save), respond))
 
     def _mend(self, run: Run) -> None:
-        self._fetcher.heal(run)
-        self._spreader.tend(run)
+        for repair in self._repairs:
+            repair.tend(run)
+        if run.lack is not None:
+            self._stir()
 
     def _check(self) -> Reply:
         self._disk.check()
@@ -200,8 +205,7 @@ class Service:
             space.lay_ballast()
             starved = space.starved()
             for run in self._disk.runs():
-                busy |= run.id in space.claims or self._fetcher.is_healing(run)
-                busy |= self._spreader.is_busy(run)
+                busy |= run.id in space.claims or any(run in each.busy for each in self._repairs)
                 run.look_after(bool(starved))
             state = self._state()
             if _differs(state, told):
@@ -223,11 +227,13 @@ class Service:
             round(self._outlet.sending.read(), 2),
             {run.id: run.archive.complete for run in self._disk.runs() if run.is_in_place},
             tuple(run.id for run in self._disk.runs() if run.latest is None),
-            self._fetcher.missing.copy() | self._spreader.missing.copy(),
+            self._as_keeper.missing.copy() | self._as_home.missing.copy(),
             {run.id: filled for run in self._disk.runs() if (filled := run.filled())},
             space.volume,
-            self._fetcher.searches.repeated.copy(),
-            self._spreader.searches.repeated.copy(),
+            self._as_keeper.searches.repeated.copy(),
+            self._as_home.searches.repeated.copy(),
+            self._as_holder.searches.repeated.copy(),
+            {run.id: lack for run in self._disk.runs() if (lack := run.lack)},
         )
 
     def _stir(self) -> None:

@@ -86,14 +86,17 @@ class Shelf(Store[SegmentSlot]):
                 return slot
 
     def holds(self, manifest: Manifest) -> bool:
-        self._recover()
-        key = manifest.key
-        with self._lock:
-            listed = any(key.partition in s.entries for s in self._groups.get(group_of(key), ()))
+        listed = self.lists(manifest.key)
         try:
-            return listed and self.verify(key) == manifest
+            return listed and self.verify(manifest.key) == manifest
         except (Damaged, OSError):
             return False
+
+    def lists(self, key: Key) -> bool:
+        """Whether it has a copy that no read has found bad."""
+        self._recover()
+        with self._lock:
+            return any(key.partition in s.entries for s in self._groups.get(group_of(key), ()))
 
     def commit(self, slots: Sequence[SegmentSlot]) -> None:
         segments = dict.fromkeys(slot.segment for slot in slots)

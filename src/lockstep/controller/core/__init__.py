@@ -7,7 +7,7 @@ In reading order:
     A step, saved and published  coordinator, steps, entry, audience, keeping
     Who works and who holds      planner, placement, geometry, payoff, relief, holders
     After a loss                 inquiry, inventories, freshness, recovery, unheard, alone
-                                 forks, mending, stalls
+                                 forks, mending, shortage, stalls
     Several runs                 docket, queueing, shares, crews
     Users                        desk, edits, statuses, accounts
     Why a run is slow            diagnosis, delays, breakdown, bottleneck

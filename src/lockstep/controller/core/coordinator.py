@@ -213,7 +213,7 @@ class Coordinator:
 
     def _preserve(self, record: RunRecord, now: float) -> RunRecord:
         if self.mender is None:
-            self.mender = Mender(self._roster, self.planner, self._office.term.epoch, record)
+            self.mender = Mender(self._roster, self.planner, self._office.term.epoch)
         if (tended := keeping.tend(record, self._roster, self.planner, now)) is not record:
             return tended
         if self.mender.is_due(record, now):

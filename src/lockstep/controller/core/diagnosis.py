@@ -1,6 +1,6 @@
 """Answers "why is my run slow?" in one line."""
 
-from lockstep.controller.core import delays
+from lockstep.controller.core import delays, shortage
 from lockstep.controller.core.bottleneck import WELL_USED, Bottleneck
 from lockstep.controller.core.coordinator import Coordinator
 from lockstep.controller.core.roster import NodeState, Roster
@@ -14,6 +14,11 @@ _QUIET_S = 3 * REPORT_EVERY_S
 
 
 def reason(run: Coordinator, roster: Roster, now: float) -> str:
+    short = "" if roster.warming_up(now) else shortage.describe(run.record, roster)
+    return "; ".join(filter(None, (_state(run, roster, now), short)))
+
+
+def _state(run: Coordinator, roster: Roster, now: float) -> str:
     record = run.record
     match record.phase:
         case Phase.QUEUED if len(roster.up) < record.spec.nodes_min:

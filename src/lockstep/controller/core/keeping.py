@@ -4,9 +4,11 @@ from collections.abc import Mapping
 
 from msgspec import structs
 
+from lockstep.controller.core import shortage
 from lockstep.controller.core.housing import archived, last_sent, unarchived, unfilled
 from lockstep.controller.core.planner import Planner
 from lockstep.controller.core.roster import Roster
+from lockstep.protocol import replicas
 from lockstep.protocol.control import Meter
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
 from lockstep.words import few
@@ -30,12 +32,13 @@ def tend(record: RunRecord, roster: Roster, planner: Planner, now: float) -> Run
     """Replaces an idle run's keeper or home that is draining, or has been away for long."""
     record = _tend_keepers(record, roster, planner, now)
     homes = record.plan.homes
-    if not homes.pairs or roster.warming_up(now) or planner.tended == _state(record, roster):
+    if roster.warming_up(now) or planner.tended == _state(record, roster):
         return record
     absent = (name for name in homes.nodes if name not in roster.up)
     waits = any(roster.absent_s(name, now) < GRACE_S for name in absent)
-    tended = record if waits else planner.end_filling(planner.with_homes(record))
-    tended = planner.amend(tended)  # Homes find each other by the addresses in the record.
+    stays = waits or not homes.pairs
+    tended = record if stays else planner.end_filling(planner.with_homes(record))
+    tended = planner.amend(tended)  # Vaults find each other by the addresses in the record.
     if tended is record and not waits and homes.filling is None:
         planner.tended = _state(record, roster)
     return tended
@@ -69,6 +72,8 @@ def need(
         return ""
     if holds and node in record.plan.holders and (record.phase.active or record.saved >= 0):
         return holds
+    if behind := _waiting_for(node, record, roster):
+        return f"its snapshot has yet to reach {few(behind)}"
     homes = record.plan.homes
     if node in record.keepers or node in homes.nodes:
         return "it holds results, and no other node has taken its place yet"
@@ -87,3 +92,14 @@ def need(
     step = record.published - (LAG_STEPS_MAX if record.phase.active else 0)
     behind = unarchived(record, roster, step, node)
     return _COPYING + few(behind) if behind else ""
+
+
+def _waiting_for(node: str, record: RunRecord, roster: Roster) -> list[str]:
+    """The holders that may still need a piece or carried state from a former holder."""
+    plan = record.plan
+    former = [n for each in plan.restores for n in each.silent] if plan.layouts else record.archives
+    if not replicas.is_moving(record) or node not in former:
+        return []
+    searches = shortage.failed_searches(record, roster)
+    asked = {holder for holder, failed in searches if node not in failed}
+    return [name for name in shortage.unrestored(record, roster) if name not in asked]

@@ -1,23 +1,23 @@
-"""Keeps a stopped run's snapshots and carried state on two machines, so that it can resume.
+"""Gives a stopped or queued run new holders, so that it stays on two machines and can resume.
 
 It is a recovery that runs nothing: raise the generation, take inventories, commit the new
-holders, have the missing copies made, and only then forget the old holders. It also finds
-the steps that reached two machines just as the run was cancelled or failed.
+holders, wait until they have fetched their copies, and only then forget the old holders. It
+also finds the steps that reached two machines just as the run was cancelled or failed.
+Whether that is due follows from the record and the disks' reports, so any leader can tell.
 """
 
-from collections import defaultdict
 from collections.abc import Iterable
 
 from msgspec import structs
 
-from lockstep.controller.core import salvage
+from lockstep.controller.core import salvage, shortage
 from lockstep.controller.core.inquiry import Inquiry, describe
 from lockstep.controller.core.keeping import GRACE_S
 from lockstep.controller.core.planner import Planner
 from lockstep.controller.core.roster import Roster, machines
 from lockstep.controller.core.steps import with_saved
 from lockstep.protocol.control import Duplicate, Duplicated
-from lockstep.protocol.record import Key, Phase, RunRecord
+from lockstep.protocol.record import Phase, RunRecord
 
 COPYING = "its snapshots are being copied to other nodes"
 
@@ -25,15 +25,14 @@ COPYING = "its snapshots are being copied to other nodes"
 class Mender:
     """For one spell in which a run is stopped or queued."""
 
-    def __init__(self, roster: Roster, planner: Planner, epoch: int, record: RunRecord) -> None:
+    def __init__(self, roster: Roster, planner: Planner, epoch: int) -> None:
         self.waiting = ""  # Why the search cannot end, if it waits for more than answers.
         self._roster = roster
         self._planner = planner
         self._epoch = epoch
-        self._trusted = set(record.plan.members)  # A holder that restarts may have lost its disk.
         self._round: tuple[int, int] | None = None  # Its generation, and the roster's changes.
-        self._copying: set[str] | None = None
-        self._freed: frozenset[str] | None = None  # Set if the round's copies are a salvage.
+        self._copying: set[str] = set()  # The draining nodes that are sending their copies.
+        self._freed: frozenset[str] | None = None  # Set once they have been told to.
         self._retry_at = 0.0
 
     def need(self, holder: str) -> str:
@@ -46,19 +45,27 @@ class Mender:
     def is_due(self, record: RunRecord, now: float) -> bool:
         """Whether to raise the generation, and `begin`."""
         roster = self._roster
-        if record.saved < 0 or roster.warming_up(now) or now < self._retry_at:
+        if record.saved < 0 or not record.plan.layouts:
+            return False  # Until a run from a checkpoint starts, `keeping` chooses its holders.
+        if roster.warming_up(now) or now < self._retry_at:
             return False
         if self._round is not None:
             return self._round[1] != roster.changes
         stores = roster.stores()
-        doubtful = [name for name in record.plan.holders if stores.get(name) not in self._trusted]
+        doubtful = [
+            name
+            for name in record.plan.holders
+            if name not in stores or record.restarts.get(name, 0) > record.attempt
+        ]
         if any(name not in roster.up and roster.absent_s(name, now) < GRACE_S for name in doubtful):
             return False
-        needed = doubtful or record.plan.restores or record.degraded
+        interrupted = record.plan.restores or record.generation > record.attempt
+        in_vain = any(shortage.failed_searches(record, roster))
+        needed = doubtful or interrupted or in_vain or record.degraded
         return not record.settled or (bool(needed) and machines(stores.values()) > 1)
 
     def begin(self, record: RunRecord, now: float) -> RunRecord:
-        self._round, self._copying = (record.generation, self._roster.changes), None
+        self._round, self._copying = (record.generation, self._roster.changes), set()
         self._freed, self._retry_at = None, now + GRACE_S
         return record
 
@@ -89,11 +96,10 @@ class Mender:
             return structs.replace(record, phase=Phase.QUEUED) if undone else record
         if record.degraded:  # So the old holders are not forgotten.
             return record
-        if self._copying is None:
-            self._copying = self._order_copies(record, inquiry)
-        if self._copying:
+        if shortage.unrestored(record, self._roster):
+            self._unblock(record, now)
             return record
-        self._round, self._trusted = None, set(record.plan.members)
+        self._round = None
         record = structs.replace(with_saved(record, record.reach), fallback=None)
         return self._planner.amend(record, restores=())
 
@@ -106,8 +112,16 @@ class Mender:
             self._copying.discard(node)
             if message.unreachable:  # Or the next round would try the same link again.
                 self._roster.blame_link(node, message.unreachable, now)
-            if not message.complete:  # The record still has the restores, or the draining node.
+            if not message.complete:  # The record still has the draining node.
                 self._round = None
+
+    def _unblock(self, record: RunRecord, now: float) -> None:
+        """A holder that cannot get a copy has a bad link, or the copy has gone since the search."""
+        for holder, failed in shortage.failed_searches(record, self._roster):
+            self.interrupt()
+            if source := next((name for name in failed if name in self._roster.up), None):
+                self._roster.blame_link(holder, source, now)
+            return
 
     def _salvage(self, record: RunRecord, inquiry: Inquiry, lost_step: int | None) -> RunRecord:
         leaving = salvage.leaving(record, self._roster)
@@ -117,21 +131,7 @@ class Mender:
         heirs = {heir for copies in orders.values() for _, heir in copies} - record.plan.holders
         if heirs:
             return self._planner.amend(record, heirs=(*record.plan.heirs, *sorted(heirs)))
-        self._copying, self._freed = self._send(record, orders), freed
-        return record
-
-    def _order_copies(self, record: RunRecord, inquiry: Inquiry) -> set[str]:
-        held = inquiry.holdings()
-        orders: defaultdict[str, list[tuple[Key, str]]] = defaultdict(list)
-        for restore in record.plan.restores:
-            for partition in range(record.spec.partitions):
-                key = record.key(restore.kind, restore.step, partition)
-                for holder in record.plan.layout(restore.step).holders(partition):
-                    if (holder, key) not in held:
-                        orders[restore.source(partition)].append((key, holder))
-        return self._send(record, orders)
-
-    def _send(self, record: RunRecord, orders: salvage.Orders) -> set[str]:
         for source, copies in orders.items():
             self._roster.tell(source, Duplicate(self._epoch, record.id, record.generation, copies))
-        return set(orders)
+        self._copying, self._freed = set(orders), freed
+        return record

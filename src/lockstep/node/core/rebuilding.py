@@ -42,7 +42,7 @@ class Rebuild:
 
 
 class Duplication:
-    """For a stopped run, the leader says what to send. It goes in step order, like all copies."""
+    """A draining node sends what the leader names. It goes in step order, like all copies."""
 
     def __init__(self, record: RunRecord, order: Duplicate, out: list[Effect]) -> None:
         self._order = order
