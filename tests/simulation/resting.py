@@ -36,6 +36,7 @@ def queue_checkpoint(world, partitions=3, step=7):
     """Submits a run from a checkpoint that waits for more nodes than there are."""
     user = Client(world, "ada")
     spec = RunSpec(name=QUEUED, bundle=bytes(16), partitions=partitions, steps=99, nodes_min=99)
+    world.programs[QUEUED], world.readers[QUEUED] = world.programs[RUN], []
     origin = client.Origin(step, bytes(16), bytes(16))
     status = yield from user.ask(client.Submit(QUEUED, spec, origin=origin))
     for disk in (world.host(name).disk for name in status.record.keepers):
@@ -70,9 +71,9 @@ def single_copies(world):
     for status in cluster_status(world).runs:
         record, holders = world.audit.records[status.record.id], world.audit.holders
         lost = any(not holders(key) for key in needed(record))
-        if world.gone and (lost or "lockstep drain" in status.reason):
-            if "short of copies" in status.reason:
-                continue
+        stuck = world.gone and (lost or "lockstep drain" in status.reason)
+        if stuck and "short of copies" in status.reason:
+            continue
         for key in needed(record):
             if len(holders(key)) == 1:
                 yield f"{key} has only one copy, and the status says {status.reason!r}"
@@ -90,11 +91,13 @@ def drain(world, host):
     world.audit.searches.clear()
     world.spawn(world.request(client.Drain(host.name)))
     world.run_until(is_drained, limit_s=60, every_s=0.05)
+    others = [each for each in world.hosts if each is not host]
     keys = (key for record in world.audit.records.values() for key in needed(record))
     return [
         f"{host.name} is called drained, and {key} has not two copies elsewhere"
         for key in keys
-        if key in host.disk.files and len(world.audit.holders(key) - {host.machine}) < 2
+        if key in host.disk.files
+        and len({each.machine for each in others if key in each.disk.files}) < 2
     ]
 
 

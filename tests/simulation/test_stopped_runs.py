@@ -1,15 +1,17 @@
 """A stopped run keeps two copies of all that it needs, as its nodes go one after the other."""
 
 from functools import partial
+from unittest import mock
 
 import pytest
 
 from lockstep.controller.core import edits
-from lockstep.protocol import client
+from lockstep.protocol import client, replicas
 from lockstep.protocol.control import Disk
+from lockstep.protocol.record import Phase
 from lockstep.protocol.vault import DiskChanged
 from tests.promises.checkers import saved_snapshots
-from tests.simulation import faults
+from tests.simulation import faults, resting
 from tests.simulation.stories import RUN, Story
 
 STOPS = pytest.mark.parametrize("stop", [faults.pause_run, faults.cancel_run])
@@ -90,6 +92,62 @@ def test_a_pause_leaves_no_saved_step_unpublished():
     story.begin(faults.kill_node, 1, story.holders()[0])  # So that its disks are searched.
     story.wait(20)
     assert story.record.published == story.record.saved == last_saved(story)
+
+
+@pytest.mark.parametrize("first", range(0, 20, 10))
+def test_runs_at_rest_keep_two_copies_through_random_faults(first):
+    outcomes = {seed: resting.rest(seed)[1] for seed in range(first, first + 10)}
+    assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
+
+
+def test_the_seeds_catch_holders_that_fetch_nothing():
+    with mock.patch.object(replicas, "lacking", lambda *_: ()):
+        assert any("only one copy" in "".join(resting.rest(seed)[1]) for seed in range(10))
+
+
+def test_a_queued_run_takes_its_checkpoint_along_when_its_keepers_are_drained():
+    story = Story(steps=1).reach(0)
+    story.spawn(resting.queue_checkpoint(story))
+    story.wait(3)
+    for name in story.audit.records[resting.QUEUED].keepers:
+        assert resting.drain(story, story.host(name)) == []
+        story.begin(faults.empty_disk, 1, story.host(name))
+    story.wait(5)
+    assert list(resting.single_copies(story)) == []
+    assert not [key for key in story.audit.lost if key.run == resting.QUEUED]
+
+
+def test_an_emptied_disk_is_refilled_although_the_leader_changes_meanwhile():
+    story = stopped(faults.pause_run)
+    one, other = story.holders()
+    story.begin(faults.kill_node, 20, other)
+    story.begin(faults.empty_disk, 1, one)
+    story.wait(10)
+    assert "short of copies" in story.reason and one.name in story.reason
+    story.begin(faults.kill_controllers, 1)
+    story.wait(25)
+    assert list(resting.single_copies(story)) == [] and story.reason == ""
+
+
+def test_an_emptied_disk_is_refilled_while_another_pair_is_silent():
+    story = stopped(faults.pause_run)
+    for host in story.holders(0):
+        story.begin(faults.kill_node, 100, host)
+    story.wait(10)
+    story.begin(faults.empty_disk, 1, story.holders(2)[0])
+    story.wait(10)
+    assert "waiting for" in story.reason and list(resting.single_copies(story)) == []
+
+
+def test_an_emptied_disk_is_refilled_while_a_resumed_run_loads_its_program():
+    story = stopped(faults.pause_run)
+    for host in story.hosts:
+        host.load_s = 1000
+    story.spawn(story.request(client.Resume(RUN)))
+    story.wait(2)
+    story.begin(faults.empty_disk, 1, story.holders()[0])
+    story.wait(5)
+    assert story.record.phase is Phase.RECOVERING and list(resting.single_copies(story)) == []
 
 
 def test_the_status_names_a_result_that_every_keeper_lacks():

@@ -339,7 +339,8 @@ class Vault(Process):
                 if file := next((file for file in files if file and file.copy.key == key), None):
                     self.spawn(self.take(file, latest.generation))
                     in_vain = False
-        if self._archived(record) < record.published:
+        waits = record.phase is Phase.QUEUED and record.id not in self.disk.bundles
+        if waits or self._archived(record) < record.published:
             self._searches.note(record, self.unreachable(latest, names), in_vain)
         else:
             self._searches.forget(record.id)

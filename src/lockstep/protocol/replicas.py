@@ -38,11 +38,10 @@ def holders_of(record: RunRecord, key: Key) -> list[str]:
 
 def sources(record: RunRecord, key: Key) -> list[str]:
     """Every node that may have a copy, the likeliest first."""
-    plan = record.plan
-    names = holders_of(record, key)
-    if restore := plan.restore(key.kind, key.step):
-        names = [restore.source(key.partition), *names, *restore.nodes, *restore.silent]
-    return list(dict.fromkeys((*names, *(plan.heirs if plan.layouts else record.archives))))
+    plan, restore = record.plan, record.plan.restore(key.kind, key.step)
+    found = [restore.source(key.partition)] if restore else []
+    names = (*found, *holders_of(record, key), *plan.heirs, *record.archives, *plan.member)
+    return list(dict.fromkeys(names))
 
 
 def count_lacking(record: RunRecord, node: str, holds: Callable[[Key], bool]) -> int:

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 
 from lockstep.errors import LockstepError
 from lockstep.net.frames import ProtocolError
+from lockstep.net.vault_client import Unavailable
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest, Verdict, describe
 from lockstep.protocol.record import Key, Member, RunRecord
 from lockstep.protocol.vault import Cause, Failed, Reply, Unpacked
@@ -49,7 +50,7 @@ class Fetcher:
             record = run.latest
             if record and (record.spec.bundle != digest or rules.is_deleted(record)):
                 break
-            if record and self.get_bundle(run, record, timeout_s):
+            if record and self.get_bundle(run, record, timeout_s) is None:
                 try:
                     return Unpacked(str(run.bundles.unpack(digest)), str(run.logs.create("output")))
                 except Damaged:
@@ -66,22 +67,26 @@ class Fetcher:
                 break
         return Failed(Cause.FENCED, "the run no longer needs this bundle")
 
-    def get_bundle(self, run: Run, record: RunRecord, timeout_s: float) -> bool:
-        digest = record.spec.bundle
+    def get_bundle(self, run: Run, record: RunRecord, timeout_s: float) -> set[str] | None:
+        """None once the program is here. Otherwise the nodes that may have it all the same."""
+        digest, failed = record.spec.bundle, set[str]()
         with run.bundles.expecting():
             if run.bundles.has(digest):
-                return True
+                return None
             for member, patient in self._bundle_sources(record):
                 try:
                     with self._dialer.connect(member, timeout_s) as client:
                         get = functools.partial(client.download_bundle, run.id, digest)
                         run.bundles.fetch(digest, functools.partial(get, patient=patient))
+                except Unavailable:
+                    pass
                 except (OSError, LockstepError) as error:
+                    failed.add(member.name)
                     if isinstance(error, OSError) and is_full(error):
                         run.space.refuse(run.id, Urgency.OLDEST)
                 if run.bundles.has(digest):
-                    return True
-        return False
+                    return None
+        return failed
 
     def _bundle_sources(self, record: RunRecord) -> Iterator[tuple[Member, bool]]:
         """Each with whether to wait while it fetches the bundle itself."""

@@ -89,8 +89,10 @@ class Repair(ABC):
         member = record.plan.member
         return [member[name] for name in names if name in member and name != self._node]
 
-    def _searched(self, kept: RunRecord, links: Links, stored: bool) -> None:
-        self.searches.note(kept, (member.name for member in links.failed), stored)
+    def _searched(
+        self, kept: RunRecord, links: Links, stored: bool, unasked: Iterable[str] = ()
+    ) -> None:
+        self.searches.note(kept, {*unasked, *(member.name for member in links.failed)}, stored)
 
 
 class HolderRepair(Repair):
@@ -128,7 +130,7 @@ class KeeperRepair(Repair):
         if not run.is_keeper:
             return True
         latest = run.latest or kept
-        has_bundle = self._fetcher.get_bundle(run, latest, links.timeout_s)
+        unasked = self._fetcher.get_bundle(run, latest, links.timeout_s)
         run.archive.advance(kept)
         step, stored = run.archive.complete + 1, True
         while step <= kept.published:
@@ -136,13 +138,15 @@ class KeeperRepair(Repair):
             stored &= self._fetch(run, latest, gaps, _keeper_sources, links)
             run.archive.advance(kept)
             step = last + 1
-        if run.archive.advance(kept):
+        if complete := run.archive.advance(kept):
             self.missing.pop(run.id, None)
+        else:
+            self.missing[run.id] = run.archive.complete + 1
+        if complete and run.is_in_place:
             self.searches.forget(run.id)
-            return has_bundle
-        self._searched(kept, links, stored)
-        self.missing[run.id] = run.archive.complete + 1
-        return False
+        else:
+            self._searched(kept, links, stored, unasked or ())
+        return complete and unasked is None
 
 
 class HomeRepair(Repair):

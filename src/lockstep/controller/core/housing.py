@@ -88,7 +88,7 @@ def unarchived(record: RunRecord, roster: Roster, step: int, source: str | None)
     return [
         name
         for name, disk in disks.items()
-        if disk.archived.get(record.id, -1) < step
+        if disk.archived.get(record.id, -2) < step  # Only a keeper that is in place reports one.
         and not _is_exhausted(source, record, disk.keeper_searches, step)
     ]
 

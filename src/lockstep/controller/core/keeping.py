@@ -77,10 +77,9 @@ def need(
     homes = record.plan.homes
     if node in record.keepers or node in homes.nodes:
         return "it holds results, and no other node has taken its place yet"
-    if record.phase is Phase.QUEUED and node in record.archives:
-        keepers = map(roster.up.get, record.keepers)
-        if not all(each and record.id in each.report.disk.archived for each in keepers):
-            return f"the program has yet to reach {few(record.keepers)}"
+    queued = record.phase is Phase.QUEUED and node in record.archives
+    if queued and (behind := unarchived(record, roster, record.published, node)):
+        return f"its program or its results have yet to reach {few(behind)}"
     if homes.filling is not None and node in (*homes.former, *record.archives):
         if (step := last_sent(record, meters)) > record.published:
             return f"it may be sent results until step {step} is published"

@@ -40,7 +40,7 @@ def describe(record: RunRecord, roster: Roster) -> str:
         record.degraded and "only one machine has its last snapshot",
         away and f"it has copies on {few(away)}, out of reach",
         behind and f"part of its last snapshot is missing on {few(behind)}",
-        late and f"results are missing on {few(late)}",
+        late and f"results or the program are missing on {few(late)}",
     )
     found = ", and ".join(each for each in findings if each)
     return found and f"short of copies: {found}"
