@@ -145,7 +145,7 @@ class KeeperRepair(Repair):
         if complete and run.is_in_place:
             self.searches.forget(run.id)
         else:
-            self._searched(kept, links, stored, unasked or ())
+            self._searched(kept, links, stored, () if run.is_in_place else unasked or ())
         return complete and unasked is None
 
 
