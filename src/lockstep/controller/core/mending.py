@@ -119,8 +119,9 @@ class Mender:
         """A holder that cannot get a copy has a bad link, or the copy has gone since the search."""
         for holder, failed in shortage.failed_searches(record, self._roster):
             self.interrupt()
-            if source := next((name for name in failed if name in self._roster.up), None):
-                self._roster.blame_link(holder, source, now)
+            up = (name for name in failed if name in self._roster.up)
+            if source := next(filter(self._roster.is_linked, up), None):
+                self._roster.blame_link(source, holder, now)  # The source has the only copy.
             return
 
     def _salvage(self, record: RunRecord, inquiry: Inquiry, lost_step: int | None) -> RunRecord:
