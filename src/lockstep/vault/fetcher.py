@@ -31,12 +31,14 @@ _BATCH_BYTES = 16 << 20
 Found = tuple[Manifest, Iterable[Chunk]]
 
 
-def rounds() -> Iterator[float]:
-    """Yields each round's timeout: short at first to pass a frozen node, then fit for busy ones."""
+def rounds() -> Iterator[tuple[float, float]]:
+    """Each round's timeout, and the pause after it.
+
+    Timeouts are short at first, to pass a frozen node, and then fit for busy ones.
+    """
     timeout_s, pause_s = _TIMEOUT_S, RETRY_S / 2
     while True:
-        yield timeout_s
-        time.sleep(pause_s)
+        yield timeout_s, pause_s
         timeout_s, pause_s = min(2 * timeout_s, _TIMEOUT_S_MAX), min(2 * pause_s, _PAUSE_S_MAX)
 
 
@@ -46,7 +48,7 @@ class Fetcher:
         self._node = node
 
     def unpack(self, run: Run, digest: bytes) -> Reply:
-        for timeout_s in rounds():
+        for timeout_s, pause_s in rounds():
             record = run.latest
             if record and (record.spec.bundle != digest or rules.is_deleted(record)):
                 break
@@ -54,7 +56,7 @@ class Fetcher:
                 try:
                     return Unpacked(str(run.bundles.unpack(digest)), str(run.logs.create("output")))
                 except Damaged:
-                    continue
+                    pass
                 except (BadBundle, OSError) as error:
                     if isinstance(error, OSError) and is_full(error):
                         run.space.refuse(run.id, Urgency.OLDEST)
@@ -65,6 +67,7 @@ class Fetcher:
                         return Failed(Cause.DAMAGED if ours else Cause.INVALID, str(error))
             if record and record.phase.stopped:
                 break
+            time.sleep(pause_s)
         return Failed(Cause.FENCED, "the run no longer needs this bundle")
 
     def get_bundle(self, run: Run, record: RunRecord, timeout_s: float) -> set[str] | None:

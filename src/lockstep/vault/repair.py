@@ -6,13 +6,16 @@ only on the word of both its homes, which have just read theirs. No record decid
 lost or restored ledger can take away the last copies.
 """
 
+import contextlib
 import functools
 import logging
+import math
 import threading
 import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
 
 from lockstep.net.vault_client import VaultClient
 from lockstep.protocol import homes, replicas
@@ -29,22 +32,49 @@ _KEYS_AT_ONCE = 256
 log = logging.getLogger(__name__)
 
 
+@dataclass
+class _Work:
+    serial: int  # Of the holders and sources that it began with.
+    rounds: Iterator[tuple[float, float]] = field(default_factory=rounds)
+    due_at: float = 0.0  # Infinite during a pass.
+
+
 class Repair(ABC):
-    """The loop. Each role has a thread of its own for a run, so a long one holds up no other."""
+    """The loop, for one role of this node. Each pass has a thread, so none holds up another."""
 
     def __init__(self, dialer: Dialer, node: str, searches: Searches) -> None:
         self.searches = searches
         self.missing: dict[str, int] = {}  # By run: the first result that the last pass left out.
-        self.busy: set[Run] = set()
         self._dialer = dialer
         self._node = node
         self._lock = threading.Lock()
+        self._works: dict[Run, _Work] = {}
 
     def tend(self, run: Run) -> None:
+        """Begins a pass, if the run needs one and the pause after the last is over."""
         with self._lock:
-            if run not in self.busy and run.kept and self._is_due(run, run.kept):
-                self.busy.add(run)
-                spawn(self._work, run, self.searches.serial_of(run.kept))
+            work, kept = self._works.get(run), run.kept
+            if kept is None or (work and work.due_at == math.inf):
+                return
+            serial = self.searches.serial_of(kept)
+            if not self._is_due(run, kept):
+                self._end(run)
+                return
+            if work is None or work.serial != serial:
+                self._end(run)
+                work = self._works[run] = _Work(serial)
+            if time.monotonic() >= work.due_at:
+                work.due_at = math.inf
+                spawn(self._work, run, kept, work)
+
+    def tick(self) -> bool:
+        """Returns whether any run still lacks something."""
+        with self._lock:
+            due = [run for run, work in self._works.items() if time.monotonic() >= work.due_at]
+        for run in due:
+            with contextlib.suppress(OSError):
+                self.tend(run)
+        return bool(self._works)
 
     @abstractmethod
     def _is_due(self, run: Run, kept: RunRecord) -> bool: ...
@@ -53,22 +83,24 @@ class Repair(ABC):
     def _pass(self, run: Run, kept: RunRecord, links: Links) -> bool:
         """Tries everything once, so a lost copy holds up no other. True if no more is to do."""
 
-    def _work(self, run: Run, serial: int) -> None:
-        for timeout_s in rounds():
-            kept = run.kept
-            if kept is None or self.searches.serial_of(kept) != serial:
-                break  # Other sources are worth a fresh start, with short pauses.
-            try:
-                with Links(self._dialer, timeout_s) as links:
-                    if self._pass(run, kept, links):
-                        break
-            except OSError as error:
-                log.warning("could not restore the copies of run %s: %s", run.id, error)
+    def _work(self, run: Run, kept: RunRecord, work: _Work) -> None:
+        (timeout_s, pause_s), done = next(work.rounds), False
+        try:
+            with Links(self._dialer, timeout_s) as links:
+                done = self._pass(run, kept, links)
+        except OSError as error:
+            log.warning("could not restore the copies of run %s: %s", run.id, error)
         with self._lock:
-            self.busy.remove(run)
-            self.missing.pop(run.id, None)
-            self.searches.forget(run.id)
-        run.tidy()  # More may have come due meanwhile.
+            work.due_at = time.monotonic() + pause_s
+            if done:
+                self._end(run)
+        if done:
+            run.tidy()  # More may have come due meanwhile.
+
+    def _end(self, run: Run) -> None:
+        self._works.pop(run, None)
+        self.missing.pop(run.id, None)
+        self.searches.forget(run.id)
 
     def _fetch(
         self,

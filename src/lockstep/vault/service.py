@@ -156,8 +156,7 @@ class Service:
     def _mend(self, run: Run) -> None:
         for repair in self._repairs:
             repair.tend(run)
-        if run.lack is not None:
-            self._stir()
+        self._stir()
 
     def _check(self) -> Reply:
         self._disk.check()
@@ -199,13 +198,15 @@ class Service:
         while True:
             time.sleep(_TICK_S)
             busy = self._dispatcher.tick() | (not self._disk.forget_deleted())
+            for repair in self._repairs:
+                busy |= repair.tick()
             self._server.evict()
             self._huddle.tick()
             self._scrubber.tick()
             space.lay_ballast()
             starved = space.starved()
             for run in self._disk.runs():
-                busy |= run.id in space.claims or any(run in each.busy for each in self._repairs)
+                busy |= run.id in space.claims
                 run.look_after(bool(starved))
             state = self._state()
             if _differs(state, told):
