@@ -201,3 +201,31 @@ def test_with_both_keepers_lost_fetch_names_the_gone_steps_and_gets_the_rest(tmp
         assert f"lacks steps 0 to {step - 1}." in rig.lockstep("verify", later).stdout
         with pytest.raises(lockstep.LockstepError, match="choose a new one"):
             trial.run.fetch(later, start=step - 1)
+
+
+def test_after_a_clean_stop_a_run_goes_on_without_a_machine_that_stays_off(tmp_path):
+    with trial_on(tmp_path, nodes=3) as trial, contextlib.ExitStack() as off:
+        lab, (absent, _) = trial.lab, holders(trial)
+        assert admin.suspend(access.find(lab.access)) == []
+        with lab.down(*lab.nodes, *lab.controllers, *lab.members):
+            off.enter_context(lab.down(absent))
+        trial.settle(set(lab.nodes) - {absent})
+        trial.finish()
+
+
+def test_after_a_power_cut_it_waits_until_that_machine_is_given_up_in_so_many_words(tmp_path):
+    with trial_on(tmp_path, "gated", nodes=3) as trial, contextlib.ExitStack() as off:
+        lab, step, (absent, _) = trial.lab, hold(trial), holders(trial)
+        drain = ("drain", absent, "--cluster", lab.access)
+        assert "not silent" in rig.lockstep(*drain, "--give-up", check=False).stderr
+        with lab.down(*lab.nodes, *lab.controllers, *lab.members):
+            off.enter_context(lab.down(absent))
+        trial.release("simulation")
+        await_reason(trial, absent, "--give-up")
+        risk = f"every step from {step} on in run {trial.run.id}"
+        refusal = rig.lockstep(*drain, check=False)
+        assert refusal.returncode == 1 and risk in refusal.stderr
+        assert trial.record.phase is Phase.RECOVERING
+        assert risk in rig.lockstep(*drain, "--give-up").stdout
+        trial.settle(set(lab.nodes) - {absent})
+        trial.finish()

@@ -3,6 +3,7 @@
 import pytest
 
 from lockstep.controller.core.planner import Planner
+from lockstep.controller.core.suspension import SUSPENDED_S
 from lockstep.protocol import client
 from lockstep.protocol.record import Key, Kind, Phase
 from tests.promises.checkers import saved_snapshots
@@ -87,21 +88,21 @@ def test_it_holds_also_if_both_disks_of_another_pair_lose_their_second_copies(no
     story.finish()
 
 
-def test_only_a_drain_of_the_silent_node_gives_it_up():
-    """A drain that began while it was alive asked for its copies to be kept."""
+def test_a_drain_gives_a_silent_node_up_only_if_it_says_so():
     story = fast(nodes=5)
     silent, partner = story.holders()
-    story.spawn(story.request(first := client.Drain(silent.name, was_alive=True)))
+    story.spawn(story.request(first := client.Drain(silent.name)))
     story.run_until(lambda: story.leader.core.leader.roster.draining, every_s=0.001)
     ahead_of_the_ledger(story)
     story.begin(faults.destroy_machine, 0, silent)
     story.begin(faults.kill_node, 0, partner)
     partner.disk.files = {k: f for k, f in partner.disk.files.items() if k.step <= 4}
     story.wait(30)
-    story.spawn(story.request(first))  # A client repeats a request whose reply was lost.
+    story.spawn(story.request(first))
     story.wait(30)
-    assert silent.name in story.reason and "lockstep drain" in story.reason
-    story.spawn(story.request(client.Drain(silent.name)))
+    assert silent.name in story.reason and "lockstep drain --give-up" in story.reason
+    assert risks(story, silent) == [f"steps 5 to {story.record.published + 3} in run {RUN}"]
+    story.spawn(story.request(client.Drain(silent.name, give_up=True)))
     story.reach(29)
 
 
@@ -110,7 +111,7 @@ def test_a_node_that_was_given_up_is_waited_for_again_once_it_has_returned():
     host = story.hosts[0]
     story.begin(faults.lose_power, 10, host)
     story.wait(5)
-    story.spawn(story.request(client.Drain(host.name)))
+    story.spawn(story.request(client.Drain(host.name, give_up=True)))
     story.wait(2)
     roster = story.leader.core.leader.roster
     assert roster.given_up == {host.name}
@@ -118,42 +119,97 @@ def test_a_node_that_was_given_up_is_waited_for_again_once_it_has_returned():
     assert (roster.given_up, roster.draining) == (set(), {host.name})
 
 
-@pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize("costs_s", [(0.4, 0.1), (0.1, 0.4)])
-def test_a_power_cut_after_which_one_machine_stays_off_needs_no_operator(costs_s, seed):
-    story = Story(nodes=32, costs_s=costs_s, seed=seed, steps=9).reach(2)
-    story.wait(story.random.uniform(0, 0.5))
-    off = story.random.choice(story.hosts)
+def cut_power(story, off=None):
     for host in story.hosts:
         story.begin(faults.lose_power, 1000 if host is off else 2, host)
     story.begin(faults.kill_controllers, 2)
-    story.wait(12)
-    assert story.record.phase is not Phase.RECOVERING, story.reason
+
+
+def risks(story, host):
+    replies = []
+
+    def survey():
+        replies.append((yield from story.request(client.Survey())))
+
+    story.spawn(survey())
+    story.run_until(lambda: replies)
+    return next(each.at_risk for each in replies[0].nodes if each.member.name == host.name)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("costs_s", [(0.4, 0.1), (0.1, 0.4)])
+def test_after_a_power_cut_a_run_waits_for_a_machine_that_stays_off(costs_s, seed):
+    story = Story(nodes=16, costs_s=costs_s, seed=seed, steps=9).reach(2)
+    story.wait(story.random.uniform(0, 0.5))
+    cut_power(story, off := story.random.choice(story.hosts))
+    story.wait(30)
+    steps = f"every step from {story.record.published + 1} on"
+    assert story.reason.startswith(off.name) and steps in story.reason
+    assert risks(story, off) == [f"{steps} in run {RUN}"]
+    story.spawn(story.request(client.Drain(off.name, give_up=True)))
     story.reach(8)
 
 
-def test_a_power_cut_while_all_send_their_second_copies_needs_none_either():
-    """Every piece then has its first copy, so only whole pairs can show that it was not saved."""
+def test_no_number_of_restarted_disks_proves_a_step_unsaved():
+    """Every partner loses its second copies, so each piece of a saved step has one copy left."""
     story = Story(nodes=8).reach(3)
     step = story.record.published + 4
     story.run_until(lambda: story.record.published == step - 3, every_s=0.00001)
-    for host in story.hosts:
-        host.drive.write_s = 100
-    story.wait(0.1)
-    pieces = [key for host in story.hosts for key in host.disk.files if key.kind is Kind.PIECE]
-    assert sorted(key.partition for key in pieces if key.step == step) == list(range(8))
-    for host in story.hosts:
-        host.agent.vault._committing.clear()
-        host.drive.write_s = 0.02
-        story.begin(faults.lose_power, 1000 if host is story.hosts[5] else 2, host)
-    story.begin(faults.kill_controllers, 2)
+    story.wait(0.003)
+    story.begin(faults.pause_controllers, 1)
+    story.wait(0.9)
+    assert max(each.step for each in saved_snapshots(story.history)) == step > story.record.saved
+    story.begin(faults.lose_power, 60, silent := story.hosts[5])
+    for host in (each for each in story.hosts if each is not silent):
+        image = host.disk.image()
+        for partition in range(8):
+            if story.holders(partition)[1] is host:
+                del image.files[Key(RUN, step, Kind.PIECE, partition, story.record.attempt)]
+        story.begin(faults.old_disk, 0, host, image)
+    story.wait(59)
+    assert story.record.phase is Phase.RECOVERING and silent.name in story.reason
+    story.finish()
+
+
+def suspend(story):
+    story.spawn(story.request(client.Suspend()))
+    story.run_until(lambda: story.record.at_rest, limit_s=5, every_s=0.001)
+
+
+@pytest.mark.parametrize("victim", range(3))
+@pytest.mark.parametrize(("nodes", "partitions"), [(3, 1), (3, 3), (4, 4), (6, 2), (9, 9)])
+@pytest.mark.parametrize("costs_s", [(0.4, 0.1), (0.1, 0.4)])
+def test_after_a_clean_stop_it_does_not(costs_s, nodes, partitions, victim):
+    story = Story(nodes, costs_s, seed=victim, partitions=partitions, steps=12).reach(2)
+    story.wait(story.random.uniform(0, 0.5))
+    suspend(story)
+    cut_power(story, story.hosts[victim])
+    story.reach(11)
+
+
+def test_a_stop_is_clean_although_the_leader_and_some_nodes_go_long_before_the_rest():
+    story = fast(nodes=6)
+    suspend(story)
+    story.begin(faults.kill_leader, 20)
+    story.begin(faults.lose_power, 22, story.hosts[0])
+    story.wait(20)
+    assert story.record.at_rest
+    cut_power(story, story.hosts[3])
     story.reach(29)
 
 
-@pytest.mark.parametrize("nodes", [3, 4, 5])
+def test_a_run_goes_on_if_the_stop_never_comes():
+    story = fast()
+    suspend(story)
+    story.wait(SUSPENDED_S)
+    story.finish()
+    assert not story.audit.failures[RUN]
+
+
+@pytest.mark.parametrize(("nodes", "partitions"), [(3, 3), (4, 4), (5, 5), (3, 1), (5, 2)])
 @pytest.mark.parametrize("victim", range(3))
-def test_a_machine_that_dies_with_the_leader_costs_no_wait(nodes, victim):
-    story = fast(nodes=nodes)
+def test_a_machine_that_dies_with_the_leader_costs_no_wait(nodes, partitions, victim):
+    story = fast(nodes=nodes, partitions=partitions)
     story.begin(faults.kill_leader, 1000)
     story.begin(faults.lose_power, 1000, story.hosts[victim])
     published = story.record.published

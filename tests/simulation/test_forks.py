@@ -44,7 +44,8 @@ def test_a_run_waits_for_the_nodes_that_may_know_a_later_state(failover, lost, c
 
 def test_a_record_from_before_the_first_attempt_does_not_start_the_run_again():
     story = Story(nodes=3, partitions=2)
-    story.run_until(lambda: all(RUN in host.disk.records for host in story.hosts), every_s=0.001)
+    records = lambda: (host.disk.records.get(RUN) for host in story.hosts)  # noqa: E731
+    story.run_until(lambda: all(each and each.phase.active for each in records()), every_s=0.001)
     images = {host: host.disk.image() for host in story.hosts}
     silent, emptied = story.reach(5).holders()
     [bystander] = set(story.hosts) - {silent, emptied}
@@ -68,7 +69,7 @@ def test_a_node_that_a_run_waits_for_can_be_drained_although_the_ledger_has_forg
         story.begin(faults.lose_power, 1, story.host(name))
     story.wait(20)
     assert f"{gone.name} may know a later state" in story.reason
-    story.spawn(story.request(client.Drain(gone.name)))
+    story.spawn(story.request(client.Drain(gone.name, give_up=True)))
     story.reach(5)
 
 
@@ -109,24 +110,43 @@ def test_new_keepers_cannot_vouch_that_a_run_has_never_begun(phase, resumed):
     story.finish()
 
 
-@pytest.mark.parametrize("spares", [0, 1])
-def test_machines_that_were_off_wait_for_the_one_that_may_have_gone_on_alone(spares):
-    story = Story(nodes=3).reach(3)
+@pytest.mark.parametrize("fault", [faults.lose_power, faults.cut_from_all], ids=["off", "cut off"])
+@pytest.mark.parametrize(("nodes", "partitions"), [(2, 2), (3, 3), (3, 1), (5, 1), (5, 2)])
+@pytest.mark.parametrize("newcomer", [False, True])
+def test_a_backup_that_looks_like_one_dead_machine_replaces_nothing(
+    fault, nodes, partitions, newcomer
+):
+    """One machine is in every pair. The others miss all that it does, alone or with a newcomer."""
+    story = Story(nodes=nodes, partitions=partitions).reach(3)
     story.run_until(lambda: story.record.saved == story.record.published + 3)
     backup, layout = dict(story.ledger.keys), story.record.plan.layouts[-1]
-    alone = story.host(max(layout.partners, key=layout.partners.count))
-    for host in story.hosts:
-        if host is not alone:
-            story.begin(faults.lose_power, 12, host)
+    hub = story.host(max(layout.partners, key=layout.partners.count))
+    others, informed = [host for host in story.hosts if host is not hub], [hub]
+    informed += [story.add_node("newcomer", 2)] if newcomer else []
+    for host in others:
+        story.begin(fault, 14, host, *["both"] * (fault is faults.cut_from_all))
     story.wait(10)
-    assert story.record.published == story.record.saved
-    story.begin(faults.lose_power, 60, alone)
+    for host in informed:
+        story.begin(faults.lose_power, 60, host)
+    story.begin(faults.kill_controllers, 5)
     story.begin(faults.restore_ledger, 0.5, backup)
-    for index in range(spares):
-        story.add_node(f"spare-{index}", 2)
-    story.wait(50)
-    assert f"{alone.name} may know a later state" in story.reason
+    story.wait(6)
+    story.add_node("spare", 2)
+    story.wait(80)
     story.finish()
+    assert not story.audit.failures[RUN]
+
+
+def test_a_backup_and_any_number_of_old_disks_do_not_outweigh_one_silent_machine():
+    story = Story(nodes=8, steps=40).reach(3)
+    backup, images = dict(story.ledger.keys), {host: host.disk.image() for host in story.hosts}
+    silent, *others = story.reach(10).hosts
+    story.begin(faults.lose_power, 60, silent)
+    for host in others:
+        story.begin(faults.old_disk, 1, host, images[host])
+    story.begin(faults.restore_ledger, 0.5, backup)
+    story.wait(55)
+    assert f"{silent.name} may know a later state" in story.reason
 
 
 def forked(steps_on_the_fork, failover):
@@ -134,7 +154,7 @@ def forked(steps_on_the_fork, failover):
     story, late = old_ledger_meets_old_nodes(failover)
     coordinator = lambda: story.leader.core.leader.docket.runs[RUN]  # noqa: E731
     for host in late:
-        story.spawn(story.request(client.Drain(host.name)))
+        story.spawn(story.request(client.Drain(host.name, give_up=True)))
     story.run_until(lambda: coordinator().record.published >= 3 + steps_on_the_fork)
     story.begin(faults.pause_run, 1000)
     story.wait(10)

@@ -42,7 +42,7 @@ def test_an_operator_can_give_up_on_a_holder_that_is_gone():
     story.begin(faults.lose_ledger, 1)
     story.wait(30)
     assert partner.name in story.reason
-    story.spawn(story.request(client.Drain(partner.name)))
+    story.spawn(story.request(client.Drain(partner.name, give_up=True)))
     story.reach(29).finish()
 
 

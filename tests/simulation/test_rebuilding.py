@@ -7,7 +7,6 @@ from lockstep.protocol.control import Broken
 from lockstep.protocol.record import Kind, Phase
 from lockstep.vault.rules import Urgency
 from tests.promises.checkers import saved_snapshots
-from tests.promises.history import Stored, of
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
 
@@ -46,7 +45,7 @@ def test_the_only_copy_of_an_adopted_step_is_lost_and_the_run_falls_back(loss):
     if loss is faults.destroy_machine:  # Its partner has restarted, and so is no witness.
         story.wait(100)
         assert story.reason.startswith(f"waiting for {first.name}")
-        story.spawn(story.request(client.Drain(first.name)))
+        story.spawn(story.request(client.Drain(first.name, give_up=True)))
     story.finish()
 
 
@@ -125,7 +124,7 @@ def test_an_operator_can_give_up_on_a_lone_machine():
     story.add_node("machine-2", 2)
     story.wait(40)
     assert story.reason.startswith(f"waiting for {last.name}")
-    story.spawn(story.request(client.Drain(last.name)))
+    story.spawn(story.request(client.Drain(last.name, give_up=True)))
     story.run_until(lambda: story.record.phase is Phase.FINISHED)
     story.finish()
 
@@ -137,7 +136,6 @@ def test_a_result_that_comes_out_differently_takes_the_place_of_the_first_only_o
     story.begin(faults.empty_disk, 1, last)
     story.wait(100)
     assert story.record.phase is Phase.FAILED and "comes out differently" in story.record.error
-    assert "is simulated again, so the trajectory may differ" in story.record.error
     assert story.readers[RUN][0].lines == seen
     owner.holds -= 1
     story.finish()
@@ -193,21 +191,26 @@ def test_a_step_that_an_emptied_disk_helped_to_save_outlasts_a_second_recovery()
     story.finish()
 
 
-def test_a_step_that_a_lone_machine_published_is_not_simulated_again_though_it_was_never_saved():
-    story = Story(nodes=2, costs_s=(0.4, 0.1), deterministic=True).reach(3)
+@pytest.mark.parametrize("loses_its_disk", [False, True])
+def test_a_lone_machine_shows_no_step_that_may_never_have_been_on_two(loses_its_disk):
+    story = Story(nodes=2, costs_s=(0.4, 0.1)).reach(3)
     last, other = story.holders()
     other.drive.room = Urgency.ESSENTIAL
     story.wait(3)
-    image, saved = last.disk.image(), story.record.saved
-    story.begin(faults.cut_from_all, 12, other, "both")
-    story.reach(saved + 1)
-    first = story.record.live[-1]
-    story.begin(faults.old_disk, 15, last, image)  # The other is back first, as a witness.
-    story.wait(20)
+    saved = story.record.saved
+    story.begin(faults.lose_power, 20, other)
+    story.wait(19)
+    adopted = story.record.live[-1]
+    assert story.record.degraded and adopted.step == saved + 1
+    assert story.record.published == story.record.saved == saved
     other.drive.room = Urgency.LATER
+    if loses_its_disk:
+        story.begin(faults.empty_disk, 2, last)
     story.finish()
-    stored = (each for each in of(story.history, Stored) if each.step == first.step)
-    assert {each.generation for each in stored} == {first.generation}
+    assert not story.audit.failures[RUN]
+    assert (story.readers[RUN][0].lines[adopted.step].snapshot == adopted.digest.hex()) != (
+        loses_its_disk
+    )
 
 
 def test_files_that_were_ruined_before_a_process_began_do_not_discredit_it():

@@ -221,26 +221,31 @@ def test_rule_12_one_machine_publishes_what_is_saved_and_keeps_the_snapshots():
     story.finish()  # Which also waits for two copies of every result.
 
 
+def _down_to_two(**options):
+    """One of three machines is off for a while, so either of the others may go on alone."""
+    story = Story(nodes=3, partitions=2, **options).reach(1)
+    [off] = set(story.hosts) - set(story.holders())
+    story.begin(faults.lose_power, 12, off)
+    story.recover()
+    return story.reach(story.record.published + 2)
+
+
 def test_rule_12_a_machine_that_was_alone_saved_nothing_and_is_not_waited_for():
-    story = Story(nodes=3, partitions=2).reach(3)
-    alone = story.holders()[0]
-    for host in story.hosts:
-        if host is not alone:
-            story.begin(faults.lose_power, 4, host)
+    story = _down_to_two()
+    alone, partner = story.holders()
+    story.begin(faults.lose_power, 4, partner)
     story.run_until(lambda: story.record.degraded)
     story.begin(faults.destroy_machine, 0, alone)
     story.finish()
 
 
 def test_rule_12_an_adopted_step_that_a_lone_machine_has_not_published_is_not_waited_for():
-    story = Story(nodes=3, partitions=2, costs_s=(0.4, 0.1)).reach(3)
+    story = _down_to_two(costs_s=(0.4, 0.1))
     alone, partner = story.holders()
     partner.drive.room = Urgency.ESSENTIAL
     story.wait(2)
     saved = story.record.saved
-    for host in story.hosts:
-        if host is not alone:
-            story.begin(faults.cut_from_all, 4, host, "both")
+    story.begin(faults.cut_from_all, 4, partner, "both")
     partner.drive.room = Urgency.LATER
     story.run_until(lambda: story.record.degraded)
     assert story.record.live[-1].step == saved + 1

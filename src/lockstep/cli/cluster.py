@@ -229,12 +229,19 @@ def one_host(action: str, share: BinaryIO) -> None:
 @click.argument("node")
 @click.option("--undo", is_flag=True, help="Take the node back into service.")
 @click.option("--no-wait", is_flag=True, help="Return at once.")
+@click.option("--give-up", is_flag=True, help="NODE is silent and gone for good, with its copies.")
 @cluster_option
-def drain(node: str, undo: bool, no_wait: bool, cluster: Path | None) -> None:
+def drain(node: str, undo: bool, no_wait: bool, give_up: bool, cluster: Path | None) -> None:
     """Move all work off NODE at step boundaries, and wait until it can be switched off."""
 
     def say(reason: str) -> None:
         click.echo(f"{node} is still needed by {reason}", err=True)
 
+    if give_up and undo:
+        raise click.UsageError("--give-up and --undo contradict each other")
+    if give_up:
+        risks = "; ".join(admin.give_up(access.find(cluster), node)) or "no step"
+        click.echo(f"{node} is given up, and no run waits for it. This puts {risks} at risk.")
+        return
     admin.drain(access.find(cluster), node, draining=not undo, wait=not no_wait, on_wait=say)
     click.echo(f"{node} is {'in service' if undo else 'draining' if no_wait else 'drained'}.")

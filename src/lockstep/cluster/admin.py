@@ -11,11 +11,12 @@ from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
 from lockstep.errors import LockstepError
 from lockstep.net.authority import Authority, read_identity
 from lockstep.net.credentials import Identity, Role
-from lockstep.protocol.client import ClusterStatus, Drain, Revoke, Unlist
+from lockstep.protocol.client import ClusterStatus, Drain, Revoke, RunStatus, Suspend, Unlist
 
 ACCESS_FILE = "access.pem"
 
 _TELL_EVERY_S = 3.0
+_SUSPEND_S, _LEADER_S = 60.0, 5.0
 
 
 @dataclass(frozen=True)
@@ -97,11 +98,18 @@ def drain(
     """With `wait`, returns once the node may be switched off without any rollback.
 
     Meanwhile `on_wait` is told which run still needs the node and why, whenever that changes.
-    To drain a node that is silent gives up on whatever only it holds.
+    A silent node may yet return, so runs go on waiting for it until `give_up`.
     """
     leader = Leader(operator)
-    present = any(n.member.name == node and n.state != "silent" for n in leader.survey().nodes)
-    leader.call(request := Drain(node, draining, was_alive=present))
+    known = {each.member.name: each for each in leader.survey().nodes}.get(node)
+    present = known is not None and known.state != "silent"
+    leader.call(request := Drain(node, draining))
+    if draining and known and known.at_risk:
+        raise LockstepError(
+            f"{node} is silent, so nothing can be moved off it. Start it, or if it is gone for "
+            f"good, run `lockstep drain --give-up {node}`. "
+            f"That puts {'; '.join(known.at_risk)} at risk."
+        )
     told, tell_at = "", time.monotonic() + _TELL_EVERY_S
     while draining and wait and present:
         nodes = {each.member.name: each for each in leader.survey().nodes}
@@ -116,6 +124,28 @@ def drain(
             told, tell_at = nodes[node].reason, time.monotonic() + _TELL_EVERY_S
             on_wait(told)
         time.sleep(0.2)
+
+
+def give_up(operator: Access, node: str) -> list[str]:
+    """No run waits for a silent node from now on. Returns the runs and steps that this risks."""
+    leader = Leader(operator)
+    known = {each.member.name: each for each in leader.survey().nodes}.get(node)
+    if known is not None and known.state != "silent":
+        raise LockstepError(f"{node} is {known.state}, not silent: drain it without --give-up")
+    leader.call(Drain(node, give_up=True))
+    return known.at_risk if known else []
+
+
+def suspend(operator: Access) -> list[str]:
+    """Before a stop, brings every run to rest. Returns the ids of those that did not get there."""
+    leader, deadline = Leader(operator, _LEADER_S), time.monotonic() + _SUSPEND_S
+    while True:
+        status = leader.call(Suspend())  # Each time, since there may be a new leader.
+        assert isinstance(status, ClusterStatus)
+        restless = [run for run in status.runs if not run.record.at_rest]
+        if all(map(_needs_a_machine, restless)) or time.monotonic() > deadline:
+            return [run.record.id for run in restless]
+        time.sleep(0.1)
 
 
 def forget(operator: Access, node: str) -> None:
@@ -135,6 +165,10 @@ def forget_others(leader: Leader, status: ClusterStatus, names: Collection[str])
         leader.call(Unlist(gone))
         return leader.survey()
     return status
+
+
+def _needs_a_machine(run: RunStatus) -> bool:
+    return run.reason.startswith("waiting for") or "lockstep drain" in run.reason
 
 
 def _people(authority: Authority) -> list[Identity]:

@@ -21,7 +21,7 @@ import msgspec
 from lockstep.client import access
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.cluster import allocation, daemon, probe, remote
-from lockstep.cluster.admin import ACCESS_FILE, forget_others, send_revocations
+from lockstep.cluster.admin import ACCESS_FILE, forget_others, send_revocations, suspend
 from lockstep.cluster.hosts import ClusterFile, Share, divide, read_cluster_file
 from lockstep.cluster.local import LocalCluster, account_name
 from lockstep.cluster.supervisor import arguments, last_words
@@ -151,6 +151,8 @@ def run_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> Non
 def stop(state: Path, erase: bool = False, warn: Warn = log.warning) -> bool:
     """False if no cluster was started there. Its runs go on at the next start, unless erased."""
     launch = _recall(state)
+    if not erase:
+        _bring_to_rest(state, warn)
     if launch is None:
         was_running = daemon.stop(state)
         if erase and (state / "ledger.sqlite").exists():
@@ -175,6 +177,13 @@ def make_default(state: Path) -> bool:
         link.unlink(missing_ok=True)
         link.symlink_to(target)
     return Path(os.environ.get(access.VARIABLE) or link).resolve() == target.resolve()
+
+
+def _bring_to_rest(state: Path, warn: Warn) -> None:
+    """A cluster that does not answer is stopped all the same, as by a power cut."""
+    with contextlib.suppress(LockstepError):
+        for run in suspend(access.find(state / ACCESS_FILE)):
+            warn(f"Run {run} did not come to rest. It may wait for any host that stays off.")
 
 
 def _remember(launch: _Launch, state: Path) -> None:

@@ -89,9 +89,11 @@ class Drain(Message, frozen=True):
 
     node: str
     draining: bool = True
-    # It was alive when the administrator asked. So its copies are not given up, even if it has
-    # gone silent by the time that this request, or a repeat of it, arrives.
-    was_alive: bool = False
+    give_up: bool = False  # It is gone for good, with whatever only it holds.
+
+
+class Suspend(Message, frozen=True):
+    """For an administrator who is about to stop the cluster: brings every run to rest."""
 
 
 class Unlist(Message, frozen=True):
@@ -106,7 +108,7 @@ class Revoke(Message, frozen=True):
     serial: str
 
 
-Administration = Drain | Unlist | Revoke
+Administration = Drain | Suspend | Unlist | Revoke
 Request = (
     Submit
     | Prepare
@@ -158,6 +160,7 @@ class NodeStatus(Struct, frozen=True):
     grants_refused: int
     runs: list[str]
     reason: str = ""  # While it is draining: which run still needs it, and why.
+    at_risk: list[str] = []  # While it is silent: the runs and steps that giving it up may cost.
 
 
 class ClusterStatus(Message, frozen=True):

@@ -8,7 +8,7 @@ from msgspec import Struct
 class Service(IntEnum):
     IN_SERVICE = 0
     DRAINING = 1
-    GIVEN_UP = 2  # It was drained while it was silent, so no run waits for what it may hold.
+    GIVEN_UP = 2  # An operator says that it is gone for good, so no run waits for what it may hold.
 
 
 class Decision(Struct, frozen=True, array_like=True, order=True):

@@ -35,6 +35,7 @@ class Layout(Struct, frozen=True, dict=True):
     owners: bytes  # For each partition, an index into `nodes`.
     partners: tuple[str, ...]  # For each of `nodes`, who holds its second copies; "" for nobody.
     early_steps: int = 0  # They compute from so many steps before `first_step`.
+    arbiter: str = ""  # On a third machine, if the holders are on two. It votes, and holds nothing.
 
     @functools.cached_property
     def _owners(self) -> Sequence[int]:
@@ -47,6 +48,11 @@ class Layout(Struct, frozen=True, dict=True):
     @functools.cached_property
     def all_holders(self) -> frozenset[str]:
         return frozenset(name for name in (*self.nodes, *self.partners) if name)
+
+    @functools.cached_property
+    def voters(self) -> frozenset[str]:
+        """The nodes that a recovery asks whether the run has gone on since."""
+        return self.all_holders.union(filter(None, [self.arbiter]))
 
     @functools.cached_property
     def partitions_of(self) -> dict[str, list[int]]:

@@ -10,7 +10,7 @@ from lockstep.protocol.deletions import Serial
 from lockstep.protocol.layout import Layout, Topology, unpack_indices
 from lockstep.protocol.policy import Policy
 
-RECORD_FORMAT = 3
+RECORD_FORMAT = 4
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
 
 PARTITIONS_MAX = 65_536
@@ -147,6 +147,7 @@ class Plan(Struct, frozen=True, dict=True):
     past: tuple[Extent, ...] = ()  # The attempts that have ended. See `protocol.lineage`.
     topology: Topology = Topology()
     heirs: tuple[str, ...] = ()  # They took copies off draining nodes, outside of any layout.
+    arbiter: str = ""  # Until there is a layout: it votes beside the keepers.
 
     @functools.cached_property
     def member(self) -> dict[str, Member]:
@@ -165,7 +166,7 @@ class Plan(Struct, frozen=True, dict=True):
     def holders(self) -> frozenset[str]:
         """The nodes that the run cannot lose without a recovery."""
         sources = (restore.nodes for restore in self.restores)
-        placed = (layout.all_holders for layout in self.layouts)
+        placed = (layout.voters for layout in self.layouts)
         return self.owners.union(*placed, *sources, self.heirs)
 
     def layout(self, step: int) -> Layout:
@@ -253,7 +254,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     # a recovery found one copy of them, and they count as saved once they have two.
     live: tuple[SavedStep, ...] = ()
     saving: bool = True  # New steps may get second copies. Not before the old ones have theirs.
-    quiescent: bool = False  # The attempt had stopped with no step under way, before a resume.
+    quiescent: bool = False  # The attempt has stopped with no step under way.
     supersedes: int = -1  # No earlier attempt got beyond this step, whatever a ledger forgot.
     restarts: dict[str, int] = {}  # By node: its process saw no generation before this one.
     chain: bytes = b""  # The hash of the last published result.
@@ -303,6 +304,11 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         """For a stopped run: whether no step beyond `reach` can be on two machines."""
         drained = self.published >= self.last_step and not self.error
         return drained or self.quiescent or not (self.attempt and self.saving)
+
+    @property
+    def at_rest(self) -> bool:
+        """Whether the run was stopped cleanly, and has not gone on since."""
+        return self.quiescent or (self.settled and not self.phase.active)
 
     @property
     def degraded(self) -> bool:

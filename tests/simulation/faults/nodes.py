@@ -121,7 +121,7 @@ def give_up_destroyed_machines(world):
         if host not in world.given_up:
             world.log(f"{host.name} is given up")
             world.given_up.append(host)
-            world.spawn(world.request(client.Drain(host.name)))
+            world.spawn(world.request(client.Drain(host.name, give_up=True)))
 
 
 def replace_destroyed_machines(world):

@@ -29,7 +29,7 @@ def cancel_run(world, lasts_s):
 def drain_node(world, lasts_s):
     name = victim_of(world).name
     if world.host(name) is not world.retired:
-        yield from world.request(client.Drain(name, was_alive=True))
+        yield from world.request(client.Drain(name))
         yield lasts_s
         yield from world.request(client.Drain(name, draining=False))
 
@@ -39,7 +39,7 @@ def retire_node(world, lasts_s):
     """It is drained for good. That counts only if no other fault keeps the nodes from hearing."""
     if world.faults == 1 and not (world.retired or world.gone) and len(world.machines) > 2:
         world.retired, begun = victim_of(world), world.faults_begun
-        reply = yield from world.request(client.Drain(world.retired.name, was_alive=True))
+        reply = yield from world.request(client.Drain(world.retired.name))
         yield 1
         world.retired_in_calm = isinstance(reply, client.ClusterStatus) and (
             begun == world.faults_begun and len(reply.nodes) == len(world.hosts)

@@ -1,4 +1,4 @@
-"""A run with one machine left still publishes, and each such result has only one copy.
+"""A run with one machine left still publishes its saved steps, and each result has only one copy.
 
 If that disk is lost too, the silent machine still has the snapshots. The run then goes back to
 where it stood, and computes those results again. If one comes out differently, the run stops,
@@ -9,16 +9,12 @@ from collections.abc import Collection
 
 from msgspec import structs
 
-from lockstep.controller.core.steps import with_saved
 from lockstep.protocol.record import Fallback, RunRecord
 
 
 def begin(record: RunRecord) -> RunRecord:
-    """Adopted steps are published too: they may be saved, and their other holder gone for good."""
-    fallback = record.fallback or Fallback(
-        record.published, record.saved, record.live, record.chain
-    )
-    return with_saved(structs.replace(record, fallback=fallback), record.reach)
+    fallback = Fallback(record.published, record.saved, record.live, record.chain)
+    return structs.replace(record, fallback=record.fallback or fallback)
 
 
 def may_undo(record: RunRecord, awaited: Collection[str]) -> bool:

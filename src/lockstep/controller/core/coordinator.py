@@ -18,12 +18,13 @@ from lockstep.controller.core.effects import Note
 from lockstep.controller.core.election import first_generation
 from lockstep.controller.core.entry import Entry, Office
 from lockstep.controller.core.freshness import Freshness
-from lockstep.controller.core.inquiry import Inquiry, describe
+from lockstep.controller.core.inquiry import Inquiry, describe, open_steps
 from lockstep.controller.core.mending import Mender
 from lockstep.controller.core.planner import Planner
 from lockstep.controller.core.roster import Roster, machines
 from lockstep.controller.core.stalls import StallWatch
 from lockstep.controller.core.steps import Mismatch, Steps, have_holders_reported
+from lockstep.controller.core.suspension import Suspension
 from lockstep.protocol import lineage
 from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
 from lockstep.protocol.graph import Side
@@ -61,6 +62,7 @@ class Coordinator:
         self.audience = Audience(roster, office.term.epoch)
         self.planner = Planner(roster, record.spec.partitions)
         self.mender: Mender | None = None
+        self.suspension = Suspension(roster, record, now)
         self.on_commit: Callable[[RunRecord, float], None] = lambda old, now: None
         self._office = office
         self._roster = roster
@@ -83,6 +85,14 @@ class Coordinator:
     def unmended(self) -> str:
         """What keeps a stopped run's copies from being found and made again."""
         return self.mender.waiting if self.mender else ""
+
+    def at_risk(self, node: str) -> str:
+        """The steps that it may cost to give up on a silent node."""
+        record, wait = self.record, self._generation.inquiry.wait
+        if wait and node in wait.nodes and record.generation > record.attempt:
+            return wait.steps
+        holds = any(node in layout.all_holders for layout in record.plan.layouts)
+        return open_steps(record) if holds else ""
 
     def edit(
         self, edit: Edit, done: Callable[[str, float], None] = lambda refusal, now: None
@@ -147,7 +157,8 @@ class Coordinator:
 
     def tick(self, now: float) -> None:
         self._entry.tick(now)
-        if self.record.phase is Phase.RUNNING and not self._generation.trouble:
+        working = self.record.phase is Phase.RUNNING and not self.record.quiescent
+        if working and not self._generation.trouble:
             story = self._stalls.check(self.record, self.accounts.meters, now)
             if story:
                 self._suspect(f"the program cannot go on:\n{story}")
@@ -160,7 +171,7 @@ class Coordinator:
                 done(outcome if isinstance(outcome, str) else "", now)
             else:
                 self._commit(outcome, now, functools.partial(done, ""))
-        if self.exists and not self._entry.busy:
+        if self.exists and not self._entry.busy and not self.suspension.holds(self.record, now):
             record = self._next(now)
             if record is not self.record:
                 self._commit(record, now)
@@ -236,7 +247,9 @@ class Coordinator:
 
     def _recovering(self, record: RunRecord) -> RunRecord:
         self.mender = None
-        record = structs.replace(self._next_generation(record), phase=Phase.RECOVERING)
+        record = structs.replace(
+            self._next_generation(record), phase=Phase.RECOVERING, quiescent=record.at_rest
+        )
         return self.planner.amend(record, **self._crew_changes(record))
 
     def _crew_up(self) -> tuple[str, ...]:
@@ -274,10 +287,12 @@ class Coordinator:
             record = edits.fail(Fatal(record.id, record.generation, found.lost.step, error), record)
         record = found.applied(self.planner.afresh(record, crew, found.restores))
         if record.stop_after is not None and not record.error:  # A pause publishes all it saved.
-            record = structs.replace(record, stop_after=max(record.stop_after, record.reach))
-        if record.degraded and record.live:
+            saved = record.saved if record.degraded else record.reach
+            record = structs.replace(record, stop_after=max(record.stop_after, saved))
+        if record.degraded and record.saved >= 0:
             record = alone.begin(record)
-        return structs.replace(record, phase=Phase.RUNNING, saving=not record.live)
+        record = structs.replace(record, phase=Phase.RUNNING, saving=not record.live)
+        return self.suspension.withhold_credit(record, now)
 
     def _unready(self, crew: Sequence[str]) -> str:
         if not crew:
@@ -295,8 +310,8 @@ class Coordinator:
             self._generation.trouble = self._generation.trouble or self._loss(record, now)
             self._checked = -1 if self._roster.warming_up(now) else self._roster.changes
             self._generation.followed = None
-        if self._generation.trouble:
-            self._office.out.append(Note(f"run {record.id} recovers: {self._generation.trouble}"))
+        if trouble := self._generation.trouble or self.suspension.trouble(record, now):
+            self._office.out.append(Note(f"run {record.id} recovers: {trouble}"))
             return self._recovering(record)
         if self._checked >= 0 and self.crew != self._generation.followed:
             self._generation.followed = self.crew
@@ -319,6 +334,8 @@ class Coordinator:
 
     def _advance(self, record: RunRecord, now: float) -> RunRecord:
         before, record = record, self._generation.steps.confirm(record)
+        if not before.saving:
+            record = self.suspension.withhold_credit(record, now)
         if saved := self._generation.steps.save_next(record):
             record, works = saved
             self.accounts.saved(record.saved, works)

@@ -69,7 +69,7 @@ class Desk:
         elif isinstance(request, client.Survey):
             self._reply(link, self._cluster_status(now))
         elif isinstance(request, client.Administration):
-            self._administer(link, user, request)
+            self._administer(link, user, request, now)
         elif self._tombstones.is_recent(request.run):
             gone = Refused(f"run {request.run} was deleted")
             self._reply(link, self._cluster_status(now) if isinstance(request, Delete) else gone)
@@ -168,11 +168,18 @@ class Desk:
                 return record if record.phase.active else self._with_live_keepers(run, record)
         return edits.steer(request, record)
 
-    def _administer(self, link: LinkId, user: User, request: client.Administration) -> None:
+    def _administer(
+        self, link: LinkId, user: User, request: client.Administration, now: float
+    ) -> None:
         if not user.admin:
             self._reply(link, Refused("only an administrator may do that"))
         elif isinstance(request, client.Drain) and not self._is_known(request.node):
             self._reply(link, Refused(f"there is no node {request.node!r}"))
+        elif isinstance(request, client.Suspend):
+            for run in self._docket.runs.values():
+                run.suspension.begin(now)
+                self._docket.touch(run)
+            self._administered(link, now)
         elif isinstance(request, client.Unlist):
             self._census.forget(request.nodes, functools.partial(self._administered, link))
         else:

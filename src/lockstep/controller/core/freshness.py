@@ -1,5 +1,12 @@
-"""Whether a run's record is its latest. Any ledger that a leader inherits may be a backup."""
+"""Whether a run's record is its latest. Any ledger that a leader inherits may be a backup.
 
+The answer comes from quorums that overlap. An attempt begins only once it has fenced a holder of
+every piece, and two machines among the run's *voters*: its holders and its arbiter. So either of
+these rules out an attempt that the ledger has forgotten: both nodes of a pair know of none, or
+the voters on all machines but one know of none.
+"""
+
+from collections.abc import Callable, Set
 from enum import Enum, auto
 
 from lockstep.controller.core.inventories import Inventories
@@ -18,58 +25,59 @@ def of(record: RunRecord, term: Term) -> Freshness:
     return Freshness.STALE if record.confirmed_in < term.rebuilt_in else Freshness.INHERITED
 
 
-def may_know_more(record: RunRecord, held: Inventories, freshness: Freshness) -> list[str]:
-    """The silent holders, unless the answers rule out an attempt after the record's.
-
-    A later attempt has fenced a holder of every piece, so one node of every pair. A pair of
-    witnesses rules that out. A restarted node may have forgotten it, so that takes two pairs.
-    """
+def may_know_more(
+    record: RunRecord, held: Inventories, freshness: Freshness, draining: Set[str]
+) -> list[str]:
+    """The silent voters, unless the answers rule out an attempt after the record's."""
     if freshness is Freshness.CONFIRMED:
         return []
-    pairs = _whole_pairs(record, held)
-    if any(all(held.has_lasted(name, record.attempt) for name in pair) for pair in pairs):
+    plan, inherited = record.plan, freshness is Freshness.INHERITED
+
+    def vouches(name: str) -> bool:
+        """A restarted node's disk may have been put back. It is believed after a clean stop."""
+        believed = inherited and record.at_rest and held.is_intact(name)
+        return believed or held.has_lasted(name, record.attempt)
+
+    if _has_whole_pair(record, held, vouches):
         return []
-    if held.machines(name for pair in pairs for name in pair) >= 4:
+    voters = plan.holders if plan.layouts else _first_voters(record, draining)
+    unsure = held.machines(name for name in voters if not vouches(name))
+    if inherited and unsure == 1 and _has_three_machines(record, held):
         return []
-    return sorted(held.silent(_concerned(record, freshness)))
+    chosen = () if plan.layouts or not unsure else (*plan.crew, *plan.away)
+    return sorted(held.silent(voters.union(() if inherited else chosen)))
 
 
-def is_one_loss(record: RunRecord, held: Inventories, freshness: Freshness, up: int) -> bool:
-    """Whether all is as after the loss of one machine, together with the leader or the power.
-
-    `up` counts the cluster's machines that are up. One machine cannot have saved a step, but it
-    can have published some if it is in every pair. If the ledger is a backup after all, and that
-    machine had gone on without these, `lineage` shows it.
-    """
-    plan, suspects = record.plan, _concerned(record, freshness)
-    lasted = any(held.has_lasted(name, record.attempt) for name in suspects)
-    if not lasted and plan.layouts:
-        suspects = suspects.union(plan.crew, plan.away)
-    if lasted or _whole_pairs(record, held):
-        enough = up > 1
-    else:  # All these may have been off while it went on, which matters if it had steps to publish.
-        enough = up > 2 and record.settled and record.reach == record.published
-    return freshness is Freshness.INHERITED and enough and held.machines(held.silent(suspects)) == 1
+def lacking_for_quorum(record: RunRecord, held: Inventories, draining: Set[str]) -> list[str]:
+    """The silent voters, if a later leader could overlook an attempt that began without them."""
+    if not _has_three_machines(record, held):
+        return []
+    if record.plan.layouts:
+        voters = record.plan.layout(record.saved).voters
+        enough = held.machines(voters & held.answers.keys()) > 1
+    else:  # New keepers add to these without a word from the old, so two would not overlap.
+        voters = _first_voters(record, draining)
+        enough = held.machines(held.silent(voters)) < 2
+    return [] if enough else sorted(held.silent(voters))
 
 
-def _concerned(record: RunRecord, freshness: Freshness) -> frozenset[str]:
-    """The nodes that a later attempt would have begun with."""
+def _first_voters(record: RunRecord, draining: Set[str]) -> frozenset[str]:
+    """Before the first attempt. A keeper that was drained has heard that it was replaced."""
+    former = (name for name in record.archives if name not in draining)
+    return frozenset(filter(None, (*record.keepers, *former, record.plan.arbiter)))
+
+
+def _has_three_machines(record: RunRecord, held: Inventories) -> bool:
+    """With two voters, either may go on alone, so neither can vouch for the other."""
     plan = record.plan
-    if plan.layouts:
-        return plan.holders
-    chosen = (*plan.crew, *plan.away) if freshness is Freshness.STALE else ()
-    return frozenset((*record.archives, *chosen))
+    if not plan.layouts:
+        return bool(plan.arbiter)
+    return all(held.machines(layout.voters) > 2 for layout in plan.layouts)
 
 
-def _whole_pairs(record: RunRecord, held: Inventories) -> list[tuple[str, ...]]:
-    """The holders of each node's pieces, where all of them have answered with their copies."""
+def _has_whole_pair(record: RunRecord, held: Inventories, vouches: Callable[[str], bool]) -> bool:
     if not record.plan.layouts:
-        # The first attempt would have told the keepers, but not those chosen in their place since.
-        return [record.keepers] * all(name in held.answers for name in record.archives)
+        return False
     partitions_of = record.plan.layout(record.saved).partitions_of
     keys = (record.key(Kind.PIECE, record.saved, each[0]) for each in partitions_of.values())
-    return [
-        pair
-        for pair in map(held.holders, keys)
-        if all(held.has_lasted(name, record.attempt) or held.is_intact(name) for name in pair)
-    ]
+    return any(all(map(vouches, held.holders(key))) for key in keys)

@@ -51,3 +51,12 @@ def choose_keepers(preferred: Iterable[str], stores: Mapping[str, Member]) -> tu
             if name in stores and len(by_machine) < 2:
                 by_machine.setdefault(stores[name].machine, name)
     return tuple(by_machine.values())
+
+
+def choose_arbiter(
+    holders: Iterable[str], preferred: Iterable[str], stores: Mapping[str, Member]
+) -> str:
+    """A node on a third machine, if the holders are on just two and there is one."""
+    taken = {stores[name].machine for name in holders if name in stores}
+    names = (name for name in (*preferred, *stores) if name in stores and len(taken) == 2)
+    return next((name for name in names if stores[name].machine not in taken), "")

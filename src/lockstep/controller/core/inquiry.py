@@ -9,25 +9,37 @@ from lockstep.controller.core import alone, freshness, recovery, unheard
 from lockstep.controller.core.freshness import Freshness
 from lockstep.controller.core.inventories import Inventories
 from lockstep.controller.core.recovery import Found, Missing
-from lockstep.controller.core.roster import Roster, machines
+from lockstep.controller.core.roster import Roster
 from lockstep.protocol.control import Inventory
-from lockstep.protocol.record import Key, Kind, Phase, RunRecord, Term
+from lockstep.protocol.record import LAG_STEPS_MAX, Key, Kind, Phase, RunRecord, Term
 from lockstep.words import few
 
 INVENTORY_WAIT_S = 2.0
 """After this, a node that is up and has not answered is treated like a silent one."""
 
-_REMEDY = "start them, or `lockstep drain` those that are gone for good"
+
+@dataclasses.dataclass(frozen=True)
+class Wait:
+    """Silent nodes keep a run from going on, until they return or an operator gives them up."""
+
+    nodes: tuple[str, ...]
+    why: str
+    steps: str  # What giving them up may cost.
+
+    def __str__(self) -> str:
+        remedy = "start them, or `lockstep drain --give-up` those that are gone for good"
+        return f"{self.why}: {remedy}, which puts {self.steps} at risk"
 
 
 class Inquiry:
     def __init__(self, roster: Roster, term: Term, now: float) -> None:
         self.hopeless = False  # Every holder has answered or was given up, and a piece is missing.
+        self.wait: Wait | None = None
         self._roster = roster
         self._term = term
         self._began_at = now
         self._inventories: dict[str, tuple[int, Inventory]] = {}
-        self._searched: Found | Missing | str | None = None
+        self._searched: Found | Missing | Wait | None = None
         self._searched_for = (-1, Freshness.STALE)  # With the roster's changes.
 
     def add(self, node: str, inventory: Inventory) -> None:
@@ -61,10 +73,13 @@ class Inquiry:
         if self._searched is None or self._searched_for != state:
             self._searched, self._searched_for = self._judge(record, heard, fresh), state
         outcome = self._searched
+        self.wait = outcome if isinstance(outcome, Wait) else None
+        if isinstance(outcome, Wait):
+            return str(outcome)
         if isinstance(outcome, Missing):
-            self.hopeless = not outcome.silent and not expected
+            self.hopeless = not expected
             return describe(record, outcome)
-        if isinstance(outcome, Found) and (outcome.lost or outcome.falls_back) and expected:
+        if (outcome.lost or outcome.falls_back) and expected:
             return ""
         return outcome
 
@@ -78,21 +93,25 @@ class Inquiry:
 
     def _judge(
         self, record: RunRecord, heard: Mapping[str, Inventory], fresh: Freshness
-    ) -> Found | Missing | str:
-        up = {name: node.member for name, node in self._roster.up.items()}
-        held = Inventories(record, heard, {n: up[n] for n in heard}, self._roster.given_up)
-        silent = freshness.may_know_more(record, held, fresh)
-        ordinary = freshness.is_one_loss(record, held, fresh, machines(up.values()))
-        awaited = [] if ordinary else silent
-        if fresh is Freshness.STALE:
-            awaited = awaited or self._may_have_served(record, held)
-        if awaited:
-            cause = "the ledger was lost, and " if fresh is Freshness.STALE else ""
-            return f"{cause}{few(awaited)} may know a later state of the run: {_REMEDY}"
+    ) -> Found | Missing | Wait:
+        roster, stale = self._roster, fresh is Freshness.STALE
+        members = {name: roster.up[name].member for name in heard}
+        blank = {name for name in heard if record.id not in roster.up[name].hello.marks}
+        held = Inventories(record, heard, members, roster.given_up, blank)
+        awaited = freshness.may_know_more(record, held, fresh, roster.draining)
+        if awaited := awaited or (self._may_have_served(record, held) if stale else []):
+            why = f"{few(awaited)} may know a later state of the run"
+            why = f"the ledger was lost, and {why}" if stale else why
+            return Wait(tuple(awaited), why, f"every step from {record.published + 1} on")
         outcome = _search(record, held, fresh)
+        if isinstance(outcome, Missing) and outcome.silent:
+            return Wait(outcome.silent, describe(record, outcome), open_steps(record, outcome.step))
         if isinstance(outcome, Missing):
             return outcome
-        return dataclasses.replace(outcome, epoch=self._term.epoch, latest=not silent)
+        if awaited := freshness.lacking_for_quorum(record, held, roster.draining):
+            why = f"waiting for {few(awaited)}, since one machine may not go on without the others"
+            return Wait(tuple(awaited), why, open_steps(record))
+        return dataclasses.replace(outcome, epoch=self._term.epoch)
 
     def _may_have_served(self, record: RunRecord, held: Inventories) -> list[str]:
         """Silent keepers, if the analysis got beyond the record and no other can say how far."""
@@ -120,6 +139,14 @@ def _search(record: RunRecord, held: Inventories, fresh: Freshness) -> Found | M
     return outcome
 
 
+def open_steps(record: RunRecord, first: int | None = None) -> str:
+    """The steps that are or may be saved, and that the run still needs."""
+    first = max(min(record.published + 1, record.saved) if first is None else first, 0)
+    credited = record.reach if record.settled else record.published + LAG_STEPS_MAX
+    last = max(min(credited, record.spec.steps - 1), first)
+    return f"step {first}" if first == last else f"steps {first} to {last}"
+
+
 def describe(record: RunRecord, gap: Missing) -> str:
     member = record.plan.member
     names = gap.silent or gap.holders
@@ -129,5 +156,5 @@ def describe(record: RunRecord, gap: Missing) -> str:
     if gap.kind is Kind.RESULT:
         piece = f"the result of step {gap.step}"
     if gap.silent:
-        return f"waiting for {where}, which may hold {piece}: {_REMEDY}"
+        return f"waiting for {where}, which may hold {piece}"
     return f"every copy of {piece} is lost: it was on {where}"

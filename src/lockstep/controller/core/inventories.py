@@ -1,16 +1,14 @@
 """What the nodes' answers to a recovery prove.
 
-A copy in an answer exists. The lack of one proves something in only two cases:
-
-- The node is a *witness*: its process has been up since the copy could first have come, and has
-  found no damage. A restarted node's disk may have been put back, and nothing on it would show.
-- Both machines of two pairs lack one. Four disks are trusted not all to lose what they confirmed.
+A copy in an answer exists. The lack of one proves something only if the node is a *witness*: its
+process has been up since the copy could first have come, and has found no damage. A restarted
+node's disk may have been put back, and nothing on it would show.
 
 Silence proves nothing, however long it lasts, until an operator gives the node up.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 
 from lockstep.protocol.control import Inventory
 from lockstep.protocol.graph import add_digests
@@ -25,13 +23,15 @@ class Inventories:
         answers: Mapping[str, Inventory],
         members: Mapping[str, Member],
         given_up: Set[str],
+        blank: Set[str] = frozenset(),
     ) -> None:
-        """`members` are the processes that sent the answers."""
+        """`members` are the processes that sent the answers. `blank` ones did not know the run."""
         self.answers = answers
         self.results = [kept for each in answers.values() for kept in each.results]
         self._record = record
         self._members = {**record.plan.member, **members}
         self._given_up = given_up
+        self._blank = blank
         # Until its steps are past, all who had copies at the last recovery may still have them.
         self._former = sorted({n for r in record.plan.restores for n in (*r.nodes, *r.silent)})
         self._former_silent = self.silent(self._former)
@@ -97,11 +97,6 @@ class Inventories:
             return False
         return self.machines((*self.holding.get(key, ()), *self.may_have_had(key))) < 2
 
-    def pairs_deny(self, keys: Iterable[Key]) -> bool:
-        """Whether all four machines of two pairs each lack a copy of one of these."""
-        lacks = set(self._lacks(keys))
-        return self.machines(node for node, partner in lacks if (partner, node) in lacks) >= 4
-
     def is_witness(self, name: str, generation: int) -> bool:
         return self.has_lasted(name, generation) and not self.answers[name].damaged
 
@@ -115,21 +110,11 @@ class Inventories:
 
     def is_intact(self, name: str) -> bool:
         """Whether a node has answered, from a disk that shows no sign of having lost anything."""
-        answer = self.answers.get(name)
-        if answer is None or answer.damaged or answer.unreadable:
+        answer, record = self.answers.get(name), self._record
+        if answer is None or answer.damaged or answer.unreadable or name in self._blank:
             return False
-        return bool(answer.copies) or self._record.saved < 0
-
-    def _lacks(self, keys: Iterable[Key]) -> Iterator[tuple[str, str]]:
-        """Each intact holder that lacks a copy, with the other holder."""
-        plan = self._record.plan
-        for key in keys:
-            if key.kind is Kind.RESULT or self._is_restored(key) or self.is_doubled(key):
-                continue  # A restored copy may have had two other holders.
-            pair = plan.layout(key.step).holders(key.partition)
-            for node, partner in zip(pair, reversed(pair), strict=True):
-                if node not in self.holding.get(key, ()) and self.is_intact(node):
-                    yield node, partner
+        holders = record.plan.layout(record.saved).all_holders if record.plan.layouts else ()
+        return bool(answer.copies) or record.saved < 0 or name not in holders
 
     def _is_restored(self, key: Key) -> bool:
         return key.generation != self._record.attempt

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from lockstep.controller.core import housing, placement
 from lockstep.controller.core.geometry import Geometry
-from lockstep.controller.core.holders import choose_keepers, choose_partners
+from lockstep.controller.core.holders import choose_arbiter, choose_keepers, choose_partners
 from lockstep.controller.core.payoff import Payoff
 from lockstep.controller.core.relief import Relief
 from lockstep.controller.core.roster import NodeState, Roster
@@ -43,7 +43,7 @@ class Planner:
         up, known = self._roster.up, record.plan.member
         # A silent holder may return with an empty disk, and must still be asked what it has.
         silent = (restore.silent for restore in plan.restores)
-        stores = (*record.archives, *plan.homes.nodes, *plan.homes.former)
+        stores = (*record.archives, plan.arbiter, *plan.homes.nodes, *plan.homes.former)
         names = sorted(plan.holders.union(plan.crew, stores, *silent))
         # A holder keeps its incarnation until a recovery: its return is no reason to trust it.
         running = record.phase is Phase.RUNNING
@@ -64,6 +64,9 @@ class Planner:
         keepers = choose_keepers(wishes, self._roster.stores()) or record.keepers
         archives = tuple(dict.fromkeys((*keepers, *record.archives)))
         replaced = record.plan.homes.pairs and set(keepers) != set(record.keepers)
+        if not record.archives:
+            arbiter = choose_arbiter(keepers, preferred, self._roster.stores())
+            record = self.amend(record, arbiter=arbiter)
         record = structs.replace(record, keepers=keepers, archives=archives)
         if replaced:
             return self.amend(record, homes=housing.refill(record, record.plan.homes))
@@ -98,14 +101,12 @@ class Planner:
             )
         # A node that got nothing has its share once the run is under way.
         self._fitted = frozenset(crew).difference(capacity.keys() - owners)
-        layout = self._layout(START, owners, partners)
+        layout = self._layout(record, START, owners, partners)
         record = self.with_keepers(record, layout.holders(0))
         reach = max((each.step for each in restores), default=-1)
         placed = reach + _PLACED_AHEAD if self._places_late(record, crew) else None
         record = structs.replace(record, keeping=housing.keeping(record), placed=placed)
-        return self.with_homes(
-            self.amend(record, crew=tuple(crew), layouts=(layout,), restores=restores, heirs=())
-        )
+        return self.with_homes(self._with_layout(record, layout, crew, restores))
 
     def rehouse(self, record: RunRecord, restores: tuple[Restore, ...]) -> RunRecord:
         """One layout for a stopped run. Nodes that can still store keep what they have."""
@@ -115,8 +116,9 @@ class Planner:
             owner: next(name for name in (owner, partner, next(spare)) if name in stores)
             for owner, partner in old.partner_of.items()
         }
-        layout = self._layout(START, [heirs[each] for each in _owners(old, record)], old.partner_of)
-        return self.amend(record, crew=(), layouts=(layout,), restores=restores, heirs=())
+        owners = [heirs[each] for each in _owners(old, record)]
+        layout = self._layout(record, START, owners, old.partner_of)
+        return self._with_layout(record, layout, (), restores)
 
     def after_progress(self, old: RunRecord, record: RunRecord, ready: Sequence[str]) -> RunRecord:
         """Drops what is past, and places the steps that this record lets begin.
@@ -148,6 +150,13 @@ class Planner:
             return record
         return self.amend(record, homes=structs.replace(homes, filling=None))
 
+    def _with_layout(
+        self, record: RunRecord, layout: Layout, crew: Sequence[str], restores: tuple[Restore, ...]
+    ) -> RunRecord:
+        return self.amend(
+            record, crew=tuple(crew), layouts=(layout,), restores=restores, heirs=(), arbiter=""
+        )
+
     def _next_layout(
         self, record: RunRecord, step: int, held_from: int, ready: Sequence[str]
     ) -> tuple[Layout, ...]:
@@ -164,9 +173,9 @@ class Planner:
         if owners == before and self._changes_seen == self._roster.changes:
             return ()
         self._changes_seen = self._roster.changes
-        layout = self._layout(held_from, owners, last.partner_of)
+        layout = self._layout(record, held_from, owners, last.partner_of)
         same = owners == before and layout.partner_of == last.partner_of
-        if same or "" in layout.partners:
+        if (same and layout.arbiter == last.arbiter) or "" in layout.partners:
             return ()
         self._moved_at = step
         return (structs.replace(layout, early_steps=held_from - step),)
@@ -216,11 +225,19 @@ class Planner:
         speeds = {name: up[name].report.speed if steers else 1.0 for name in crew}
         return placement.capacities({name: up[name].cores for name in crew}, speeds)
 
-    def _layout(self, step: int, owners: Sequence[str], partners: dict[str, str]) -> Layout:
+    def _layout(
+        self, record: RunRecord, step: int, owners: Sequence[str], partners: dict[str, str]
+    ) -> Layout:
         index = {name: at for at, name in enumerate(dict.fromkeys(owners))}
-        members = [self._roster.up[name].member for name in index]
-        chosen = choose_partners(members, self._roster.stores(), partners)
-        return Layout(step, tuple(index), pack_indices(index[name] for name in owners), chosen)
+        members = {name: self._roster.up[name].member for name in index}
+        stores = self._roster.stores()
+        chosen = choose_partners(list(members.values()), stores, partners)
+        # The loss of an arbiter costs a recovery, so a node that the run needs anyway is best.
+        last = record.plan.layouts[-1] if record.plan.layouts else record.plan
+        needed = (last.arbiter, *record.keepers, *record.plan.crew)
+        arbiter = choose_arbiter((*index, *chosen), needed, stores | members)
+        indices = pack_indices(index[name] for name in owners)
+        return Layout(step, tuple(index), indices, chosen, arbiter=arbiter)
 
 
 def _rate(node: NodeState) -> float:

@@ -39,7 +39,6 @@ class Found:
     restores: tuple[Restore, ...]
     lost: Missing | None  # The run must end before this step, so later ones are not restored.
     epoch: int = 0  # Of the leader that found it.
-    latest: bool = False  # No attempt can have come after the one that the record names.
     falls_back: bool = False  # What a lone machine published is lost, and is computed again.
     results: tuple[Kept, ...] = ()  # Stored results, which are published as they are.
     pledged: tuple[Kept, ...] = ()  # Readers may have seen them, but they must be computed again.
@@ -58,8 +57,7 @@ class Found:
             saving=False,
             quiescent=False,
         )
-        reach = record.reach if self.latest else -1
-        return structs.replace(record, supersedes=max(record.supersedes, reach))
+        return structs.replace(record, supersedes=max(record.supersedes, record.reach))
 
     def _with_attempt_ended(self, record: RunRecord) -> RunRecord:
         """An attempt that made nothing is not listed, so that the list grows only with progress."""
@@ -197,8 +195,7 @@ class _Search:
             if step > self.saved and not seen and any(map(held.was_single, keys)):
                 break
             if step > self.saved and gaps and not self._is_destroyed(step, gaps):
-                ruled_out = not all(gap.silent for gap in gaps) or held.pairs_deny(keys)
-                return adopted, [] if ruled_out else gaps
+                return adopted, gaps if all(gap.silent for gap in gaps) else []
             adopted.append(SavedStep(step, keys[0].generation, held.digest(keys)))
         return adopted, []
 

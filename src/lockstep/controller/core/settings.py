@@ -49,9 +49,8 @@ class Settings:
         if isinstance(request, Revoke):
             self._edits.append((lambda stored: _merged(stored, [request.serial], {}), done))
             return
-        # To drain a node that is alive asks for its copies to be moved, not to be given up.
-        alive = request.was_alive or self._roster.is_linked(request.node)
-        drained = Service.DRAINING if alive else Service.GIVEN_UP
+        gone = request.give_up and not self._roster.is_linked(request.node)
+        drained = Service.GIVEN_UP if gone else Service.DRAINING
         self._decide(request.node, drained if request.draining else Service.IN_SERVICE, done)
 
     def greet(self, hello: Hello) -> None:

@@ -34,10 +34,16 @@ def of_nodes(
     known: Mapping[str, Known], roster: Roster, runs: list[Coordinator]
 ) -> list[NodeStatus]:
     active = [run for run in runs if run.record.phase.active]
-    return [
+    nodes = (
         _of_node(name, roster, active, runs) if name in roster.nodes else _absent(name, known[name])
         for name in sorted(known, key=lambda name: (len(name), name))
-    ]
+    )
+    return [_with_risks(node, runs) if node.state == "silent" else node for node in nodes]
+
+
+def _with_risks(node: NodeStatus, runs: list[Coordinator]) -> NodeStatus:
+    risks = ((run.record.id, run.at_risk(node.member.name)) for run in runs)
+    return structs.replace(node, at_risk=[f"{steps} in run {run}" for run, steps in risks if steps])
 
 
 def _absent(name: str, known: Known) -> NodeStatus:

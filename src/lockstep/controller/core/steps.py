@@ -53,6 +53,8 @@ class Steps:
 
     def confirm(self, record: RunRecord) -> RunRecord:
         """Saves each adopted step that has its second copies. After the last, new steps may."""
+        if record.degraded and record.reach > record.saved:
+            return record  # One machine cannot tell whether an adopted step ever was on two.
         while not record.saving and self._is_rebuilt(record, min(record.saved + 1, record.reach)):
             saved = min(record.saved + 1, record.reach)
             record = with_saved(structs.replace(record, saving=saved == record.reach), saved)
@@ -84,9 +86,8 @@ class Steps:
             raise Mismatch(
                 f"result {step} was lost with the only machine that had it or the state after it, "
                 "and comes out differently when it is computed again\n"
-                "A step that only the lost machine held in full is simulated again, so the "
-                "trajectory may differ too. Resume the run to publish the new results in place of "
-                "those that were lost. An output folder that has the old ones moves them aside."
+                "Resume the run to publish the new results in place of those that were lost. "
+                "An output folder that has the old ones moves them aside."
             )
         del self._receipts[step]
         pledged = record.pledged | {step: receipt.hash}

@@ -61,7 +61,7 @@ def maybe_seen(
         if kept.generation != record.attempt:
             return True  # Nobody knows that attempt's plan.
         keys = [held.result_key(kept), *basis(record, held, kept)]
-        return not any(map(held.was_single, keys)) and not held.pairs_deny(keys)
+        return not any(map(held.was_single, keys))
 
     def can_go_on(kept: Kept) -> bool:
         whole = all(key in held.holding for key in basis(record, held, kept))
