@@ -43,7 +43,7 @@ def judge(world):
 
 
 def _operate(world, reasons, rather_drains):
-    if rather_drains and all("`lockstep drain`" in each for each in reasons):
+    if rather_drains and all("`lockstep drain --give-up`" in each for each in reasons):
         faults.give_up_destroyed_machines(world)
     else:
         faults.replace_destroyed_machines(world)

@@ -240,7 +240,7 @@ class Job:
         nodes = connect(state / ACCESS_FILE).status().nodes
         silent = {node.member.name for node in nodes if node.state == "silent"} - self._drained
         for name in sorted(remote.lost_to_slurm(silent)) if silent else ():
-            admin.drain(access.find(state / ACCESS_FILE), name, wait=False)
+            admin.give_up(access.find(state / ACCESS_FILE), name)
             self._drained.add(name)
             self.say(f"The job gives up on {name}, which Slurm has taken out of it.")
 

@@ -52,7 +52,7 @@ def checkpoint_run(
         # The job was not given these hosts, so waiting would not bring them back.
         present = {node.member.name for node in cluster.status().nodes if node.state != "silent"}
         for name in sorted({*record.plan.member, *record.plan.away} - present - given_up):
-            admin.drain(operator, name, wait=False)
+            admin.give_up(operator, name)
             given_up.add(name)
         if record.phase.stopped:
             break
