@@ -70,7 +70,7 @@ class Inventories:
         if key.kind is Kind.RESULT:
             return self._record.archives
         if not plan.layouts:
-            return self._record.keepers  # A checkpoint was uploaded to them.
+            return self._record.archives  # A checkpoint was uploaded to its keepers of the time.
         names = plan.layout(key.step).holders(key.partition)
         if restore := plan.restore(key.kind, key.step):
             names.append(restore.source(key.partition))
