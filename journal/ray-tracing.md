@@ -25,7 +25,7 @@ so a buried face finds itself hidden. Tracing a million atoms took 0.52 s in one
 Occlusion reaches only a few atoms, so a visible sphere lists its neighbours once, and each lit point tests 16 soft-edged rays
 against them in one vector. That has no noise, which also keeps the PNG small. The price: no long shadows.
 
-Numba has no vector type, so `lanes.py` adds one. Our first neighbour search visited set bits in a loop, and spent 240 ns
+Numba has no vector type, so `simd.py` adds one. Our first neighbour search visited set bits in a loop, and spent 240 ns
 on each atom, which we put down to mispredicted branches. Appending indices from a table takes 95 ns. That and a branch-free inner loop cut the
 pair pass over a million atoms in 64 partitions from 0.93 s to 0.54 s. The first form is in commit 46c2379.
 

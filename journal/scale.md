@@ -8,7 +8,7 @@ Each figure is one run. Current figures are in `docs/performance.md`.
 
 Five steps on 64 nodes gave 0.77 (busy machine). The trace showed joins and reductions of 0.1 ms waiting for
 one of their own program's cores, each held for 0.5 s, at every level of a reduction tree. A task below 2% of the
-recent mean now takes the next free core, whoever owns it (`table.py`).
+recent mean now takes the next free core, whoever owns it (`core_table.py`).
 
 On virtual cores there was a second queue: one worker served all 32 rows, so a join also waited behind
 the next step's unfoldings. Those now have a worker of their own, and a sleeping task is timed from when it got its row.

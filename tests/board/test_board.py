@@ -15,8 +15,8 @@ import lockstep
 from lockstep.board import Board, Queue, Seat, bytes_of, pack
 from lockstep.model.unfold import unfold
 from lockstep.node.boards import shared_board
-from lockstep.node.core.flow import Flow, Part
-from lockstep.node.core.table import Terms
+from lockstep.node.core.scheduling.core_table import Terms
+from lockstep.node.core.scheduling.partition_graph import Flow, Part
 from lockstep.protocol.graph import Blob, Export, Graph, Imports, Loop, Side, Task, View
 from lockstep.protocol.work import Usage
 from tests.board.fatal import Fatal

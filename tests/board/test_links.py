@@ -15,7 +15,7 @@ from lockstep.net import streams
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Credential, Role
 from lockstep.node.boards import shared_board
-from lockstep.node.core.flow import Flow, Part
+from lockstep.node.core.scheduling.partition_graph import Flow, Part
 from lockstep.protocol.graph import Blob, Export, Graph, Imports, Side, Task
 from tests.waiting import eventually
 

@@ -3,7 +3,7 @@
 import json
 import platform
 
-from lockstep.controller.core.accounts import Accounts
+from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.node.cpus import processor_type
 from lockstep.protocol.control import Counters, Gauge, Meter
 from lockstep.protocol.record import Totals

@@ -14,7 +14,7 @@ import xxhash
 
 from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.record import RunRecord
-from lockstep.vault.files import Register
+from lockstep.vault.util.files import Register
 
 _HEAD_BYTES, _ALIGNMENT = 512, 64
 _HEAD = struct.Struct("<8sHH")

@@ -3,7 +3,7 @@
 import pytest
 
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import commands, program, survey
+from lockstep.apps.lammps import commands, program, rehearsal
 from tests.lammps_app import styles
 from tests.lammps_app.keywords import IGNORED, KEYWORDS
 from tests.lammps_app.rarer_styles import RARER
@@ -53,11 +53,11 @@ def test_a_style_from_a_restart_file_counts_against_threads(machines, tmp_path, 
 
 def test_the_lists_hold_what_these_scripts_use_and_no_more(tmp_path):
     def features(scripts, kind="features"):
-        request = survey.Request(str(tmp_path / "in.test"), 10, None, [], 1 << 28)
+        request = rehearsal.Request(str(tmp_path / "in.test"), 10, None, [], 1 << 28)
         found = set()
         for text in scripts.values():
             write(tmp_path, text)
-            found.update(getattr(survey.survey_all(request, [{}])[0], kind))
+            found.update(getattr(rehearsal.survey_all(request, [{}])[0], kind))
         return found
 
     assert commands.listed("threaded") == features(THREADED)

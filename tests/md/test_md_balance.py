@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md import balance, domains, simulation, stage, teams
+from lockstep.apps.md import balance, domains, histogram_tree, simulation, stage
 from lockstep.model.unfold import unfold
 from lockstep.protocol.graph import Side
 from tests.md.harness import (
@@ -116,7 +116,7 @@ def test_a_piece_without_a_plan_goes_on_in_its_cell(tmp_path, monkeypatch, plans
 
 @pytest.mark.parametrize("team", [1024, 3])
 def test_a_cloud_is_shared_evenly(tmp_path, monkeypatch, plans, team):
-    monkeypatch.setattr(teams, "_TEAM", team)
+    monkeypatch.setattr(histogram_tree, "_TEAM", team)
     random = np.random.default_rng(1)
     sites = np.indices((70, 70, 30)).reshape(3, -1).T + 0.5
     density = 0.02 + 0.6 * np.exp(-((sites[:, :2] - [20, 45]) ** 2).sum(axis=1) / 200)
@@ -142,8 +142,8 @@ def test_a_costly_potential_is_balanced_with_one_timestep_a_step(tmp_path, monke
     keys |= {"timesteps_per_step": 1, "initial_temperature": 0.3}
     *_, whole = run(tmp_path, **keys, grid=[1, 1, 1])
     plans.clear()
-    monkeypatch.setattr(teams, "_TEAM", 5)
-    monkeypatch.setattr(teams, "_FAN_IN", 2)
+    monkeypatch.setattr(histogram_tree, "_TEAM", 5)
+    monkeypatch.setattr(histogram_tree, "_FAN_IN", 2)
     *_, divided = run(tmp_path, **keys, grid=[3, 2, 2])
     assert all(plans)
     assert plans[0][0].cost_s == plans[29][0].cost_s != plans[30][0].cost_s

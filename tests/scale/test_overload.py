@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from lockstep.controller.core import diagnosis
-from lockstep.controller.core.election import LEASE_S, MARGIN_S, Election
+from lockstep.controller.core.consensus.election import LEASE_S, MARGIN_S, Election
+from lockstep.controller.core.diagnosis import summary
 from lockstep.node.core import node
 from tests.simulation import agent
 from tests.simulation.program import Program
@@ -35,7 +35,7 @@ def starve(world, monkeypatch):
 
 def reason(world):
     leader = world.leader.core.leader
-    return diagnosis.reason(leader.docket.runs["run"], leader.roster, world.clock.now)
+    return summary.reason(leader.docket.runs["run"], leader.roster, world.clock.now)
 
 
 def test_a_silent_node_is_evicted_soon_while_the_others_are_punctual():

@@ -6,8 +6,8 @@ from collections import Counter
 
 import pytest
 
-from lockstep.controller.core import placement
-from lockstep.controller.core.geometry import Geometry
+from lockstep.controller.core.placement import balance
+from lockstep.controller.core.placement.geometry import Geometry
 from lockstep.protocol.control import Work
 from lockstep.protocol.graph import Side
 from lockstep.protocol.layout import Topology
@@ -21,11 +21,11 @@ def line(of):
 
 def cluster(nodes):
     capacity = {f"n{index}": 32.0 for index in range(nodes)}
-    return capacity, placement.split(line(costs := [1.0] * 8 * nodes), costs, capacity)
+    return capacity, balance.split(line(costs := [1.0] * 8 * nodes), costs, capacity)
 
 
 def measured(*steps):
-    costs = placement.Costs(count := len(steps[0]))
+    costs = balance.Costs(count := len(steps[0]))
     for each in steps:
         costs.learn(Side.SIMULATION, Work(0, b"", 0, 0, list(range(count)), each, [1000] * count))
     return costs
@@ -49,7 +49,7 @@ def test_a_spot_that_goes_round_leaves_no_scatter(nodes):
     for step in range(40):
         hot = {(step * nodes // 5 + each) % len(owners) for each in range(nodes)}
         costs = [(3 if p in hot else 1) * noise.uniform(0.95, 1.05) for p in range(len(owners))]
-        owners = placement.rebalance(line(costs), owners, measured(costs, costs), capacity)
+        owners = balance.rebalance(line(costs), owners, measured(costs, costs), capacity)
         runs = runs_of(owners)
         assert max(runs.values()) <= 4
         assert runs.total() < 1.3 * nodes
@@ -59,7 +59,7 @@ def test_a_spot_that_goes_round_leaves_no_scatter(nodes):
 def test_nodes_in_balance_keep_their_partitions():
     capacity, before = cluster(512)
     costs = [2.0 if 100 <= p < 140 else 1.0 for p in range(len(before))]
-    after = placement.rebalance(line(costs), before, measured(costs, costs), capacity)
+    after = balance.rebalance(line(costs), before, measured(costs, costs), capacity)
     assert peak(after, costs, capacity) < 1.25
     assert sum(a != b for a, b in zip(before, after, strict=True)) < len(before) / 10
 
@@ -67,8 +67,8 @@ def test_nodes_in_balance_keep_their_partitions():
 def test_nodes_of_unlike_sizes_get_their_shares():
     capacity = {f"n{index}": (8.0, 32.0)[index % 2] for index in range(40)}
     costs = [1.0] * 1600
-    owners = placement.split(line(costs), costs, dict.fromkeys(capacity, 1))
-    owners = placement.fit(line(costs), owners, costs, capacity)
+    owners = balance.split(line(costs), costs, dict.fromkeys(capacity, 1))
+    owners = balance.fit(line(costs), owners, costs, capacity)
     assert peak(owners, costs, capacity) < 1.13
 
 
@@ -76,11 +76,11 @@ def test_a_lost_machines_partitions_are_spread_and_come_back():
     capacity, before = cluster(512)
     costs = [1.0] * len(before)
     left = {name: 32.0 for index, name in enumerate(capacity) if index // 16 != 7}
-    during = placement.repair(line(costs), before, costs, left)
+    during = balance.repair(line(costs), before, costs, left)
     assert all(new == old for new, old in zip(during, before, strict=True) if old in left)
     assert Counter(during).keys() == left.keys()
     assert max(Counter(during).values()) == 9
-    after = placement.fit(line(costs), during, costs, capacity)
+    after = balance.fit(line(costs), during, costs, capacity)
     assert runs_of(after) == dict.fromkeys(capacity, 1)
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lockstep.controller.core.breakdown import Window, _Period
+from lockstep.controller.core.metrics.breakdown import Window, _Period
 from lockstep.protocol.uses import Use
 
 

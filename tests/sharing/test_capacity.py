@@ -5,8 +5,8 @@ import re
 import pytest
 
 import lockstep
-from lockstep.controller.core import queueing
-from lockstep.controller.core.roster import NodeState
+from lockstep.controller.core.membership.nodes import NodeState
+from lockstep.controller.core.sharing import queue
 from lockstep.node.cpus import memory_bytes
 from lockstep.protocol.control import Disk, Hello, Report
 from lockstep.protocol.record import Member, Phase, RunRecord, RunSpec
@@ -35,7 +35,7 @@ def test_nodes_on_one_file_system_count_it_once():
     def refusal(volumes):
         hello = Hello(Member("", "", 0, "", 0, 0), "", 1, 10**12, 0, {})
         reports = (Report(0, 1.0, [], Disk(10**9, volume=each)) for each in volumes)
-        return queueing.refusal(run, [NodeState(hello, None, 0.0, each) for each in reports])
+        return queue.refusal(run, [NodeState(hello, None, 0.0, each) for each in reports])
 
     spec = RunSpec(name="", bundle=b"", partitions=1, steps=1, snapshot_bytes=3 * 10**8)
     run = RunRecord(id="run", user="ada", submitted_at=0.0, spec=spec, phase=Phase.QUEUED)

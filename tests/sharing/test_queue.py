@@ -9,10 +9,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec import structs
 
-from lockstep.controller.core import shares
-from lockstep.controller.core.accounts import Accounts
-from lockstep.controller.core.queueing import Entrant, Queue
-from lockstep.controller.core.roster import NodeState
+from lockstep.controller.core.membership.nodes import NodeState
+from lockstep.controller.core.metrics.totals import Accounts
+from lockstep.controller.core.sharing import fair_share
+from lockstep.controller.core.sharing.queue import Entrant, Queue
 from lockstep.protocol.client import StepStats
 from lockstep.protocol.control import Counters, Disk, Gauge, Hello, Meter, Report
 from lockstep.protocol.record import Member, Phase, Plan, RunRecord, RunSpec, Totals
@@ -127,7 +127,7 @@ def test_a_new_leader_leaves_the_runs_where_they_are():
 
 @given(st.integers(1, 64), st.lists(st.floats(0.01, 64), min_size=1, max_size=12))
 def test_a_node_grants_exactly_its_cores_and_starves_no_run(cores, claims):
-    turns = [shares.apportion(cores, claims, turn) for turn in range(len(claims))]
+    turns = [fair_share.apportion(cores, claims, turn) for turn in range(len(claims))]
     assert all(sum(counts) == cores for counts in turns)
     assert all(any(counts) for counts in zip(*turns, strict=True))
 
@@ -135,7 +135,7 @@ def test_a_node_grants_exactly_its_cores_and_starves_no_run(cores, claims):
 @given(st.lists(st.tuples(st.sampled_from("abcd"), st.floats(0, 900)), max_size=12))
 def test_fair_shares_waste_nothing_and_favour_nobody(runs):
     users, wants = ({str(n): run[at] for n, run in enumerate(runs)} for at in (0, 1))
-    fair = shares.fair_shares(wants, users, 512)
+    fair = fair_share.fair_shares(wants, users, 512)
     assert math.isclose(sum(fair.values()), min(512, sum(wants.values())), abs_tol=1e-6)
     by_user = Counter()
     for run, share in fair.items():

@@ -9,8 +9,8 @@ from collections import Counter, defaultdict
 
 import msgspec
 
-from lockstep.controller.core.coordinator import RUNS_PREFIX
-from lockstep.controller.core.election import TERM_KEY
+from lockstep.controller.core.consensus.election import TERM_KEY
+from lockstep.controller.core.runs.coordinator import RUNS_PREFIX
 from lockstep.protocol.record import Key, Kind, Phase, RunRecord, Term
 from tests.promises.history import (
     Destroyed,

@@ -5,7 +5,7 @@ import traceback
 from random import Random
 from unittest import mock
 
-from lockstep.controller.core.planner import Planner
+from lockstep.controller.core.placement.planner import Planner
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Phase
 from tests.promises.checkers import RESUME_S, p5_cut_off

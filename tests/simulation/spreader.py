@@ -9,8 +9,8 @@ from lockstep.protocol import homes
 from lockstep.protocol.record import Kind
 from lockstep.protocol.vault import Done
 from lockstep.vault import rules
-from lockstep.vault.searches import Searches
-from lockstep.vault.share import Share
+from lockstep.vault.store.assignment import Share
+from lockstep.vault.transfer.failed_lookups import Searches
 
 
 class Spreader:

@@ -10,9 +10,9 @@ from collections import Counter
 from random import Random
 from unittest import mock
 
-from lockstep.controller.core import housing
-from lockstep.controller.core.coordinator import RUNS_PREFIX
-from lockstep.controller.core.tombstones import DELETIONS_KEY
+from lockstep.controller.core.api.tombstones import DELETIONS_KEY
+from lockstep.controller.core.placement import home_pairs
+from lockstep.controller.core.runs.coordinator import RUNS_PREFIX
 from lockstep.protocol import client, homes
 from lockstep.protocol.graph import add_digests
 from lockstep.protocol.record import Kind, Phase, RunSpec
@@ -33,7 +33,7 @@ def store(seed, nodes=None, faults=None):
     choose = Random(seed).choice
     with (
         keeping_every(choose([0, 1, 2, 5])),
-        mock.patch.object(housing, "STRIPE_STEPS", choose([1, 1, 2, 3])),
+        mock.patch.object(home_pairs, "STRIPE_STEPS", choose([1, 1, 2, 3])),
     ):
         world = scenario.build(seed, nodes, faults)
         watch_deletions(world)

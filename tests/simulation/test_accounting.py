@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from lockstep.controller.core import diagnosis
+from lockstep.controller.core.diagnosis import summary
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Phase
 from lockstep.protocol.uses import Use
@@ -28,7 +28,7 @@ def coordinator(world):
 def verdict(world):
     world.run_until(lambda: world.audit.published.get("run", -1) > 0)
     world.run_until(coordinator(world).accounts.breakdown.window)
-    line = diagnosis.reason(coordinator(world), world.leader.core.leader.roster, world.clock.now)
+    line = summary.reason(coordinator(world), world.leader.core.leader.roster, world.clock.now)
     return line, coordinator(world).accounts.breakdown.window().efficiency
 
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from lockstep.controller.core.planner import Planner
-from lockstep.controller.core.suspension import SUSPENDED_S
+from lockstep.controller.core.placement.planner import Planner
+from lockstep.controller.core.recovery.suspension import SUSPENDED_S
 from lockstep.protocol import client
 from lockstep.protocol.record import Key, Kind, Phase
 from tests.promises.checkers import saved_snapshots

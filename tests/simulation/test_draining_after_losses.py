@@ -3,7 +3,7 @@
 import pytest
 from msgspec import structs
 
-from lockstep.controller.core import housing
+from lockstep.controller.core.placement import home_pairs
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.simulation import faults, storage
@@ -173,6 +173,6 @@ def test_a_former_keeper_waits_for_the_results_that_it_was_sent_and_that_are_not
         )
         changed = {"revision": revision, "simulated": record.published + simulated}
         meters[min(meters)] = structs.replace(meter, **changed)
-        return housing.last_sent(record, meters) - record.published
+        return home_pairs.last_sent(record, meters) - record.published
 
     assert [ahead(7, 0), ahead(7, 2), ahead(7, 9), ahead(6, 0)] == [0, 2, 4, 4]

@@ -2,8 +2,8 @@
 
 import itertools
 
+from lockstep.controller.core.consensus.election import LEASE_S, MARGIN_S, Election
 from lockstep.controller.core.effects import Read, Swap
-from lockstep.controller.core.election import LEASE_S, MARGIN_S, Election
 
 
 def campaigns_at(blind_s):

@@ -3,7 +3,7 @@
 import pytest
 from msgspec import msgpack
 
-from lockstep.controller.core.settings import SETTINGS_KEY
+from lockstep.controller.core.membership.admin import SETTINGS_KEY
 from lockstep.protocol import client
 from lockstep.protocol.control import Broken
 from lockstep.protocol.record import Phase

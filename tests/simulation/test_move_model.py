@@ -15,8 +15,8 @@ from typing import NamedTuple
 
 import pytest
 
-from lockstep.controller.core import recovery
-from lockstep.controller.core.inventories import Inventories
+from lockstep.controller.core.recovery import search
+from lockstep.controller.core.recovery.inventories import Inventories
 from lockstep.protocol.control import Inventory
 from lockstep.protocol.graph import START
 from lockstep.protocol.layout import Layout, pack_indices
@@ -148,8 +148,8 @@ def recovery_problem(ledger, disks, saved, stale):
             node: member(node, int(node in restarted)) for node in PARTNER if node not in silent
         }
         answers = {n: Inventory("run", 2, [] if n == emptied else copies[n], False) for n in heard}
-        found = recovery.search(record, Inventories(record, answers, heard, set()), stale)
-        if isinstance(found, recovery.Missing):
+        found = search.search(record, Inventories(record, answers, heard, set()), stale)
+        if isinstance(found, search.Missing):
             if not found.silent:
                 return "a step is called lost"
             if len(silent) < 2 and not restarted and not stale:

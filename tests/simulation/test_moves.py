@@ -2,7 +2,7 @@
 
 import pytest
 
-from lockstep.node.core.copies import Copies
+from lockstep.node.core.replication.copies import Copies
 from lockstep.protocol import client, peer
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Kind

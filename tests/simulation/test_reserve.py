@@ -4,7 +4,7 @@ import statistics
 
 import pytest
 
-from lockstep.node.core.precedence import Reserve
+from lockstep.node.core.scheduling.priority import Reserve
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN
 from tests.simulation.verdict import judge

@@ -9,10 +9,10 @@ import sys
 import pytest
 from msgspec import structs
 
-from lockstep.controller.core.election import LEASE_S
+from lockstep.controller.core.consensus.election import LEASE_S
 from lockstep.errors import LockstepError
 from lockstep.node import cpus
-from lockstep.node.core.follower import Follower
+from lockstep.node.core.fencing import Follower
 from lockstep.protocol import client
 from lockstep.protocol.control import GRANT_VALID_S, Grant, Order, Share
 from lockstep.protocol.graph import START

@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from lockstep.controller.core import edits
+from lockstep.controller.core.runs import edits
 from lockstep.protocol import client, replicas
 from lockstep.protocol.control import Disk
 from lockstep.protocol.record import Phase

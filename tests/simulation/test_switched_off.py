@@ -5,9 +5,9 @@ import dataclasses
 import pytest
 from msgspec import structs
 
-from lockstep.controller.core.election import Election
-from lockstep.controller.core.steps import Steps
-from lockstep.node.core.follower import Follower
+from lockstep.controller.core.commit import Steps
+from lockstep.controller.core.consensus.election import Election
+from lockstep.node.core.fencing import Follower
 from lockstep.protocol.record import Key, Kind, RunRecord
 from lockstep.vault import rules
 from tests.simulation import faults

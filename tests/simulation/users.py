@@ -2,7 +2,7 @@
 
 import itertools
 
-from lockstep.controller.core.desk import User
+from lockstep.controller.core.api.requests import User
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.promises.checkers import saved_snapshots

@@ -9,8 +9,8 @@ from lockstep.protocol.result import Kept
 from lockstep.protocol.vault import Cause, Done, Failed
 from lockstep.vault import rules
 from lockstep.vault.rules import Urgency
-from lockstep.vault.searches import Searches, plan_serial
-from lockstep.vault.sender import UNREACHABLE_AFTER_S
+from lockstep.vault.transfer.failed_lookups import Searches, plan_serial
+from lockstep.vault.transfer.sender import UNREACHABLE_AFTER_S
 from tests.simulation.clock import Process
 from tests.simulation.disk import File
 from tests.simulation.program import receipt_of

@@ -18,8 +18,9 @@ import time
 from pathlib import Path
 
 from lockstep.net import streams
-from lockstep.vault import scrub, service
+from lockstep.vault import service
 from lockstep.vault.__main__ import main
+from lockstep.vault.store import scrub
 
 real_sync, real_write, real_read = os.fdatasync, os.pwrite, os.pread
 real_open, real_touch = Path.open, Path.touch

@@ -1,6 +1,6 @@
-from lockstep.vault.archive import Archive
-from lockstep.vault.files import make_folder
-from lockstep.vault.space import Space
+from lockstep.vault.store.archive import Archive
+from lockstep.vault.store.space import Space
+from lockstep.vault.util.files import make_folder
 
 
 def test_an_archive_whose_file_vanished_claims_no_result(tmp_path):

@@ -18,7 +18,7 @@ from lockstep.protocol import bulk
 from lockstep.protocol import vault as v
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Phase
-from lockstep.vault.logs import ROTATE_AT_BYTES
+from lockstep.vault.store.logs import ROTATE_AT_BYTES
 from tests.vault.harness import (
     BUNDLE,
     BUNDLE_DIGEST,

@@ -4,7 +4,7 @@ import pytest
 
 import lockstep
 from lockstep.cluster import local
-from lockstep.node.core.lookahead import Lookahead
+from lockstep.node.core.replication.memory_window import Lookahead
 from tests.client.test_shared_cluster import running
 from tests.waiting import eventually
 

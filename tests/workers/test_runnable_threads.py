@@ -21,7 +21,7 @@ import os, time
 from pathlib import Path
 import numpy as np
 import lockstep
-from lockstep.worker.line import Line
+from lockstep.worker.agent_link import Line
 
 def dawdling(method):
     def call(line, *arguments):
@@ -59,7 +59,7 @@ program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, ste
 WAITER = """
 import socket
 from lockstep.protocol.work import Nudge
-from lockstep.worker.line import Line
+from lockstep.worker.agent_link import Line
 
 line = Line(socket.socket(fileno=0))
 line.tell(Nudge())

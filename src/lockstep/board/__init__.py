@@ -6,9 +6,9 @@ run, and how many cores may run them.
 
 It is Cython. `native.pyi` says what each call does, and `native.pyx` joins these files:
 
-    In shared memory  layout, memory, arena, ready, cells, mail, replay, waits
+    In shared memory  layout, memory, arena, ready, futures, mailboxes, graph_reader, idle_time
     For the agent     board, posting, queue
-    For a worker      packing, seat
+    For a worker      packing, worker
     Between nodes     links
     For all           window
 """

@@ -43,8 +43,8 @@ class Board:
         the postings that have ended."""
 
     def steer(self, terms: list[Any], lending: bool, brief_s: float) -> None:
-        """Sets each program's `table.Terms`. With `lending`, a row takes the tasks of both: first
-        one below `brief_s`, and else one of the program that is furthest below its share."""
+        """Sets each program's `core_table.Terms`. With `lending`, a row takes the tasks of both:
+        first one below `brief_s`, and else one of the program furthest below its share."""
 
     def unlink(self, node: str, whole: bool) -> None:
         """The link to a node has ended. Unless it was `whole`, what waits for it is dropped."""

@@ -18,7 +18,7 @@ from lockstep.model import context, loading
 from lockstep.model.pairing import check_pairing
 from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
-from lockstep.node.core.flow import Flow, Part
+from lockstep.node.core.scheduling.partition_graph import Flow, Part
 from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side
 from lockstep.protocol.record import Key, Kind

@@ -141,14 +141,14 @@ class _Piece(Mapping[str, Any]):
         return name in self._offsets
 
     def __getitem__(self, name: str) -> Any:
-        from lockstep.worker import forms  # It imports NumPy.
+        from lockstep.worker import encoding  # It imports NumPy.
 
         blob = self._manifest.blobs[name]
         with _reading(self._path, self._offsets[name]) as file:
             data = file.read(blob.nbytes)
             for _ in Manifest(self._manifest.key, {name: blob}).checked([data]):
                 pass
-        return forms.read(blob.form, blob.rows, data)
+        return encoding.read(blob.form, blob.rows, data)
 
 
 class Writer:

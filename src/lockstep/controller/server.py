@@ -14,8 +14,8 @@ from typing import Any
 
 from lockstep import service
 from lockstep.controller.core import effects
+from lockstep.controller.core.api.requests import User
 from lockstep.controller.core.controller import TICK_S, Controller
-from lockstep.controller.core.desk import User
 from lockstep.ledger.interface import Unavailable
 from lockstep.ledger.opening import open_ledger
 from lockstep.net import dial

@@ -20,8 +20,8 @@ from lockstep.net.link import Link
 from lockstep.node import children
 from lockstep.node.config import NodeConfig
 from lockstep.node.core.effects import Execute, StartProgram
-from lockstep.node.core.lane import GuestTask, Item, OwnTask, Shift, Unfolding
 from lockstep.node.core.node import Node
+from lockstep.node.core.scheduling.ready_queue import GuestTask, Item, OwnTask, Shift, Unfolding
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
 from lockstep.protocol.graph import Side

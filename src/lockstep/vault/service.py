@@ -24,21 +24,21 @@ from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Copy, Term
 from lockstep.protocol.vault import Cause, Done, Failed, Reply
 from lockstep.vault import rules
-from lockstep.vault.arenas import Arenas
-from lockstep.vault.disk import DataFolder
-from lockstep.vault.dispatch import Dispatcher
-from lockstep.vault.fetcher import Fetcher
-from lockstep.vault.huddle import Huddle
-from lockstep.vault.job import Job
-from lockstep.vault.lanes import Lanes, spawn
-from lockstep.vault.links import Dialer
-from lockstep.vault.meter import Meter
-from lockstep.vault.outbox import Outbox
-from lockstep.vault.repair import HolderRepair, HomeRepair, KeeperRepair
-from lockstep.vault.run import FENCED, Respond, Run
-from lockstep.vault.scrub import Scrubber
-from lockstep.vault.sender import Outlet
-from lockstep.vault.server import Server
+from lockstep.vault.store.disk import DataFolder
+from lockstep.vault.store.run import FENCED, Respond, Run
+from lockstep.vault.store.scrub import Scrubber
+from lockstep.vault.transfer.dispatch import Dispatcher
+from lockstep.vault.transfer.fetcher import Fetcher
+from lockstep.vault.transfer.job import Job
+from lockstep.vault.transfer.links import Dialer
+from lockstep.vault.transfer.repair import HolderRepair, HomeRepair, KeeperRepair
+from lockstep.vault.transfer.sender import Outlet
+from lockstep.vault.transfer.server import Server
+from lockstep.vault.util.affinity import Huddle
+from lockstep.vault.util.arenas import Arenas
+from lockstep.vault.util.batch_pool import Lanes, spawn
+from lockstep.vault.util.meter import Meter
+from lockstep.vault.util.outbox import Outbox
 
 _TICK_S = 0.5
 _IDLE_TICK_S = 5.0

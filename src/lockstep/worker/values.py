@@ -20,7 +20,7 @@ from lockstep.board import Seat, Window
 from lockstep.errors import ProgramError
 from lockstep.protocol.arena import Source, aligned
 from lockstep.protocol.graph import Blob
-from lockstep.worker import forms, padding
+from lockstep.worker import encoding, padding
 
 # Each array that is kept takes one of the 65,530 mappings that Linux allows a process. A worker
 # whose tasks often keep some therefore copies small ones beforehand.
@@ -74,15 +74,15 @@ class Heap:
         return self.read_all([blob])[0]
 
     def read_all(self, blobs: Iterable[Blob]) -> list[Any]:
-        read, span = forms.read, self._copied if self._keeps > _KEEPS_MAX else self._inputs.span
+        read, span = encoding.read, self._copied if self._keeps > _KEEPS_MAX else self._inputs.span
         return [read(blob.form, blob.rows, span(blob.offset, blob.nbytes)) for blob in blobs]
 
     def write(self, values: Iterable[Any]) -> list[Blob]:
         blobs, contents = [], list[list[Any]]()
         for value in values:
-            form, plain = forms.array_form(value)
+            form, plain = encoding.array_form(value)
             if form is None:
-                form, parts = forms.parts_of(value)
+                form, parts = encoding.parts_of(value)
                 sizes = [part.nbytes for part in parts]
                 blobs.append(Blob(form, -1, 0, sum(map(aligned, sizes[:-1])) + sum(sizes[-1:])))
                 contents.append(parts)

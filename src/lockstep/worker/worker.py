@@ -17,7 +17,7 @@ from lockstep.model.program import Program
 from lockstep.protocol import work
 from lockstep.protocol.graph import Side
 from lockstep.worker import execute, prints, threads
-from lockstep.worker.line import Line
+from lockstep.worker.agent_link import Line
 from lockstep.worker.values import Heap
 
 _ERROR_CHARS_MAX = 8000

@@ -14,9 +14,9 @@ from msgspec import Meta, Struct, field
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import outputs, renumbering, replay, stepping, upgrade
-from lockstep.apps.lammps.solo import Solo
+from lockstep.apps.lammps.rehearsal import Request, Survey, survey_all
+from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
-from lockstep.apps.lammps.survey import Request, Survey, survey_all
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.md.forces.pair_style import styles

@@ -17,7 +17,7 @@ from lockstep import ProgramError
 from lockstep.apps.lammps import atoms, image, interpreter, outputs, renumbering, replay, upgrade
 from lockstep.apps.lammps.image import Image, Instance, Piece
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter
-from lockstep.apps.lammps.survey import Survey
+from lockstep.apps.lammps.rehearsal import Survey
 
 FORMAT = 3
 STATE = ("pages", "state", "backlog")

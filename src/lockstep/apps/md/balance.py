@@ -2,8 +2,8 @@
 
 A plan is made during the step before it applies, so no timestep waits for it. It follows the data
 alone, because the cuts decide the order in which forces add up. Each axis takes one pass: every
-partition makes a histogram of its work within the parts so far, and `teams` add those up and cut
-the parts. A piece keeps only what its own partition needs to know of the plan.
+partition makes a histogram of its work within the parts so far, and `histogram_tree` adds those up
+and cuts the parts. A piece keeps only what its own partition needs to know of the plan.
 """
 
 import itertools
@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import domains, grouping, snapshot, teams
+from lockstep.apps.md import domains, grouping, histogram_tree, snapshot
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.kernel import In2, IndicesOut, Kernel, Reals
 from lockstep.apps.md.snapshot import System
@@ -75,7 +75,7 @@ class Balancer:
         for axis in self._axes:
             histogram = self._count(positions, weights, load, passes)
             keys = math.prod(self._system.grid.shape[:axis]), self._bins[axis]
-            passes.append(teams.share_out(step, axis, histogram, keys, self._divide))
+            passes.append(histogram_tree.share_out(step, axis, histogram, keys, self._divide))
         step.save(snapshot.DOMAIN, self._excerpt(step.partition, load, passes))
 
     def planned(self, step: lockstep.SimulationStep) -> Plan | None:
@@ -98,7 +98,9 @@ class Balancer:
             _descend(positions, earlier, found, parts)
         across = (positions[:, axis] - system.origin[axis]) / system.lengths[axis]
         bins = np.minimum(across * self._bins[axis], self._bins[axis] - 1).astype(np.int64)
-        return teams.merged(np.column_stack([parts * float(self._bins[axis]) + bins, weights]))
+        return histogram_tree.merged(
+            np.column_stack([parts * float(self._bins[axis]) + bins, weights])
+        )
 
     def divide(self, histogram: Reals, axis: int, parts: range) -> Reals:
         """For each part, a row of its edges and then the costs between them."""

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import dealing, domains, grouping, halo, layout, snapshot
+from lockstep.apps.md import domains, grouping, halo, layout, redistribution, snapshot
 from lockstep.apps.md.balance import Balancer
 from lockstep.apps.md.forces import ManyBody, Potential, columns
 from lockstep.apps.md.integrator import Integrator
@@ -39,7 +39,7 @@ class Simulation:
 
     def warm_up(self) -> None:
         parts = (self._advance, self.balancer, self._potential, self._integrator)
-        for part in (dealing, grouping, halo, *parts):
+        for part in (redistribution, grouping, halo, *parts):
             part.load()
         columns.load(listing=False)
 
@@ -56,7 +56,7 @@ class Simulation:
             partners, begin = domains.cells(system).partners(step.partition), self._unpack
         else:
             dealt = deal_out.options(outputs=len(plan.domains))(plan.domains, previous)
-            previous = dealing.exchange(step, "out", dealt, plan.domains, plan.cells)
+            previous = redistribution.exchange(step, "out", dealt, plan.domains, plan.cells)
             cost_s, partners, begin = plan.cost_s, plan.partners, self._take_up
         chart: Any = halo.chart_of(system.origin, system.lengths, system.cutoff, partners)
         # A small block that lasts the whole step would keep the memory around it from reuse.
@@ -80,7 +80,10 @@ class Simulation:
             piece = finish(None, len(_PIECE))
         else:
             *dealt, sums = finish(plan.cells, len(plan.cells) + 1)
-            piece = [*pack(dealing.exchange(step, "back", dealt, plan.cells, plan.domains)), sums]
+            piece = [
+                *pack(redistribution.exchange(step, "back", dealt, plan.cells, plan.domains)),
+                sums,
+            ]
         for name, block in zip(_PIECE, piece, strict=True):
             step.save(name, block)
 
@@ -130,7 +133,7 @@ class Simulation:
         sums = np.array([len(atoms), potential, kinetic, virial, pairs])
         if cells is None:
             return *_piece_of(atoms, forces), sums
-        return *dealing.deal(np.hstack([atoms, forces[:, : ENERGY + 1]]), cells), sums
+        return *redistribution.deal(np.hstack([atoms, forces[:, : ENERGY + 1]]), cells), sums
 
 
 @lockstep.task
@@ -140,7 +143,7 @@ def share(chart: Reals) -> Reals:
 
 @lockstep.task
 def deal_out(boxes: Reals, piece: list[Any]) -> list[Reals]:
-    return dealing.deal(_rows_of(*piece), boxes)
+    return redistribution.deal(_rows_of(*piece), boxes)
 
 
 @lockstep.task(outputs=len(_PIECE) - 1)

@@ -1,14 +1,14 @@
 """The controller's decisions. Events go in, effects come out, and time is passed in.
 
-In reading order:
+From the top down. Each line imports only from the lines below it.
 
-    The whole                    controller, effects, election, leader
-    Nodes                        roster, grants, settings
-    A step, saved and published  coordinator, steps, entry, audience, keeping
-    Who works and who holds      planner, placement, geometry, payoff, relief, holders
-    After a loss                 inquiry, inventories, freshness, recovery, unheard, alone
-                                 forks, mending, shortage, stalls
-    Several runs                 docket, queueing, shares, crews
-    Users                        desk, edits, statuses, accounts
-    Why a run is slow            diagnosis, delays, breakdown, bottleneck
+    controller, leader             The whole, and one term as leader
+    api/                           Users' requests
+    diagnosis/                     Why a run is slow
+    runs/                          Each run's record, and how it moves forward
+    repair/                        Stored copies that must be replaced, or may go
+    placement/ recovery/ sharing/  Who works and holds; going on after a loss; several runs
+    membership/                    The nodes
+    consensus/ metrics/            The election and fenced writes; figures for people
+    effects, grants, commit        What the shell must do; the control law; saved and published
 """

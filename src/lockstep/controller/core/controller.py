@@ -3,10 +3,10 @@
 import functools
 from collections.abc import Callable
 
-from lockstep.controller.core.desk import User
+from lockstep.controller.core.api.requests import User
+from lockstep.controller.core.consensus.election import Election
+from lockstep.controller.core.consensus.fenced_key import Office
 from lockstep.controller.core.effects import Close, Effect, LinkId, Read, Tell
-from lockstep.controller.core.election import Election
-from lockstep.controller.core.entry import Office
 from lockstep.controller.core.leader import Leader
 from lockstep.protocol import client, control
 from lockstep.protocol.record import Term

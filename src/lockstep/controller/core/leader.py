@@ -5,16 +5,16 @@ from collections.abc import Mapping
 
 import msgspec
 
-from lockstep.controller.core.census import CENSUS_KEY, Census
-from lockstep.controller.core.coordinator import RUNS_PREFIX
-from lockstep.controller.core.desk import Desk, User
-from lockstep.controller.core.docket import Docket
+from lockstep.controller.core.api.requests import Desk, User
+from lockstep.controller.core.api.tombstones import DELETIONS_KEY, Tombstones
+from lockstep.controller.core.consensus.fenced_key import Office
 from lockstep.controller.core.effects import Close, LinkId
-from lockstep.controller.core.entry import Office
 from lockstep.controller.core.grants import Split
-from lockstep.controller.core.roster import NodeState, Roster
-from lockstep.controller.core.settings import SETTINGS_KEY, Settings
-from lockstep.controller.core.tombstones import DELETIONS_KEY, Tombstones
+from lockstep.controller.core.membership.admin import SETTINGS_KEY, Settings
+from lockstep.controller.core.membership.known_nodes import CENSUS_KEY, Census
+from lockstep.controller.core.membership.nodes import NodeState, Roster
+from lockstep.controller.core.runs.coordinator import RUNS_PREFIX
+from lockstep.controller.core.runs.registry import Docket
 from lockstep.errors import LockstepError
 from lockstep.protocol import control
 from lockstep.protocol.record import RECORD_FORMAT, RunRecord

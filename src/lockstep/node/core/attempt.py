@@ -11,18 +11,18 @@ from collections import deque
 from collections.abc import Callable
 
 from lockstep.board import Board
-from lockstep.node.core.copies import Blobs, Copies
 from lockstep.node.core.effects import CarryHalos, Effect, SettleAgain, ToPeer
-from lockstep.node.core.flow import Part
-from lockstep.node.core.handover import Handovers
 from lockstep.node.core.hardware import Hardware
-from lockstep.node.core.homecoming import Homecoming
-from lockstep.node.core.lane import GuestTask, Item, Lane, OwnTask, Unfolding
-from lockstep.node.core.lookahead import Lookahead
-from lockstep.node.core.pipeline import Pipeline, Stage
-from lockstep.node.core.precedence import Reserve
-from lockstep.node.core.shipping import Ring, Shipping
-from lockstep.node.core.waits import Waits
+from lockstep.node.core.metrics.idle_time import Waits
+from lockstep.node.core.replication.copies import Blobs, Copies
+from lockstep.node.core.replication.memory_window import Lookahead
+from lockstep.node.core.replication.migration import Handovers
+from lockstep.node.core.scheduling.partition_graph import Part
+from lockstep.node.core.scheduling.priority import Reserve
+from lockstep.node.core.scheduling.ready_queue import GuestTask, Item, Lane, OwnTask, Unfolding
+from lockstep.node.core.scheduling.steps import Pipeline, Stage
+from lockstep.node.core.stealing.rejoin import Homecoming
+from lockstep.node.core.stealing.shipping import Ring, Shipping
 from lockstep.protocol import peer
 from lockstep.protocol.control import Progress
 from lockstep.protocol.graph import START, Side, digest_of

@@ -5,7 +5,6 @@ from collections import defaultdict
 from msgspec import structs
 
 from lockstep.board import Board
-from lockstep.node.core.costs import Speedometer
 from lockstep.node.core.effects import (
     AskVault,
     CarryHalos,
@@ -15,14 +14,15 @@ from lockstep.node.core.effects import (
     ProbePeer,
     ToController,
 )
-from lockstep.node.core.follower import Follower
+from lockstep.node.core.fencing import Follower
 from lockstep.node.core.hardware import Hardware
-from lockstep.node.core.lane import Lane, OwnTask, Shift
-from lockstep.node.core.long_tasks import LongTaskWatch
-from lockstep.node.core.precedence import arrange, is_overdue
-from lockstep.node.core.retries import Retries, run_of
+from lockstep.node.core.metrics.long_tasks import LongTaskWatch
+from lockstep.node.core.replication.retries import Retries, run_of
 from lockstep.node.core.run import Run
-from lockstep.node.core.table import CoreTable
+from lockstep.node.core.scheduling.core_table import CoreTable
+from lockstep.node.core.scheduling.costs import Speedometer
+from lockstep.node.core.scheduling.priority import arrange, is_overdue
+from lockstep.node.core.scheduling.ready_queue import Lane, OwnTask, Shift
 from lockstep.protocol import control, drains, lineage, vault
 from lockstep.protocol.control import REPORT_EVERY_S, Counters, Gauge, Meter
 from lockstep.protocol.deletions import Deletions

@@ -9,11 +9,11 @@ from lockstep.board import Board
 from lockstep.node.core.attempt import Attempt
 from lockstep.node.core.effects import AskVault, CarryHalos, Effect, StartProgram, StopProgram
 from lockstep.node.core.hardware import Hardware
-from lockstep.node.core.lane import GuestTask, Item, OwnTask, Unfolding
-from lockstep.node.core.logs import RunLogs
-from lockstep.node.core.lookahead import Lookahead
-from lockstep.node.core.rebuilding import Duplication, Rebuild
-from lockstep.node.core.shipping import Ring
+from lockstep.node.core.metrics.logs import RunLogs
+from lockstep.node.core.replication.memory_window import Lookahead
+from lockstep.node.core.replication.repair import Duplication, Rebuild
+from lockstep.node.core.scheduling.ready_queue import GuestTask, Item, OwnTask, Unfolding
+from lockstep.node.core.stealing.shipping import Ring
 from lockstep.protocol import vault
 from lockstep.protocol.control import Broken, Duplicate, Duplicated, Fatal, FromNode, Inventory
 from lockstep.protocol.graph import START, Side

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lockstep.apps.md import lanes
+from lockstep.apps.md import simd
 from lockstep.apps.md.analysis.kernels import Array, frozen, inner, kernel
 
 
@@ -34,7 +34,7 @@ def sort_into_cells(points: Array, reach: float) -> Cells:
     keys = np.empty(count, np.int32)
     _locate(points, low, 1 / size, row, rows * row, keys)
     order, starts = counting_sort(keys, planes * rows * row)
-    coordinates = np.full((3, count + lanes.FLOATS), np.inf, np.float32)
+    coordinates = np.full((3, count + simd.FLOATS), np.inf, np.float32)
     coordinates[:, :count] = points.take(order, axis=0)[:, :3].T
     return Cells(order, coordinates, starts, keys[order], row, rows * row, np.float32(reach**2))
 
@@ -47,7 +47,7 @@ def counting_sort(keys: Array, count: int) -> tuple[Array, Array]:
 
 
 def room_for_near(points: int) -> Array:
-    return np.empty(points + lanes.FLOATS, np.uint32)
+    return np.empty(points + simd.FLOATS, np.uint32)
 
 
 @inner
@@ -61,15 +61,15 @@ def find_near(cells: Cells, point: int, later_only: bool, found: Array) -> int:
         cell = cells.keys[point] + (row // 3 - 1) * cells.plane + (row % 3 - 1) * cells.row
         start, end = max(cells.starts[cell - 1], first), cells.starts[cell + 2]
         while start < end:
-            dx = lanes.load_at(at, 0, start) - x
-            dy = lanes.load_at(at, 1, start) - y
-            dz = lanes.load_at(at, 2, start) - z
-            bits = lanes.less_bits(dx * dx + dy * dy + dz * dz, cells.reach_squared)
-            bits &= (1 << min(end - start, lanes.FLOATS)) - 1
-            bits &= ~(1 << min(max(point - start + 1, 0), lanes.FLOATS + 1) >> 1)
-            count = lanes.append_bits(found, count, bits, start)
-            count = lanes.append_bits(found, count, bits >> 8, start + 8)
-            start += lanes.FLOATS
+            dx = simd.load_at(at, 0, start) - x
+            dy = simd.load_at(at, 1, start) - y
+            dz = simd.load_at(at, 2, start) - z
+            bits = simd.less_bits(dx * dx + dy * dy + dz * dz, cells.reach_squared)
+            bits &= (1 << min(end - start, simd.FLOATS)) - 1
+            bits &= ~(1 << min(max(point - start + 1, 0), simd.FLOATS + 1) >> 1)
+            count = simd.append_bits(found, count, bits, start)
+            count = simd.append_bits(found, count, bits >> 8, start + 8)
+            start += simd.FLOATS
     return count
 
 

@@ -1,4 +1,4 @@
-"""The histogram of a g(r) that reaches far, and so may cost more than all other analysis.
+"""The histogram of a g(r) that reaches far, and so may cost more than the rest of the analysis.
 
 Only one of a pair's two owners counts it, and a dense partition shares its pairs among many tasks.
 """

@@ -1,4 +1,4 @@
-"""One pass over a partition's pairs gives the radial distribution, coordination and clusters."""
+"""One pass over a partition's pairs gives their radial distribution, coordination and clusters."""
 
 from typing import Any, NamedTuple
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lockstep.apps.md import lanes
+from lockstep.apps.md import simd
 from lockstep.apps.md.kernel import (
     In1,
     In2,
@@ -26,7 +26,7 @@ from lockstep.apps.md.kernel import (
     unsigned,
 )
 
-WIDTH = lanes.DOUBLES
+WIDTH = simd.DOUBLES
 FAR = 1e30
 _BINS_PER_POINT = 4
 _BINS_PER_CUTOFF_MAX = 12
@@ -173,34 +173,34 @@ def _find_chunks(
     Sorted points look forward, into their own column and four others. Ghosts look all around.
     """
     size, count, bins = len(table[0]), signed(firsts[done]), np.empty((9, 2, WIDTH), np.int32)
-    zero, one = lanes.doubles(0.0), lanes.doubles(1.0)
-    across, deep = lanes.doubles(frame[_COUNT]), lanes.doubles(frame[_COUNT + 1])
-    top = lanes.doubles(frame[_COUNT + 2])
-    per_side, per_height = lanes.doubles(1 / frame[_SIDE]), lanes.doubles(1 / frame[_HEIGHT])
+    zero, one = simd.doubles(0.0), simd.doubles(1.0)
+    across, deep = simd.doubles(frame[_COUNT]), simd.doubles(frame[_COUNT + 1])
+    top = simd.doubles(frame[_COUNT + 2])
+    per_side, per_height = simd.doubles(1 / frame[_SIDE]), simd.doubles(1 / frame[_HEIGHT])
     # At a distance d from a column, the cutoff sphere reaches less than reach - d^2 / (2 reach).
-    limit, reach = lanes.doubles((frame[_REACH] / frame[_SIDE]) ** 2), lanes.doubles(frame[_REACH])
+    limit, reach = simd.doubles((frame[_REACH] / frame[_SIDE]) ** 2), simd.doubles(frame[_REACH])
     narrowing = reach * per_height / (limit + limit)
     for batch in range(done, size, WIDTH):
-        x = (lanes.load(table, batch) - lanes.doubles(frame[0])) * per_side
-        y = (lanes.load(table, size + batch) - lanes.doubles(frame[1])) * per_side
-        z = (lanes.load(table, 2 * size + batch) - lanes.doubles(frame[2])) * per_height
+        x = (simd.load(table, batch) - simd.doubles(frame[0])) * per_side
+        y = (simd.load(table, size + batch) - simd.doubles(frame[1])) * per_side
+        z = (simd.load(table, 2 * size + batch) - simd.doubles(frame[2])) * per_height
         is_sorted, views = batch < starts[-1], 0
         for view in range(_OWN_COLUMN if is_sorted else 0, 9):
-            a = lanes.floor(x) + lanes.doubles(view // 3 - 1.0)
-            b = lanes.floor(y) + lanes.doubles(view % 3 - 1.0)
-            gap_x = x - lanes.clamp(x, a, a + one)
-            gap_y = y - lanes.clamp(y, b, b + one)
-            outside = (a - lanes.clamp(a, zero, across - one), b - lanes.clamp(b, zero, deep - one))
+            a = simd.floor(x) + simd.doubles(view // 3 - 1.0)
+            b = simd.floor(y) + simd.doubles(view % 3 - 1.0)
+            gap_x = x - simd.clamp(x, a, a + one)
+            gap_y = y - simd.clamp(y, b, b + one)
+            outside = (a - simd.clamp(a, zero, across - one), b - simd.clamp(b, zero, deep - one))
             gap = gap_x * gap_x + gap_y * gap_y
             half = reach * per_height - gap * narrowing
             gap = gap + outside[0] * outside[0] + outside[1] * outside[1]
-            if not lanes.less_bits(gap, limit):
+            if not simd.less_bits(gap, limit):
                 continue  # Most ghosts face only three columns.
             bottom = (a * deep + b) * (top + one)
-            low = bottom + lanes.floor(lanes.clamp(z - half, zero, top))
-            high = bottom + lanes.floor(lanes.clamp(z + half + one, zero, top))
-            lanes.store_whole(bins, 2 * views * WIDTH, lanes.where_less(gap, limit, low))
-            lanes.store_whole(bins, (2 * views + 1) * WIDTH, lanes.where_less(gap, limit, high))
+            low = bottom + simd.floor(simd.clamp(z - half, zero, top))
+            high = bottom + simd.floor(simd.clamp(z + half + one, zero, top))
+            simd.store_whole(bins, 2 * views * WIDTH, simd.where_less(gap, limit, low))
+            simd.store_whole(bins, (2 * views + 1) * WIDTH, simd.where_less(gap, limit, high))
             views += 1
         for lane in range(WIDTH):
             if count + size // WIDTH + 10 * WIDTH > len(chunks):
@@ -212,10 +212,10 @@ def _find_chunks(
                     begin = min(batch + lane + 1, end)
                 # Usual lengths take no branch that could be mispredicted.
                 added = (end - begin + WIDTH - 1) >> 3
-                lanes.store_strides(chunks, count, begin)
+                simd.store_strides(chunks, count, begin)
                 if added > WIDTH:
                     for more in range(WIDTH, added, WIDTH):
-                        lanes.store_strides(chunks, count + more, begin + more * WIDTH)
+                        simd.store_strides(chunks, count + more, begin + more * WIDTH)
                 count += added
             firsts[unsigned(batch + lane + 1)] = count
     return size
@@ -226,13 +226,13 @@ def _list(
     table: In2, chunks: IndicesIn, cutoff: float, firsts: IndicesOut, others: IndicesOut
 ) -> None:
     """Replaces the places in `firsts`, which are in `chunks`, with places in `others`."""
-    size, limit, begin, count = table.shape[1], lanes.doubles(cutoff * cutoff), 0, 0
+    size, limit, begin, count = table.shape[1], simd.doubles(cutoff * cutoff), 0, 0
     for i in range(size):
-        x, y, z = lanes.doubles(table[0, i]), lanes.doubles(table[1, i]), lanes.doubles(table[2, i])
+        x, y, z = simd.doubles(table[0, i]), simd.doubles(table[1, i]), simd.doubles(table[2, i])
         for chunk in range(begin, firsts[i + 1]):
             j = signed(chunks[unsigned(chunk)])
-            dx, dy = x - lanes.load(table, j), y - lanes.load(table, size + j)
-            dz = z - lanes.load(table, 2 * size + j)
-            near = lanes.less_bits(lanes.fma(dx, dx, lanes.fma(dy, dy, dz * dz)), limit)
-            count = lanes.append_bits(others, count, near, j)
+            dx, dy = x - simd.load(table, j), y - simd.load(table, size + j)
+            dz = z - simd.load(table, 2 * size + j)
+            near = simd.less_bits(simd.fma(dx, dx, simd.fma(dy, dy, dz * dz)), limit)
+            count = simd.append_bits(others, count, near, j)
         begin, firsts[i + 1] = firsts[i + 1], count

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md import lanes
+from lockstep.apps.md import simd
 from lockstep.apps.md.forces import Cost, columns
 from lockstep.apps.md.forces.columns import WIDTH
 from lockstep.apps.md.inputs.eam_files import Tables
@@ -83,98 +83,98 @@ def _splines(values: Reals) -> Reals:
 @inlined
 def _locate(place: Any, intervals: int) -> tuple[Any, Any]:
     """The interval, and how far into it. Beyond the table, the last sample holds."""
-    zero = lanes.doubles(0.0)
-    interval = lanes.floor(lanes.clamp(place, zero, lanes.doubles(intervals - 1.0)))
-    return interval, lanes.clamp(place - interval, lanes.doubles(-math.inf), lanes.doubles(1.0))
+    zero = simd.doubles(0.0)
+    interval = simd.floor(simd.clamp(place, zero, simd.doubles(intervals - 1.0)))
+    return interval, simd.clamp(place - interval, simd.doubles(-math.inf), simd.doubles(1.0))
 
 
 @inlined
 def _cubic(cubics: Reals, first: int, rows: Any, t: Any) -> tuple[Any, Any]:
     """The value, and the slope per interval."""
-    cube = lanes.look_up(cubics, first + 3, rows)
-    high = lanes.fma(cube, t, lanes.look_up(cubics, first + 2, rows))
-    low = lanes.fma(high, t, lanes.look_up(cubics, first + 1, rows))
-    value = lanes.fma(low, t, lanes.look_up(cubics, first, rows))
-    return value, lanes.fma(lanes.fma(cube, t, high), t, low)
+    cube = simd.look_up(cubics, first + 3, rows)
+    high = simd.fma(cube, t, simd.look_up(cubics, first + 2, rows))
+    low = simd.fma(high, t, simd.look_up(cubics, first + 1, rows))
+    value = simd.fma(low, t, simd.look_up(cubics, first, rows))
+    return value, simd.fma(simd.fma(cube, t, high), t, low)
 
 
 @inlined
 def _reach(table: Reals, i: int, j: Any, cubics: Reals, per_dr: float) -> tuple[Any, ...]:
     """From slot `i` to slots `j`: the vector, the distance, and where that lies in `cubics`."""
     size, (kinds, _, intervals, width) = table.shape[1], cubics.shape
-    dx = lanes.look_up(table, 0, j) - lanes.doubles(table[0, i])
-    dy = lanes.look_up(table, size, j) - lanes.doubles(table[1, i])
-    dz = lanes.look_up(table, 2 * size, j) - lanes.doubles(table[2, i])
-    r = lanes.sqrt(lanes.fma(dx, dx, lanes.fma(dy, dy, dz * dz)))
-    rows, t = _locate(r * lanes.doubles(per_dr), intervals)
+    dx = simd.look_up(table, 0, j) - simd.doubles(table[0, i])
+    dy = simd.look_up(table, size, j) - simd.doubles(table[1, i])
+    dz = simd.look_up(table, 2 * size, j) - simd.doubles(table[2, i])
+    r = simd.sqrt(simd.fma(dx, dx, simd.fma(dy, dy, dz * dz)))
+    rows, t = _locate(r * simd.doubles(per_dr), intervals)
     if kinds > 1:
-        pair = lanes.doubles(table[TYPE, i] * kinds) + lanes.look_up(table, TYPE * size, j)
-        rows = lanes.fma(pair, lanes.doubles(float(intervals)), rows)
-    return dx, dy, dz, r, rows * lanes.doubles(float(width)), t
+        pair = simd.doubles(table[TYPE, i] * kinds) + simd.look_up(table, TYPE * size, j)
+        rows = simd.fma(pair, simd.doubles(float(intervals)), rows)
+    return dx, dy, dz, r, rows * simd.doubles(float(width)), t
 
 
 @Kernel
 def _densities(
     table: In2, firsts: IndicesIn, others: IndicesIn, cubics: In4, dr: float, out: Out1
 ) -> None:
-    lane = lanes.load(_LANE_NUMBERS, 0)
+    lane = simd.load(_LANE_NUMBERS, 0)
     for i in range(table.shape[1]):
-        total = lanes.doubles(0.0)
+        total = simd.doubles(0.0)
         for pair in range(firsts[i], firsts[i + 1], WIDTH):
-            j, left = lanes.load_whole(others, pair), lanes.doubles(float(firsts[i + 1] - pair))
+            j, left = simd.load_whole(others, pair), simd.doubles(float(firsts[i + 1] - pair))
             _, _, _, _, rows, t = _reach(table, i, j, cubics, 1 / dr)
             felt = _cubic(cubics, _FELT, rows, t)[0]
             given = _cubic(cubics, _GIVEN, rows, t)[0] if len(cubics) > 1 else felt
-            total = total + lanes.where_less(lane, left, felt)
-            lanes.add_at(out, 0, j, lanes.where_less(lane, left, given))
-        out[i] += lanes.total(total)
+            total = total + simd.where_less(lane, left, felt)
+            simd.add_at(out, 0, j, simd.where_less(lane, left, given))
+        out[i] += simd.total(total)
 
 
 @Kernel
 def _embed(table: In2, density: In1, cubics: In4, drho: float, rho_max: float, out: Out2) -> None:
-    size, intervals, per_drho = table.shape[1], cubics.shape[2], lanes.doubles(1 / drho)
+    size, intervals, per_drho = table.shape[1], cubics.shape[2], simd.doubles(1 / drho)
     for i in range(0, len(density), WIDTH):
-        rho, kind = lanes.load(density, i), lanes.load(table, TYPE * size + i)
+        rho, kind = simd.load(density, i), simd.load(table, TYPE * size + i)
         interval, t = _locate(rho * per_drho, intervals)
-        rows = lanes.fma(kind, lanes.doubles(float(intervals)), interval) * lanes.doubles(4.0)
+        rows = simd.fma(kind, simd.doubles(float(intervals)), interval) * simd.doubles(4.0)
         value, slope = _cubic(cubics, 0, rows, t)
-        beyond = lanes.where_less(lanes.doubles(rho_max), rho, rho - lanes.doubles(rho_max))
-        lanes.store(out, i, slope * per_drho)
-        lanes.store(out, size + i, lanes.fma(slope * per_drho, beyond, value))
+        beyond = simd.where_less(simd.doubles(rho_max), rho, rho - simd.doubles(rho_max))
+        simd.store(out, i, slope * per_drho)
+        simd.store(out, size + i, simd.fma(slope * per_drho, beyond, value))
 
 
 @Kernel
 def _forces(
     table: In2, firsts: IndicesIn, others: IndicesIn, cubics: In4, dr: float, out: Out2
 ) -> None:
-    size, lane, half = table.shape[1], lanes.load(_LANE_NUMBERS, 0), lanes.doubles(0.5)
+    size, lane, half = table.shape[1], simd.load(_LANE_NUMBERS, 0), simd.doubles(0.5)
     for i in range(size):
-        fx = fy = fz = lanes.doubles(0.0)
+        fx = fy = fz = simd.doubles(0.0)
         for pair in range(firsts[i], firsts[i + 1], WIDTH):
-            j, left = lanes.load_whole(others, pair), lanes.doubles(float(firsts[i + 1] - pair))
+            j, left = simd.load_whole(others, pair), simd.doubles(float(firsts[i + 1] - pair))
             dx, dy, dz, r, rows, t = _reach(table, i, j, cubics, 1 / dr)
             felt = _cubic(cubics, _FELT, rows, t)[1]
             given = _cubic(cubics, _GIVEN, rows, t)[1] if len(cubics) > 1 else felt
             product, rise = _cubic(cubics, _PAIR, rows, t)
-            per_r = lanes.doubles(1.0) / r
-            rise = lanes.fma(lanes.doubles(table[SLOPE, i]), felt, rise * per_r)
-            rise = lanes.fma(lanes.look_up(table, SLOPE * size, j), given, rise)
-            force = product * per_r * per_r - rise * lanes.doubles(1 / dr)
-            push = lanes.where_less(lane, left, force * per_r)
+            per_r = simd.doubles(1.0) / r
+            rise = simd.fma(simd.doubles(table[SLOPE, i]), felt, rise * per_r)
+            rise = simd.fma(simd.look_up(table, SLOPE * size, j), given, rise)
+            force = product * per_r * per_r - rise * simd.doubles(1 / dr)
+            push = simd.where_less(lane, left, force * per_r)
             dx, dy, dz = dx * push, dy * push, dz * push
             fx, fy, fz = fx + dx, fy + dy, fz + dz
-            lanes.add_at(out, 0, j, dx)
-            lanes.add_at(out, size, j, dy)
-            lanes.add_at(out, 2 * size, j, dz)
+            simd.add_at(out, 0, j, dx)
+            simd.add_at(out, size, j, dy)
+            simd.add_at(out, 2 * size, j, dz)
             if len(out) == TALLY:
                 for row, value in (
                     (ENERGY, product * per_r * half),
                     (VIRIAL, force * r * half),
                     (PAIRS, half),
                 ):
-                    share = lanes.where_less(lane, left, value)
-                    lanes.add_at(out, row * size, j, share)
-                    out[row, i] += lanes.total(share)
-        out[0, i] -= lanes.total(fx)
-        out[1, i] -= lanes.total(fy)
-        out[2, i] -= lanes.total(fz)
+                    share = simd.where_less(lane, left, value)
+                    simd.add_at(out, row * size, j, share)
+                    out[row, i] += simd.total(share)
+        out[0, i] -= simd.total(fx)
+        out[1, i] -= simd.total(fy)
+        out[2, i] -= simd.total(fz)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from lockstep.apps.md import lanes
+from lockstep.apps.md import simd
 from lockstep.apps.md.forces import Cost, columns
 from lockstep.apps.md.kernel import (
     In2,
@@ -42,33 +42,33 @@ class LennardJones:
 
 @inlined
 def _add(out: Reals, index: int, values: float) -> None:
-    lanes.store(out, index, lanes.load(out, index) + values)
+    simd.store(out, index, simd.load(out, index) + values)
 
 
 @Kernel
 def _forces(table: In2, firsts: IndicesIn, chunks: IndicesIn, terms: In3, out: Out2) -> None:
     size, kinds, tally = table.shape[1], len(terms), len(out) == TALLY
-    zero, half, one = lanes.doubles(0.0), lanes.doubles(0.5), lanes.doubles(1.0)
-    repulsion, attraction = lanes.doubles(terms[0, 0, 0]), lanes.doubles(terms[0, 1, 0])
-    limit = lanes.doubles(terms[0, 2, 0])
+    zero, half, one = simd.doubles(0.0), simd.doubles(0.5), simd.doubles(1.0)
+    repulsion, attraction = simd.doubles(terms[0, 0, 0]), simd.doubles(terms[0, 1, 0])
+    limit = simd.doubles(terms[0, 2, 0])
     for i in range(size):
         if firsts[i] == firsts[i + 1]:
             continue
-        x, y, z = lanes.doubles(table[0, i]), lanes.doubles(table[1, i]), lanes.doubles(table[2, i])
+        x, y, z = simd.doubles(table[0, i]), simd.doubles(table[1, i]), simd.doubles(table[2, i])
         fx = fy = fz = energy = virial = pairs = zero
         for chunk in range(unsigned(firsts[i]), unsigned(firsts[i + 1])):
             j = signed(chunks[chunk])
             if kinds > 1:
-                row, others = int(table[TYPE, i]) * 3 * kinds, lanes.load(table, TYPE * size + j)
-                repulsion = lanes.look_up(terms, row, others)
-                attraction = lanes.look_up(terms, row + kinds, others)
-                limit = lanes.look_up(terms, row + 2 * kinds, others)
-            dx, dy = lanes.load(table, j) - x, lanes.load(table, size + j) - y
-            dz = lanes.load(table, 2 * size + j) - z
-            r2 = lanes.fma(dx, dx, lanes.fma(dy, dy, dz * dz))
-            per_r2 = lanes.where_less(r2, limit, one / r2)
+                row, others = int(table[TYPE, i]) * 3 * kinds, simd.load(table, TYPE * size + j)
+                repulsion = simd.look_up(terms, row, others)
+                attraction = simd.look_up(terms, row + kinds, others)
+                limit = simd.look_up(terms, row + 2 * kinds, others)
+            dx, dy = simd.load(table, j) - x, simd.load(table, size + j) - y
+            dz = simd.load(table, 2 * size + j) - z
+            r2 = simd.fma(dx, dx, simd.fma(dy, dy, dz * dz))
+            per_r2 = simd.where_less(r2, limit, one / r2)
             per_r6 = per_r2 * per_r2 * per_r2
-            work = lanes.fma(repulsion, per_r6, attraction) * per_r6
+            work = simd.fma(repulsion, per_r6, attraction) * per_r6
             push = work * per_r2
             dx, dy, dz = dx * push, dy * push, dz * push
             fx, fy, fz = fx + dx, fy + dy, fz + dz
@@ -76,16 +76,16 @@ def _forces(table: In2, firsts: IndicesIn, chunks: IndicesIn, terms: In3, out: O
             _add(out, size + j, dy)
             _add(out, 2 * size + j, dz)
             if tally:
-                share = lanes.fma(attraction, per_r6, work) * lanes.doubles(1 / 24)
-                near = lanes.where_less(r2, limit, half)
+                share = simd.fma(attraction, per_r6, work) * simd.doubles(1 / 24)
+                near = simd.where_less(r2, limit, half)
                 energy, virial, pairs = energy + share, virial + work * half, pairs + near
                 _add(out, ENERGY * size + j, share)
                 _add(out, VIRIAL * size + j, work * half)
                 _add(out, PAIRS * size + j, near)
-        out[0, i] -= lanes.total(fx)
-        out[1, i] -= lanes.total(fy)
-        out[2, i] -= lanes.total(fz)
+        out[0, i] -= simd.total(fx)
+        out[1, i] -= simd.total(fy)
+        out[2, i] -= simd.total(fz)
         if tally:
-            out[ENERGY, i] += lanes.total(energy)
-            out[VIRIAL, i] += lanes.total(virial)
-            out[PAIRS, i] += lanes.total(pairs)
+            out[ENERGY, i] += simd.total(energy)
+            out[VIRIAL, i] += simd.total(virial)
+            out[PAIRS, i] += simd.total(pairs)

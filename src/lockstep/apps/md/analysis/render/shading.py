@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from lockstep.apps.md import lanes
+from lockstep.apps.md import simd
 from lockstep.apps.md.analysis.cells import Cells, find_near, room_for_near
 from lockstep.apps.md.analysis.kernels import Array, inner
 
@@ -28,9 +28,9 @@ _CONE = 0.5  # Radians.
 
 def _rays() -> Array:
     """Rows: three components in the surface's frame, spread by cosine; weights; the lamp's lane."""
-    sky = np.arange(lanes.FLOATS - 1)
+    sky = np.arange(simd.FLOATS - 1)
     spread, turn = np.sqrt((sky + 0.5) / len(sky)), sky * math.pi * (3 - math.sqrt(5))
-    rays = np.zeros((5, lanes.FLOATS))
+    rays = np.zeros((5, simd.FLOATS))
     rays[:3, 1:] = spread * np.cos(turn), spread * np.sin(turn), np.sqrt(1 - spread**2)
     rays[3, 1:] = 1 / len(sky)
     rays[4, 0] = 1
@@ -53,8 +53,8 @@ def make_lighting(distance: float, spheres: int) -> Lighting:
         F(distance),
         _RAYS,
         room_for_near(spheres),
-        np.empty((5, spheres + lanes.FLOATS), F),
-        np.empty((5, lanes.FLOATS), F),
+        np.empty((5, spheres + simd.FLOATS), F),
+        np.empty((5, simd.FLOATS), F),
     )
 
 
@@ -67,13 +67,13 @@ def gather_blockers(lighting: Lighting, cells: Cells, spheres: Array, sphere: in
         for axis in range(3):
             blockers[axis, index] = spheres[other, axis] - spheres[sphere, axis]
         blockers[3, index] = spheres[other, 3]
-    for start in range(0, count, lanes.FLOATS):
-        x = lanes.load_at(blockers, 0, start)
-        y = lanes.load_at(blockers, 1, start)
-        z = lanes.load_at(blockers, 2, start)
+    for start in range(0, count, simd.FLOATS):
+        x = simd.load_at(blockers, 0, start)
+        y = simd.load_at(blockers, 1, start)
+        z = simd.load_at(blockers, 2, start)
         # Opacity reaches zero just short of the halo's edge, so nothing pops in or out.
-        left = 0.99 - lanes.sqrt(x * x + y * y + z * z) / lighting.distance
-        lanes.store_at(blockers, 4, start, lanes.minimum(left * 5, 1))
+        left = 0.99 - simd.sqrt(x * x + y * y + z * z) / lighting.distance
+        simd.store_at(blockers, 4, start, simd.minimum(left * 5, 1))
     return count  # type: ignore[no-any-return]
 
 
@@ -86,37 +86,37 @@ def illuminate(
     # The surface's frame turns smoothly everywhere but on the side that faces away.
     bend = F(1) / max(F(1) - nz, F(0.01))
     twist = -nx * ny * bend
-    a, b, c = lanes.load_at(rays, 0, 0), lanes.load_at(rays, 1, 0), lanes.load_at(rays, 2, 0)
-    lamp = lanes.load_at(rays, 4, 0)
+    a, b, c = simd.load_at(rays, 0, 0), simd.load_at(rays, 1, 0), simd.load_at(rays, 2, 0)
+    lamp = simd.load_at(rays, 4, 0)
     rx = a * (F(1) - nx * nx * bend) + b * twist + c * nx + lamp * _LAMP[0]
     ry = a * twist + b * (F(1) - ny * ny * bend) + c * ny + lamp * _LAMP[1]
     rz = a * nx + b * ny + c * nz + lamp * _LAMP[2]
 
-    blocked = lanes.floats(0)  # A maximum, which unlike a sum does not depend on the order.
-    for start in range(0, count, lanes.FLOATS):
-        x = lanes.load_at(blockers, 0, start) - nx * radius
-        y = lanes.load_at(blockers, 1, start) - ny * radius
-        z = lanes.load_at(blockers, 2, start) - nz * radius
-        size = lanes.load_at(blockers, 3, start)
-        above = lanes.less_bits(0, x * nx + y * ny + z * nz + size)
-        above &= (1 << min(count - start, lanes.FLOATS)) - 1
-        inverse = 1 / lanes.sqrt(x * x + y * y + z * z + 1e-30)
-        sine = lanes.minimum(size * inverse, 1)
+    blocked = simd.floats(0)  # A maximum, which unlike a sum does not depend on the order.
+    for start in range(0, count, simd.FLOATS):
+        x = simd.load_at(blockers, 0, start) - nx * radius
+        y = simd.load_at(blockers, 1, start) - ny * radius
+        z = simd.load_at(blockers, 2, start) - nz * radius
+        size = simd.load_at(blockers, 3, start)
+        above = simd.less_bits(0, x * nx + y * ny + z * nz + size)
+        above &= (1 << min(count - start, simd.FLOATS)) - 1
+        inverse = 1 / simd.sqrt(x * x + y * y + z * z + 1e-30)
+        sine = simd.minimum(size * inverse, 1)
         sharpness = (1 / _CONE) / (sine + 0.1)
-        lanes.store_at(cones, 0, 0, x * (inverse * sharpness))
-        lanes.store_at(cones, 1, 0, y * (inverse * sharpness))
-        lanes.store_at(cones, 2, 0, z * (inverse * sharpness))
-        lanes.store_at(cones, 3, 0, 0.6 - lanes.sqrt(1 - sine * sine) * sharpness)
-        lanes.store_at(cones, 4, 0, lanes.load_at(blockers, 4, start))
+        simd.store_at(cones, 0, 0, x * (inverse * sharpness))
+        simd.store_at(cones, 1, 0, y * (inverse * sharpness))
+        simd.store_at(cones, 2, 0, z * (inverse * sharpness))
+        simd.store_at(cones, 3, 0, 0.6 - simd.sqrt(1 - sine * sine) * sharpness)
+        simd.store_at(cones, 4, 0, simd.load_at(blockers, 4, start))
         while above:
-            at = np.uint64(lanes.lowest_bit(above))
+            at = np.uint64(simd.lowest_bit(above))
             above &= above - 1
             covered = rx * cones[0, at] + ry * cones[1, at] + rz * cones[2, at] + cones[3, at]
-            blocked = lanes.maximum(blocked, lanes.minimum(covered, cones[4, at]))
+            blocked = simd.maximum(blocked, simd.minimum(covered, cones[4, at]))
 
     # The sky is brighter overhead, which rounds off even the unlit side.
-    sky = lanes.total((1 - blocked) * lanes.load_at(rays, 3, 0) * (1 - ry * 0.3))
-    lit = F(1) - lanes.lane(blocked, 0)
+    sky = simd.total((1 - blocked) * simd.load_at(rays, 3, 0) * (1 - ry * 0.3))
+    lit = F(1) - simd.lane(blocked, 0)
     facing = max(nx * _LAMP[0] + ny * _LAMP[1] + nz * _LAMP[2], F(0))
     glint = max(nx * _GLINT[0] + ny * _GLINT[1] + nz * _GLINT[2], F(0.5))
     for _ in range(5):

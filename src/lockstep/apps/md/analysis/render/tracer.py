@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import lanes
+from lockstep.apps.md import simd
 from lockstep.apps.md.analysis.cells import Cells, counting_sort, sort_into_cells
 from lockstep.apps.md.analysis.kernels import Array, frozen, inner, kernel
 from lockstep.apps.md.analysis.render.camera import Camera
@@ -35,7 +35,7 @@ SQUARE = 32
 _PACKET = 4
 _ACROSS = SQUARE // _PACKET
 _DEPTH_BUCKETS = 1024
-_LANE_PIXELS = np.array(np.divmod(np.arange(lanes.FLOATS), _PACKET)[::-1], F)
+_LANE_PIXELS = np.array(np.divmod(np.arange(simd.FLOATS), _PACKET)[::-1], F)
 
 
 class Look(NamedTuple):
@@ -101,9 +101,9 @@ def trace(spheres: Array, camera: Camera, look: Look, cuts: list[int]) -> list[A
     order, starts = counting_sort(squares, columns * len(rows))
     members = members[order]
 
-    rays = np.empty((2, _ACROSS**2, look.samples * lanes.FLOATS), F)
+    rays = np.empty((2, _ACROSS**2, look.samples * simd.FLOATS), F)
     seen = np.empty(np.diff(starts).max(), np.bool_)
-    square = _Square(rays[0], rays[1], np.empty(_ACROSS**2, F), np.empty(lanes.FLOATS, int), seen)
+    square = _Square(rays[0], rays[1], np.empty(_ACROSS**2, F), np.empty(simd.FLOATS, int), seen)
     lighting = make_lighting(look.occlusion_distance, len(spheres))
     scene = (spheres, boxes, cells, lens, square, lighting)
     room = np.empty((columns * SQUARE**2 * look.samples, 3), np.uint32)
@@ -184,16 +184,16 @@ def _trace_row(
     fragments: Array,
 ) -> np.int64:
     count = np.int64(0)
-    rays = len(lens.offsets) * lanes.FLOATS
+    rays = len(lens.offsets) * simd.FLOATS
     for column in range((lens.width + SQUARE - 1) // SQUARE):
         first, listed = starts[column], starts[column + 1] - starts[column]
         if listed == 0:
             continue
         for packet in range(_ACROSS**2):
             square.furthest[packet] = np.inf
-            for ray in range(0, rays, lanes.FLOATS):
-                lanes.store_at(square.depth, packet, ray, lanes.floats(np.inf))
-                lanes.store_at(square.nearest, packet, ray, lanes.floats(-1))
+            for ray in range(0, rays, simd.FLOATS):
+                simd.store_at(square.depth, packet, ray, simd.floats(np.inf))
+                simd.store_at(square.nearest, packet, ray, simd.floats(-1))
         x0, y0 = column * _ACROSS, top // _PACKET
         for lighting_pass in range(2):
             for place in range(listed):
@@ -236,7 +236,7 @@ def _cast(spheres: Array, sphere: int, lens: _Lens, x: Array, y: Array) -> tuple
     a, b = x * stretch - spheres[sphere, X], y * stretch - spheres[sphere, Y]
     slope, along = 1 + u * u + v * v, a * u + b * v
     inside = along * along - slope * (a * a + b * b - radius * radius)
-    z = (0 - along - lanes.sqrt(lanes.maximum(inside, 0))) / slope
+    z = (0 - along - simd.sqrt(simd.maximum(inside, 0))) / slope
     return a + z * u, b + z * v, z, inside
 
 
@@ -253,46 +253,46 @@ def _intersect(
     y: int,
 ) -> None:
     sphere = np.int64(members[first + place])
-    xs = lanes.load_at(lens.lane_pixels, 0, 0) + x * _PACKET
-    ys = lanes.load_at(lens.lane_pixels, 1, 0) + y * _PACKET
-    furthest = lanes.floats(0)
+    xs = simd.load_at(lens.lane_pixels, 0, 0) + x * _PACKET
+    ys = simd.load_at(lens.lane_pixels, 1, 0) + y * _PACKET
+    furthest = simd.floats(0)
     won = 0
     for sample in range(len(lens.offsets)):
-        ray = sample * lanes.FLOATS
+        ray = sample * simd.FLOATS
         dx, dy = lens.offsets[sample, 0], lens.offsets[sample, 1]
         _, _, z, inside = _cast(spheres, sphere, lens, xs + dx, ys + dy)
-        depth = lanes.if_less(0, inside, z + spheres[sphere, Z], np.nan)
-        before, nearest = lanes.load_at(square.depth, packet, ray), square.nearest
-        lanes.store_at(
+        depth = simd.if_less(0, inside, z + spheres[sphere, Z], np.nan)
+        before, nearest = simd.load_at(square.depth, packet, ray), square.nearest
+        simd.store_at(
             nearest,
             packet,
             ray,
-            lanes.if_less(depth, before, place, lanes.load_at(nearest, packet, ray)),
+            simd.if_less(depth, before, place, simd.load_at(nearest, packet, ray)),
         )
-        ties = lanes.equal_bits(depth, before)
-        won |= ties | lanes.less_bits(depth, before)
+        ties = simd.equal_bits(depth, before)
+        won |= ties | simd.less_bits(depth, before)
         while ties:  # Every partition must break a tie the same way, whatever its list's order.
-            at = ray + lanes.lowest_bit(ties)
+            at = ray + simd.lowest_bit(ties)
             ties &= ties - 1
             rival, axis = members[first + int(nearest[packet, at])], 0
             while axis < Z and spheres[sphere, axis] == spheres[rival, axis]:
                 axis += 1
             if spheres[sphere, axis] < spheres[rival, axis]:
                 nearest[packet, at] = place
-        depth = lanes.minimum(depth, before)
-        lanes.store_at(square.depth, packet, ray, depth)
-        furthest = lanes.maximum(furthest, depth)
+        depth = simd.minimum(depth, before)
+        simd.store_at(square.depth, packet, ray, depth)
+        furthest = simd.maximum(furthest, depth)
     if won:
         square.seen[place] = True
-        square.furthest[packet] = lanes.largest(furthest)
+        square.furthest[packet] = simd.largest(furthest)
 
 
 @inner
 def _find_pixels(square: _Square, packet: int, place: int) -> int:
     """Bits for the pixels in which a sphere shows. `masks` gets those bits for each sample."""
     pixels = 0
-    for sample in range(square.nearest.shape[1] // lanes.FLOATS):
-        bits = lanes.equal_bits(lanes.load_at(square.nearest, packet, sample * lanes.FLOATS), place)
+    for sample in range(square.nearest.shape[1] // simd.FLOATS):
+        bits = simd.equal_bits(simd.load_at(square.nearest, packet, sample * simd.FLOATS), place)
         square.masks[sample] = bits
         pixels |= bits
     return pixels
@@ -310,16 +310,16 @@ def _light(
     count: int,
 ) -> int:
     lighting, blockers, masks, pixels = light
-    xs = lanes.load_at(lens.lane_pixels, 0, 0) + x * _PACKET
-    ys = lanes.load_at(lens.lane_pixels, 1, 0) + y * _PACKET
+    xs = simd.load_at(lens.lane_pixels, 0, 0) + x * _PACKET
+    ys = simd.load_at(lens.lane_pixels, 1, 0) + y * _PACKET
     # The mean normal of all samples on the sphere, hidden or not: what hides them may be unknown.
-    nx = ny = nz = lanes.floats(0)
+    nx = ny = nz = simd.floats(0)
     for sample in range(len(lens.offsets)):
         dx, dy = lens.offsets[sample, 0], lens.offsets[sample, 1]
         a, b, c, inside = _cast(spheres, sphere, lens, xs + dx, ys + dy)
-        hit = lanes.if_less(0, inside, 1, 0)
+        hit = simd.if_less(0, inside, 1, 0)
         nx, ny, nz = nx + a * hit, ny + b * hit, nz + c * hit
-    scale = 1 / lanes.sqrt(nx * nx + ny * ny + nz * nz + 1e-30)
+    scale = 1 / simd.sqrt(nx * nx + ny * ny + nz * nz + 1e-30)
     nx, ny, nz = nx * scale, ny * scale, nz * scale
 
     cx, cy, cz, r = spheres[sphere, X], spheres[sphere, Y], spheres[sphere, Z], spheres[sphere, 3]
@@ -328,13 +328,13 @@ def _light(
     fog = min(max((cz - lens.near) * lens.fog_per_depth, F(0)), F(1))
     colour = int(spheres[sphere, COLOUR])
     while pixels:
-        at = lanes.lowest_bit(pixels)
+        at = simd.lowest_bit(pixels)
         pixels &= pixels - 1
         column, row = x * _PACKET + at % _PACKET, y * _PACKET + at // _PACKET
         if column >= lens.width or row < lens.top or row >= lens.bottom:
             continue
         diffuse, glint = illuminate(
-            lighting, blockers, r, lanes.lane(nx, at), lanes.lane(ny, at), lanes.lane(nz, at)
+            lighting, blockers, r, simd.lane(nx, at), simd.lane(ny, at), simd.lane(nz, at)
         )
         word = 0
         for shift in (16, 8, 0):  # Colours are stored as the square root of the light.

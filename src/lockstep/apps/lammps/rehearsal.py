@@ -1,0 +1,340 @@
+"""Rehearses a script without its dynamics: checks it, and finds its files, system and length."""
+
+import functools
+import math
+import mmap
+import multiprocessing
+import re
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from pathlib import PurePath
+
+from msgspec import Struct, field
+
+from lockstep import ProgramError
+from lockstep.apps.lammps import atoms, commands, image, interpreter
+from lockstep.apps.lammps.file_names import FileNames
+from lockstep.apps.lammps.inputs import Inputs
+from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
+from lockstep.apps.lammps.result_dependence import Foresight
+from lockstep.apps.lammps.script import Line, commands_in, unquoted, words_of
+
+RUNS_MAX = 100_000
+_TURNS_MAX = 20
+"""Of a loop that only a result can end. It is then taken to end there."""
+_MINIMISED_MAX = 2_000_000
+"""Atoms times iterations, where the length of a later `run ... upto` depends on them."""
+_BYTES_PER_NUMBER = 10  # In a dump.
+_GROWTH = 4  # Of a written file, once its numbers are no longer those of a lattice at rest.
+_RESTARTS_MAX = 100  # Of those that one run would write, the rehearsal writes the last so many.
+_IN_RESTARTS = ("atom", "pair", "bond", "angle", "dihedral", "improper")  # Styles.
+_NO_FILE = "Cannot open|[Ff]ile .* does not exist|no restart file"
+_WRONG_NAME = "Unknown|Unrecognized|Could not find|not exist"
+_MISTAKE = (
+    f"{_WRONG_NAME}|Illegal|Expected|Incorrect|Invalid|Cannot use|[Mm]ust |requires|compatible|"
+    "not set|missing argument|syntax"
+)
+"""In LAMMPS's messages: the script is wrong whatever its results, or wherever its atoms are."""
+_STATELESS = ("variable", "print", "if", "jump", "include", "next")
+_latest_line = mmap.mmap(-1, 300)  # It outlives a crash of the child process.
+
+
+class Request(Struct, frozen=True):
+    script: str
+    timesteps_per_step: int
+    steps: int | None
+    allowed: list[str]
+    output_bytes: int
+    files: list[str] = []
+
+
+class Sample(Struct, frozen=True):
+    """The system as it first runs."""
+
+    box: atoms.Box
+    masses: tuple[float, ...]
+    units: str
+    dt: float
+
+
+class Survey(Struct):
+    steps: int = 0
+    has_ended: bool = False  # Within them.
+    unpublished_bytes: int = 0  # Of written files, after those steps.
+    files: dict[str, str] = {}  # From the script's name for a file to the name for `input_file`.
+    names: FileNames = field(default_factory=FileNames)
+    sample: Sample | None = None
+    obstacle: str | None = None  # To the analysis, with its line.
+    atoms: int = 0  # The most.
+    memory_bytes: int = 0
+    features: dict[str, Line] = {}  # With the line that first uses each.
+    keywords: dict[str, Line] = {}  # Likewise.
+    names_omp: bool = False
+
+    @property
+    def obstacle_to_threads(self) -> Line | None:
+        used, known = self.features | self.keywords, commands.listed("threaded", "keywords")
+        return next((line for name, line in used.items() if name not in known), None)
+
+
+def survey_all(request: Request, replicas: list[dict[str, str]]) -> list[Survey]:
+    """In a child process, because workers fork from this one, and MPI must not have started."""
+    image.prepare()
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        try:
+            return [pool.submit(_survey, request, variables).result() for variables in replicas]
+        except BrokenProcessPool:
+            line = _latest_line[:].partition(b"\0")[0].decode(errors="ignore")
+            raise ProgramError(
+                f"{line}: LAMMPS crashed while Lockstep checked the script with `run 0` in "
+                "place of each run. Run it in plain LAMMPS"
+            ) from None
+
+
+def _survey(request: Request, variables: dict[str, str]) -> Survey:
+    inputs = Inputs(request.script, variables, request.files)
+    survey = Survey(names=inputs.names)
+    with image.session(inputs, cores=1) as instance:
+        lammps_has_omp = instance.has_package("OPENMP")
+        rehearsal = _Rehearsal(instance, request, survey)
+        try:
+            rehearsal.perform(variables, has_omp=False)
+        except _NeedsOmp:
+            survey.names_omp = True
+            survey.steps = survey.unpublished_bytes = 0
+            _Rehearsal(instance, request, survey).perform(variables, has_omp=lammps_has_omp)
+        if not lammps_has_omp:
+            survey.features["no OPENMP package"] = Line(request.script, 1, "")
+    survey.files = inputs.given
+    if survey.sample is None:
+        raise ProgramError(
+            f"{request.script} has no `run` and no `minimize`, so it computes nothing"
+        )
+    return survey
+
+
+class _NeedsOmp(BaseException):
+    """The script names an `omp` style, whose package must be set up before the box."""
+
+
+class _Rehearsal(Interpreter):
+    def __init__(self, instance: image.Instance, request: Request, survey: Survey) -> None:
+        super().__init__(instance, Cursor([]), request.allowed)
+        self._request, self._survey, self._foresight = request, survey, Foresight()
+        self._scripts: dict[str, list[Line]] = {}
+        self._restarts: dict[int, tuple[int, list[str]]] = {}  # By the number of their names.
+        self._read = survey.names.read()
+        self._line = Line(request.script, 1, "")
+        self._dumps: dict[str, tuple[Line, float]] = {}  # Bytes for each timestep.
+        self._turns: Counter[Line] = Counter()
+        self._has_skipped = False  # Dynamics, so that its results are not the true ones.
+        self._has_failed = False  # A command, which later ones may need.
+        self._rehearsed: set[tuple[Line, int]] = set()  # Runs, with their numbers of atoms.
+        self._has_branched = False  # On such a result.
+
+    def perform(self, variables: dict[str, str], has_omp: bool) -> None:
+        request, survey = self._request, self._survey
+        interpreter.start(self.instance, variables, 1, has_omp)
+        self.include(PurePath(request.script).name)
+        for _ in range(RUNS_MAX):
+            run = self.advance()
+            survey.unpublished_bytes += self._written() * (_GROWTH if self._has_skipped else 1)
+            if run is None or survey.steps >= (request.steps or math.inf):
+                break
+            self._skip(run)
+        else:
+            raise ProgramError(
+                f"{request.script} has over {RUNS_MAX:,} runs; set `steps` to end it"
+            )
+        survey.has_ended = run is None and survey.steps <= (request.steps or math.inf)
+        if self._has_branched or not survey.has_ended:
+            self._check_all_lines()
+
+    def read(self, name: str) -> list[Line]:
+        self._scripts[name] = super().read(name)
+        return self._scripts[name]
+
+    def interpret(self, line: Line) -> None:
+        self._line, words = line, words_of(line.text)
+        _latest_line[:] = str(line).encode().ljust(len(_latest_line), b"\0")[: len(_latest_line)]
+        if not words:
+            return None
+        if words[0] == "next":
+            self._turns.clear()
+        depends = self._foresight.depends_on_results(line.text)
+        if not self._has_skipped:
+            return super().interpret(line)
+        if depends and words[0] in ("if", "jump", "include"):
+            self._has_branched = True
+            self._turns[line] += 1
+            if self._turns[line] > _TURNS_MAX and self._request.steps is None:
+                return self.quit()
+        act, changes = functools.partial(super().interpret, line), words[0] not in _STATELESS
+        if not self._attempt(act, depends, undo=depends and changes):
+            self._has_failed |= changes and words[0] != "run"
+            self._survey.steps += words[0] == "run"
+            if words[0] == "variable" and not self.lammps.has_id("variable", words[1]):
+                self.lammps.command(f"variable {words[1]} equal 1")
+        return None
+
+    def check(self, words: list[str]) -> None:
+        super().check(words)
+        self._note_features(words)
+        if any(word.endswith("/omp") for word in words) and not self._survey.names_omp:
+            raise _NeedsOmp
+
+    def execute(self, words: list[str]) -> None:
+        match words:
+            case ["minimize", *tolerances, iterations, evaluations] if iterations.isdecimal():
+                lines = (line for each in self._scripts.values() for line in each)
+                matters = not self._has_skipped and any("upto" in line.text for line in lines)
+                most = matters * _MINIMISED_MAX // max(1, self.lammps.get_natoms())
+                shortened = ["minimize", *tolerances, str(min(most, int(iterations))), evaluations]
+                self._set_up(shortened)
+                self._has_skipped = True
+            case ["run", *_]:
+                self._set_up(words)
+            case _:
+                super().execute(words)
+                self._note_outputs([unquoted(word) for word in words])
+                if words[0] == "read_restart":
+                    self._note_restored_styles()
+
+    def _skip(self, run: Run) -> None:
+        request, survey = self._request, self._survey
+        options = [f"{key} {run.options[key]}" for key in ("start", "stop") if key in run.options]
+        is_new = (key := (run.line, self.lammps.get_natoms())) not in self._rehearsed
+        self._rehearsed.add(key)
+        with blamed_on(run.line):
+            if is_new:  # Setting up each turn of a loop would take long, and tell little.
+                self._set_up(["run", "0", *options, "post", "no"])
+            self._write_restarts(run)
+            self.instance.timestep, self.cursor.run, self._has_skipped = run.last, None, True
+            # Commands after a run may ask for the energy, which only a set-up makes current.
+            if is_new and any(self.cursor.pending):
+                again = functools.partial(super().execute, ["run", "0", "post", "no"])
+                self._attempt(again, depends=True, undo=True)
+        self._written()
+        timesteps = min(request.timesteps_per_step, run.last - run.first)
+        dumped = int(timesteps * sum(size for _, size in self._dumps.values()))
+        if dumped > request.output_bytes:
+            raise ProgramError(
+                f"{max(self._dumps.values(), key=lambda each: each[1])[0]}: dumps would write "
+                f"about {dumped:,} bytes in a step, and a step publishes {request.output_bytes:,}. "
+                "Lower timesteps_per_step, or dump less often"
+            )
+        steps = math.ceil((run.last - run.first) / request.timesteps_per_step)
+        survey.steps += steps
+        spare = steps * (request.output_bytes - dumped)
+        survey.unpublished_bytes = max(
+            -(request.output_bytes - dumped), survey.unpublished_bytes - spare
+        )
+
+    def _set_up(self, words: list[str]) -> None:
+        survey, lammps, execute = self._survey, self.lammps, super().execute
+        if self._has_skipped:
+            self._attempt(lambda: execute(words), depends=False, undo=True)
+            lammps = self.lammps
+        else:
+            execute(words)
+        if (obstacle := atoms.obstacle_to_analysis(lammps)) and lammps.get_natoms():
+            survey.obstacle = survey.obstacle or f"{self._line}: {obstacle}"
+        if lammps.get_natoms() > survey.atoms:
+            survey.atoms, survey.memory_bytes = lammps.get_natoms(), self.instance.image_bytes()
+        units, dt = lammps.extract_global("units"), lammps.extract_global("dt")
+        survey.sample = survey.sample or Sample(
+            atoms.read_box(lammps), atoms.read_masses(lammps), units, dt
+        )
+        masses = atoms.read_masses(lammps)
+        if len(masses) > len(survey.sample.masses):  # After a `clear`.
+            survey.sample = Sample(survey.sample.box, masses, units, dt)
+
+    def _attempt(self, act: Callable[[], None], depends: bool, undo: bool) -> bool:
+        """What fails on atoms that never moved, or on results that `depends` on them, may work."""
+        saved = self.instance.save(list) if undo else None
+        try:
+            act()
+        except Exception as error:
+            may_work = re.search(_NO_FILE, str(error)) or (depends and "`run`" in str(error))
+            if not interpreter.is_from_lammps(error) and not may_work:
+                raise
+            message = str(error).partition("Last input line")[0]
+            if re.search(_NO_FILE, message):
+                is_wrong = not (depends or self._has_branched or self._may_have_written(message))
+            else:
+                is_wrong = bool(re.search(_WRONG_NAME if depends else _MISTAKE, message))
+            if is_wrong and not self._has_failed:
+                raise
+            if saved:
+                self.instance.load(saved)
+            return False
+        return True
+
+    def _may_have_written(self, message: str) -> bool:
+        """Whether the file that LAMMPS misses is one that the skipped dynamics would have made."""
+        written = self._survey.names.written()
+        return any(word.rstrip(":") in written for word in message.split())
+
+    def _write_restarts(self, run: Run) -> None:
+        """Those of `restart` that the script may read, since the rest of it needs a system."""
+        for every, names in self._restarts.values():
+            due = range(run.last - run.last % every, run.first, -every)[:_RESTARTS_MAX]
+            files = {names[at // every % len(names)].replace("*", str(at)): at for at in due[::-1]}
+            for name in sorted(self._read.choose(each.replace("%", "base") for each in files)):
+                given = next(each for each in files if each.replace("%", "base") == name)
+                self.instance.timestep = files[given]
+                write = functools.partial(super().execute, ["write_restart", f'"{given}"'])
+                self._attempt(write, depends=True, undo=False)
+
+    def _written(self) -> int:
+        return sum(len(each.data) for each in self.instance.files.take_pieces())
+
+    def _note_outputs(self, words: list[str]) -> None:
+        match words:
+            case ["dump", name, group, style, every, _, *columns] if every.isdecimal() and int(
+                every
+            ):
+                numbers = {"image": 0, "xtc": 1}.get(style, len(columns) or 5)
+                frame = self.lammps.eval(f"count({group})") * numbers * _BYTES_PER_NUMBER
+                self._dumps[name] = (self._line, frame / int(every))
+            case ["undump", name]:
+                self._dumps.pop(name, None)
+            case ["restart", "0"]:
+                self._restarts.clear()
+            case ["restart", every, *names] if every.isdecimal():
+                names = names if len(names) == 2 else names[:1]
+                is_plain = len(names) == 1 and "*" not in names[0]
+                self._restarts[len(names)] = int(every), [f"{names[0]}.*"] if is_plain else names
+            case ["clear"]:
+                self._dumps.clear()
+                self._restarts.clear()
+
+    def _note_features(self, words: list[str]) -> None:
+        if words[:2] == ["suffix", "off"]:
+            self._survey.features.setdefault("suffix off", self._line)
+        elif words[:1] not in ([], ["suffix"], ["package"], ["shell"]):
+            for feature in commands.features_of(words, self.lammps):
+                self._survey.features.setdefault(feature, self._line)
+            for keyword in commands.keywords_of(words, self.lammps):
+                self._survey.keywords.setdefault(keyword, self._line)
+
+    def _note_restored_styles(self) -> None:
+        """A restart file brings styles that no line names. Those within a hybrid stay unknown."""
+        for name in (f"{kind}_style" for kind in _IN_RESTARTS):
+            style = self.lammps.extract_global(name) or "none"
+            self._note_features([name, style])
+            if style.startswith("hybrid"):
+                self._survey.keywords.setdefault("read_restart hybrid", self._line)
+
+    def _check_all_lines(self) -> None:
+        """The true results, or more `steps`, may lead to any of them."""
+        for lines in (self._survey.names.scripts | self._scripts).values():
+            for self._line in lines:
+                with blamed_on(self._line):
+                    for words in commands_in(self._line.text):
+                        if self._has_branched and not words[0].startswith("$"):
+                            self.check(words)
+                        else:  # It may well be a branch for another machine.
+                            self._note_features(words)

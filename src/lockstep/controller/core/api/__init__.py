@@ -1,0 +1,4 @@
+"""Answers users' requests.
+
+In reading order: requests, statuses, tombstones.
+"""

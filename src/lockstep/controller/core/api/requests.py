@@ -1,0 +1,222 @@
+"""Answers users: checks who may do what, and turns requests into edits of records."""
+
+import functools
+import itertools
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from msgspec import structs
+
+from lockstep.controller.core.api import statuses
+from lockstep.controller.core.api.tombstones import Tombstones
+from lockstep.controller.core.consensus.fenced_key import Office
+from lockstep.controller.core.effects import Close, LinkId, Tell
+from lockstep.controller.core.membership.admin import Settings
+from lockstep.controller.core.membership.known_nodes import Census
+from lockstep.controller.core.membership.nodes import Roster, machines
+from lockstep.controller.core.runs import edits
+from lockstep.controller.core.runs.coordinator import Coordinator, Edit
+from lockstep.controller.core.runs.registry import Docket
+from lockstep.protocol import client
+from lockstep.protocol.client import Delete, NotNow, Refused, RunStatus
+from lockstep.protocol.record import Phase, RunRecord
+
+_STATUS_EVERY_S = 0.2
+
+
+@dataclass(frozen=True)
+class User:
+    name: str
+    serial: str
+    admin: bool
+
+
+@dataclass
+class _Watcher:
+    run: Coordinator
+    seen_step: int = -1
+
+
+class Desk:
+    def __init__(
+        self,
+        name: str,
+        office: Office,
+        roster: Roster,
+        docket: Docket,
+        settings: Settings,
+        census: Census,
+        tombstones: Tombstones,
+        users: Mapping[LinkId, User],
+    ) -> None:
+        self._name = name
+        self._office = office
+        self._roster = roster
+        self._docket = docket
+        self._settings = settings
+        self._census = census
+        self._tombstones = tombstones
+        self._users = users
+        self._watchers: dict[LinkId, _Watcher] = {}
+        self._status_at = 0.0
+        self._survey: tuple[float, client.ClusterStatus] | None = None
+
+    def on_request(self, link: LinkId, user: User, request: client.Request, now: float) -> None:
+        if user.serial in self._settings.revoked:
+            self._reply(link, Refused("this credential has been revoked"))
+        elif self._docket.may_be_behind(now):
+            self._reply(link, NotNow("the nodes have yet to say which runs they know"))
+        elif isinstance(request, client.Survey):
+            self._reply(link, self._cluster_status(now))
+        elif isinstance(request, client.Administration):
+            self._administer(link, user, request, now)
+        elif self._tombstones.is_recent(request.run):
+            gone = Refused(f"run {request.run} was deleted")
+            self._reply(link, self._cluster_status(now) if isinstance(request, Delete) else gone)
+        elif isinstance(request, client.Submit) and request.run not in self._docket.runs:
+            self._submit(link, user, request, now)
+        elif (run := self._docket.runs.get(request.run)) is None or not run.exists:
+            # After the loss of a ledger, the run may be about to come back from the nodes.
+            seen = isinstance(request, client.Watch) and request.seen
+            unsure = seen or run is not None or self._roster.warming_up(now)
+            reason = f"there is no run {request.run!r}: `lockstep list` shows their ids"
+            self._reply(link, NotNow(reason) if unsure else Refused(reason))
+        elif isinstance(request, client.Inspect):
+            status = self._status(run, now)
+            self._reply(link, structs.replace(status, record=run.record, unsettled=run.unsettled))
+        elif isinstance(request, client.Watch):
+            self._watchers[link] = watcher = _Watcher(run)
+            self._update(link, watcher, self._status(run, now))
+        elif user.name != run.record.user and not user.admin:
+            self._reply(link, Refused(f"run {request.run} belongs to {run.record.user}"))
+        elif isinstance(request, client.Prepare | client.Submit) and not self._can_keep(
+            run.record, now
+        ):
+            self._reply(link, NotNow("the nodes that keep the run's results are not up yet"))
+        else:
+            self._edit(link, run, functools.partial(self._change, run, request))
+
+    def on_closed(self, link: LinkId) -> None:
+        self._watchers.pop(link, None)
+
+    def on_phase(self, now: float) -> None:
+        self._status_at, self._survey = now, None
+        self.tick(now)
+
+    def tick(self, now: float) -> None:
+        if now < self._status_at:
+            return
+        self._status_at = now + _STATUS_EVERY_S
+        shared: dict[Coordinator, RunStatus] = {}  # Forty viewers share one.
+        for link, watcher in self._watchers.items():
+            if watcher.run not in shared:
+                shared[watcher.run] = self._status(watcher.run, now)
+            self._update(link, watcher, shared[watcher.run])
+
+    def _reply(self, link: LinkId, reply: client.Reply) -> None:
+        self._office.out.append(Tell(link, reply))
+
+    def _update(self, link: LinkId, watcher: _Watcher, status: RunStatus) -> None:
+        history, published = watcher.run.accounts.history, status.record.published
+        unseen = itertools.takewhile(lambda each: each.step > watcher.seen_step, reversed(history))
+        steps = [each for each in unseen if each.step <= published][::-1]
+        watcher.seen_step = published
+        self._reply(link, structs.replace(status, steps=steps) if steps else status)
+
+    def _edit(self, link: LinkId, run: Coordinator, edit: Edit) -> None:
+        def done(refusal: str, now: float) -> None:
+            self._survey = None
+            self._reply(link, Refused(refusal) if refusal else self._status(run, now))
+
+        run.edit(edit, done)
+        self._docket.touch(run)
+
+    def _submit(self, link: LinkId, user: User, request: client.Submit, now: float) -> None:
+        if not re.fullmatch(r"[a-z0-9-]{1,64}", request.run):
+            self._reply(link, Refused("a run's id has 1 to 64 of a-z, 0-9 and '-'"))
+        elif problem := edits.check(request.spec):
+            self._reply(link, Refused(problem))
+        elif machines(self._roster.stores().values()) < 2:
+            self._reply(link, NotNow("fewer than two machines are up, so nothing can be saved"))
+        else:
+            submitted_at = now + self._office.unix_offset_s
+            record = edits.new_record(request, user.name, submitted_at)
+            record = structs.replace(record, admitted_as=self._docket.next_serial())
+            run = self._docket.add(record, None, now)
+            self._edit(link, run, functools.partial(self._with_live_keepers, run))
+
+    def _can_keep(self, record: RunRecord, now: float) -> bool:
+        up = self._roster.up
+        if machines(self._roster.stores().values()) < 2:
+            return False  # A program with one copy could be lost after it was confirmed.
+        return all(name in up for name in record.keepers) or not self._roster.warming_up(now)
+
+    def _with_live_keepers(self, run: Coordinator, record: RunRecord) -> RunRecord:
+        records = [each.record for each in self._docket.runs.values()]
+        kept = [name for each in records if not each.phase.stopped for name in each.keepers]
+        return run.planner.amend(
+            run.planner.with_keepers(record, sorted(self._roster.up, key=kept.count))
+        )
+
+    def _change(
+        self, run: Coordinator, request: client.Request, record: RunRecord
+    ) -> RunRecord | str:
+        match request:
+            case client.Submit() if request.spec != record.spec and record.phase != Phase.DELETED:
+                return f"run {record.id} exists already"
+            case client.Submit() | client.Prepare() if record.phase != Phase.DELETED:
+                return record if record.phase.active else self._with_live_keepers(run, record)
+        return edits.steer(request, record)
+
+    def _administer(
+        self, link: LinkId, user: User, request: client.Administration, now: float
+    ) -> None:
+        if not user.admin:
+            self._reply(link, Refused("only an administrator may do that"))
+        elif isinstance(request, client.Drain) and not self._is_known(request.node):
+            self._reply(link, Refused(f"there is no node {request.node!r}"))
+        elif isinstance(request, client.Suspend):
+            for run in self._docket.runs.values():
+                run.suspension.begin(now)
+                self._docket.touch(run)
+            self._administered(link, now)
+        elif isinstance(request, client.Unlist):
+            self._census.forget(request.nodes, functools.partial(self._administered, link))
+        else:
+            self._settings.change(request, functools.partial(self._administered, link))
+
+    def _is_known(self, node: str) -> bool:
+        plans = (run.record.plan for run in self._docket.runs.values())
+        named = node in self._roster.nodes or node in self._roster.draining
+        named = named or node in self._census.nodes()
+        return named or any(node in plan.member or node in plan.away for plan in plans)
+
+    def _administered(self, link: LinkId, now: float) -> None:
+        self._survey = None
+        self._reply(link, self._cluster_status(now))
+        revoked = self._settings.revoked
+        self._office.out.extend(
+            Close(each) for each in self._watchers if self._users[each].serial in revoked
+        )
+
+    def _status(self, run: Coordinator, now: float) -> RunStatus:
+        return statuses.of_run(run, self._roster, now)
+
+    def _cluster_status(self, now: float) -> client.ClusterStatus:
+        if self._survey is None or now - self._survey[0] > _STATUS_EVERY_S:
+            runs = [
+                r
+                for r in self._docket.runs.values()
+                if r.exists and r.record.phase != Phase.DELETED
+            ]
+            runs.sort(key=lambda run: run.record.submitted_at)
+            status = client.ClusterStatus(
+                self._name,
+                self._office.term.epoch,
+                statuses.of_nodes(self._census.nodes(), self._roster, runs),
+                [self._status(run, now) for run in runs],
+                list(self._settings.revoked),
+            )
+            self._survey = (now, status)
+        return self._survey[1]

@@ -1,0 +1,98 @@
+"""What users are shown of a run and of a node."""
+
+from collections.abc import Mapping
+
+from msgspec import structs
+
+from lockstep.controller.core.diagnosis import summary
+from lockstep.controller.core.membership.known_nodes import Known
+from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.repair import retention, stopped_runs
+from lockstep.controller.core.runs.coordinator import Coordinator
+from lockstep.protocol.client import NodeStatus, RunStatus
+from lockstep.protocol.record import Member, Plan
+from lockstep.words import few
+
+
+def of_run(run: Coordinator, roster: Roster, now: float) -> RunStatus:
+    record, accounts, up = run.record, run.accounts, roster.up
+    active = record.phase.active
+    meters = [accounts.meters.get(name) for name in record.plan.owners] if active else []
+    simulated = min((meter.simulated if meter else -1 for meter in meters), default=-1)
+    totals = accounts.totals(now) if active else record.totals
+    stores = dict.fromkeys((*record.keepers, *record.archives))
+    return RunStatus(
+        structs.replace(record, plan=Plan(), totals=totals),
+        max(simulated, record.saved),
+        len(record.plan.crew) * active,
+        accounts.cores() if active else (0, 0),
+        summary.reason(run, roster, now),
+        [up[name].member for name in stores if name in up],
+    )
+
+
+def of_nodes(
+    known: Mapping[str, Known], roster: Roster, runs: list[Coordinator]
+) -> list[NodeStatus]:
+    active = [run for run in runs if run.record.phase.active]
+    nodes = (
+        _of_node(name, roster, active, runs) if name in roster.nodes else _absent(name, known[name])
+        for name in sorted(known, key=lambda name: (len(name), name))
+    )
+    return [_with_risks(node, runs) if node.state == "silent" else node for node in nodes]
+
+
+def _with_risks(node: NodeStatus, runs: list[Coordinator]) -> NodeStatus:
+    risks = ((run.record.id, run.at_risk(node.member.name)) for run in runs)
+    return structs.replace(node, at_risk=[f"{steps} in run {run}" for run, steps in risks if steps])
+
+
+def _absent(name: str, known: Known) -> NodeStatus:
+    member = Member(name, known.machine, 0, "", 0, 0)
+    return NodeStatus(member, "silent", known.cores, (0, 0), 0.0, 0.0, 0.0, 0, 0, 0, [])
+
+
+def _of_node(
+    name: str, roster: Roster, active: list[Coordinator], runs: list[Coordinator]
+) -> NodeStatus:
+    node, report = roster.nodes[name], roster.nodes[name].report
+    state, reason = roster.trouble(name) or "up", roster.refusal(name)
+    if state == "up" and name in roster.draining:
+        reason = next(filter(None, (_need(run, roster, name) for run in runs)), "")
+        state = "draining" if reason else "drained"
+    here = [run for run in active if name in run.accounts.splits]
+    splits = [run.accounts.splits[name] for run in here]
+    simulation = sum(split.simulation for split in splits)
+    held = sum(task.cores for task in report.long_tasks)  # Accounts see a task only as it ends.
+    busy = max(held, sum(run.accounts.busy.get(name, 0.0) for run in here)) / (node.cores or 1)
+    lags = [meter.gauges[0].position - meter.gauges[1].position for meter in report.meters]
+    return NodeStatus(
+        node.member,
+        state,
+        node.cores,
+        (simulation, sum(split.cores for split in splits) - simulation),
+        min(1.0, busy),
+        report.speed,
+        max([0.0, *lags]),
+        report.memory_bytes,
+        report.disk.free_bytes,
+        report.grants_refused,
+        [run.record.id for run in here],
+        reason,
+    )
+
+
+def _need(run: Coordinator, roster: Roster, name: str) -> str:
+    record = run.record
+    if record.phase.active:
+        holds = run.waiting or "it works for the run, or holds its latest snapshots"
+    elif record.rivals:
+        holds = "the run has two histories, and nothing is moved until it is resumed or deleted"
+    else:
+        holds = run.mender.need(name) if run.mender else stopped_runs.COPYING
+    reason = retention.need(record, roster, run.accounts.meters, name, holds)
+    if reason and name in roster.stores():
+        reason = "fewer than two other machines are in service"
+    elif reason and (full := [n for n in roster.stores() if roster.up[n].report.disk.full]):
+        reason += f"; no room is left on {few(full)}"
+    return reason and f"run {record.id}: {reason}"

@@ -1,0 +1,86 @@
+"""Folds each deleted run's record into one small set, which the ledger and every node keep.
+
+A node that was off during a deletion hears of it from that set, even if the ledger has been lost
+since. A run that is merely absent from the ledger is in no such set, and nothing deletes it.
+"""
+
+import functools
+
+import msgspec
+from msgspec import Struct
+
+from lockstep.controller.core.consensus.fenced_key import Entry, Office
+from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.runs.registry import Docket
+from lockstep.errors import check_format
+from lockstep.protocol.control import Forget, Hello
+from lockstep.protocol.deletions import Deletions
+from lockstep.protocol.record import Phase, RunRecord
+
+DELETIONS_KEY = "deletions"
+DELETIONS_FORMAT = 1
+_RECENT_MAX = 8
+
+
+class _Stored(Struct, frozen=True):
+    format: int = DELETIONS_FORMAT
+    revision: int = 0
+    deletions: Deletions = Deletions()
+    recent: tuple[str, ...] = ()  # Ids, so that a repeated request still gets a true answer.
+
+
+class Tombstones:
+    def __init__(
+        self, office: Office, roster: Roster, docket: Docket, stored: bytes | None
+    ) -> None:
+        self._stored = msgspec.msgpack.decode(stored, type=_Stored) if stored else _Stored()
+        check_format(self._stored.format, DELETIONS_FORMAT, "the ledger's set of deleted runs")
+        self._known = self._stored.deletions  # With those that only nodes remember.
+        self._epoch = office.term.epoch
+        self._roster = roster
+        self._docket = docket
+        self._entry = Entry(office, DELETIONS_KEY, stored)
+        self._swept: Deletions | None = None
+
+    def covers(self, record: RunRecord) -> bool:
+        return record.serial in self._known
+
+    def is_recent(self, run: str) -> bool:
+        return run in self._stored.recent
+
+    def greet(self, hello: Hello) -> None:
+        self._known |= hello.deletions
+        if self._known != hello.deletions:
+            self._roster.tell(hello.member.name, Forget(self._epoch, self._known))
+
+    def tick(self, now: float) -> None:
+        self._entry.tick(now)
+
+    def settle(self) -> None:
+        if self._swept != self._known:
+            self._swept = self._known
+            for run in self._docket.runs.values():  # A restored ledger brings deleted runs back.
+                if self.covers(run.record) and run.record.phase is not Phase.DELETED:
+                    run.edit(_delete)
+                    self._docket.touch(run)
+        fresh = []
+        for run in list(self._docket.deleted.values()):
+            if run.record.serial in self._stored.deletions:
+                self._docket.erase(run)
+            else:
+                fresh.append(run.record)
+        if (fresh or self._known != self._stored.deletions) and not self._entry.busy:
+            deletions = self._known | Deletions.of(record.serial for record in fresh)
+            recent = (*self._stored.recent, *(record.id for record in fresh))[-_RECENT_MAX:]
+            stored = _Stored(revision=self._stored.revision + 1, deletions=deletions, recent=recent)
+            self._entry.write(stored, functools.partial(self._landed, stored))
+
+    def _landed(self, stored: _Stored, now: float) -> None:
+        self._stored = stored
+        self._known |= stored.deletions
+        for name in self._roster.nodes:
+            self._roster.tell(name, Forget(self._epoch, stored.deletions))
+
+
+def _delete(record: RunRecord) -> RunRecord:
+    return record if record.phase is Phase.DELETED else record.tombstone()

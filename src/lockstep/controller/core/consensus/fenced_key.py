@@ -1,0 +1,71 @@
+"""One ledger key that the leader writes, one fenced compare-and-set at a time."""
+
+import functools
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import msgspec
+
+from lockstep.controller.core.consensus.election import TERM_KEY
+from lockstep.controller.core.effects import Effect, Swap
+from lockstep.protocol.record import Term
+
+_RETRY_S = 0.05
+
+
+@dataclass(frozen=True)
+class Office:
+    """What every part of one leader shares."""
+
+    term: Term
+    out: list[Effect]
+    deposed: Callable[[Term], None]
+    unix_offset_s: float  # Turns the controller's clock into Unix time, for people.
+
+
+class Entry:
+    """Every value is new, since it holds a revision, so comparing values compares revisions."""
+
+    def __init__(self, office: Office, key: str, value: bytes | None) -> None:
+        self._office = office
+        self._key = key
+        self._value = value
+        self._fence = msgspec.msgpack.encode(office.term)
+        self._writing: tuple[bytes | None, Callable[[float], None]] | None = None
+        self._retry_at: float | None = None
+
+    @property
+    def busy(self) -> bool:
+        return self._writing is not None
+
+    def write(self, value: object, landed: Callable[[float], None]) -> None:
+        """None removes the key."""
+        assert self._writing is None
+        self._writing = (None if value is None else msgspec.msgpack.encode(value), landed)
+        self._swap(doubtful=False)
+
+    def tick(self, now: float) -> None:
+        if self._retry_at is not None and now >= self._retry_at:
+            self._retry_at = None
+            self._swap(doubtful=True)
+
+    def _swap(self, doubtful: bool) -> None:
+        assert self._writing is not None
+        expect = {TERM_KEY: self._fence, self._key: self._value}
+        then = functools.partial(self._on_swapped, doubtful)
+        self._office.out.append(Swap(expect, {self._key: self._writing[0]}, then))
+
+    def _on_swapped(self, doubtful: bool, applied: bool | None, now: float) -> None:
+        assert self._writing is not None
+        value, landed = self._writing
+        if applied:
+            self._value, self._writing = value, None
+            landed(now)
+        elif applied is None:
+            self._retry_at = now + _RETRY_S
+        elif doubtful:
+            # The repeat failed, perhaps because the first try had landed after all.
+            then = functools.partial(self._on_swapped, False)
+            self._office.out.append(Swap({TERM_KEY: self._fence, self._key: value}, {}, then))
+        else:
+            self._office.deposed(self._office.term)

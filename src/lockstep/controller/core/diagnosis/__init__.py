@@ -1,0 +1,4 @@
+"""Says why a run is slow.
+
+In reading order: summary, delays, bottleneck.
+"""

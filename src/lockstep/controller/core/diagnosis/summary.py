@@ -1,0 +1,110 @@
+"""Answers "why is my run slow?" in one line."""
+
+from lockstep.controller.core.diagnosis import delays
+from lockstep.controller.core.diagnosis.bottleneck import WELL_USED, Bottleneck
+from lockstep.controller.core.membership.nodes import NodeState, Roster
+from lockstep.controller.core.repair import shortage
+from lockstep.controller.core.runs.coordinator import Coordinator
+from lockstep.protocol import homes
+from lockstep.protocol.control import REPORT_EVERY_S
+from lockstep.protocol.record import Kind, Phase, RunRecord
+
+_MEASURING = "measuring its first steps"
+_SATURATED = 0.5
+_QUIET_S = 3 * REPORT_EVERY_S
+
+
+def reason(run: Coordinator, roster: Roster, now: float) -> str:
+    short = "" if roster.warming_up(now) else shortage.describe(run.record, roster)
+    return "; ".join(filter(None, (_state(run, roster, now), short)))
+
+
+def _state(run: Coordinator, roster: Roster, now: float) -> str:
+    record = run.record
+    match record.phase:
+        case Phase.QUEUED if len(roster.up) < record.spec.nodes_min:
+            return f"waiting for nodes: {len(roster.up)} of {record.spec.nodes_min} are up"
+        case Phase.QUEUED:
+            return "starting" if run.crew else run.rationed or "waiting for a node with cores"
+        case Phase.RECOVERING:
+            return run.waiting or (
+                "asking the nodes what they hold" if record.attempt else "starting"
+            )
+        case Phase.RUNNING:
+            names = sorted(record.plan.holders.union(record.writes_to, record.plan.crew))
+            nodes = {name: roster.up[name] for name in names if name in roster.up}
+            trouble = _halted(run, roster, nodes, now) or _lost_result(record, roster)
+            return trouble or _delay(run, nodes, now) or _bottleneck(run, roster, nodes)
+    error = record.error.partition("\n")[0].rstrip(":")
+    return error or _lost_result(record, roster) or run.unmended
+
+
+def _lost_result(record: RunRecord, roster: Roster) -> str:
+    """A result that each of its keepers, or of its homes, has sought in vain if it is up."""
+    stores = (name for name in (*record.keepers, *record.plan.homes.nodes) if name in roster.up)
+    missing = {name: roster.up[name].report.disk.missing.get(record.id) for name in stores}
+    for step in sorted({step for step in missing.values() if step is not None}):
+        spread = step <= homes.spread_through(record)
+        key = record.key(Kind.RESULT, step, 0)
+        holders = homes.homes_of(record, key) if spread else record.keepers
+        if {missing[name] for name in holders if name in missing} == {step}:
+            return f"result {step} has no good copy on any node that is up"
+    return ""
+
+
+def _halted(run: Coordinator, roster: Roster, nodes: dict[str, NodeState], now: float) -> str:
+    record = run.record
+    if record.degraded:
+        machine = record.plan.member[record.plan.layouts[0].nodes[0]].machine
+        away = sorted({node.member.machine for node in roster.nodes.values()} - {machine})
+        wanted = f"machine {away[0]} or another" if away else "a second machine"
+        return f"waiting for {wanted}: only {machine} is up, and a step is saved on two"
+    for name, node in nodes.items():
+        if name in record.plan.holders and now - node.heard_at > _QUIET_S:
+            return f"waiting for {name} (machine {node.member.machine}), which has gone silent"
+    full = [name for name, node in nodes.items() if node.report.disk.full]
+    return f"paused: the disk of {full[0]} is full" if full and _is_overdue(run, now) else ""
+
+
+def _is_overdue(run: Coordinator, now: float) -> bool:
+    """A disk can be too full for one run, and still have room for another."""
+    return run.accounts.waited_s(now) > _QUIET_S + (run.accounts.step_s() or 0.0)
+
+
+def _delay(run: Coordinator, nodes: dict[str, NodeState], now: float) -> str:
+    record, accounts = run.record, run.accounts
+    own = delays.long_task(record, accounts, nodes, now)
+    if named := own or delays.held_cores(record, accounts, nodes):
+        return named
+    if not (nodes and delays.is_overdue(accounts, now)):
+        return ""
+    waiting = delays.no_result(record, accounts, _transfers(nodes), now)
+    return waiting if accounts.step_s() else f"{_MEASURING}; {waiting}"
+
+
+def _bottleneck(run: Coordinator, roster: Roster, nodes: dict[str, NodeState]) -> str:
+    record = run.record
+    if record.saved >= record.last_step:
+        return "publishing its last steps"
+    if (window := run.accounts.breakdown.window()) is None:
+        return _MEASURING
+    if roster.starved and window.efficiency < WELL_USED:
+        cause = f"overloaded: the nodes wait for a CPU, and report {roster.late_s:.1f} s late"
+    else:
+        cores = sum(run.accounts.cores())
+        window.verdict = window.verdict or Bottleneck(record, window, nodes, cores).verdict()
+        cause = window.verdict
+    rationed = f"; {run.rationed}" if run.rationed else ""
+    return f"{cause}{rationed} (efficiency now {window.efficiency:.0%})"
+
+
+def _transfers(nodes: dict[str, NodeState]) -> str:
+    """For overdue results, while the breakdown still describes the steps before them."""
+    disks = {name: node.report.disk for name, node in nodes.items()}
+    writer = max(disks, key=lambda name: disks[name].write_busy)
+    if disks[writer].write_busy > _SATURATED:
+        return f"disk-bound: {writer} writes {disks[writer].write_busy:.0%} of the time"
+    sender = max(disks, key=lambda name: disks[name].send_busy)
+    if disks[sender].send_busy > _SATURATED:
+        return f"network-bound: {sender} sends copies {disks[sender].send_busy:.0%} of the time"
+    return ""

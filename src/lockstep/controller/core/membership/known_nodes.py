@@ -1,0 +1,72 @@
+"""Every node that has joined and has not been forgotten, kept in one ledger key.
+
+The roster holds only the nodes that greeted this leader, so without this a failover would hide
+the dead ones. It is for people only: no decision rests on it.
+"""
+
+from collections.abc import Callable, Iterable
+
+import msgspec
+from msgspec import Struct
+
+from lockstep.controller.core.consensus.fenced_key import Entry, Office
+from lockstep.controller.core.membership.nodes import Roster
+from lockstep.errors import LockstepError
+
+CENSUS_KEY = "nodes"
+CENSUS_FORMAT = 1
+_WRITE_EVERY_S = 1.0  # A thousand nodes that join together cost a few writes.
+
+
+class Known(Struct, frozen=True, array_like=True):
+    machine: str
+    cores: int
+
+
+class _Stored(Struct, frozen=True):
+    format: int = CENSUS_FORMAT
+    revision: int = 0
+    nodes: dict[str, Known] = {}
+
+
+class Census:
+    def __init__(self, office: Office, roster: Roster, stored: bytes | None) -> None:
+        self._stored = msgspec.msgpack.decode(stored, type=_Stored) if stored else _Stored()
+        if (found := self._stored.format) != CENSUS_FORMAT:
+            raise LockstepError(f"the ledger's list of nodes has format {found}: upgrade Lockstep")
+        self._nodes = dict(self._stored.nodes)
+        self._roster = roster
+        self._entry = Entry(office, CENSUS_KEY, stored)
+        self._waiting: list[Callable[[float], None]] = []
+        self._write_at = 0.0
+
+    def nodes(self) -> dict[str, Known]:
+        for name, node in self._roster.nodes.items():
+            if not node.silent:
+                self._nodes[name] = Known(node.member.machine, node.cores)
+        return self._nodes
+
+    def forget(self, names: Iterable[str], done: Callable[[float], None]) -> None:
+        """A node that is alive, or comes back, is counted again."""
+        for name in names:
+            self._nodes.pop(name, None)
+        self._waiting.append(done)
+        self._write_at = 0.0
+
+    def tick(self, now: float) -> None:
+        self._entry.tick(now)
+        if now >= self._write_at and not self._entry.busy:
+            self._write_at = now + _WRITE_EVERY_S
+            if self.nodes() != self._stored.nodes or self._waiting:
+                self._write()
+
+    def _write(self) -> None:
+        stored = _Stored(revision=self._stored.revision + 1, nodes=dict(self._nodes))
+        waiting, self._waiting = self._waiting, []
+
+        def landed(now: float) -> None:
+            self._stored = stored
+            for done in waiting:
+                done(now)
+
+        self._entry.write(stored, landed)

@@ -1,0 +1,265 @@
+"""Which nodes the leader can count on, and why not the others."""
+
+import statistics
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+
+from lockstep.controller.core.consensus.fenced_key import Office
+from lockstep.controller.core.effects import LinkId, Note, Tell
+from lockstep.protocol.control import REPORT_EVERY_S, Disk, Hello, Probe, Report, ToNode
+from lockstep.protocol.record import Member
+
+SILENCE_S = 2.5
+_SILENCE_PER_NODE_S = 0.002  # A large cluster has more chances to raise a false alarm.
+_STARVED_FROM_S = 0.15  # A well node's report waits for one tick at most.
+_STARVED_PATIENCE = 3
+_STRIKE_MEMORY_S = 30.0
+_DISK_STRIKES, _DISK_REST_S = 3, 30.0
+_PROBE_EVERY_S = 0.5
+
+
+@dataclass
+class NodeState:
+    hello: Hello
+    link: LinkId | None
+    heard_at: float
+    report: Report
+    usable_at: float = 0.0  # When it was last heard while it was not set aside.
+    reported_at: float | None = None
+    late_s: float = 0.0  # The recent mean, beyond the time between two reports.
+    silent: bool = False
+    cut_from: str | None = None  # It is set aside until it reaches this peer.
+    resting_until: float = 0.0  # It is set aside because its disk keeps failing.
+    strikes: list[float] = field(default_factory=list)
+    disk_strikes: list[float] = field(default_factory=list)
+    plans: dict[str, int] = field(default_factory=dict)  # Serials sent on this link, by run.
+
+    @property
+    def member(self) -> Member:
+        return self.hello.member
+
+    @property
+    def cores(self) -> int:
+        return self.hello.cores
+
+
+class Roster:
+    def __init__(self, office: Office, version: str, now: float) -> None:
+        self.nodes: dict[str, NodeState] = {}
+        self.up: dict[str, NodeState] = {}  # The nodes that runs may use, in order of name.
+        self.draining: frozenset[str] = frozenset()
+        self.given_up: frozenset[str] = frozenset()  # Those of `draining` that are gone for good.
+        self.changes = 0  # Counts changes of `up` and `draining`.
+        self.expected = 0  # The most nodes that any record names.
+        self.late_s = 0.0  # Of the median node.
+        self.present_at: Mapping[str, float] = {}  # Also from before this controller led.
+        self._office = office
+        self._version = version
+        self._began_at = self._ticked_at = self._probe_at = now
+        self._stale = False
+
+    @property
+    def silence_s(self) -> float:
+        return SILENCE_S + _SILENCE_PER_NODE_S * max(len(self.nodes), self.expected)
+
+    @property
+    def starved(self) -> bool:
+        """Most nodes wait for a CPU, so a silent one is more likely late than dead."""
+        return self.late_s > _STARVED_FROM_S
+
+    def warming_up(self, now: float) -> bool:
+        """So soon after an election, a node that has not said hello may be perfectly well."""
+        return now - self._began_at < self.silence_s
+
+    def awaits_hello(self, now: float) -> bool:
+        """No node has said hello, or one that seems alive has yet to."""
+        alive = (name for name, at in self.present_at.items() if now - at < self.silence_s)
+        return not self.nodes or any(name not in self.nodes for name in alive)
+
+    def is_lost(self, member: Member, now: float) -> bool:
+        if member.name not in self.nodes:
+            return not self.warming_up(now)
+        return member.name not in self.up or self.up[member.name].member != member
+
+    def is_silent(self, name: str) -> bool:
+        return name not in self.nodes or self.nodes[name].silent
+
+    def is_linked(self, name: str) -> bool:
+        return not self.is_silent(name) and self.nodes[name].link is not None
+
+    def absent_s(self, name: str, now: float) -> float:
+        return now - (self.nodes[name].usable_at if name in self.nodes else self._began_at)
+
+    def stores(self) -> dict[str, Member]:
+        """The nodes that may be given copies. Draining ones serve only as a last resort."""
+        members = {name: node.member for name, node in self.up.items()}
+        willing = {name: each for name, each in members.items() if name not in self.draining}
+        return willing if machines(willing.values()) > 1 else members
+
+    def tell(self, name: str, message: ToNode) -> None:
+        if (node := self.nodes.get(name)) and node.link is not None and not self.refusal(name):
+            self._office.out.append(Tell(node.link, message))
+
+    def join(self, link: LinkId, hello: Hello, now: float) -> bool:
+        """Refuses a second process under the name of one that is plainly alive."""
+        name = hello.member.name
+        old = self.nodes.get(name)
+        if old is not None and old.member == hello.member:
+            old.hello, old.link, old.plans = hello, link, {}
+            self.heard(old, now)
+            return True
+        if old is not None and old.link is not None and now - old.heard_at < 1:
+            self._office.out.append(Note(f"refused a second node named {name}"))
+            return False
+        report = Report(0, 1.0, [], Disk(hello.disk_bytes))
+        self.nodes[name] = NodeState(hello, link, now, report, usable_at=now)
+        self._changed(f"{name} joined from {hello.member.machine} with {hello.cores} cores")
+        if refusal := self.refusal(name):
+            self._office.out.append(Note(f"refused {name}: {refusal}"))
+        return True
+
+    def refusal(self, name: str) -> str:
+        """A node of another release is listed, but is neither told nor believed anything."""
+        if (found := self.nodes[name].hello.version) == self._version:
+            return ""
+        return (
+            f"it runs Lockstep {found}, and the leader {self._version}: "
+            "install the same release on every host, and restart those that you change"
+        )
+
+    def heard(self, node: NodeState, now: float) -> None:
+        node.heard_at = now
+        if node.silent:
+            node.silent = False
+            self._changed(f"{node.member.name} is back")
+        if not self.trouble(node.member.name):
+            node.usable_at = now
+
+    def reported(self, node: NodeState, report: Report, now: float) -> None:
+        old, node.report = node.report, report
+        if node.reported_at is not None:
+            # Reports that were held up on their way come in a burst, and even out again.
+            late_s = min(now - node.reported_at - REPORT_EVERY_S, 2 * REPORT_EVERY_S)
+            node.late_s += (late_s - node.late_s) / 8
+        node.reported_at = now
+        self.heard(node, now)
+        if report.disk_failing != old.disk_failing:
+            state = "fails" if report.disk_failing else "works again"
+            self._changed(f"the disk of {node.member.name} {state}")
+
+    def drain(self, names: Iterable[str], given_up: Iterable[str] = ()) -> None:
+        self.draining, self.given_up, self._stale = frozenset(names), frozenset(given_up), True
+
+    def blame_link(self, accuser: str, accused: str, now: float) -> None:
+        """Sets aside one end of a link between two nodes that reach the leader.
+
+        Links fail by machine. Node by node, both ends would go, and both copies of some piece.
+        """
+        if accuser not in self.up or accused not in self.up:
+            return
+        if self.up[accused].link is None:
+            self._evict(self.up[accused])  # Its process is gone, so there is no need to wait.
+            return
+        pair = [self.up[accused], self.up[accuser]]
+        # Of only two machines, neither can be spared, and the accused may just have died.
+        spare = machines(node.member for node in self.nodes.values() if not node.silent) > 2
+        whole = spare and machines(node.member for node in pair) > 1
+        ends = {node.member.name: self._beside(node) if whole else [node] for node in pair}
+        for node in (*ends[accused], *ends[accuser]):
+            node.strikes = _recent(node.strikes, now)
+        culprit, other = sorted(pair, key=lambda node: -len(node.strikes))
+        for node in ends[culprit.member.name]:
+            node.cut_from = other.member.name
+            self._changed(f"{node.member.name} is set aside: no link to {node.cut_from}")
+
+    def blame_disk(self, name: str, now: float) -> None:
+        node = self.nodes[name]
+        node.disk_strikes = _recent(node.disk_strikes, now)
+        if len(node.disk_strikes) >= _DISK_STRIKES:
+            node.resting_until = now + _DISK_REST_S
+            self._changed(f"{name} is set aside: its disk keeps failing")
+
+    def reached(self, node: NodeState, peer: str) -> None:
+        if node.cut_from == peer:
+            node.cut_from = None
+            self._changed(f"{node.member.name} no longer lacks a link")
+
+    def tick(self, now: float) -> None:
+        stalled_s, self._ticked_at = now - self._ticked_at, now
+        probing = now >= self._probe_at
+        if probing:
+            self._probe_at = now + _PROBE_EVERY_S
+            self.late_s = statistics.median_low([n.late_s for n in self.up.values()] or [0.0])
+        if stalled_s > _PROBE_EVERY_S:  # This process was held up: the silence is its own.
+            self._began_at += stalled_s * self.warming_up(now - stalled_s)
+            for node in self.nodes.values():
+                node.heard_at = min(now, node.heard_at + stalled_s)
+        deadline = now - self.silence_s
+        if self.warming_up(now) and self._rest_are_silent(deadline):
+            self._began_at -= self.silence_s
+        # When a whole machine dies, one recovery must do for all its nodes.
+        ailing = {n.member.machine for n in self.nodes.values() if n.silent or n.cut_from}
+        linked_deadline = now - self.silence_s * (_STARVED_PATIENCE if self.starved else 1)
+        for name, node in self.nodes.items():
+            overdue = node.heard_at < (deadline if node.link is None else linked_deadline)
+            gone = node.link is None and node.member.machine in ailing
+            if (gone or overdue) and not node.silent:
+                self._evict(node)
+            if node.resting_until and now > node.resting_until:
+                node.resting_until = 0.0
+                self._changed(f"{name} may try its disk again")
+            if node.cut_from is not None and probing:
+                self._probe(node, self.nodes[node.cut_from])
+
+    def settle(self) -> None:
+        if self._stale:
+            self._stale = False
+            self.changes += 1
+            names = sorted(self.nodes, key=lambda name: (len(name), name))
+            self.up = {name: self.nodes[name] for name in names if not self.trouble(name)}
+
+    def trouble(self, name: str) -> str:
+        """Why a node cannot be used, if so."""
+        node = self.nodes[name]
+        if node.silent:
+            return "silent"
+        if self.refusal(name):
+            return "refused"
+        if node.cut_from is not None:
+            return "cut off"
+        if node.resting_until or node.report.disk_failing:
+            return "disk failing"
+        return ""
+
+    def _probe(self, node: NodeState, peer: NodeState) -> None:
+        """Links fail by machine, so a peer that is out itself is replaced by one beside it."""
+        if target := self.up.get(peer.member.name) or next(iter(self._beside(peer)), None):
+            node.cut_from = target.member.name
+            self.tell(node.member.name, Probe(self._office.term.epoch, target.member))
+        else:
+            self.reached(node, peer.member.name)
+
+    def _beside(self, node: NodeState) -> list[NodeState]:
+        return [each for each in self.up.values() if each.member.machine == node.member.machine]
+
+    def _rest_are_silent(self, since: float) -> bool:
+        """A standby listens too, so a node that died with the last leader costs no second wait."""
+        rest = [at for name, at in self.present_at.items() if name not in self.nodes]
+        knows_all = 0 < self.expected <= len(self.present_at)
+        return knows_all and 0 < len(rest) < len(self.nodes) and max(rest) < since
+
+    def _evict(self, node: NodeState) -> None:
+        node.silent = True
+        self._changed(f"{node.member.name} is evicted: it is silent")
+
+    def _changed(self, why: str) -> None:
+        self._stale = True
+        self._office.out.append(Note(why))
+
+
+def machines(members: Iterable[Member]) -> int:
+    return len({member.machine for member in members})
+
+
+def _recent(strikes: list[float], now: float) -> list[float]:
+    return [at for at in strikes if now - at < _STRIKE_MEMORY_S] + [now]

@@ -1,0 +1,4 @@
+"""Adds up where a run's time goes.
+
+In reading order: totals, breakdown.
+"""

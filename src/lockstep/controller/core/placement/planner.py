@@ -1,0 +1,258 @@
+"""Writes a run's plan: who works, who owns which partition from which step, and who keeps what."""
+
+import itertools
+from collections.abc import Sequence
+from typing import Any
+
+from msgspec import structs
+
+from lockstep.controller.core.membership.nodes import NodeState, Roster
+from lockstep.controller.core.placement import balance, home_pairs
+from lockstep.controller.core.placement.geometry import Geometry
+from lockstep.controller.core.placement.payoff import Payoff
+from lockstep.controller.core.placement.relief import Relief
+from lockstep.controller.core.placement.replicas import (
+    choose_arbiter,
+    choose_keepers,
+    choose_partners,
+)
+from lockstep.protocol.graph import START
+from lockstep.protocol.layout import Layout, pack_indices
+from lockstep.protocol.record import Kind, Phase, Restore, RunRecord
+
+_STEPS_BEFORE_MOVES = 2
+_PLACED_AHEAD = 2
+"""Of the last saved step. The next one is under way by then, so no node waits for its layout."""
+_LONG_STEP_S = 2.0  # Such a step hides the saving of the one before it.
+_SHORT_STEP_S = 0.1  # Such steps need the whole lag limit to hide their commits.
+_RESTLESS_STEPS = 16
+_TABLES_MAX = 8  # Layouts and restores in one record. Each has two bytes for each partition.
+
+
+class Planner:
+    def __init__(self, roster: Roster, partitions: int) -> None:
+        self.costs = balance.Costs(partitions)
+        self.tended: object = None  # What a stopped run's homes last needed no change for.
+        self._roster = roster
+        self._relief = Relief()
+        self._geometry: Geometry | None = None
+        self._fitted: frozenset[str] | None = None  # The nodes that the last layout was made for.
+        self._changes_seen = -1
+        self._moved_at = -_RESTLESS_STEPS  # The first step of the last move.
+        self._housed: object = None  # What the homes were last found right for.
+
+    def amend(self, record: RunRecord, **changes: Any) -> RunRecord:
+        """Changes the plan, and lists every node that the record then names."""
+        plan = structs.replace(record.plan, **changes)
+        up, known = self._roster.up, record.plan.member
+        # A silent holder may return with an empty disk, and must still be asked what it has.
+        silent = (restore.silent for restore in plan.restores)
+        stores = (*record.archives, plan.arbiter, *plan.homes.nodes, *plan.homes.former)
+        names = sorted(plan.holders.union(plan.crew, stores, *silent))
+        # A holder keeps its incarnation until a recovery: its return is no reason to trust it.
+        running = record.phase is Phase.RUNNING
+        fixed = record.plan.holders.union(record.writes_to) if running else ()
+        members = tuple(
+            known[name] if name in known and (name in fixed or name not in up) else up[name].member
+            for name in names
+            if name in known or name in up
+        )
+        if not changes and members == plan.members:
+            return record
+        return structs.replace(
+            record, plan=structs.replace(plan, serial=record.revision + 1, members=members)
+        )
+
+    def with_keepers(self, record: RunRecord, preferred: Sequence[str] = ()) -> RunRecord:
+        wishes = (*record.keepers, *record.archives, *preferred)
+        keepers = choose_keepers(wishes, self._roster.stores()) or record.keepers
+        archives = tuple(dict.fromkeys((*keepers, *record.archives)))
+        replaced = record.plan.homes.pairs and set(keepers) != set(record.keepers)
+        if not record.archives:
+            arbiter = choose_arbiter(keepers, preferred, self._roster.stores())
+            record = self.amend(record, arbiter=arbiter)
+        record = structs.replace(record, keepers=keepers, archives=archives)
+        if replaced:
+            return self.amend(record, homes=home_pairs.refill(record, record.plan.homes))
+        return record
+
+    def with_homes(self, record: RunRecord) -> RunRecord:
+        """Follows the roster and the latest layout."""
+        if not home_pairs.are_needed(record):
+            return record
+        plan = record.plan
+        if self._housed != (self._roster.changes, plan.layouts[-1], plan.homes.pairs):
+            homes = home_pairs.arrange(record, self._roster.stores())
+            if homes is not plan.homes:
+                return self.amend(record, homes=homes)
+            self._housed = (self._roster.changes, plan.layouts[-1], homes.pairs)
+        return record
+
+    def afresh(
+        self, record: RunRecord, crew: Sequence[str], restores: tuple[Restore, ...]
+    ) -> RunRecord:
+        """One layout for all of a new generation. Survivors keep their partitions."""
+        self.costs.on_recovery()
+        geometry, capacity = self._geometry_of(record), self._capacity(record, crew)
+        if record.plan.layouts:
+            old = record.plan.layout(record.saved)
+            owners, partners = _owners(old, record), old.partner_of
+            owners = balance.repair(geometry, owners, self._weights(record), capacity)
+        else:
+            owners, partners = (
+                balance.split(geometry, [1.0] * record.spec.partitions, capacity),
+                {},
+            )
+        # A node that got nothing has its share once the run is under way.
+        self._fitted = frozenset(crew).difference(capacity.keys() - owners)
+        layout = self._layout(record, START, owners, partners)
+        record = self.with_keepers(record, layout.holders(0))
+        reach = max((each.step for each in restores), default=-1)
+        placed = reach + _PLACED_AHEAD if self._places_late(record, crew) else None
+        record = structs.replace(record, keeping=home_pairs.keeping(record), placed=placed)
+        return self.with_homes(self._with_layout(record, layout, crew, restores))
+
+    def rehouse(self, record: RunRecord, restores: tuple[Restore, ...]) -> RunRecord:
+        """One layout for a stopped run. Nodes that can still store keep what they have."""
+        old, stores = record.plan.layout(record.saved), self._roster.stores()
+        spare = itertools.cycle(stores)
+        heirs = {
+            owner: next(name for name in (owner, partner, next(spare)) if name in stores)
+            for owner, partner in old.partner_of.items()
+        }
+        owners = [heirs[each] for each in _owners(old, record)]
+        layout = self._layout(record, START, owners, old.partner_of)
+        return self._with_layout(record, layout, (), restores)
+
+    def after_progress(self, old: RunRecord, record: RunRecord, ready: Sequence[str]) -> RunRecord:
+        """Drops what is past, and places the steps that this record lets begin.
+
+        `old` is the committed record, and `ready` the crew that has loaded the program.
+        """
+        plan, published = record.plan, record.published
+        layouts = plan.layouts[plan.layouts.index(plan.layout(published)) :]
+        restores = tuple(
+            each
+            for each in plan.restores
+            if each.step > published
+            or (each.step == published and (each.kind is Kind.CARRY or record.saved == published))
+        )
+        placed = max(old.last_placed, record.reach + _PLACED_AHEAD)
+        late = self._places_late(record, ready)
+        record = structs.replace(record, placed=placed if late else None)
+        step = old.last_placed + 1
+        has_room = len(layouts) + len(restores) < _TABLES_MAX
+        if ready and has_room and record.may_start(step) and self._is_new(record, step):
+            layouts += self._next_layout(record, step, old.last_credited + 1, ready)
+        if layouts != plan.layouts or restores != plan.restores:
+            record = self.amend(record, layouts=layouts, restores=restores)
+        return self.end_filling(self.with_homes(record)) if ready else record
+
+    def end_filling(self, record: RunRecord) -> RunRecord:
+        homes = record.plan.homes
+        if homes.filling is None or not home_pairs.are_filled(record, self._roster):
+            return record
+        return self.amend(record, homes=structs.replace(homes, filling=None))
+
+    def _with_layout(
+        self, record: RunRecord, layout: Layout, crew: Sequence[str], restores: tuple[Restore, ...]
+    ) -> RunRecord:
+        return self.amend(
+            record, crew=tuple(crew), layouts=(layout,), restores=restores, heirs=(), arbiter=""
+        )
+
+    def _next_layout(
+        self, record: RunRecord, step: int, held_from: int, ready: Sequence[str]
+    ) -> tuple[Layout, ...]:
+        last = record.plan.layouts[-1]
+        before = owners = _owners(last, record)
+        geometry, capacity = self._geometry_of(record), self._capacity(record, ready)
+        relieved = self._is_relieved(record, last, capacity)
+        crew = frozenset(ready)
+        if crew != (self._fitted or frozenset(last.nodes)) or not crew.issuperset(last.nodes):
+            owners = balance.fit(geometry, before, self._weights(record), capacity)
+        elif self._steers(record) and not relieved:
+            owners = self._rebalance(geometry, before, ready, capacity)
+        self._fitted = crew
+        if owners == before and self._changes_seen == self._roster.changes:
+            return ()
+        self._changes_seen = self._roster.changes
+        layout = self._layout(record, held_from, owners, last.partner_of)
+        same = owners == before and layout.partner_of == last.partner_of
+        if (same and layout.arbiter == last.arbiter) or "" in layout.partners:
+            return ()
+        self._moved_at = step
+        return (structs.replace(layout, early_steps=held_from - step),)
+
+    def _is_new(self, record: RunRecord, step: int) -> bool:
+        """Whether a step begins from a piece that this attempt makes, and so can be handed over."""
+        return not record.degraded and all(each.step < step - 1 for each in record.plan.restores)
+
+    def _places_late(self, record: RunRecord, crew: Sequence[str]) -> bool:
+        """A late layout knows more, but keeps the simulation from running far ahead of saving."""
+        if not (record.spec.policy.moves and crew):
+            return False
+        step_s = sum(self.costs.last()) / sum(self._roster.up[name].cores for name in crew)
+        restless = record.saved < self._moved_at + _RESTLESS_STEPS or not self._steers(record)
+        return not step_s or step_s >= (_SHORT_STEP_S if restless else _LONG_STEP_S)
+
+    def _rebalance(
+        self, geometry: Geometry, owners: list[str], crew: Sequence[str], capacity: dict[str, float]
+    ) -> list[str]:
+        nodes = {name: self._roster.up[name] for name in crew}
+        payoff = Payoff(owners, self.costs, {name: _rate(node) for name, node in nodes.items()})
+        if not payoff.is_possible():
+            return owners
+        better = balance.rebalance(geometry, owners, self.costs, capacity)
+        return better if payoff.favours(better) else owners
+
+    def _is_relieved(self, record: RunRecord, last: Layout, capacity: dict[str, float]) -> bool:
+        if not _may_ship_instead(record, capacity):
+            return False
+        self._relief.observe(record, {name: self._roster.up[name] for name in capacity})
+        return self._relief.suffices(capacity, not capacity.keys() >= set(last.nodes))
+
+    def _geometry_of(self, record: RunRecord) -> Geometry:
+        if self._geometry is None or self._geometry.topology != record.plan.topology:
+            self._geometry = Geometry(record.plan.topology, record.spec.partitions)
+        return self._geometry
+
+    def _steers(self, record: RunRecord) -> bool:
+        return record.spec.policy.moves and self.costs.steps_seen >= _STEPS_BEFORE_MOVES
+
+    def _weights(self, record: RunRecord) -> list[float]:
+        costs = self.costs.last()
+        return costs if self._steers(record) and any(costs) else [1.0] * len(costs)
+
+    def _capacity(self, record: RunRecord, crew: Sequence[str]) -> dict[str, float]:
+        up, steers = self._roster.up, self._steers(record)
+        speeds = {name: up[name].report.speed if steers else 1.0 for name in crew}
+        return balance.capacities({name: up[name].cores for name in crew}, speeds)
+
+    def _layout(
+        self, record: RunRecord, step: int, owners: Sequence[str], partners: dict[str, str]
+    ) -> Layout:
+        index = {name: at for at, name in enumerate(dict.fromkeys(owners))}
+        members = {name: self._roster.up[name].member for name in index}
+        stores = self._roster.stores()
+        chosen = choose_partners(list(members.values()), stores, partners)
+        # The loss of an arbiter costs a recovery, so a node that the run needs anyway is best.
+        last = record.plan.layouts[-1] if record.plan.layouts else record.plan
+        needed = (last.arbiter, *record.keepers, *record.plan.crew)
+        arbiter = choose_arbiter((*index, *chosen), needed, stores | members)
+        indices = pack_indices(index[name] for name in owners)
+        return Layout(step, tuple(index), indices, chosen, arbiter=arbiter)
+
+
+def _rate(node: NodeState) -> float:
+    """The runs on a node are taken to share it evenly."""
+    return node.cores * max(node.report.speed, 0.01) / max(len(node.report.meters), 1)
+
+
+def _may_ship_instead(record: RunRecord, capacity: dict[str, float]) -> bool:
+    """On a few nodes a move opens no link, and is always worth the traffic that it saves."""
+    return len(capacity) > balance.MESH_NODES and record.spec.policy.ships
+
+
+def _owners(layout: Layout, record: RunRecord) -> list[str]:
+    return [layout.owner(partition) for partition in range(record.spec.partitions)]

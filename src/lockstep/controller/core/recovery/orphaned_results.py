@@ -1,0 +1,107 @@
+"""Results that keepers have stored, although the record does not call them published.
+
+A recovery publishes them as they are if a ledger that was lost may have shown them to a reader,
+or if their snapshots are gone. They may be down to one copy, so the run keeps a way back, as it
+does on a lone machine.
+"""
+
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
+
+from msgspec import structs
+
+from lockstep.controller.core.recovery.inventories import Inventories
+from lockstep.protocol.record import Fallback, Key, Kind, RunRecord, SavedStep
+from lockstep.protocol.result import Kept
+
+
+def chain(record: RunRecord, results: Iterable[Kept]) -> Iterator[Kept]:
+    """The results that follow on from the published ones. The latest attempt's version counts."""
+    ordered = sorted(results, key=lambda each: each.generation)
+    following = {(each.receipt.step, each.receipt.previous): each for each in ordered}
+    previous = record.chain
+    for step in range(record.published + 1, record.last_step + 1):
+        kept = following.get((step, previous))
+        if kept is None or kept.generation < record.attempt:
+            return
+        previous = kept.receipt.hash
+        if record.pledged.get(step, previous) != previous:
+            return
+        yield kept
+
+
+def basis(record: RunRecord, held: Inventories, kept: Kept) -> list[Key]:
+    """The snapshot that a result was made from, and the carried state after it."""
+    return _snapshot(record, held, kept) + held.keys(Kind.CARRY, kept.receipt.step, kept.generation)
+
+
+def of_saved_steps(
+    record: RunRecord, held: Inventories, results: Iterable[Kept]
+) -> tuple[Kept, ...]:
+    """The start of a chain, as far as the record's attempt made it from steps that may be saved."""
+
+    def counts(kept: Kept) -> bool:
+        keys = _snapshot(record, held, kept) if kept.receipt.step > record.saved else ()
+        return kept.generation == record.attempt and not any(map(held.was_single, keys))
+
+    return tuple(itertools.takewhile(counts, results))
+
+
+def maybe_seen(
+    record: RunRecord, held: Inventories, results: Iterable[Kept]
+) -> tuple[tuple[Kept, ...], tuple[Kept, ...]]:
+    """What readers may have seen: as far as the run can go on from it, and as far as it goes.
+
+    A result is published only once it, its snapshot and its carried state have two copies.
+    """
+    if record.degraded or all(held.has_lasted(name, record.attempt) for name in record.keepers):
+        return (), ()  # Keepers serve only what their own records publish.
+
+    def may_be_published(kept: Kept) -> bool:
+        if kept.generation != record.attempt:
+            return True  # Nobody knows that attempt's plan.
+        keys = [held.result_key(kept), *basis(record, held, kept)]
+        return not any(map(held.was_single, keys))
+
+    def can_go_on(kept: Kept) -> bool:
+        whole = all(key in held.holding for key in basis(record, held, kept))
+        return whole and held.digest(_snapshot(record, held, kept)) == kept.receipt.snapshot
+
+    seen = tuple(itertools.takewhile(may_be_published, results))
+    usable = list(itertools.takewhile(lambda kept: kept.generation == record.attempt, seen))
+    while usable and not can_go_on(usable[-1]):
+        usable.pop()
+    return tuple(usable), seen if len(seen) > len(usable) else ()
+
+
+def pledge(record: RunRecord, results: Sequence[Kept]) -> RunRecord:
+    hashes = {each.receipt.step: each.receipt.hash for each in results}
+    return structs.replace(record, pledged=record.pledged | hashes)
+
+
+def publish(record: RunRecord, results: Sequence[Kept]) -> RunRecord:
+    """`results` are the start of a chain, and all from the record's attempt."""
+    if not results:
+        return record
+    receipts = [each.receipt for each in results]
+    last, eras = receipts[-1], record.eras
+    if record.era(last.step) != record.attempt:
+        eras += ((receipts[0].step, record.attempt),)
+    new = (each for each in receipts if each.step > record.reach)
+    live = (*record.live, *(SavedStep(each.step, record.attempt, each.snapshot) for each in new))
+    return structs.replace(
+        pledge(record, results),
+        fallback=record.fallback or Fallback(record.published, record.saved, live, record.chain),
+        published=last.step,
+        saved=max(record.saved, last.step),
+        live=tuple(each for each in live if each.step >= last.step),
+        chain=last.hash,
+        eras=eras,
+        thin=last.step,
+    )
+
+
+def _snapshot(record: RunRecord, held: Inventories, kept: Kept) -> list[Key]:
+    step = kept.receipt.step
+    made = next((each.generation for each in record.live if each.step == step), kept.generation)
+    return held.keys(Kind.PIECE, step, made)

@@ -1,0 +1,160 @@
+"""One recovery's wait for the nodes' inventories: whom it waits for, and why."""
+
+import dataclasses
+from collections.abc import Iterable, Mapping
+
+from msgspec import structs
+
+from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.recovery import degraded, freshness, orphaned_results, search
+from lockstep.controller.core.recovery.freshness import Freshness
+from lockstep.controller.core.recovery.inventories import Inventories
+from lockstep.controller.core.recovery.search import Found, Missing
+from lockstep.protocol.control import Inventory
+from lockstep.protocol.record import LAG_STEPS_MAX, Key, Kind, Phase, RunRecord, Term
+from lockstep.words import few
+
+INVENTORY_WAIT_S = 2.0
+"""After this, a node that is up and has not answered is treated like a silent one."""
+
+
+@dataclasses.dataclass(frozen=True)
+class Wait:
+    """Silent nodes keep a run from going on, until they return or an operator gives them up."""
+
+    nodes: tuple[str, ...]
+    why: str
+    steps: str  # What giving them up may cost.
+
+    def __str__(self) -> str:
+        remedy = "start them, or `lockstep drain --give-up` those that are gone for good"
+        return f"{self.why}: {remedy}, which puts {self.steps} at risk"
+
+
+class Inquiry:
+    def __init__(self, roster: Roster, term: Term, now: float) -> None:
+        self.hopeless = False  # Every holder has answered or was given up, and a piece is missing.
+        self.wait: Wait | None = None
+        self._roster = roster
+        self._term = term
+        self._began_at = now
+        self._inventories: dict[str, tuple[int, Inventory]] = {}
+        self._searched: Found | Missing | Wait | None = None
+        self._searched_for = (-1, Freshness.STALE)  # With the roster's changes.
+
+    def add(self, node: str, inventory: Inventory) -> None:
+        self._inventories[node] = (self._roster.nodes[node].member.incarnation, inventory)
+        self._searched = None
+
+    @property
+    def answered(self) -> frozenset[str]:
+        return frozenset(self._inventories)
+
+    def holdings(self) -> set[tuple[str, Key]]:
+        answers = self._inventories.items()
+        return {(node, copy.key) for node, (_, each) in answers for copy in each.copies}
+
+    def conclude(self, record: RunRecord, asked: Iterable[str], now: float) -> Found | str:
+        """Where the run goes on, or else why it cannot yet."""
+        roster, patient = self._roster, now < self._began_at + INVENTORY_WAIT_S
+        self.hopeless = False
+        if patient and len(self._inventories) < len(record.plan.crew):
+            return ""
+        heard = {
+            name: inventory
+            for name, (incarnation, inventory) in self._inventories.items()
+            if name in roster.up and roster.up[name].member.incarnation == incarnation
+        }
+        expected = [name for name in asked if name in roster.up and name not in heard]
+        unknown = roster.warming_up(now) and not record.plan.member.keys() <= roster.nodes.keys()
+        if unknown or (expected and patient):
+            return ""
+        state = (roster.changes, fresh := freshness.of(record, self._term))
+        if self._searched is None or self._searched_for != state:
+            self._searched, self._searched_for = self._judge(record, heard, fresh), state
+        outcome = self._searched
+        self.wait = outcome if isinstance(outcome, Wait) else None
+        if isinstance(outcome, Wait):
+            return str(outcome)
+        if isinstance(outcome, Missing):
+            self.hopeless = not expected
+            return describe(record, outcome)
+        if (outcome.lost or outcome.falls_back) and expected:
+            return ""
+        return outcome
+
+    def fail(self, record: RunRecord, error: str) -> RunRecord:
+        """Ends a hopeless run, unless its stored results are all that it had yet to publish."""
+        assert isinstance(self._searched, Missing)
+        record = orphaned_results.publish(record, self._searched.results)
+        if record.published == record.spec.steps - 1:
+            return structs.replace(record, phase=Phase.FINISHED, error="")
+        return structs.replace(record, phase=Phase.FAILED, error=error)
+
+    def _judge(
+        self, record: RunRecord, heard: Mapping[str, Inventory], fresh: Freshness
+    ) -> Found | Missing | Wait:
+        roster, stale = self._roster, fresh is Freshness.STALE
+        members = {name: roster.up[name].member for name in heard}
+        blank = {name for name in heard if record.id not in roster.up[name].hello.marks}
+        held = Inventories(record, heard, members, roster.given_up, blank)
+        awaited = freshness.may_know_more(record, held, fresh, roster.draining)
+        if awaited := awaited or (self._may_have_served(record, held) if stale else []):
+            why = f"{few(awaited)} may know a later state of the run"
+            why = f"the ledger was lost, and {why}" if stale else why
+            return Wait(tuple(awaited), why, f"every step from {record.published + 1} on")
+        outcome = _search(record, held, fresh)
+        if isinstance(outcome, Missing) and outcome.silent:
+            return Wait(outcome.silent, describe(record, outcome), open_steps(record, outcome.step))
+        if isinstance(outcome, Missing):
+            return outcome
+        if awaited := freshness.lacking_for_quorum(record, held, roster.draining):
+            why = f"waiting for {few(awaited)}, since one machine may not go on without the others"
+            return Wait(tuple(awaited), why, open_steps(record))
+        return dataclasses.replace(outcome, epoch=self._term.epoch)
+
+    def _may_have_served(self, record: RunRecord, held: Inventories) -> list[str]:
+        """Silent keepers, if the analysis got beyond the record and no other can say how far."""
+        for name in held.answers.keys() & record.keepers:
+            archived = self._roster.up[name].report.disk.archived.get(record.id, -1)
+            if archived >= 0 or held.answers[name].copies or held.answers[name].results:
+                return []
+        if not any(key.kind is Kind.CARRY and key.step > record.published for key in held.holding):
+            return []
+        return sorted(held.silent(record.keepers))
+
+
+def _search(record: RunRecord, held: Inventories, fresh: Freshness) -> Found | Missing:
+    outcome = search.search(record, held, fresh is Freshness.STALE)
+    gap = outcome.lost if isinstance(outcome, Found) else outcome
+    if gap and degraded.may_undo(record, gap.silent):
+        earlier = search.search_again(record, held)
+        if isinstance(earlier, Found) and not earlier.lost:
+            return dataclasses.replace(earlier, falls_back=True)
+        if isinstance(earlier, Missing) and earlier.silent:
+            return earlier
+    if gap and not gap.silent and (keepers := tuple(held.silent(record.keepers))):
+        # The result may be stored there, and would stand in for what is lost.
+        return Missing(Kind.RESULT, max(gap.step, record.published + 1), 0, keepers, keepers)
+    return outcome
+
+
+def open_steps(record: RunRecord, first: int | None = None) -> str:
+    """The steps that are or may be saved, and that the run still needs."""
+    first = max(min(record.published + 1, record.saved) if first is None else first, 0)
+    credited = record.reach if record.settled else record.published + LAG_STEPS_MAX
+    last = max(min(credited, record.spec.steps - 1), first)
+    return f"step {first}" if first == last else f"steps {first} to {last}"
+
+
+def describe(record: RunRecord, gap: Missing) -> str:
+    member = record.plan.member
+    names = gap.silent or gap.holders
+    where = few([f"{n} (machine {member[n].machine})" if n in member else n for n in names])
+    what = "snapshot" if gap.kind is Kind.PIECE else "carried analysis state"
+    piece = f"partition {gap.partition} of step {gap.step}'s {what}"
+    if gap.kind is Kind.RESULT:
+        piece = f"the result of step {gap.step}"
+    if gap.silent:
+        return f"waiting for {where}, which may hold {piece}"
+    return f"every copy of {piece} is lost: it was on {where}"

@@ -1,0 +1,50 @@
+"""A clean stop: before the nodes are switched off, the ledger learns every step that is saved.
+
+It is a recovery after which no new step may get a second copy. The run then needs no word from
+a machine that stays off at the next start.
+"""
+
+from msgspec import structs
+
+from lockstep.controller.core.membership.nodes import Roster
+from lockstep.protocol.record import Phase, RunRecord
+
+SUSPENDED_S = 120.0
+"""If its nodes are still there after this, the stop was abandoned, and the run goes on."""
+
+
+class Suspension:
+    def __init__(self, roster: Roster, record: RunRecord, now: float) -> None:
+        """A leader that takes over in the middle of a stop keeps the run at rest."""
+        self._roster = roster
+        self._until = now + SUSPENDED_S if _is_suspended(record) else 0.0
+
+    def begin(self, now: float) -> None:
+        self._until = now + SUSPENDED_S
+
+    def holds(self, record: RunRecord, now: float) -> bool:
+        """Whether to leave the record alone, whichever nodes go."""
+        if now >= self._until or not record.at_rest:
+            return False
+        up = self._roster.up
+        restarted = (m.name in up and up[m.name].member != m for m in record.plan.members)
+        if _is_suspended(record) and any(restarted):  # The cluster has been started again.
+            self._until = 0.0
+        return now < self._until
+
+    def trouble(self, record: RunRecord, now: float) -> str:
+        """Why a running run needs a recovery: to come to rest, or to go on from there."""
+        if record.quiescent:
+            return "the cluster was stopped"
+        stopping = now < self._until and record.saving and not record.degraded
+        return "the cluster is being stopped" if stopping else ""
+
+    def withhold_credit(self, record: RunRecord, now: float) -> RunRecord:
+        """For a record that would be the first of its attempt to let new steps be saved."""
+        if now < self._until and record.saving:
+            return structs.replace(record, saving=False, quiescent=True)
+        return record
+
+
+def _is_suspended(record: RunRecord) -> bool:
+    return record.phase is Phase.RUNNING and record.quiescent

@@ -1,0 +1,138 @@
+"""Gives a stopped or queued run new holders, so that it stays on two machines and can resume.
+
+It is a recovery that runs nothing: raise the generation, take inventories, commit the new
+holders, wait until they have fetched their copies, and only then forget the old holders. It
+also finds the steps that reached two machines just as the run was cancelled or failed.
+Whether that is due follows from the record and the disks' reports, so any leader can tell.
+"""
+
+from collections.abc import Iterable
+
+from msgspec import structs
+
+from lockstep.controller.core.commit import with_saved
+from lockstep.controller.core.membership.nodes import Roster, machines
+from lockstep.controller.core.placement.planner import Planner
+from lockstep.controller.core.recovery.round import Inquiry, describe
+from lockstep.controller.core.repair import drain, shortage
+from lockstep.controller.core.repair.retention import GRACE_S
+from lockstep.protocol.control import Duplicate, Duplicated
+from lockstep.protocol.record import Phase, RunRecord
+
+COPYING = "its snapshots are being copied to other nodes"
+
+
+class Mender:
+    """For one spell in which a run is stopped or queued."""
+
+    def __init__(self, roster: Roster, planner: Planner, epoch: int) -> None:
+        self.waiting = ""  # Why the search cannot end, if it waits for more than answers.
+        self._roster = roster
+        self._planner = planner
+        self._epoch = epoch
+        self._round: tuple[int, int] | None = None  # Its generation, and the roster's changes.
+        self._copying: set[str] = set()  # The draining nodes that are sending their copies.
+        self._freed: frozenset[str] | None = None  # Set once they have been told to.
+        self._retry_at = 0.0
+
+    def need(self, holder: str) -> str:
+        """Why a draining holder cannot go yet. After a salvage it can, though it stays listed."""
+        current = self._round is not None and self._round[1] == self._roster.changes
+        if not current or self._freed is None or self._copying:
+            return COPYING
+        return "" if holder in self._freed else self.waiting or COPYING
+
+    def is_due(self, record: RunRecord, now: float) -> bool:
+        """Whether to raise the generation, and `begin`."""
+        roster = self._roster
+        if record.saved < 0 or not record.plan.layouts:
+            return False  # Until a run from a checkpoint starts, `keeping` chooses its holders.
+        if roster.warming_up(now) or now < self._retry_at:
+            return False
+        if self._round is not None:
+            return self._round[1] != roster.changes
+        stores = roster.stores()
+        doubtful = [
+            name
+            for name in record.plan.holders
+            if name not in stores or record.restarts.get(name, 0) > record.attempt
+        ]
+        if any(name not in roster.up and roster.absent_s(name, now) < GRACE_S for name in doubtful):
+            return False
+        interrupted = record.plan.restores or record.generation > record.attempt
+        in_vain = any(shortage.failed_searches(record, roster))
+        needed = doubtful or interrupted or in_vain or record.degraded
+        return not record.settled or (bool(needed) and machines(stores.values()) > 1)
+
+    def begin(self, record: RunRecord, now: float) -> RunRecord:
+        self._round, self._copying = (record.generation, self._roster.changes), set()
+        self._freed, self._retry_at = None, now + GRACE_S
+        return record
+
+    def advance(
+        self, record: RunRecord, inquiry: Inquiry, asked: Iterable[str], now: float
+    ) -> RunRecord:
+        """Where a copy is out of reach, the round stays open until the roster changes."""
+        if self._round != (record.generation, self._roster.changes):
+            return record
+        if record.attempt != record.generation:
+            found = inquiry.conclude(record, asked, now)
+            if isinstance(found, str):
+                self.waiting = found
+                lost_step = record.published + 1 if inquiry.hopeless else None
+                return self._salvage(record, inquiry, lost_step) if found else record
+            self.waiting = describe(record, found.lost) if found.lost else ""
+            if found.lost:
+                return self._salvage(record, inquiry, found.lost.step)
+            if self._freed is not None:  # A late answer. A node takes one order in a generation.
+                self.interrupt()
+                return record
+            if record.settled and machines(self._roster.stores().values()) < 2:
+                return record
+            ended = record.published >= record.last_step
+            record = found.applied(self._planner.rehouse(record, found.restores))
+            # It computes the lost results again, and then ends as it did before.
+            undone = ended and record.published < record.last_step
+            return structs.replace(record, phase=Phase.QUEUED) if undone else record
+        if record.degraded:  # So the old holders are not forgotten.
+            return record
+        if shortage.unrestored(record, self._roster):
+            self._unblock(record, now)
+            return record
+        self._round = None
+        record = structs.replace(with_saved(record, record.reach), fallback=None)
+        return self._planner.amend(record, restores=())
+
+    def interrupt(self) -> None:
+        if self._round is not None:
+            self._round = (self._round[0], -1)
+
+    def on_duplicated(self, node: str, message: Duplicated, now: float) -> None:
+        if self._round is not None and self._copying and message.generation == self._round[0]:
+            self._copying.discard(node)
+            if message.unreachable:  # Or the next round would try the same link again.
+                self._roster.blame_link(node, message.unreachable, now)
+            if not message.complete:  # The record still has the draining node.
+                self._round = None
+
+    def _unblock(self, record: RunRecord, now: float) -> None:
+        """A holder that cannot get a copy has a bad link, or the copy has gone since the search."""
+        for holder, failed in shortage.failed_searches(record, self._roster):
+            self.interrupt()
+            up = (name for name in failed if name in self._roster.up)
+            if source := next(filter(self._roster.is_linked, up), None):
+                self._roster.blame_link(source, holder, now)  # The source has the only copy.
+            return
+
+    def _salvage(self, record: RunRecord, inquiry: Inquiry, lost_step: int | None) -> RunRecord:
+        leaving = drain.leaving(record, self._roster)
+        if self._freed is not None or not leaving or not leaving <= inquiry.answered:
+            return record
+        orders, freed = drain.plan(record, self._roster, inquiry.holdings(), lost_step)
+        heirs = {heir for copies in orders.values() for _, heir in copies} - record.plan.holders
+        if heirs:
+            return self._planner.amend(record, heirs=(*record.plan.heirs, *sorted(heirs)))
+        for source, copies in orders.items():
+            self._roster.tell(source, Duplicate(self._epoch, record.id, record.generation, copies))
+        self._copying, self._freed = set(orders), freed
+        return record

@@ -1,0 +1,42 @@
+"""Sends a run's committed records to the nodes that they concern."""
+
+from msgspec import structs
+
+from lockstep.controller.core.membership.nodes import Roster
+from lockstep.protocol.control import Order
+from lockstep.protocol.record import LAG_STEPS_MAX, Plan, RunRecord
+
+
+class Audience:
+    def __init__(self, roster: Roster, epoch: int) -> None:
+        # Every node that has a record of the run, with the last step of which it may hold copies.
+        self.nodes: dict[str, int] = {}
+        self.told: set[str] = set()  # By this leader.
+        self.strays: set[str] = set()  # They hear nothing more of this generation.
+        self._roster = roster
+        self._epoch = epoch
+
+    def welcome(self, node: str, record: RunRecord) -> None:
+        self.nodes[node] = record.published + LAG_STEPS_MAX + 1
+        self._send([node], record)
+
+    def announce(self, old: RunRecord | None, record: RunRecord) -> None:
+        if old is None or old.generation != record.generation or not record.phase.active:
+            self.strays.clear()
+        last_step = record.published + LAG_STEPS_MAX + 1
+        self.nodes.update(dict.fromkeys(record.plan.member, last_step))
+        if old is None or (old.phase, old.generation) != (record.phase, record.generation):
+            self._send(list(self.nodes), record)
+        else:
+            # A node that has left hears on until it may delete all that it held.
+            self._send([name for name, step in self.nodes.items() if step >= old.released], record)
+
+    def _send(self, names: list[str], record: RunRecord) -> None:
+        serial = record.plan.serial
+        whole = Order(self._epoch, record)
+        brief = Order(self._epoch, structs.replace(record, plan=Plan()), serial)
+        for name in names:
+            if (node := self._roster.nodes.get(name)) and name not in self.strays:
+                self._roster.tell(name, brief if node.plans.get(record.id) == serial else whole)
+                node.plans[record.id] = serial
+                self.told.add(name)

@@ -1,0 +1,422 @@
+"""Moves one run's record forward. Nothing is acted on or shown before it is committed.
+
+uploading -> queued -> recovering <-> running -> finished, paused, failed or cancelled
+               ^-------------------------------------------' (resume)
+"""
+
+import functools
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from msgspec import structs
+
+from lockstep.controller.core.commit import Mismatch, Steps, have_holders_reported
+from lockstep.controller.core.consensus.election import first_generation
+from lockstep.controller.core.consensus.fenced_key import Entry, Office
+from lockstep.controller.core.effects import Note
+from lockstep.controller.core.membership.nodes import Roster, machines
+from lockstep.controller.core.metrics.totals import Accounts
+from lockstep.controller.core.placement.planner import Planner
+from lockstep.controller.core.recovery import degraded, freshness, search, split_brain
+from lockstep.controller.core.recovery.freshness import Freshness
+from lockstep.controller.core.recovery.round import Inquiry, describe, open_steps
+from lockstep.controller.core.recovery.suspension import Suspension
+from lockstep.controller.core.repair import retention
+from lockstep.controller.core.repair.stopped_runs import Mender
+from lockstep.controller.core.runs import edits
+from lockstep.controller.core.runs.broadcast import Audience
+from lockstep.controller.core.runs.stalls import StallWatch
+from lockstep.controller.core.sharing import queue
+from lockstep.protocol import lineage
+from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
+from lockstep.protocol.graph import Side
+from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
+from lockstep.words import few
+
+RUNS_PREFIX = "runs/"
+
+Edit = Callable[[RunRecord], RunRecord | str]
+"""A change that a user or a node asks for. It returns the new record, or why not."""
+
+
+@dataclass
+class _Generation:
+    """What the leader knows of one generation, and forgets with it."""
+
+    inquiry: Inquiry
+    steps: Steps = field(default_factory=Steps)
+    inherited: Mark | None = None  # How the ledger had it, if another leader began it.
+    trouble: str = ""  # Why it must end.
+    followed: Sequence[str] | None = None  # The crew that the plan has caught up with.
+
+
+class Coordinator:
+    def __init__(
+        self, office: Office, roster: Roster, record: RunRecord, stored: bytes | None, now: float
+    ) -> None:
+        """`stored` is the ledger's value, or None for a record that it does not have yet."""
+        self.record = record if stored else structs.replace(record, confirmed_in=office.term.epoch)
+        self.exists = stored is not None
+        self.crew: Sequence[str] = record.plan.crew  # What the queue wants it to be.
+        self.rationed = ""  # Why the queue gives it less than it could use.
+        self.waiting = ""  # Why a recovery cannot end yet.
+        self.accounts = Accounts(record.totals, office.unix_offset_s, record.open_core_s)
+        self.audience = Audience(roster, office.term.epoch)
+        self.planner = Planner(roster, record.spec.partitions)
+        self.mender: Mender | None = None
+        self.suspension = Suspension(roster, record, now)
+        self.on_commit: Callable[[RunRecord, float], None] = lambda old, now: None
+        self._office = office
+        self._roster = roster
+        self._entry = Entry(office, RUNS_PREFIX + record.id, stored)
+        self._edits: deque[tuple[Edit, Callable[[str, float], None]]] = deque()
+        self._stalls = StallWatch()
+        self._checked = -1  # The roster's changes, when the run's members were last found well.
+        self._generation = self._new_generation(now)
+        if record.phase.active:
+            self._generation.inherited = record.mark
+            if freshness.of(record, office.term) is Freshness.STALE:
+                self._generation.trouble = "the ledger has forgotten a leader"
+
+    @property
+    def unsettled(self) -> str:
+        """What keeps the leader from learning how far a stopped run got."""
+        return "" if self.record.settled else self.unmended
+
+    @property
+    def unmended(self) -> str:
+        """What keeps a stopped run's copies from being found and made again."""
+        return self.mender.waiting if self.mender else ""
+
+    def at_risk(self, node: str) -> str:
+        """The steps that it may cost to give up on a silent node."""
+        record, wait = self.record, self._generation.inquiry.wait
+        if wait and node in wait.nodes and record.generation > record.attempt:
+            return wait.steps
+        holds = any(node in layout.all_holders for layout in record.plan.layouts)
+        return open_steps(record) if holds else ""
+
+    def edit(
+        self, edit: Edit, done: Callable[[str, float], None] = lambda refusal, now: None
+    ) -> None:
+        self._edits.append((edit, done))
+
+    def erase(self, landed: Callable[[float], None]) -> None:
+        """Takes a deleted run's record out of the ledger, unless a change of it is under way."""
+        if not (self._edits or self._entry.busy):
+            self._entry.write(None, landed)
+
+    def greet(self, node: str, theirs: Mark | None) -> None:
+        """Brings a node up to date. `theirs` is the mark of the record that it has."""
+        record, audience = self.record, self.audience
+        if self.mender is not None:
+            self.mender.interrupt()  # A new link may stand for lost messages.
+        if not self.exists or (theirs is None and node not in record.plan.member):
+            audience.nodes.pop(node, None)  # If it ever had copies, it has lost them.
+            return
+        if theirs and node not in audience.told and self._is_ahead(theirs):
+            # The ledger was put back, so this generation now has two histories.
+            self._generation.trouble = f"{node} was ahead of the ledger"
+            audience.strays.add(node)
+            self.edit(split_brain.doubt)
+        if theirs == record.mark and not record.phase.active:
+            audience.nodes.setdefault(node, record.spec.steps)
+        else:
+            audience.welcome(node, record)
+
+    def remind(self, node: str) -> None:
+        """A node has copies of the run but never got its record, so it can delete none."""
+        if self.exists:
+            self.audience.welcome(node, self.record)
+
+    def on_node(
+        self, node: str, message: Progress | Inventory | Fatal | Broken | Duplicated, now: float
+    ) -> None:
+        record = self.record
+        if message.generation != record.generation:
+            return
+        match message:
+            case Inventory():
+                self._generation.inquiry.add(node, message)
+            case Duplicated() if self.mender is not None:
+                self.mender.on_duplicated(node, message, now)
+            case Duplicated() if record.phase is Phase.RUNNING:
+                self._generation.steps.add_rebuilt(record, node, message)
+            case Progress() if record.phase.active:
+                self.accounts.caught_up(node, message.unrecorded_s)
+                self.accounts.spend(node, message.spent)
+                self._generation.steps.add(record, node, message, now)
+            case Fatal() if record.phase.active:
+                self.edit(functools.partial(edits.fail, message))
+            case Broken() if record.phase.active and message.cause:
+                self._generation.trouble = self._generation.trouble or f"{node} {message.cause}"
+            case Broken() if record.phase.active:
+                self._on_broken(node, message.peer, now)
+
+    def on_meter(self, node: str, meter: Meter, now: float) -> None:
+        if meter.generation == self.record.generation:
+            self.accounts.metered(node, meter, len(self.record.plan.workers), now)
+
+    def tick(self, now: float) -> None:
+        self._entry.tick(now)
+        working = self.record.phase is Phase.RUNNING and not self.record.quiescent
+        if working and not self._generation.trouble:
+            story = self._stalls.check(self.record, self.accounts.meters, now)
+            if story:
+                self._suspect(f"the program cannot go on:\n{story}")
+
+    def settle(self, now: float) -> None:
+        while self._edits and not self._entry.busy:
+            edit, done = self._edits.popleft()
+            outcome = edit(self.record)
+            if isinstance(outcome, str) or (outcome is self.record and self.exists):
+                done(outcome if isinstance(outcome, str) else "", now)
+            else:
+                self._commit(outcome, now, functools.partial(done, ""))
+        if self.exists and not self._entry.busy and not self.suspension.holds(self.record, now):
+            record = self._next(now)
+            if record is not self.record:
+                self._commit(record, now)
+
+    def recall(self, node: str, theirs: RunRecord, ours: RunRecord) -> RunRecord:
+        """An edit: takes in a record that a node will not exchange for the ledger's."""
+        if theirs.mark <= ours.mark and self.exists:
+            return (
+                split_brain.stop(node, theirs, ours)
+                if lineage.contradictions(ours, theirs)
+                else ours
+            )
+        # If ours is of another history, the nodes that took it will refuse this one, and say so.
+        self._office.out.append(Note(f"run {ours.id} is rebuilt from a node's record"))
+        record, self.mender = split_brain.recalled(theirs, ours), None
+        self.accounts = Accounts(record.totals, self._office.unix_offset_s, record.open_core_s)
+        if record.phase.active:
+            return search.with_restarts(theirs, self._recovering(record))
+        return record
+
+    def _new_generation(self, now: float) -> _Generation:
+        return _Generation(Inquiry(self._roster, self._office.term, now))
+
+    def _is_ahead(self, theirs: Mark) -> bool:
+        """Whether an earlier leader gave a node a record that the ledger has since lost."""
+        inherited = self._generation.inherited
+        if inherited is None or not self.record.phase.active:
+            return False
+        return theirs > inherited or theirs.generation > inherited.generation
+
+    def _on_broken(self, node: str, peer: str, now: float) -> None:
+        generation, roster = self._generation, self._roster
+        if not peer:
+            generation.trouble = generation.trouble or f"{node} has a bad copy or a failing disk"
+            roster.blame_disk(node, now)
+        elif not generation.trouble:  # One dead node has many accusers.
+            generation.trouble = f"{node} lost its link to {peer}"
+            member = self.record.plan.member.get(peer)
+            if member is not None and not roster.is_lost(member, now):
+                roster.blame_link(node, peer, now)
+
+    def _next(self, now: float) -> RunRecord:
+        match self.record.phase:
+            case Phase.QUEUED:
+                return self._admit(self.record, now)
+            case Phase.RECOVERING:
+                return self._end_if_done(self.record) or self._recover(self.record, now)
+            case Phase.RUNNING:
+                return self._run(self.record, now)
+            case Phase.UPLOADING | Phase.DELETED:
+                return self.record
+        # Mending a run with two histories would copy one of them over the other.
+        return self.record if self.record.rivals else self._preserve(self.record, now)
+
+    def _preserve(self, record: RunRecord, now: float) -> RunRecord:
+        if self.mender is None:
+            self.mender = Mender(self._roster, self.planner, self._office.term.epoch)
+        if (tended := retention.tend(record, self._roster, self.planner, now)) is not record:
+            return tended
+        if self.mender.is_due(record, now):
+            return self.mender.begin(self._next_generation(record), now)
+        return self.mender.advance(record, self._generation.inquiry, self.audience.nodes, now)
+
+    def _admit(self, record: RunRecord, now: float) -> RunRecord:
+        if not self.crew:
+            # It may wait for days, and until then needs the same care as a stopped run.
+            return record if self._roster.warming_up(now) else self._preserve(record, now)
+        if error := queue.refusal(record, list(self._roster.up.values())):
+            return structs.replace(record, phase=Phase.FAILED, error=f"the run cannot fit: {error}")
+        self.accounts.reset()
+        self._stalls = StallWatch()
+        return self._recovering(record)
+
+    def _next_generation(self, record: RunRecord) -> RunRecord:
+        generation = max(record.generation + 1, first_generation(self._office.term))
+        return structs.replace(record, generation=generation)
+
+    def _recovering(self, record: RunRecord) -> RunRecord:
+        self.mender = None
+        record = structs.replace(
+            self._next_generation(record), phase=Phase.RECOVERING, quiescent=record.at_rest
+        )
+        return self.planner.amend(record, **self._crew_changes(record))
+
+    def _crew_up(self) -> tuple[str, ...]:
+        return tuple(name for name in self.crew if name in self._roster.up)
+
+    def _follow_roster(self, record: RunRecord) -> RunRecord:
+        same = self._crew_up() == record.plan.crew
+        return self.planner.amend(record, **({} if same else self._crew_changes(record)))
+
+    def _crew_changes(self, record: RunRecord) -> dict[str, tuple[str, ...]]:
+        plan, crew = record.plan, self._crew_up()
+        lost = (name for name in plan.crew if name not in self._roster.up)
+        return {"crew": crew, "away": tuple(sorted({*plan.away, *lost}.difference(crew)))}
+
+    def _recover(self, record: RunRecord, now: float) -> RunRecord:
+        roster, crew = self._roster, self._crew_up()
+        if self._generation.inherited:  # It may have run already, if the ledger was put back.
+            return self._recovering(record)
+        if self._checked != roster.changes or crew != record.plan.crew:
+            self._checked = roster.changes
+            if (followed := self._follow_roster(record)) is not record:
+                return followed
+        inquiry = self._generation.inquiry
+        found = inquiry.conclude(record, self.audience.nodes, now)
+        if isinstance(found, str):
+            self.waiting = found
+            return inquiry.fail(record, found) if inquiry.hopeless else record
+        self.waiting = self._unready(crew)
+        if self.waiting:
+            return record
+        if not self.accounts.admitted:
+            self.accounts.admit(record, now)
+        if found.lost:
+            error = describe(record, found.lost)
+            record = edits.fail(Fatal(record.id, record.generation, found.lost.step, error), record)
+        record = found.applied(self.planner.afresh(record, crew, found.restores))
+        if record.stop_after is not None and not record.error:  # A pause publishes all it saved.
+            saved = record.saved if record.degraded else record.reach
+            record = structs.replace(record, stop_after=max(record.stop_after, saved))
+        if record.degraded and record.saved >= 0:
+            record = degraded.begin(record)
+        record = structs.replace(record, phase=Phase.RUNNING, saving=not record.live)
+        return self.suspension.withhold_credit(record, now)
+
+    def _unready(self, crew: Sequence[str]) -> str:
+        if not crew:
+            return "waiting for a node with cores"
+        loading = [] if self.accounts.admitted else [n for n in crew if not self._loaded(n)]
+        return f"loading the program on {few(loading)}" if loading else ""
+
+    def _loaded(self, node: str) -> bool:
+        return node in self.accounts.meters and self.accounts.meters[node].loaded
+
+    def _run(self, record: RunRecord, now: float) -> RunRecord:
+        if ended := self._end_if_done(record):
+            return ended
+        if self._checked != self._roster.changes or self._roster.warming_up(now):
+            self._generation.trouble = self._generation.trouble or self._loss(record, now)
+            self._checked = -1 if self._roster.warming_up(now) else self._roster.changes
+            self._generation.followed = None
+        if trouble := self._generation.trouble or self.suspension.trouble(record, now):
+            self._office.out.append(Note(f"run {record.id} recovers: {trouble}"))
+            return self._recovering(record)
+        if self._checked >= 0 and self.crew != self._generation.followed:
+            self._generation.followed = self.crew
+            if self._roster.draining.intersection(record.keepers):
+                record = self.planner.with_keepers(record, record.plan.crew)
+            record = self._follow_roster(record)
+        try:
+            record = self._advance(record, now)
+        except Mismatch as mismatch:
+            self._suspect(str(mismatch))
+        return self._end_if_done(record) or record
+
+    def _loss(self, record: RunRecord, now: float) -> str:
+        for name in sorted(record.plan.holders.union(record.writes_to)):
+            if self._roster.is_lost(record.plan.member[name], now):
+                return f"{name} is gone or has restarted"
+        if record.degraded and machines(self._roster.stores().values()) > 1:
+            return "a second machine is there"
+        return ""
+
+    def _advance(self, record: RunRecord, now: float) -> RunRecord:
+        before, record = record, self._generation.steps.confirm(record)
+        if not before.saving:
+            record = self.suspension.withhold_credit(record, now)
+        if saved := self._generation.steps.save_next(record):
+            record, works = saved
+            self.accounts.saved(record.saved, works)
+            self.accounts.saw_lag(record)
+            self.planner.costs.on_saved(now)
+            for work in works:
+                self.planner.costs.learn(Side.SIMULATION, work)
+        # In the same commit if it can, since short steps wait for little but the ledger.
+        if published := self._generation.steps.publish_next(record):
+            record, works = published
+            computed_at = self._generation.steps.computed_at.get(record.published)
+            self.accounts.published(record, works, computed_at, now)
+            for work in works:
+                self.planner.costs.learn(Side.ANALYSIS, work)
+        if record is before:
+            return record
+        record = self._place(record)
+        if have_holders_reported(record):  # From this attempt, so no later one has fenced them.
+            record = structs.replace(record, confirmed_in=self._office.term.epoch)
+        return retention.release(record, self._roster)
+
+    def _place(self, record: RunRecord) -> RunRecord:
+        up, plan = self._roster.up, record.plan
+        ready = [n for n in plan.crew if n in up and (self._loaded(n) or n in plan.owners)]
+        # A new leader plans only once it has heard from every holder.
+        placed = self.planner.after_progress(
+            self.record, record, ready if self._checked >= 0 else []
+        )
+        old, new = plan.layouts[-1], placed.plan.layouts[-1]
+        if new is not old:
+            partitions = range(record.spec.partitions)
+            self.accounts.add(
+                "partitions_moved", sum(old.owner(p) != new.owner(p) for p in partitions)
+            )
+        return placed
+
+    def _end_if_done(self, record: RunRecord) -> RunRecord | None:
+        if record.published < record.last_step:
+            return None
+        finished = record.published >= record.spec.steps - 1
+        phase = Phase.FAILED if record.error else Phase.FINISHED if finished else Phase.PAUSED
+        return structs.replace(record, phase=phase)
+
+    def _suspect(self, error: str) -> None:
+        """A recovery mends what the system got wrong. If that fails, the program is wrong."""
+        if self._stalls.is_repeat(self.record):
+            self.edit(functools.partial(edits.give_up, error))
+        else:
+            self._generation.trouble = error
+
+    def _commit(
+        self, record: RunRecord, now: float, done: Callable[[float], None] = lambda now: None
+    ) -> None:
+        totals = self.accounts.totals(now) if self.record.phase.active else record.totals
+        record = structs.replace(
+            search.with_restarts(self.record, record),
+            format=RECORD_FORMAT,
+            revision=record.revision + 1,
+            totals=totals,
+            open_core_s=self.accounts.open_core_s,
+        )
+
+        def landed(now: float) -> None:
+            old, self.record = self.record, record
+            if record.generation != old.generation:
+                self.accounts.new_generation()
+                self._generation, self.waiting = self._new_generation(now), ""
+            if record.phase is not old.phase:
+                self._checked = -1
+                self._office.out.append(Note(f"run {record.id} is {record.phase}"))
+            self._generation.steps.forget_through(record)
+            self.audience.announce(old if self.exists else None, record)
+            self.exists = True
+            self.on_commit(old, now)
+            done(now)
+
+        self._entry.write(record, landed)

@@ -1,0 +1,122 @@
+"""Every run that the leader knows: which are open, which need attention, and their crews."""
+
+import functools
+import itertools
+from collections.abc import Callable
+
+from lockstep.controller.core.consensus.fenced_key import Office
+from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.runs.coordinator import Coordinator
+from lockstep.controller.core.sharing import queue
+from lockstep.protocol.deletions import Serial
+from lockstep.protocol.record import Phase, RunRecord
+
+_STOPPED_EVERY_S = 1.0
+
+
+class Docket:
+    def __init__(self, office: Office, roster: Roster, now: float) -> None:
+        self.runs: dict[str, Coordinator] = {}
+        self.open: dict[str, Coordinator] = {}  # The runs that are queued or active.
+        self.deleted: dict[str, Coordinator] = {}  # Those whose record is still in the ledger.
+        self.on_phase: Callable[[float], None] = lambda now: None
+        self.queue = queue.Queue()
+        self._office = office
+        self._roster = roster
+        self._touched: dict[str, Coordinator] = {}
+        self._allocated: tuple[int, bool] | None = None
+        self._stopped_at = self._allocate_at = now
+        # A term's holder is random, so not even a restored ledger gives a serial out twice.
+        self._series = f"{office.term.holder}-{round(now * 1000):x}"
+        self._numbers = itertools.count()
+
+    def add(self, record: RunRecord, stored: bytes | None, now: float) -> Coordinator:
+        run = self.runs[record.id] = Coordinator(self._office, self._roster, record, stored, now)
+        run.on_commit = functools.partial(self._on_commit, run)
+        if stored:
+            self._file(run)
+        return run
+
+    def next_serial(self) -> Serial:
+        return self._series, next(self._numbers)
+
+    def erase(self, run: Coordinator) -> None:
+        def landed(now: float) -> None:
+            run.settle(now)  # Answers the requests that came meanwhile.
+            run.on_commit = lambda old, now: None  # A cycle would wait for a rare full collection.
+            del self.runs[run.record.id], self.deleted[run.record.id]
+            for node in self._roster.nodes.values():
+                node.plans.pop(run.record.id, None)
+
+        run.erase(landed)
+
+    def may_be_behind(self, now: float) -> bool:
+        """Any ledger may be a lost or an old one, until the nodes have said what they know."""
+        roster, runs = self._roster, self.runs
+        return roster.warming_up(now) and (
+            roster.awaits_hello(now)
+            or any(
+                run not in runs or not runs[run].exists or theirs > runs[run].record.mark
+                for node in roster.nodes.values()
+                for run, theirs in node.hello.marks.items()
+            )
+        )
+
+    def touch(self, run: Coordinator) -> None:
+        self._touched[run.record.id] = run
+
+    def tick(self, now: float) -> None:
+        everything = now >= self._stopped_at
+        if everything:
+            self._stopped_at = now + _STOPPED_EVERY_S
+        for run in (self.runs if everything else self.open | self.deleted).values():
+            run.tick(now)
+            self.touch(run)
+
+    def settle(self, now: float) -> None:
+        state = (self._roster.changes, self._roster.warming_up(now))
+        if state != self._allocated or (self.open and now >= self._allocate_at):
+            self._allocated, self._allocate_at = state, now + queue.ALLOCATE_EVERY_S
+            self._allocate(now)
+        while self._touched:
+            self._touched.popitem()[1].settle(now)
+
+    def _on_commit(self, run: Coordinator, old: RunRecord, now: float) -> None:
+        record = run.record
+        if record.phase is not old.phase or record.id not in self.open:
+            self._file(run)
+        if record.plan.serial != old.plan.serial or not record.phase.active:
+            workers = record.plan.workers if record.phase.active else frozenset()
+            for name in run.accounts.splits.keys() - workers:
+                del run.accounts.splits[name]
+        self.touch(run)
+        if record.phase is not old.phase:
+            self.on_phase(now)
+
+    def _file(self, run: Coordinator) -> None:
+        record = run.record
+        if record.phase is Phase.DELETED:
+            self.deleted[record.id] = run
+        is_open = record.phase.active or record.phase is Phase.QUEUED
+        if is_open != (record.id in self.open):
+            self._allocated = None
+        if is_open:
+            self.open[record.id] = run
+            self._roster.expected = max(self._roster.expected, len(record.plan.members))
+        else:
+            self.open.pop(record.id, None)
+            run.crew = ()
+
+    def _allocate(self, now: float) -> None:
+        roster, runs = self._roster, self.open
+        crews = {run_id: run.crew for run_id, run in runs.items() if run.record.phase.active}
+        if roster.warming_up(now) and any(n not in roster.nodes for c in crews.values() for n in c):
+            return  # The runs keep their nodes until those have had time to say hello.
+        usable = {name: node for name, node in roster.up.items() if node.cores}
+        willing = {name: node for name, node in usable.items() if name not in roster.draining}
+        entrants = [queue.Entrant(run.record, run.accounts, run.crew) for run in runs.values()]
+        chosen = self.queue.allocate(entrants, willing or usable, now)
+        for run_id, run in runs.items():
+            run.crew = chosen.get(run_id, ())
+            run.rationed = self.queue.rationed.get(run_id, "")
+            self.touch(run)

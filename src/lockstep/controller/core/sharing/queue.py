@@ -1,0 +1,247 @@
+"""Shares the cluster among runs: which of them run, on how many nodes, and with what claim."""
+
+import heapq
+import math
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from lockstep import words
+from lockstep.controller.core.membership.nodes import NodeState
+from lockstep.controller.core.metrics.totals import Accounts
+from lockstep.controller.core.sharing import fair_share, packing
+from lockstep.controller.core.sharing.fair_share import Appetite
+from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
+
+ALLOCATE_EVERY_S = 0.5
+SNAPSHOTS_IN_MEMORY = LAG_STEPS_MAX + 3
+SNAPSHOTS_ON_DISK_MIN = 2 * 3
+
+_RUNS_PER_NODE_MIN, _CORES_PER_RUN_MIN = 4, 2
+_LATER_RUNS_SHARE = 0.5
+"""Of the memory and the seats. The rest stays free for users who have nothing running."""
+
+_READY_WEIGHT = 0.5
+"""Tasks come in bursts, and a core for each one that waits would idle in between."""
+
+_OVERBOOKING = 1.5
+_GROW_ABOVE, _SHRINK_BELOW = 0.25, 0.1  # Of a node.
+
+_HEALED_S = 30.0
+"""For so long after a node heals, it keeps its seats and its runs give up no other node."""
+
+
+def refusal(record: RunRecord, nodes: Sequence[NodeState]) -> str:
+    """Why a run can never fit on these nodes, if so."""
+    size = record.spec.snapshot_bytes
+    memory = sum(node.hello.memory_bytes for node in nodes if node.cores)
+    volumes = {node.report.disk.volume or node.member.name: node.report.disk for node in nodes}
+    disk = sum(each.free_bytes for each in volumes.values())
+    limits = [("memory", SNAPSHOTS_IN_MEMORY, memory)]
+    if not record.attempt:  # Later, its own copies take up some of the disk.
+        limits.append(("free disk", SNAPSHOTS_ON_DISK_MIN, disk))
+    for what, count, there_is in limits:
+        if size * count > there_is:
+            return (
+                f"snapshots of {size / 1e9:.2f} GB need {size * count / 1e9:.2f} GB of {what} "
+                f"({count} at a time), and the {len(nodes)} nodes have {there_is / 1e9:.2f} GB"
+            )
+    return ""
+
+
+@dataclass(frozen=True)
+class Entrant:
+    """A run that is queued or active."""
+
+    record: RunRecord
+    accounts: Accounts
+    crew: Sequence[str]
+
+
+class Queue:
+    """All that it knows is measured again within seconds, so none of it is in the ledger."""
+
+    def __init__(self) -> None:
+        self.rationed: dict[str, str] = {}  # Why a run waits, or has less than it could use.
+        self._appetites: dict[str, Appetite] = {}
+        self._claims: dict[str, float] = {}  # Cores on each node of its crew.
+        self._seats: dict[str, dict[str, float]] = {}  # By run and node: until when it is kept.
+
+    def divide(self, cores: int, runs: Sequence[str], turn: int) -> list[int]:
+        """A node's cores, among the runs that work on it."""
+        return fair_share.apportion(cores, [self._claims.get(run, 1.0) for run in runs], turn)
+
+    def allocate(
+        self, entrants: Sequence[Entrant], nodes: Mapping[str, NodeState], now: float
+    ) -> dict[str, list[str]]:
+        """The crew of each run that should be running."""
+        self.rationed = {}
+        if not nodes:
+            return {}
+        room = _Room(nodes)
+        self._appetites = {each.record.id: self._measure(each, room, now) for each in entrants}
+        wants = {each.record.id: self._want(each, room) for each in entrants}
+        admitted = self._admit([each.record for each in entrants], wants, room)
+        users = {record.id: record.user for record in admitted}
+        fair = fair_share.fair_shares({run: wants[run] for run in users}, users, room.cores)
+        for run, share in fair.items():
+            if share < wants[run] and len(fair) > 1:
+                self.rationed[run] = (
+                    f"held to its fair share of {words.count(max(round(share), 1), 'core')}"
+                )
+        held = {each.record.id: [n for n in each.crew if n in nodes] for each in entrants}
+        healed = self._welcome_back(entrants, held, nodes, now)
+        sizes = {r.id: _size(r, fair[r.id], len(held[r.id]), room) for r in admitted}
+        for record in (each for each in admitted if healed[each.id]):
+            crew = len(held[record.id])
+            sizes[record.id] = max(sizes[record.id], min(crew, record.spec.nodes_max or crew))
+        self._spend_idle_nodes(admitted, sizes, room)
+        claims = {run: fair[run] / size for run, size in sizes.items()}
+        self._claims = {run: claim or self._claims.get(run, 1.0) for run, claim in claims.items()}
+        parties = {
+            r.id: packing.Party(
+                sizes[r.id],
+                claims[r.id],
+                _memory(r) / sizes[r.id],
+                held[r.id],
+                healed[r.id],
+            )
+            for r in admitted
+        }
+        return packing.seat(parties, nodes)
+
+    def _welcome_back(
+        self,
+        entrants: Sequence[Entrant],
+        held: Mapping[str, list[str]],
+        nodes: Mapping[str, NodeState],
+        now: float,
+    ) -> dict[str, set[str]]:
+        """A node that heals works for its runs again, even if a spare has taken its place."""
+        before, self._seats, healed = self._seats, {}, {}
+        for each in entrants:
+            run, seats = each.record.id, before.get(each.record.id, {})
+            # The plan remembers for the next leader, but can miss a loss while the ledger is down.
+            absent = (name for name in (*seats, *each.crew) if name not in nodes)
+            seats = seats | dict.fromkeys((*absent, *each.record.plan.away), now + _HEALED_S)
+            self._seats[run] = {name: until for name, until in seats.items() if now < until}
+            back = [name for name in self._seats[run] if name in nodes]
+            healed[run] = set(back[: each.record.spec.nodes_max or None])
+            held[run].extend(sorted(healed[run].difference(held[run])))
+        return healed
+
+    def _measure(self, entrant: Entrant, room: "_Room", now: float) -> Appetite:
+        record, accounts = entrant.record, entrant.accounts
+        if (appetite := self._appetites.get(record.id)) is None:
+            # After a failover, the nodes that a run has are the best guess.
+            guess = len(entrant.crew) * room.node_cores
+            guess = guess or fair_share.TASKS_PER_PARTITION * record.spec.partitions
+            return Appetite(guess, guess, guess, now)
+        if record.phase is not Phase.RUNNING:
+            appetite.sampled_at = now
+            return appetite
+        meters = filter(None, map(accounts.meters.get, record.plan.workers))
+        tasks = sum(g.running + _READY_WEIGHT * g.ready for meter in meters for g in meter.gauges)
+        appetite.sample(tasks, accounts.step_s(), now)
+        return appetite
+
+    def _want(self, entrant: Entrant, room: "_Room") -> float:
+        """A run in its last step wants nothing, so that its heirs have loaded when it ends."""
+        record = entrant.record
+        if record.phase is Phase.RUNNING and record.saved >= max(record.last_step - 1, 0):
+            return 0.0
+        return min(self._appetites[record.id].cores, room.ceiling(record) * room.node_cores)
+
+    def _admit(
+        self, records: list[RunRecord], wants: Mapping[str, float], room: "_Room"
+    ) -> list[RunRecord]:
+        """Each user's first run starts at once, and a later one when that user is short of work."""
+        records.sort(key=lambda record: (record.submitted_at, record.id))
+        admitted = [record for record in records if record.phase.active]
+        lines: defaultdict[str, list[RunRecord]] = defaultdict(list)
+        for record in records:
+            if record.phase is Phase.QUEUED and record.spec.nodes_min <= room.nodes:
+                lines[record.user].append(record)
+        running = Counter(record.user for record in admitted)
+        while lines:
+            user = min(lines, key=lambda u: (running[u], lines[u][0].submitted_at))
+            record = lines[user][0]
+            if obstacle := _obstacle(record, admitted, wants, room):
+                self.rationed |= dict.fromkeys((each.id for each in lines.pop(user)), obstacle)
+                if not running[user]:  # Smaller runs must not keep a large one out for ever.
+                    behind = f"waiting behind {record.id}, which is {obstacle}"
+                    self.rationed |= {each.id: behind for line in lines.values() for each in line}
+                    break
+                continue
+            admitted.append(lines[user].pop(0))
+            running[user] += 1
+            if not lines[user]:
+                del lines[user]
+        return admitted
+
+    def _spend_idle_nodes(
+        self, admitted: list[RunRecord], sizes: dict[str, int], room: "_Room"
+    ) -> None:
+        """One at a time, to the user who has the fewest."""
+        limits: defaultdict[str, dict[str, int]] = defaultdict(dict)
+        for record in admitted:
+            reach = math.ceil(self._appetites[record.id].reach / room.node_cores)
+            limit = min(max(reach, record.spec.nodes_min), room.ceiling(record))
+            limits[record.user][record.id] = limit
+        users = sorted((sum(sizes[run] for run in runs), user) for user, runs in limits.items())
+        idle = room.nodes - sum(sizes.values())
+        while idle > 0 and users:
+            count, user = heapq.heappop(users)
+            if growing := [run for run, limit in limits[user].items() if sizes[run] < limit]:
+                sizes[min(growing, key=sizes.__getitem__)] += 1
+                idle -= 1
+                heapq.heappush(users, (count + 1, user))
+
+
+class _Room:
+    def __init__(self, nodes: Mapping[str, NodeState]) -> None:
+        self.nodes = len(nodes)
+        self.cores = sum(node.cores for node in nodes.values())
+        self.node_cores = self.cores / self.nodes
+        self.memory_bytes = sum(node.hello.memory_bytes for node in nodes.values())
+        self.seats = max(_RUNS_PER_NODE_MIN * self.nodes, self.cores // _CORES_PER_RUN_MIN)
+        self._node_memory = statistics.median_low(n.hello.memory_bytes for n in nodes.values())
+
+    def floor(self, record: RunRecord) -> int:
+        """The fewest nodes whose memory holds the run."""
+        return min(self.nodes, max(1, math.ceil(_memory(record) / self._node_memory)))
+
+    def ceiling(self, record: RunRecord) -> int:
+        spec = record.spec
+        return min(self.nodes, spec.nodes_max or max(spec.partitions, spec.nodes_min))
+
+
+def _memory(record: RunRecord) -> int:
+    return record.spec.snapshot_bytes * SNAPSHOTS_IN_MEMORY
+
+
+def _obstacle(
+    record: RunRecord, admitted: list[RunRecord], wants: Mapping[str, float], room: _Room
+) -> str:
+    if not admitted or _memory(record) > room.memory_bytes:
+        return ""  # A run that can never fit is told so at once.
+    by_user: defaultdict[str, float] = defaultdict(float)
+    for each in admitted:
+        by_user[each.user] += wants[each.id]
+    own = by_user.pop(record.user, None)
+    if own and own >= _OVERBOOKING * fair_share.level([*by_user.values(), math.inf], room.cores):
+        return f"waiting for its turn: {record.user}'s other runs fill that user's fair share"
+    part = 1.0 if own is None else _LATER_RUNS_SHARE
+    if sum(map(_memory, (*admitted, record))) > part * room.memory_bytes:
+        return f"waiting for memory: it needs {_memory(record) / 1e9:.1f} GB beside the other runs"
+    if len(admitted) >= part * room.seats:
+        return f"waiting for a place: {len(admitted)} runs share the {room.nodes} nodes"
+    return ""
+
+
+def _size(record: RunRecord, cores: float, held: int, room: _Room) -> int:
+    nodes = cores / room.node_cores
+    stays = held and (not cores or held - 1 + _SHRINK_BELOW < nodes <= held + _GROW_ABOVE)
+    size = held if stays else math.ceil(nodes - _SHRINK_BELOW)
+    return max(room.floor(record), min(size, room.ceiling(record)))

@@ -1,0 +1,4 @@
+"""Measures where a node's time goes, for people to read.
+
+In reading order: idle_time, long_tasks, logs.
+"""

@@ -1,0 +1,242 @@
+"""The core table: a row for each core, and who runs on it.
+
+A task runs only while it holds a row, so the cap holds whatever any controller says. A grant
+only changes who gets the next free row, so no move ever interrupts a task. A worker on a shift
+keeps its row from one short task to the next, until `steer` says that another program is owed it.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from lockstep.node.core.scheduling.ready_queue import Item, Lane, Priority, Shift, Tenant
+from lockstep.protocol.control import Share
+from lockstep.protocol.graph import Side
+
+LINGER_S = 0.02
+"""A worker on a shift waits this long for a task, unless another program wants its row."""
+
+BRIEF_SHARE = 0.02
+"""A task this much shorter than most, such as a join, goes first whoever owns the core."""
+
+LONG_GUEST_S = 0.25
+"""A core that is idle between two halo rounds is not lent for longer than this."""
+
+
+class Terms(NamedTuple):
+    """On which workers take one program's short tasks. With lending, rows count for both."""
+
+    keep: int = 0  # Between tasks, workers leave until this many are left.
+    want: int = 0  # With fewer rows than this, they tell the agent of spare tasks.
+    share: int = 0  # With lending: the rows that are this program's, when both have tasks.
+    low: int = 0  # They tell the agent when fewer tasks than this are left.
+    rivals: int = 0  # Up to so many leave, if the agent's own first task goes before theirs.
+    rival: Priority = (0, 0)
+    rival_s: float = 0.0
+    linger_s: float = 0.0  # How long one that finds no task waits for one.
+
+
+class Row:
+    __slots__ = ("index", "item", "rows", "started_at")
+
+    def __init__(self, index: int) -> None:
+        self.index = index
+        self.item: Item | None = None
+        self.rows: tuple[int, ...] = (index,)  # With those that a wide task holds besides.
+        self.started_at = 0.0
+
+
+class CoreTable:
+    def __init__(self, cores: int) -> None:
+        self.rows = [Row(index) for index in range(cores)]
+        self.free = self.rows[::-1]
+        self.owned: Counter[Tenant] = Counter()
+        self.running: Counter[Tenant] = Counter()
+        self.expecting: set[str] = set()  # Runs whose simulation will want its cores back soon.
+        self._shifts: Counter[Lane] = Counter()
+        self._typical_s = 0.0  # The mean of recent tasks.
+        # For runs with wide tasks: the analysis's core-seconds before the latest one, and since.
+        self._analysis_s: dict[str, list[float]] = {}
+
+    def grant(self, shares: Iterable[Share]) -> None:
+        self.owned = Counter({(s.run, side): s.cores[side] for s in shares for side in Side})
+
+    def assign(self, lanes: Sequence[Lane], now: float) -> Iterator[tuple[Row, Item]]:
+        """Gives out free rows: to owners first, then on loan."""
+        self._follow_shifts()
+        while self.free and (lane := self._next_lane(lanes)) is not None:
+            row = self.free.pop()
+            item = lane.start(row.index)
+            if item.wide:
+                unwanted = lane.borrows and not any(each.waiting for each in lanes)
+                count = len(self.free) if unwanted else self._width(lane) - 1
+                extra = [self.free.pop().index for _ in range(count)]
+                row.rows = (row.index, *extra)
+                run = lane.tenant[0]
+                self._analysis_s[run] = [self._analysis_s.get(run, [0.0])[-1], 0.0]
+            elif type(item) is Shift:
+                self._shifts[lane] += 1
+            row.item, row.started_at = item, now
+            self._typical_s += (item.predicted_s - self._typical_s) / 64
+            self.running[lane.tenant] += len(row.rows)
+            yield row, item
+
+    def steer(self, lanes: Sequence[Lane]) -> None:
+        """After `assign`: sets the terms on which workers go on without the agent."""
+        for board, siblings in {lane.board: lane.siblings for lane in self._shifts}.items():
+            free = [lane in lanes and lane.open and not lane.supervised for lane in siblings]
+            wide = any(lane.heap and lane.heap[0][2].wide for lane in siblings)
+            lending = all(free) and siblings[0].borrows and not wide
+            terms = [
+                self._terms(lane, siblings if lending else [lane], lanes) if is_free else Terms()
+                for lane, is_free in zip(siblings, free, strict=True)
+            ]
+            board.steer(terms, lending, BRIEF_SHARE * self._typical_s)
+
+    def idle(self, lanes: Sequence[Lane]) -> int:
+        """How many rows have no task."""
+        return len(self.free) + sum(lane.short.idle for lane in lanes)
+
+    def shifts(self, lane: Lane) -> int:
+        return self._shifts[lane]
+
+    def release(self, index: int, now: float) -> tuple[Item, float]:
+        """Frees a row. Returns what ran on it, with the core-seconds that it held."""
+        row = self.rows[index]
+        item, row.item = row.item, None
+        assert item is not None
+        held_s = (now - row.started_at) * len(row.rows)
+        if type(item) is Shift:
+            self._shifts -= Counter([item.lane])
+            held_s = max(0.0, held_s + item.idle_before_s - item.lane.board.idle_s([index]))
+        self.running[item.lane.tenant] -= len(row.rows)
+        if item.lane.side is Side.ANALYSIS and (spent := self._analysis_s.get(item.lane.tenant[0])):
+            spent[1] += held_s
+        self.free += [self.rows[each] for each in reversed(row.rows)]
+        row.rows = (index,)
+        return item, held_s
+
+    def forget(self, run: str) -> bool:
+        """Drops a run's counts, unless it still holds a row."""
+        if any(self.running[run, side] for side in Side):
+            return False
+        for side in Side:
+            del self.running[run, side]
+        self._analysis_s.pop(run, None)
+        return True
+
+    def validate(self) -> None:
+        held = [each for row in self.rows if row.item for each in row.rows]
+        assert sorted(held + [row.index for row in self.free]) == list(range(len(self.rows)))
+        assert sum(self.running.values()) == len(held)
+        assert sum(self.owned.values()) <= len(self.rows)
+
+    def _follow_shifts(self) -> None:
+        """Counts the rows that have gone over to their run's other program."""
+        for lane in [each for seated in self._shifts for each in seated.siblings]:
+            for index in lane.short.arrivals():
+                if (item := self.rows[index].item) is not None and item.lane is not lane:
+                    self._shifts += Counter({lane: 1, item.lane: -1})
+                    self.running.update({lane.tenant: 1, item.lane.tenant: -1})
+                    item.lane = lane
+
+    def _terms(self, lane: Lane, sharing: Sequence[Lane], lanes: Sequence[Lane]) -> Terms:
+        """`sharing` are the programs whose tasks its rows take."""
+        shifts, claim = sum(self._shifts[each] for each in sharing), sum(map(self._claim, sharing))
+        others = [each for each in lanes if each not in sharing and each.waiting and each.open]
+        # If it waits already, the rows that it is owed are on their way.
+        more = 0 if lane.waiting else max(claim, len(self.free) * lane.borrows)
+        rival = lane.heap[0][2] if lane.heap else None
+        return Terms(
+            shifts - self._owed(sharing, -claim, others),
+            shifts + more if more > 0 else 0,
+            self._claim(lane) + self._shifts[lane],
+            lane.low,
+            len(lane.heap),
+            *((rival.priority, rival.predicted_s) if rival else ((0, 0), 0.0)),
+            0.0 if others or all(each.finished for each in sharing) else LINGER_S,
+        )
+
+    def _claim(self, lane: Lane) -> int:
+        """How many more rows are a program's to take."""
+        return self.owned[lane.tenant] + lane.loan - self.running[lane.tenant]
+
+    def _width(self, lane: Lane) -> int:
+        return max(1, self.owned[lane.tenant])
+
+    def _awaits_analysis(self, lane: Lane, lanes: Sequence[Lane]) -> bool:
+        """Whether a wide task ends sooner if it lets the analysis finish, and takes its cores."""
+        run, side = lane.tenant
+        analysis = next((each for each in lanes if each.tenant == (run, Side.ANALYSIS)), None)
+        if side is Side.ANALYSIS or not lane.borrows or not analysis or not analysis.open:
+            return False
+        if not analysis.waiting and not self.running[analysis.tenant]:
+            return False
+        width, cost_s = self._width(lane), lane.head().predicted_s
+        gain_s = cost_s / width - cost_s / (width + self.owned[analysis.tenant])
+        before_s, since_s = self._analysis_s.get(run, (0.0, 0.0))
+        next_s = analysis.head().predicted_s if analysis.waiting else 0.0
+        return max(before_s, since_s + next_s) < gain_s  # As if the analysis could use one core.
+
+    def _next_lane(self, lanes: Sequence[Lane]) -> Lane | None:
+        best, best_standing, gathering = None, (False, False, 0), False
+        for lane in lanes:
+            if not lane.waiting or not lane.open:
+                continue
+            claim, head = self._claim(lane), lane.head()
+            if head.wide:
+                if self.running[lane.tenant] or self._awaits_analysis(lane, lanes):
+                    continue
+                if self.owned[lane.tenant]:
+                    if len(self.free) >= self._width(lane):
+                        return lane
+                    gathering = True  # Its own cores must come back before it starts.
+                    continue
+            elif self._is_brief(head):
+                return lane
+            if claim > 0 or self._may_borrow(lane):
+                standing = self._standing(lane)
+                if best is None or standing > best_standing:
+                    best, best_standing = lane, standing
+        return None if gathering and not best_standing[0] else best
+
+    def _standing(self, lane: Lane, freed: Lane | None = None) -> tuple[bool, bool, int]:
+        """A run's idle row goes to its other program before any other run, lest that starve."""
+        claim = self._claim(lane) + (freed is lane)
+        idle = int(freed is not None and freed.tenant in lane.family)
+        for tenant in lane.family:
+            idle += self.owned[tenant] - self.running[tenant]
+        return claim > 0, idle > 0, claim
+
+    def _is_brief(self, item: Item) -> bool:
+        return item.lane.borrows and item.predicted_s < BRIEF_SHARE * self._typical_s
+
+    def _may_borrow(self, lane: Lane) -> bool:
+        if not self.owned[lane.tenant]:
+            return True  # A node with one core, or a run that is leaving, must still finish.
+        if not lane.borrows:
+            return False
+        run = lane.tenant[0]
+        if lane.side is Side.ANALYSIS and lane.head().predicted_s > LONG_GUEST_S:
+            # One of the simulation's cores stays free, so that its neighbours are not held up.
+            own = self.running[lane.tenant] < self.owned[lane.tenant]
+            return own or run not in self.expecting or len(self.free) > 1
+        return True
+
+    def _owed(self, sharing: Sequence[Lane], spare: int, others: Sequence[Lane]) -> int:
+        """How many of these programs' rows `assign` would give to others, if they came free."""
+        if not sharing[0].borrows and self.owned[sharing[0].tenant]:
+            return max(0, spare)
+        owed, outranked = 0, False
+        for other in others:
+            claim, head = self._claim(other), other.head()
+            if claim > 0:
+                owed += claim if head.wide else min(claim, other.waiting)
+            outranks = all(self._outranks(other, lane) for lane in sharing if self._shifts[lane])
+            outranked = outranked or self._is_brief(head) or outranks
+        return max(outranked, min(owed, spare))
+
+    def _outranks(self, other: Lane, lane: Lane) -> bool:
+        """Whether `other` would win a row that `lane` has just given back."""
+        wins = self._standing(other, freed=lane) > self._standing(lane, freed=lane)
+        return wins and (self._claim(other) > 0 or self._may_borrow(other))

@@ -1,0 +1,183 @@
+"""One program's ready queue on one node, and the things that wait in it."""
+
+import heapq
+import itertools
+import math
+from collections.abc import Mapping
+
+from lockstep.board import Board, Job, Queue
+from lockstep.node.core.scheduling.costs import SHIPPABLE_FROM_S, Predictor
+from lockstep.node.core.scheduling.partition_graph import Part
+from lockstep.protocol.graph import Blob, Side
+from lockstep.protocol.peer import Shipped
+from lockstep.protocol.record import RunRecord
+from lockstep.protocol.work import Call, Serve, Unfold, Work
+
+Tenant = tuple[str, Side]
+"""One program of one run."""
+
+Priority = tuple[int, int]
+"""Oldest step first, and then by `graph.order_of`."""
+
+_UNFOLD_S = 0.0005
+
+
+class Item:
+    """Something that needs a core."""
+
+    __slots__ = ("crashes", "lane", "name", "predicted_s", "priority", "ship_s", "step", "wide")
+
+    def __init__(self, lane: "Lane", name: str, predicted_s: float, priority: Priority) -> None:
+        self.lane = lane
+        self.name = name
+        self.predicted_s = predicted_s
+        self.priority = priority
+        self.step = priority[0]
+        self.ship_s = math.inf  # What running it on another node would cost.
+        self.wide = False
+        self.crashes = 0
+
+    def message(self) -> Work:
+        raise NotImplementedError
+
+
+class Unfolding(Item):
+    __slots__ = ("partition", "piece")
+
+    def __init__(self, lane: "Lane", step: int, partition: int, piece: Mapping[str, Blob]) -> None:
+        super().__init__(lane, "unfold", _UNFOLD_S, (step, partition))
+        self.partition = partition
+        self.piece = dict(piece)
+
+    def message(self) -> Unfold:
+        return Unfold(self.lane.side, self.step, self.partition, self.piece)
+
+
+class OwnTask(Item):
+    __slots__ = ("job", "part", "taken_back")
+
+    def __init__(self, lane: "Lane", job: Job) -> None:
+        self.job = job
+        self.part: Part = job.part
+        predicted_s = lane.predictor.cost_s(job.kind, self.part.partition)
+        super().__init__(lane, job.name, predicted_s, (self.part.flow.step, job.order))
+        self.wide = job.wide
+        self.taken_back = False  # Only at home can it fail its run.
+        if predicted_s >= SHIPPABLE_FROM_S and not (job.wide or job.builtin):
+            self.ship_s = lane.predictor.ship_s(job.kind, predicted_s, job.input_bytes)
+
+    def message(self) -> Call:
+        return self.job.call()
+
+
+class GuestTask(Item):
+    """A task that another node shipped here. That node waits for it, so it goes early."""
+
+    __slots__ = ("call", "id", "owner")
+
+    def __init__(self, lane: "Lane", owner: str, shipped: Shipped, blobs: list[Blob]) -> None:
+        super().__init__(lane, shipped.name, shipped.predicted_s, (-2, shipped.step))
+        self.step = shipped.step
+        self.owner = owner
+        self.id = shipped.id
+        self.call = shipped.call
+        self.call.inputs = [blobs[index] for index in shipped.inputs]
+
+    def message(self) -> Call:
+        return self.call
+
+
+class Shift(Item):
+    """A row's worker takes short tasks from the board by itself, for as long as it may.
+
+    Where the programs lend each other cores, it takes those of both, and `lane` follows.
+    """
+
+    __slots__ = ("idle_before_s", "seat")
+
+    def __init__(self, lane: "Lane") -> None:
+        super().__init__(lane, "short tasks", lane.short.predicted_s, lane.short.priority)
+        self.seat = 0
+        self.idle_before_s = 0.0
+
+    def message(self) -> Serve:
+        return Serve(self.seat, self.lane.traced)
+
+    def end(self, row: int) -> OwnTask | None:
+        """The task that the worker left unfinished."""
+        job = self.lane.board.unseat(row)
+        return None if job is None else OwnTask(self.lane.siblings[job.part.flow.side], job)
+
+
+class Lane:
+    """Short tasks wait on the board, in `short`. Everything else waits in `heap`."""
+
+    def __init__(self, record: RunRecord, side: Side, board: Board, siblings: list["Lane"]) -> None:
+        self.side = side
+        self.siblings = siblings  # Both of the run's, by side.
+        self.tenant: Tenant = (record.id, side)
+        self.family = [(record.id, each) for each in Side]
+        self.borrows = record.spec.policy.lends  # Its tasks may use cores that it does not own.
+        self.traced = record.spec.trace
+        self.partitions = record.spec.partitions
+        self.open = True  # Its tasks may start.
+        self.supervised = False  # The agent must see each ready task before a worker does.
+        self.finished = False  # It has no step left to run here.
+        self.low = 0  # The agent must hear when fewer short tasks than this are waiting.
+        self.loan = 0  # Cores that it has from the run's other program for now, or gives to it.
+        self.predictor = Predictor()
+        self.board = board
+        self.short = Queue(board, side)
+        self.heap: list[tuple[Priority, int, Item]] = []
+        self.ready_s = 0.0  # This and the next are of `heap`.
+        self.shippable = 0
+        self._order = itertools.count()
+
+    @property
+    def waiting(self) -> int:
+        return len(self.heap) + self.short.count
+
+    @property
+    def all_shippable(self) -> int:
+        return self.shippable + self.short.shippable
+
+    def push(self, item: Item) -> None:
+        heapq.heappush(self.heap, (item.priority, next(self._order), item))
+        self.ready_s += item.predicted_s
+        self.shippable += item.ship_s < math.inf
+
+    def head(self) -> Item:
+        """What a free row would get. Something must be waiting."""
+        return Shift(self) if self._short_first() else self.heap[0][2]
+
+    def start(self, row: int) -> Item:
+        if not self._short_first():
+            return self.pop()
+        shift = Shift(self)
+        shift.seat, shift.idle_before_s = self.short.seat(row), self.board.idle_s([row])
+        return shift
+
+    def pop(self, urgent: bool = True) -> Item:
+        """The most urgent item of `heap`, or else one of the least urgent."""
+        item = (heapq.heappop(self.heap) if urgent else self.heap.pop())[2]
+        self.ready_s = self.ready_s - item.predicted_s if self.heap else 0.0
+        self.shippable -= item.ship_s < math.inf
+        return item
+
+    def recall(self, count: int, urgent: bool) -> None:
+        """Moves short tasks from the board to `heap`, if some are worth shipping."""
+        self.short.look()
+        while count and self.short.shippable and (job := self.short.take(urgent)):
+            self.push(OwnTask(self, job))
+            count -= 1
+
+    def claim_head(self) -> Item | None:
+        """The most urgent item, which is then in `heap`, where no worker can take it."""
+        self.short.look()
+        if self._short_first() and (job := self.short.take(True)):
+            self.push(OwnTask(self, job))
+        return self.heap[0][2] if self.heap else None
+
+    def _short_first(self) -> bool:
+        short = self.short
+        return short.count > 0 and (not self.heap or short.priority < self.heap[0][0])

@@ -1,0 +1,4 @@
+"""Runs a node's tasks on other nodes.
+
+In reading order: shipping, rejoin.
+"""

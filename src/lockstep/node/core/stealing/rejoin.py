@@ -1,0 +1,82 @@
+"""Gives a node that owns no partition yet one task of each program, backlog or not.
+
+Partitions reach a returning node only some steps later, and a balanced cluster ships nothing.
+"""
+
+from collections.abc import Callable, Sequence
+
+from lockstep.node.core.scheduling.ready_queue import Lane, OwnTask
+from lockstep.node.core.stealing.shipping import Shipping
+from lockstep.protocol.graph import Side
+from lockstep.protocol.peer import PeerMessage, Shipment, Volunteer
+from lockstep.protocol.record import RunRecord
+
+_ASK_EVERY_S = 2.0
+_RENEW_EVERY_S = 10.0  # An idle node may be cut off and heal without any record showing it.
+_FIT_SPEED = 0.5
+
+
+class Homecoming:
+    """Both roles of one node in one generation: the volunteer, and the owner of tasks."""
+
+    def __init__(
+        self,
+        here: str,
+        lanes: Sequence[Lane],
+        shipping: Shipping,
+        send: Callable[[str, PeerMessage], None],
+    ) -> None:
+        self.volunteers: dict[Side, list[str]] = {}
+        self._here = here
+        self._lanes = lanes
+        self._shipping = shipping
+        self._send = send
+        self._crew: Sequence[str] = ()
+        self._homeless = False
+        self._renew_at = 0.0
+        self._lacking: list[Side] = []
+        self._asks = 0
+        self._ask_at = 0.0
+
+    def update(self, record: RunRecord) -> None:
+        plan, was_homeless = record.plan, self._homeless
+        self._crew = plan.crew
+        self._homeless = self._here in plan.crew and self._here not in plan.layouts[0].partitions_of
+        if self._homeless != was_homeless:
+            self._lacking = list(Side) * self._homeless
+
+    def tick(self, record: RunRecord, speed: float, now: float) -> None:
+        """Asks one owner after another. The program must be loaded."""
+        if self._homeless and now >= self._renew_at and speed >= _FIT_SPEED:
+            self._lacking, self._renew_at = list(Side), now + _RENEW_EVERY_S
+        # Each owner gives its most urgent task, and would wait for all that is queued here.
+        self._lacking = [side for side in self._lacking if not self._lanes[side].heap]
+        if self._lacking and now >= self._ask_at:
+            owners = record.plan.layouts[0].nodes
+            owner = owners[(record.plan.crew.index(self._here) + self._asks) % len(owners)]
+            self._ask_at, self._asks = now + _ASK_EVERY_S, self._asks + 1
+            self._send(owner, Volunteer(record.id, record.generation, [], list(self._lacking)))
+
+    def on_shipment(self, shipment: Shipment) -> None:
+        sides = {task.side for task in shipment.tasks}
+        self._lacking = [side for side in self._lacking if side not in sides]
+
+    def on_volunteer(self, node: str, sides: Sequence[Side], now: float) -> None:
+        for side in sides:
+            if node not in self.volunteers.setdefault(side, []):
+                self.volunteers[side].append(node)
+        self.serve(now)
+
+    def serve(self, now: float) -> None:
+        """Call it when tasks have become ready, before any core has its pick."""
+        for side, nodes in list(self.volunteers.items()):
+            lane = self._lanes[side]
+            nodes[:] = [node for node in nodes if node in self._crew]  # Some may have left again.
+            while nodes and isinstance(item := lane.claim_head(), OwnTask):
+                if item.wide or item.job.builtin or item.taken_back:
+                    break
+                lane.pop()
+                self._shipping.ship(nodes.pop(0), [item], 1.0, 0.0, now)
+            lane.supervised = bool(nodes)
+            if not nodes:
+                del self.volunteers[side]

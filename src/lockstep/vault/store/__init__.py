@@ -1,0 +1,5 @@
+"""Keeps a node's copies, records, programs and logs on its disk.
+
+In reading order: disk, run, space, write_batch, interface, segment_store, segment, archive,
+database, large_files, assignment, bundles, logs, scrub.
+"""

@@ -1,0 +1,295 @@
+"""Copies that stay until their run is deleted. Finding one costs the same at any length.
+
+A database lists them all and holds the small ones. Each large one is a file beside it.
+"""
+
+import contextlib
+import logging
+import sqlite3
+import weakref
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import xxhash
+
+from lockstep import durable
+from lockstep.protocol import homes
+from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest, describe
+from lockstep.protocol.record import Key, Kind, RunRecord
+from lockstep.protocol.result import Kept, receipt_of
+from lockstep.vault import rules
+from lockstep.vault.rules import Urgency
+from lockstep.vault.store.database import JOURNAL_BYTES, WHERE_KEY, Database, row_id
+from lockstep.vault.store.interface import Missing, Store
+from lockstep.vault.store.large_files import Draft, LargeFiles
+from lockstep.vault.store.space import Space
+
+ROW_BYTES_MAX = CHUNK_BYTES
+_SCAN_STEPS = 256
+
+log = logging.getLogger(__name__)
+
+
+class Row:
+    """A small copy in memory: a slot on its way in, or shared by its readers on the way out."""
+
+    data_offset = 0
+
+    def __init__(self, manifest: Manifest, data: bytes | bytearray) -> None:
+        self.manifest = manifest
+        self.data = data
+
+    def write(self, chunk: Chunk) -> None:
+        self.data += chunk
+
+    def release(self) -> None:
+        pass
+
+
+class Archive(Store[Row | Draft]):
+    """One run's copies of one kind."""
+
+    def __init__(
+        self,
+        folder: Path,
+        make_folder: Callable[[Path], None],
+        space: Space,
+        on_loss: Callable[[], None],
+    ) -> None:
+        self.complete = -1  # A keeper has every result that it must up to here, as of `advance`.
+        self._space = space
+        self._on_loss = on_loss
+        path = folder / f"{folder.name}.db"
+        self._database = Database(path, make_folder, self._on_open, lambda: self._lose(0))
+        self._files = LargeFiles(folder, make_folder)
+        self._file_bytes = 0
+        self._lock = self._database.lock
+        self._progress_read = False
+        self._spread = -1  # Up to this step, a keeper need have no result.
+        self._eras: tuple[tuple[int, int], ...] = ()  # For which `complete` is known to hold.
+        self._shared: weakref.WeakValueDictionary[Key, Row] = weakref.WeakValueDictionary()
+        self._recent: deque[Row] = deque(maxlen=8)  # Viewers all ask for the newest steps.
+
+    def reserve(self, manifest: Manifest, urgency: Urgency) -> Row | Draft:
+        """Archives only grow, so a large one stops its own run before it starves the others."""
+        spare = 0
+        with contextlib.suppress(FileNotFoundError):
+            share = (self._database.path.stat().st_size + self._file_bytes) // 8
+            spare = share + min(share, JOURNAL_BYTES)  # A checkpoint adds that much at once.
+            self._space.demand(manifest.nbytes + spare, urgency)
+        if manifest.nbytes <= ROW_BYTES_MAX:
+            return Row(manifest, bytearray())
+        with self._space.taking(manifest.nbytes + spare, urgency):
+            return self._files.draft(manifest)
+
+    def holds(self, manifest: Manifest) -> bool:
+        return False  # Writing it again is as cheap as checking.
+
+    def commit(self, slots: Sequence[Row | Draft]) -> None:
+        drafts = [slot for slot in slots if isinstance(slot, Draft)]
+        for draft in drafts:
+            durable.sync(draft.path)
+        with self._database.transaction() as database:
+            keys = [draft.manifest.key for draft in drafts]
+            replaced = sum(map(self._files.nbytes, keys))
+            self._files.commit(drafts)
+            self._file_bytes += sum(map(self._files.nbytes, keys)) - replaced
+            for slot in slots:
+                key, packed = slot.manifest.key, msgspec.msgpack.encode(slot.manifest)
+                head = key.step, key.generation, xxhash.xxh3_64_digest(packed), packed
+                data = slot.data if isinstance(slot, Row) else None
+                database.execute(
+                    "REPLACE INTO results VALUES (?, ?, ?, ?, ?, ?)", (*head, data, key.partition)
+                )
+            self._save_progress(database)
+        for slot in slots:
+            if isinstance(slot, Row):
+                self._share(slot)
+
+    @contextlib.contextmanager
+    def read(self, key: Key) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
+        # A shared row needs no lock, which a commit holds for its fsync.
+        if row := self._shared.get(key) or self._find_row(key):
+            yield row.manifest, iter([row.data] if row.data else [])
+            return
+        try:
+            with self._files.read(key) as found:
+                yield found
+        except Damaged:
+            self._drop(key)
+            raise
+
+    def read_back(self, key: Key) -> Iterator[int]:
+        """Checks a copy on disk, even if readers share it in memory. Yields each read's size."""
+        with self._lock:
+            self._shared.pop(key, None)
+        self._files.uncache(key)
+        with contextlib.suppress(Damaged), self.read(key) as (_, chunks):
+            yield from map(len, chunks)
+
+    def listed(self, run: str, kind: Kind, first: int, last: int) -> list[Key]:
+        """What it has of a stretch of steps, in order and unchecked."""
+        if not self._database.path.exists():
+            return []
+        with self._database.transaction() as database:
+            query = "SELECT step, generation, partition FROM results WHERE step BETWEEN ? AND ?"
+            rows = database.execute(query, (first, last)).fetchall()
+        return sorted(Key(run, step, kind, partition, made) for step, made, partition in rows)
+
+    def remove(self, keys: Iterable[Key]) -> None:
+        """A crash may leave a row without its file, which the next read or removal drops."""
+        if not (keys := list(keys)):
+            return
+        with self._database.transaction() as database:
+            for key in keys:
+                self._shared.pop(key, None)
+                self._file_bytes = max(self._file_bytes - self._files.nbytes(key), 0)
+                self._files.remove(key)
+                database.execute(f"DELETE FROM results {WHERE_KEY}", row_id(key))
+            self._save_progress(database)
+
+    def unpublished(self, kept: RunRecord) -> list[Kept]:
+        """The results beyond the record that its attempt, or a later one, made. Each is checked."""
+        keys, found = [], []
+        with contextlib.suppress(OSError):
+            keys = self.listed(kept.id, Kind.RESULT, kept.published + 1, 1 << 62)
+        for key in (key for key in keys if key.generation >= kept.attempt):
+            with self._lock, contextlib.suppress(Damaged, OSError, msgspec.DecodeError):
+                row = self._select(key)
+                data = memoryview(row.data) if row else self._files.mapped(self.verify(key))
+                found.append(Kept(key.generation, receipt_of(data)))
+        return found
+
+    def advance(self, kept: RunRecord) -> bool:
+        """Moves `complete` on, and returns whether it has reached the published step."""
+        with self._lock:
+            if not self._progress_read and self._database.path.exists():
+                with self._database.transaction():
+                    pass
+            self.complete = min(self.complete, kept.published)
+            if kept.eras != self._eras:
+                self.complete = rules.still_complete(kept, self.complete, self._has_row)
+                self._eras = kept.eras
+            self._spread = homes.spread_through(kept)
+            self.complete = max(self.complete, kept.first_result - 1, self._spread)
+            while self.complete < kept.published:
+                gaps, last = self.gaps(kept, self.complete + 1)
+                self.complete = gaps[0].step - 1 if gaps else last
+                if gaps:
+                    return False
+            return True
+
+    def gaps(self, kept: RunRecord, first: int) -> tuple[list[Key], int]:
+        """The results that it lacks in a stretch of steps, and the last step of the stretch."""
+        last = min(first + _SCAN_STEPS - 1, kept.published)
+        held = set(self.listed(kept.id, Kind.RESULT, first, last))
+        self.remove(key for key in held if rules.may_delete(kept, key))
+        wanted = (rules.result_key(kept, step) for step in range(first, last + 1))
+        return [key for key in wanted if key and key not in held], last
+
+    def doubt(self, kept: RunRecord) -> None:
+        """Looks again for the results that `complete` counts."""
+        step = max(kept.first_result, homes.spread_through(kept) + 1)
+        while step <= min(self.complete, kept.published):
+            gaps, last = self.gaps(kept, step)
+            if gaps:
+                with self._lock:
+                    self._lose(gaps[0].step)
+            step = last + 1
+
+    def shrink(self) -> None:
+        self._database.shrink()
+
+    def uncache(self) -> None:
+        self._database.uncache()
+
+    def rest(self, idle_s: float) -> None:
+        """Closes the file if nobody has used it for so long."""
+        if self._database.is_idle(idle_s):
+            with contextlib.suppress(OSError):
+                self.commit([])
+            self.close()
+        elif not idle_s:
+            self._recent.clear()
+
+    def close(self) -> None:
+        with self._lock:
+            self._recent.clear()
+            self._database.close()
+
+    def _on_open(self, database: sqlite3.Connection) -> None:
+        query = "SELECT complete, file_bytes FROM progress"
+        self.complete, self._file_bytes = database.execute(query).fetchone()
+        self._progress_read = True
+
+    def _save_progress(self, database: sqlite3.Connection) -> None:
+        query = "UPDATE progress SET complete = ?, file_bytes = ?"
+        database.execute(query, (self.complete, self._file_bytes))
+
+    def _share(self, row: Row) -> None:
+        self._shared[row.manifest.key] = row
+        if len(row.data) <= ROW_BYTES_MAX:  # Format 1 had rows of any size.
+            self._recent.append(row)
+
+    def _has_row(self, key: Key) -> bool:
+        with self._database.transaction() as database:
+            query = f"SELECT 1 FROM results {WHERE_KEY}"
+            return database.execute(query, row_id(key)).fetchone() is not None
+
+    def _find_row(self, key: Key) -> Row | None:
+        """None for a large copy."""
+        if self._files.nbytes(key):
+            return None
+        with self._lock:
+            row = self._shared.get(key)
+            with contextlib.suppress(OSError):  # It says nothing about this row, so the row stays.
+                if not (row := row or self._select(key)):
+                    if self._files.nbytes(key):
+                        return None
+                    self._drop(key)
+            if not (row := row or self._salvage(key)):
+                raise Missing(key)
+            self._share(row)
+            return row
+
+    def _select(self, key: Key) -> Row | None:
+        if not self._database.path.exists():
+            return None
+        with self._database.transaction() as database:
+            query = f"SELECT checksum, manifest, data FROM results {WHERE_KEY}"
+            return _checked(key, database.execute(query, row_id(key)).fetchone())
+
+    def _salvage(self, key: Key) -> Row | None:
+        return next(filter(None, (_checked(key, row) for row in self._database.salvage(key))), None)
+
+    def _drop(self, key: Key) -> None:
+        """For a copy that cannot be read, whether it is listed or not."""
+        with self._lock, contextlib.suppress(OSError):
+            listed = self._database.path.exists() and self._has_row(key)
+            if listed or self._spread < key.step <= self.complete:
+                self._lose(key.step)
+            if listed or self._files.nbytes(key):
+                log.warning("dropped %s in %s: it is damaged", describe(key), self._database.path)
+                self.remove([key])
+
+    def _lose(self, step: int) -> None:
+        self.complete = min(self.complete, step - 1)
+        self._on_loss()
+
+
+def _checked(key: Key, found: tuple[Any, Any, Any] | None) -> Row | None:
+    if found is None or not all(isinstance(column, bytes) for column in found):
+        return None
+    checksum, packed, data = found
+    if xxhash.xxh3_64_digest(packed) != checksum:
+        return None
+    manifest = msgspec.msgpack.decode(packed, type=Manifest)
+    try:
+        for _ in manifest.checked([data]):
+            pass
+    except Damaged:
+        return None
+    return Row(manifest, data) if manifest.key == key and len(data) == manifest.nbytes else None

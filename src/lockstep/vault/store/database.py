@@ -1,0 +1,168 @@
+"""An archive's SQLite file: opened on use, and set aside if it is damaged. See docs/formats.md."""
+
+import contextlib
+import errno
+import itertools
+import logging
+import sqlite3
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from lockstep import durable
+from lockstep.errors import check_format
+from lockstep.protocol.record import Key
+from lockstep.vault.util.files import uncache
+
+ARCHIVE_FORMAT = 2
+JOURNAL_BYTES = 8 << 20
+WHERE_KEY = "WHERE step = :step AND generation = :generation AND partition = :partition"
+
+_SHRINK_FROM_BYTES = 32 << 20  # More than a keeper frees with each stripe.
+_COPIED_BYTES_MAX = 256 << 20
+
+_SETTINGS = f"""
+PRAGMA locking_mode = EXCLUSIVE;  -- No shared memory file, so network file systems work.
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA journal_size_limit = {JOURNAL_BYTES};
+PRAGMA cache_size = -512;
+"""
+_UPGRADES = (  # From each format to the next. A new file goes through them all.
+    """
+    CREATE TABLE results (
+        step INTEGER, generation INTEGER, checksum BLOB, manifest BLOB, data BLOB
+    );
+    CREATE UNIQUE INDEX by_step ON results (step, generation);
+    CREATE TABLE progress (complete INTEGER);
+    INSERT INTO progress VALUES (-1);
+    """,
+    """
+    ALTER TABLE results ADD COLUMN partition INTEGER DEFAULT 0;
+    DROP INDEX by_step;
+    CREATE UNIQUE INDEX by_key ON results (step, generation, partition);
+    ALTER TABLE progress ADD COLUMN file_bytes INTEGER DEFAULT 0;
+    """,
+)
+
+log = logging.getLogger(__name__)
+
+
+def row_id(key: Key) -> dict[str, int]:
+    """The values for `WHERE_KEY`."""
+    return {"step": key.step, "generation": key.generation, "partition": key.partition}
+
+
+class Database:
+    def __init__(
+        self,
+        path: Path,
+        make_folder: Callable[[Path], None],
+        on_open: Callable[[sqlite3.Connection], None],
+        on_loss: Callable[[], None],
+    ) -> None:
+        """`on_loss` is called when the rows that were here before are gone."""
+        self.path = path
+        self.lock = threading.RLock()
+        self._make_folder = make_folder
+        self._on_open = on_open
+        self._on_loss = on_loss
+        self._connection: sqlite3.Connection | None = None
+        self._opened_before = False
+        self._used_at = 0.0
+
+    def is_idle(self, for_s: float) -> bool:
+        """Whether it is open, and yet has not been used for so long."""
+        return self._connection is not None and time.monotonic() - self._used_at >= for_s
+
+    @contextlib.contextmanager
+    def transaction(self) -> Iterator[sqlite3.Connection]:
+        """Turns SQLite's errors into `OSError`."""
+        with self.lock:
+            self._used_at = time.monotonic()
+            try:
+                with self._connection or self._connect() as connection:
+                    yield connection
+            except sqlite3.Error as error:
+                code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+                if code == sqlite3.SQLITE_FULL:
+                    raise OSError(errno.ENOSPC, str(error)) from None
+                self.close()
+                if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
+                    self._set_aside(error)
+                    raise OSError(errno.EAGAIN, f"{self.path}: {error}") from None
+                raise OSError(errno.EIO, f"{self.path}: {error}") from None
+
+    def salvage(self, key: Key) -> list[tuple[Any, Any, Any]]:
+        """A key's rows in the files that were set aside. Most of a damaged one is readable."""
+        rows = []
+        for path in self.path.parent.glob("damaged-*.db"):
+            with (
+                self.lock,
+                contextlib.suppress(sqlite3.Error),
+                contextlib.closing(sqlite3.connect(path)) as connection,
+            ):
+                connection.execute("PRAGMA writable_schema = ON")  # Reads a truncated file too.
+                where = WHERE_KEY if _format(connection) > 1 else WHERE_KEY.rpartition(" AND ")[0]
+                query = f"SELECT checksum, manifest, data FROM results {where}"
+                rows += connection.execute(query, row_id(key)).fetchall()
+        return rows
+
+    def shrink(self) -> None:
+        """Returns a mostly empty file's space. Commits wait while the rest is copied."""
+        if not self.path.exists():
+            return
+        with self.transaction() as connection:
+            names = ("page_size", "page_count", "freelist_count")
+            size, pages, free = (connection.execute(f"PRAGMA {n}").fetchone()[0] for n in names)
+            used_bytes, free_bytes = size * (pages - free), size * free
+            if free_bytes > max(used_bytes, _SHRINK_FROM_BYTES) and used_bytes < _COPIED_BYTES_MAX:
+                connection.executescript("VACUUM; PRAGMA wal_checkpoint(TRUNCATE);")
+
+    def uncache(self) -> None:
+        with self.lock:
+            self.close()  # Closing any other descriptor of the file would drop SQLite's lock.
+            uncache(self.path)
+
+    def close(self) -> None:
+        with self.lock:
+            if self._connection is not None:
+                self._connection.close()
+                self._connection = None
+
+    def _connect(self) -> sqlite3.Connection:
+        self._make_folder(self.path.parent)
+        self._connection = connection = sqlite3.connect(self.path, check_same_thread=False)
+        try:
+            connection.executescript(_SETTINGS)
+            found = _format(connection)
+            check_format(max(found, ARCHIVE_FORMAT), ARCHIVE_FORMAT, self.path)
+            if script := "".join(_UPGRADES[found:]):
+                done = f"PRAGMA user_version = {ARCHIVE_FORMAT};"
+                connection.executescript(f"BEGIN; {script} {done} COMMIT;")
+            if not found and self._opened_before:
+                self._on_loss()
+            durable.sync(self.path.parent)
+            if not self._opened_before:
+                self._on_open(connection)
+                self._opened_before = True
+        except BaseException:
+            self.close()
+            raise
+        return connection
+
+    def _set_aside(self, error: sqlite3.Error) -> None:
+        names = (self.path.with_name(f"damaged-{number}.db") for number in itertools.count())
+        aside = next(path for path in names if not path.exists())
+        log.warning("%s is damaged (%s), and is now %s", self.path, error, aside.name)
+        for suffix in ("-wal", ""):
+            with contextlib.suppress(FileNotFoundError):
+                Path(f"{self.path}{suffix}").rename(f"{aside}{suffix}")
+        self._on_loss()
+
+
+def _format(connection: sqlite3.Connection) -> int:
+    version: int = connection.execute("PRAGMA user_version").fetchone()[0]
+    return version

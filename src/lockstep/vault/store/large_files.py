@@ -1,0 +1,116 @@
+"""An archive's large copies. Each is a file, so that it passes through memory in chunks."""
+
+import contextlib
+import mmap
+import os
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+from lockstep import durable
+from lockstep.net.checked_files import copy_head, read_chunks, read_manifest
+from lockstep.protocol.bulk import Chunk, Damaged, Manifest, describe
+from lockstep.protocol.record import Key
+from lockstep.vault.store.interface import Missing
+from lockstep.vault.util.files import is_failing, uncache, write_at
+
+
+class Draft:
+    """A large copy on its way in. It holds no descriptor, as a batch may have hundreds."""
+
+    def __init__(self, path: Path, manifest: Manifest) -> None:
+        self.path = path
+        self.manifest = manifest
+        head = copy_head(manifest)
+        self.data_offset = self._written = len(head)
+        try:
+            with path.open("xb", buffering=0) as file:
+                os.posix_fallocate(file.fileno(), 0, len(head) + manifest.nbytes)
+                write_at(file.fileno(), head, 0)
+        except OSError:
+            self.release()
+            raise
+
+    def write(self, chunk: Chunk) -> None:
+        with self.path.open("r+b", buffering=0) as file:
+            write_at(file.fileno(), chunk, self._written)
+            # Starts the write to disk, and leaves the dirty pages in the cache.
+            os.posix_fadvise(file.fileno(), self._written, len(chunk), os.POSIX_FADV_DONTNEED)
+        self._written += len(chunk)
+
+    def release(self) -> None:
+        with contextlib.suppress(OSError):
+            self.path.unlink()
+
+
+class LargeFiles:
+    def __init__(self, folder: Path, make_folder: Callable[[Path], None]) -> None:
+        """Drafts lie in `folder` itself, so that finding a crash's remains lists few names."""
+        self._folder = folder
+        self._make_folder = make_folder
+        self._made = False
+        for path in folder.glob(durable.DRAFTS):
+            path.unlink()
+
+    def draft(self, manifest: Manifest) -> Draft:
+        if not (self._made and (self._folder / "large").exists()):
+            self._make_folder(self._folder)
+            self._make_folder(self._folder / "large")
+            self._made = True
+        return Draft(self._folder / f"{os.urandom(8).hex()}.partial", manifest)
+
+    def commit(self, drafts: Sequence[Draft]) -> None:
+        """Gives their names to drafts that are synced."""
+        for draft in drafts:
+            draft.path.replace(self._path(draft.manifest.key))
+        if drafts:
+            durable.sync(self._folder / "large")
+
+    @contextlib.contextmanager
+    def read(self, key: Key) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
+        """Raises `Damaged`, at the latest after the last chunk."""
+        with contextlib.ExitStack() as stack:
+            with _unreadable_is_damaged(key):
+                file = stack.enter_context(self._path(key).open("rb"))
+                manifest = read_manifest(file)
+            if manifest.key != key:
+                raise Damaged(f"{file.name} is not {describe(key)}")
+
+            def chunks() -> Iterator[Chunk]:
+                with _unreadable_is_damaged(key):
+                    yield from read_chunks(file, manifest.nbytes)
+
+            yield manifest, manifest.checked(chunks())
+
+    def mapped(self, manifest: Manifest) -> memoryview:
+        """A copy's bytes, in the page cache."""
+        with self._path(manifest.key).open("rb") as file:
+            pages = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+        return memoryview(pages)[len(pages) - manifest.nbytes :]
+
+    def nbytes(self, key: Key) -> int:
+        """0 if there is no such file."""
+        try:
+            return self._path(key).stat().st_size
+        except FileNotFoundError:
+            return 0
+
+    def uncache(self, key: Key) -> None:
+        uncache(self._path(key))
+
+    def remove(self, key: Key) -> None:
+        self._path(key).unlink(missing_ok=True)
+
+    def _path(self, key: Key) -> Path:
+        return self._folder / "large" / f"{key.step}-{key.partition}-{key.generation}"
+
+
+@contextlib.contextmanager
+def _unreadable_is_damaged(key: Key) -> Iterator[None]:
+    try:
+        yield
+    except FileNotFoundError:
+        raise Missing(key) from None
+    except OSError as error:
+        if not is_failing(error):  # Such as a lack of descriptors, which says nothing of the file.
+            raise
+        raise Damaged(f"{describe(key)}: {error.strerror}") from None

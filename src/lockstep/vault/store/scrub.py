@@ -1,0 +1,76 @@
+"""Reads back what lies at rest, so that a copy that rots is mended while the other is still good.
+
+It only reads. A store that meets a bad copy drops it, as on any read, and `repair` replaces it.
+"""
+
+import contextlib
+import logging
+import random
+import time
+from collections.abc import Callable, Iterator
+
+from lockstep.protocol.bulk import CHUNK_BYTES, Damaged
+from lockstep.protocol.record import Phase
+from lockstep.vault import rules
+from lockstep.vault.store.run import Run
+from lockstep.vault.util.batch_pool import spawn
+
+FIRST_AFTER_S = 600.0
+EVERY_S = 86_400.0
+BYTES_PER_S = 16 << 20
+_READ_BYTES_MIN = 1 << 16  # A small read costs a disk about as much as this.
+_STRETCH_STEPS = 64
+
+log = logging.getLogger(__name__)
+
+
+class Scrubber:
+    def __init__(self, runs: Callable[[], list[Run]]) -> None:
+        self._runs = runs
+        self._due_at: float | None = _soon(FIRST_AFTER_S)  # None during a pass.
+
+    def tick(self) -> None:
+        if self._due_at is not None and time.monotonic() >= self._due_at:
+            self._due_at = None
+            spawn(self._pass)
+
+    def _pass(self) -> None:
+        """In random order, so that a node that often restarts neglects nothing."""
+        runs, unpaid = self._runs(), 0
+        for run in random.sample(runs, len(runs)):
+            try:
+                for nbytes in _read_back(run):
+                    unpaid += max(nbytes, _READ_BYTES_MIN)
+                    if unpaid >= CHUNK_BYTES:
+                        time.sleep(unpaid / BYTES_PER_S)
+                        unpaid = 0
+            except OSError as error:
+                log.warning("could not check run %s: %s", run.id, error)
+        self._due_at = _soon(EVERY_S)
+
+
+def _soon(within_s: float) -> float:
+    return time.monotonic() + within_s * random.uniform(0.5, 1)
+
+
+def _read_back(run: Run) -> Iterator[int]:
+    """Yields the size of each read."""
+    kept = run.kept
+    if kept is None or rules.is_deleted(kept) or kept.phase is Phase.UPLOADING:
+        return
+    run.drop_old_bundles()
+    if not kept.phase.active:  # A running run replaces its snapshots within seconds.
+        yield from run.pieces.read_back(kept)
+        yield from run.carried.read_back(kept)
+    if run.is_keeper:
+        with contextlib.suppress(Damaged, OSError):
+            yield from run.bundles.read_back(kept.spec.bundle)
+    for kind, archive in run.archives.items():
+        archive.uncache()
+        stretches = range(kept.first_result, kept.published + 1, _STRETCH_STEPS)
+        for first in random.sample(stretches, len(stretches)):
+            for key in archive.listed(run.id, kind, first, first + _STRETCH_STEPS - 1):
+                yield from archive.read_back(key)
+    if run.is_keeper and run.kept:
+        run.archive.doubt(run.kept)
+    run.doubt()  # A row that has vanished is not listed, and so was not read.

@@ -1,0 +1,102 @@
+"""Who may use how much of the disk."""
+
+import contextlib
+import errno
+import math
+import os
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from lockstep.vault.rules import Urgency
+from lockstep.vault.util.batch_pool import RETRY_S
+from lockstep.vault.util.files import is_full
+from lockstep.vault.util.meter import Meter
+
+_FLOOR_BYTES_MAX = 256 << 20
+_BALLAST_BYTES = 2 << 20
+_FULL_FOR_S = 1.0
+"""Writes that wait try again more often than this."""
+
+
+class Space:
+    """Headroom guards against our own later steps. A ballast file guards against strangers."""
+
+    def __init__(self, folder: Path) -> None:
+        self.writing = Meter()
+        self.claims: dict[str, int] = {}  # By active run: what one step of it needs here.
+        self._folder = folder
+        self._ballast = folder / "ballast"
+        self._lock = threading.Lock()
+        self._promised = 0
+        self._refused_at = -math.inf
+        self._starved_at: dict[str, float] = {}
+        self.volume = f"{socket.gethostname()} {folder.stat().st_dev}"
+        stat = os.statvfs(folder)
+        self._floor = min(_FLOOR_BYTES_MAX, stat.f_blocks * stat.f_frsize // 16)
+
+    @property
+    def full(self) -> bool:
+        return time.monotonic() - self._refused_at < _FULL_FOR_S
+
+    def free_bytes(self) -> int:
+        stat = os.statvfs(self._folder)
+        return stat.f_bavail * stat.f_frsize
+
+    def starved(self) -> set[str]:
+        """The runs that cannot move on for lack of space."""
+        with self._lock:
+            since = time.monotonic() - _FULL_FOR_S
+            self._starved_at = {run: at for run, at in self._starved_at.items() if at > since}
+            return set(self._starved_at)
+
+    def demand(self, nbytes: int, urgency: Urgency) -> None:
+        """Raises as a full disk would, unless `nbytes` are to spare."""
+        headroom = (0, self._floor, self._floor + sum(self.claims.copy().values()))[urgency]
+        if self.free_bytes() - self._promised - nbytes < headroom:
+            raise OSError(errno.ENOSPC, "the disk is full")
+
+    @contextlib.contextmanager
+    def taking(self, nbytes: int, urgency: Urgency) -> Iterator[None]:
+        """Allocate inside this, so that nobody else counts on the same bytes."""
+        with self._lock:
+            self.demand(nbytes, urgency)
+            self._promised += nbytes
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._promised -= nbytes
+
+    def refuse(self, run: str, urgency: Urgency) -> None:
+        """Notes that a write has to wait."""
+        with self._lock:
+            self._refused_at = time.monotonic()
+            if urgency is not Urgency.LATER:
+                self._starved_at[run] = self._refused_at
+        if urgency is Urgency.ESSENTIAL:
+            self._ballast.unlink(missing_ok=True)
+
+    def insist(self, run: str, write: Callable[[], None]) -> None:
+        """Repeats an essential write until there is room for it."""
+        while True:
+            try:
+                with self.writing:
+                    return write()
+            except OSError as error:
+                if not is_full(error):
+                    raise
+            self.refuse(run, Urgency.ESSENTIAL)
+            time.sleep(RETRY_S)
+
+    def lay_ballast(self) -> None:
+        if self.full or self._ballast.exists():
+            return
+        with (
+            contextlib.suppress(OSError),
+            self.taking(_BALLAST_BYTES, Urgency.OLDEST),
+            self._ballast.open("wb") as file,
+        ):
+            os.posix_fallocate(file.fileno(), 0, _BALLAST_BYTES)

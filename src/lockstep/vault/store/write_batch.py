@@ -1,0 +1,141 @@
+"""The one way onto the disk: admit, fill, pass the fence, commit."""
+
+import contextlib
+import errno
+import logging
+import time
+from collections.abc import Callable, Iterable
+from typing import Self
+
+from lockstep.protocol.bulk import Chunk, Damaged, Manifest, Verdict, describe
+from lockstep.protocol.record import Copy, Key, Kind
+from lockstep.vault import rules
+from lockstep.vault.store.interface import Slot
+from lockstep.vault.store.run import Run
+from lockstep.vault.util.files import is_full
+
+_METERED_BYTES = 1 << 14
+_UNMETERED = contextlib.nullcontext()
+
+log = logging.getLogger(__name__)
+
+
+class Intake:
+    """A batch of copies of one run and kind. Their `verdicts` are final after `commit`."""
+
+    def __init__(self, run: Run, generation: int, manifests: list[Manifest]) -> None:
+        self.verdicts = [Verdict.STORED] * len(manifests)
+        self.writing_s = 0.0
+        self._run = run
+        self._generation = generation
+        self._manifests = manifests
+        self._store = run.stores[manifests[0].key.kind]
+        self._slots: dict[int, Slot] = {}
+        self._kept = run.kept
+        self._obsolete: dict[tuple[int, int], bool] = {}
+
+    def __enter__(self) -> Self:
+        for index, manifest in enumerate(self._manifests):
+            self._admit(index, manifest)
+        if self._manifests[0].key.kind is Kind.PIECE:
+            self._run.claim_space()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        while self._slots:
+            self._slots.popitem()[1].release()
+        oldest = min(manifest.key for manifest in self._manifests)
+        if self._run.kept is not self._kept and rules.may_delete(self._run.kept, oldest):
+            self._run.tidy()
+
+    @property
+    def wanted(self) -> list[bool]:
+        return [index in self._slots for index in range(len(self._manifests))]
+
+    def data_offset(self, index: int) -> int:
+        return self._slots[index].data_offset if index in self._slots else 0
+
+    def fill(self, index: int, chunks: Iterable[Chunk], check: bool = True) -> None:
+        """Always uses up `chunks`, so that a stream stays in step."""
+        try:
+            for chunk in self._manifests[index].checked(chunks) if check else chunks:
+                if index in self._slots:
+                    self._write(index, chunk)
+        except Damaged:
+            if index in self._slots:
+                self._drop(index, Verdict.CORRUPT)
+
+    def commit(self, announce: Callable[[list[Copy]], None] | None = None) -> None:
+        run = self._run
+        with run.changed:
+            if rules.is_fenced(run.latest, self._generation):
+                self.verdicts = [Verdict.FENCED] * len(self.verdicts)
+                return
+            run.committing.add(self)
+        began = time.monotonic()
+        try:
+            if self._slots:
+                with run.space.writing:
+                    self._store.commit(list(self._slots.values()))
+        except OSError as error:
+            for index in list(self._slots):
+                self._fail(index, error)
+        finally:
+            self.writing_s += time.monotonic() - began
+            with run.changed:
+                run.committing.discard(self)
+                run.committed.notify_all()
+                if announce is not None:
+                    announce(self._stored())
+
+    def _stored(self) -> list[Copy]:
+        return [
+            manifest.copy
+            for manifest, verdict in zip(self._manifests, self.verdicts, strict=True)
+            if verdict is Verdict.STORED and not self._is_obsolete(manifest.key)
+        ]
+
+    def _is_obsolete(self, key: Key) -> bool:
+        """Judged once for all partitions. If a record comes meanwhile, `__exit__` tidies."""
+        group = key.step, key.generation
+        if group not in self._obsolete:
+            self._obsolete[group] = rules.may_delete(self._kept, key)
+        return self._obsolete[group]
+
+    def _admit(self, index: int, manifest: Manifest) -> None:
+        latest = self._run.latest
+        if rules.is_fenced(latest, self._generation):
+            self.verdicts[index] = Verdict.FENCED
+        elif not self._is_obsolete(manifest.key) and not self._store.holds(manifest):
+            try:
+                urgency = rules.urgency(latest, manifest.key)
+                self._slots[index] = self._store.reserve(manifest, urgency)
+            except OSError as error:
+                self._fail(index, error)
+
+    def _write(self, index: int, chunk: Chunk) -> None:
+        began = time.monotonic()
+        try:
+            with self._run.space.writing if len(chunk) > _METERED_BYTES else _UNMETERED:
+                self._slots[index].write(chunk)
+        except OSError as error:
+            self._fail(index, error)
+        self.writing_s += time.monotonic() - began
+
+    def _fail(self, index: int, error: OSError) -> None:
+        run, key = self._run, self._manifests[index].key
+        if rules.is_fenced(run.latest, self._generation):
+            self._drop(index, Verdict.FENCED)
+        elif is_full(error):
+            run.space.refuse(run.id, rules.urgency(run.latest, key))
+            self._drop(index, Verdict.FULL)
+        elif error.errno == errno.EAGAIN:
+            self._drop(index, Verdict.FULL)
+        else:
+            log.warning("could not store %s of run %s: %s", describe(key), run.id, error)
+            self._drop(index, Verdict.DISK_ERROR)
+
+    def _drop(self, index: int, verdict: Verdict) -> None:
+        self.verdicts[index] = verdict
+        if slot := self._slots.pop(index, None):
+            slot.release()

@@ -1,0 +1,257 @@
+"""Answers the requests of one authenticated link. A `LockstepError` refuses one and ends it."""
+
+import contextlib
+from collections.abc import Callable
+
+from lockstep.errors import LockstepError
+from lockstep.net.credentials import Identity, Role
+from lockstep.net.frames import frame
+from lockstep.protocol import bulk, homes
+from lockstep.protocol.bulk import Damaged, Lacking, Manifest, Verdict, describe
+from lockstep.protocol.record import Copy, Key, Kind, Phase, RunRecord
+from lockstep.protocol.result import RESULT_BYTES_MAX
+from lockstep.vault import rules
+from lockstep.vault.rules import Urgency
+from lockstep.vault.store.disk import DataFolder
+from lockstep.vault.store.run import Run
+from lockstep.vault.store.write_batch import Intake
+from lockstep.vault.transfer import dedup
+from lockstep.vault.transfer.links import Dialer
+from lockstep.vault.transfer.relay import Relay
+from lockstep.vault.transfer.wire import Wire
+from lockstep.vault.util.files import is_full
+
+_READ_WAIT_S = 0.5
+_UPLOAD_WAIT_S = 10.0
+"""The leader's reply may reach a client before its record reaches this node."""
+
+
+class _Lacks(Exception):
+    """Completes the sentence "node N ..."."""
+
+
+class Visit:
+    def __init__(
+        self,
+        wire: Wire[bulk.Request],
+        peer: Identity,
+        disk: DataFolder,
+        dialer: Dialer,
+        announce: Callable[[list[Copy]], None],
+    ) -> None:
+        self.wire = wire
+        self.peer = peer
+        self._disk = disk
+        self._announce = announce
+        self._relay = Relay(wire, dialer, disk.node)
+        self._streaming: tuple[Run, int] | None = None
+
+    def is_stale(self) -> bool:
+        streaming = self._streaming
+        return streaming is not None and rules.is_fenced(streaming[0].latest, streaming[1])
+
+    def serve(self, request: bulk.Request) -> None:
+        try:
+            match request:
+                case bulk.Offer():
+                    self._take_offer(request)
+                case bulk.PutCopy():
+                    self._take_checkpoint(request.manifest)
+                case bulk.PutBundle():
+                    self._take_bundle(request)
+                case bulk.GetCopies():
+                    self._give_copies(request.keys)
+                case bulk.Vouch():
+                    self._vouch(request.keys)
+                case bulk.GetResult():
+                    self._give_result(self._find(request.run), request.step)
+                case bulk.Follow():
+                    self._follow(self._find(request.run), request.step)
+                case bulk.GetBundle():
+                    self._give_bundle(self._find(request.run), request.digest, request.patient)
+                case bulk.ReadLog():
+                    self._give_log(request)
+        except _Lacks as lack:
+            self.wire.write(frame(Lacking(str(lack))))
+        finally:
+            self._relay.close()
+        self.wire.flush()
+
+    def _find(self, name: str, wait_s: float = _READ_WAIT_S) -> Run:
+        if (run := self._disk.find(name, wait_s)) is None:
+            raise _Lacks(f"does not know the run {name[:80]!r}")
+        _kept(run)
+        return run
+
+    def _find_own(self, name: str) -> Run:
+        run = self._find(name, _UPLOAD_WAIT_S)
+        user, peer = _kept(run).user, self.peer
+        if peer.role is not Role.ADMIN and (peer.role, peer.name) != (Role.USER, user):
+            raise LockstepError(f"run {name} belongs to {user}, so {peer.name} cannot upload to it")
+        return run
+
+    def _take_offer(self, offer: bulk.Offer) -> None:
+        if self.peer.role is not Role.NODE:
+            raise LockstepError("only nodes may offer copies")
+        _check(offer.manifests)
+        key = offer.manifests[0].key
+        if offer.serial and offer.serial in self._disk.deletions:
+            raise LockstepError(f"run {key.run} has been deleted")
+        announce = self._announce if key.kind in (Kind.PIECE, Kind.CARRY) else None
+        self._take(self._disk.run(key.run), offer, announce)
+
+    def _take_checkpoint(self, manifest: Manifest) -> None:
+        _check([manifest])
+        run = self._find_own(manifest.key.run)
+        record = run.latest
+        if record is None or record.phase is not Phase.UPLOADING or manifest.key.generation:
+            raise LockstepError(f"run {run.id} has started, so it takes no checkpoint")
+        if manifest.key.partition >= record.spec.partitions:
+            raise LockstepError(f"run {run.id} has no partition {manifest.key.partition}")
+        self._take(run, bulk.Offer(record.generation, [manifest], eager=False), None)
+
+    def _take(
+        self, run: Run, offer: bulk.Offer, announce: Callable[[list[Copy]], None] | None
+    ) -> None:
+        with Intake(run, offer.generation, offer.manifests) as intake:
+            wanted = intake.wanted
+            if not offer.eager:
+                self.wire.send(bulk.Wanted(wanted))
+            self._streaming = (run, offer.generation) if any(wanted) else None
+            sizes = {
+                index: dedup.sent_bytes(manifest, offer.unchanged.get(index))
+                for index, manifest in enumerate(offer.manifests)
+                if offer.eager or wanted[index]
+            }
+            more = sum(sizes.values())
+            for index, nbytes in sizes.items():
+                more -= nbytes
+                if known := offer.unchanged.get(index):
+                    manifest = offer.manifests[index]
+                    shelf = run.carried if manifest.key.kind is Kind.CARRY else run.pieces
+                    chunks = dedup.chunks(manifest, known, shelf, self.wire, more)
+                else:
+                    chunks = self.wire.chunks(nbytes, more, intake.data_offset(index))
+                intake.fill(index, chunks)
+            self._streaming = None
+            intake.commit(announce)
+        self.wire.send(bulk.Verdicts(intake.verdicts, intake.writing_s))
+
+    def _take_bundle(self, request: bulk.PutBundle) -> None:
+        if len(request.digest) != 16 or not 0 <= request.nbytes <= bulk.BUNDLE_BYTES_MAX:
+            raise LockstepError(f"a bundle may have at most {bulk.BUNDLE_BYTES_MAX:,} bytes")
+        run = self._find_own(request.run)
+        verdict, chunks = Verdict.STORED, None
+        try:
+            with run.space.taking(request.nbytes, Urgency.OLDEST):
+                self.wire.send(bulk.Wanted([True]))
+                chunks = self.wire.chunks(request.nbytes)
+                run.bundles.store(request.digest, chunks)
+        except Damaged:
+            verdict = Verdict.CORRUPT
+        except (ConnectionError, TimeoutError):
+            raise
+        except OSError as error:
+            verdict = Verdict.FULL if is_full(error) else Verdict.DISK_ERROR
+        if chunks is None:
+            self.wire.send(bulk.Wanted([False]))
+        for _ in chunks or ():
+            pass
+        self.wire.send(bulk.Verdicts([verdict]))
+
+    def _give_copies(self, keys: list[Key]) -> None:
+        for key in keys:
+            try:
+                self._give(self._find(key.run, _READ_WAIT_S / len(keys)), key)
+            except _Lacks as lack:
+                self.wire.write(frame(Lacking(str(lack))))
+
+    def _give_result(self, run: Run, step: int) -> None:
+        if (key := rules.result_key(_kept(run), step)) is None:
+            raise _Lacks(f"knows of no published result for step {step}")
+        try:
+            self._give(run, key)
+        except _Lacks:
+            kept = _kept(run)
+            if step > homes.spread_through(kept) or not self._relay.give(kept, key):
+                raise
+
+    def _vouch(self, keys: list[Key]) -> None:
+        if self.peer.role is not Role.NODE or len({key.run for key in keys}) != 1:
+            raise LockstepError("only a node may ask a home to vouch, and for one run at a time")
+        run = self._find(keys[0].run)
+        for key in keys:  # One by one, as reading them all can outlast the asker's patience.
+            self.wire.send(bulk.Vouched(run.vouch(key)))
+
+    def _give(self, run: Run, key: Key) -> None:
+        store = run.stores[key.kind]
+        with contextlib.ExitStack() as stack:
+            try:
+                if not rules.may_serve(run.kept, key):
+                    raise _Lacks(f"knows of no published result for step {key.step}")
+                store.verify(key)  # No refusal fits in the middle of a copy.
+                manifest, chunks = stack.enter_context(store.read(key))
+            except Damaged:
+                run.miss(key)
+                raise _Lacks(f"has no good copy of {describe(key)}") from None
+            self.wire.write(frame(bulk.Found(manifest)))
+            for chunk in chunks:
+                self.wire.write(chunk)
+
+    def _follow(self, run: Run, step: int) -> None:
+        def is_due() -> bool:
+            return step <= _kept(run).published
+
+        while True:
+            with run.changed:
+                due = run.changed.wait_for(is_due, bulk.ALIVE_EVERY_S)
+            if not due:
+                self.wire.send(bulk.Alive(_kept(run).published, _kept(run).phase))
+                continue
+            published = _kept(run).published
+            while step <= published:
+                self._give_result(run, step)
+                step += 1
+            self.wire.flush()
+            self._relay.close()
+
+    def _give_bundle(self, run: Run, digest: bytes, patient: bool) -> None:
+        while patient and run.bundles.is_coming(digest, bulk.ALIVE_EVERY_S):
+            self.wire.send(bulk.Alive(_kept(run).published, _kept(run).phase))
+        if len(digest) != 16 or not run.bundles.has(digest):
+            raise _Lacks(f"lacks the program of run {run.id}")
+        with run.bundles.read(digest) as (nbytes, chunks):
+            self.wire.write(frame(bulk.Bundle(nbytes)))
+            try:
+                for chunk in chunks:
+                    self.wire.write(chunk)
+            except Damaged:
+                self.wire.abort()  # No frame fits in the middle of a file.
+                raise
+
+    def _give_log(self, request: bulk.ReadLog) -> None:
+        if request.log not in bulk.LOGS:
+            raise LockstepError(f"there is no log {request.log[:80]!r}: use {', '.join(bulk.LOGS)}")
+        if not 0 <= request.offset < 1 << 62:
+            raise LockstepError(f"a log has no offset {request.offset}")
+        self.wire.send(self._find(request.run).logs.read(request.log, request.offset))
+
+
+def _kept(run: Run) -> RunRecord:
+    kept = run.kept
+    if kept is None or rules.is_deleted(kept):
+        raise LockstepError(f"run {run.id} has been deleted")
+    return kept
+
+
+def _check(manifests: list[Manifest]) -> None:
+    if len({(manifest.key.run, manifest.key.kind) for manifest in manifests}) != 1:
+        raise LockstepError("an offer must hold copies of one run and kind")
+    for manifest in manifests:
+        key = manifest.key
+        sizes = [blob.nbytes for blob in manifest.blobs.values()]
+        numbers = (key.step + 1, key.partition, key.generation, *sizes)
+        if not all(0 <= number < 1 << 48 for number in numbers):
+            raise LockstepError(f"{describe(key)} has a number that is out of range")
+        if key.kind is Kind.RESULT and sum(sizes) > RESULT_BYTES_MAX:
+            raise LockstepError(f"{describe(key)} is over {RESULT_BYTES_MAX:,} bytes")

@@ -1,0 +1,258 @@
+"""Sends one generation's copies of one kind to one node.
+
+Each lane offers a batch on a link of its own and waits for the verdicts. Generations share no
+links, and so cannot delay each other.
+"""
+
+import socket
+import threading
+import time
+from dataclasses import dataclass
+
+from lockstep.errors import LockstepError
+from lockstep.net import streams
+from lockstep.net.credentials import Credential, Role, WrongPeer
+from lockstep.net.frames import Codec, ProtocolError, frame
+from lockstep.net.vault_client import check_welcome
+from lockstep.protocol import bulk
+from lockstep.protocol.bulk import Damaged, Manifest, Verdict
+from lockstep.protocol.record import Kind, Member
+from lockstep.protocol.vault import Cause, Done, Failed, Reply
+from lockstep.vault import rules
+from lockstep.vault.store.run import FENCED, Run
+from lockstep.vault.transfer import dedup
+from lockstep.vault.transfer.job import Job
+from lockstep.vault.transfer.wire import Wire
+from lockstep.vault.util.batch_pool import BULK_LANES, Lanes
+from lockstep.vault.util.meter import Meter
+
+UNREACHABLE_AFTER_S = 4.0
+_IDLE_S = 60.0
+_EAGER_BYTES = 16 << 20
+"""Up to here, a new copy goes without asking first. It is nearly always wanted."""
+
+_SHELVED = (Kind.PIECE, Kind.CARRY)
+_REPLIES: Codec[bulk.Reply] = Codec(bulk.Reply)
+
+Link = Wire[bulk.Reply]
+
+
+@dataclass
+class Outlet:
+    """What all senders share."""
+
+    credential: Credential
+    revoked: set[str]
+    sending: Meter
+
+
+class Sender:
+    def __init__(self, outlet: Outlet, run: Run, generation: int, target: Member) -> None:
+        self.run = run
+        self.generation = generation
+        self._outlet = outlet
+        self._target = target
+        self._lanes: Lanes[Job] = Lanes(self._send, BULK_LANES, Job.weigh)
+        self._lock = threading.Lock()
+        self._serial = ""  # Of the target's credential, once it has shown one.
+        self._pending: set[Job] = set()
+        self._confirmed: dict[int, Manifest] = {}  # By partition: its last piece or carried state.
+        self._busy: dict[Link, float] = {}  # Since when.
+        self._idle: dict[Link, float] = {}
+
+    @property
+    def unused(self) -> bool:
+        return not (self._pending or self._busy or self._idle)
+
+    @property
+    def is_sending(self) -> bool:
+        return bool(self._pending)
+
+    def send(self, jobs: list[Job]) -> None:
+        with self._lock:
+            self._pending.update(jobs)
+        for job in jobs:
+            if job.manifest and job.blobs:
+                earlier = self._confirmed.get(job.key.partition)
+                job.unchanged = dedup.since(earlier, job.manifest)
+        self._lanes.put(*jobs)
+
+    def fail(self, reply: Failed) -> None:
+        """Ends every send at once. A lane that reads on in freed memory fails the checksum."""
+        with self._lock:
+            jobs, self._pending = self._pending, set()
+            for link in self._busy:
+                link.abort()
+            self._busy.clear()
+        self._close_idle(0)
+        for job in jobs:
+            job.respond(reply)
+
+    def watch(self) -> None:
+        now = time.monotonic()
+        with self._lock:
+            waits = [min(now - since, link.silent_s()) for link, since in self._busy.items()]
+        if max(waits, default=0) >= UNREACHABLE_AFTER_S:
+            self.fail(self._unreachable("it stopped acknowledging"))
+        elif self._serial in self._outlet.revoked:
+            self._serial = ""
+            self.fail(self._unreachable("its credential has been revoked"))
+        latest = self.run.latest
+        self._close_idle(0 if latest and latest.phase.stopped else _IDLE_S)
+
+    def _close_idle(self, idle_s: float) -> None:
+        with self._lock:
+            for link, since in list(self._idle.items()):
+                if time.monotonic() - since >= idle_s:
+                    del self._idle[link]
+                    link.close()
+
+    def _send(self, batch: list[Job]) -> list[Job]:
+        jobs = [job for job in batch if job in self._pending and self._find(job)]
+        if not jobs:
+            return []
+        try:
+            verdicts = self._offer(jobs)
+        except Damaged:
+            return jobs  # It went bad or away after `_find`, which will now say so.
+        except (TimeoutError, WrongPeer, ProtocolError, LockstepError) as error:
+            if any(job in self._pending for job in jobs):
+                self.fail(self._unreachable(error))
+            return []
+        except OSError as error:
+            return [job for job in jobs if self._may_retry(job, error)]
+        for job, verdict in zip(jobs, verdicts, strict=True):
+            job.offered, job.failing_since = True, None
+            if verdict is Verdict.STORED and job.manifest and job.key.kind in _SHELVED:
+                self._confirmed[job.key.partition] = job.manifest
+            if verdict is Verdict.CORRUPT and job.unchanged:
+                job.unchanged = None  # The target's earlier copy may be to blame.
+            elif verdict is not Verdict.FULL:
+                self._respond(job, self._reply_to(verdict))
+        return [job for job in jobs if job in self._pending]
+
+    def _find(self, job: Job) -> bool:
+        if job.manifest is None:
+            try:
+                job.manifest = self.run.stores[job.key.kind].verify(job.key)
+            except (Damaged, OSError) as error:
+                gone = rules.may_delete(self.run.kept, job.key)
+                self._respond(job, FENCED if gone else Failed(Cause.DAMAGED, str(error)))
+                return False
+        return True
+
+    def _may_retry(self, job: Job, error: OSError) -> bool:
+        """A refusal waits as long as silence does, so the leader hears of a death first."""
+        now = time.monotonic()
+        job.failing_since = job.failing_since or now
+        if now - job.failing_since >= UNREACHABLE_AFTER_S:
+            self._respond(job, self._unreachable(error))
+        return job in self._pending
+
+    def _offer(self, jobs: list[Job]) -> list[Verdict]:
+        link = self._take_link()
+        try:
+            verdicts = self._converse(link, jobs)
+        except BaseException:
+            self._put_link(link, healthy=False)
+            raise
+        self._put_link(link, healthy=True)
+        return verdicts
+
+    def _converse(self, link: Link, jobs: list[Job]) -> list[Verdict]:
+        manifests = [job.manifest for job in jobs if job.manifest]
+        is_new = all(job.blobs is not None and not job.offered for job in jobs)
+        eager = is_new and sum(job.nbytes for job in jobs) <= _EAGER_BYTES
+        serial = self.run.latest.serial if self.run.latest else None
+        known = {index: job.unchanged for index, job in enumerate(jobs) if job.unchanged}
+        link.write(frame(bulk.Offer(self.generation, manifests, eager, serial, known)))
+        wanted = [True] * len(jobs)
+        if not eager:
+            link.flush()
+            if not isinstance(reply := link.receive(), bulk.Wanted):
+                raise ProtocolError(f"it answered {reply}")
+            wanted = reply.each
+        with self._outlet.sending:
+            for job, is_wanted in zip(jobs, wanted, strict=True):
+                if is_wanted:
+                    self._stream(link, job)
+            link.flush()
+        with self._outlet.sending:  # Small copies spend their whole journey in socket buffers.
+            reply = link.receive()
+        if not isinstance(reply, bulk.Verdicts):
+            raise ProtocolError(f"it answered {reply}")
+        self._outlet.sending.excuse(reply.writing_s)
+        return reply.each
+
+    def _stream(self, link: Link, job: Job) -> None:
+        if job.blobs is not None:
+            for chunk in job.chunks():
+                link.write(chunk)
+            return
+        offered, job.manifest = job.manifest, None  # After a failure, `_find` looks again.
+        with self.run.stores[job.key.kind].read(job.key) as (manifest, chunks):
+            if manifest != offered:
+                raise ConnectionAbortedError("the copy was replaced")
+            for chunk in chunks:
+                link.write(chunk)
+        job.manifest = offered
+
+    def _take_link(self) -> Link:
+        with self._lock:
+            if self._idle:
+                link, _ = self._idle.popitem()
+                self._busy[link] = time.monotonic()
+                return link
+        secure = streams.opener(self._outlet.credential, server=False)
+        link = Wire(_connect(self._target), secure, _REPLIES)
+        try:
+            with self._lock:
+                if not self._pending:
+                    raise ConnectionAbortedError("nothing is left to send")
+                self._busy[link] = time.monotonic()
+            peer = link.stream.shake_hands()
+            self._serial = peer.serial
+            if peer.role is not Role.NODE or peer.serial in self._outlet.revoked:
+                raise WrongPeer("it has no valid credential of a node")
+            check_welcome(link.receive(), self._target)
+        except BaseException:
+            self._put_link(link, healthy=False)
+            raise
+        return link
+
+    def _put_link(self, link: Link, healthy: bool) -> None:
+        with self._lock:
+            if self._busy.pop(link, None) is not None and healthy:
+                self._idle[link] = time.monotonic()
+            else:
+                link.close()
+
+    def _respond(self, job: Job, reply: Reply) -> None:
+        with self._lock:
+            if job not in self._pending:
+                return
+            self._pending.remove(job)
+        job.respond(reply)
+
+    def _reply_to(self, verdict: Verdict) -> Reply:
+        match verdict:
+            case Verdict.STORED:
+                return Done()
+            case Verdict.FENCED:
+                return FENCED
+            case Verdict.CORRUPT:
+                return Failed(Cause.DAMAGED, "the copy does not match its checksum")
+        return self._unreachable("its disk gave an error")
+
+    def _unreachable(self, why: object) -> Failed:
+        return Failed(Cause.UNREACHABLE, f"node {self._target.name} took no copy: {why}")
+
+
+def _connect(target: Member) -> socket.socket:
+    """Only the kernel's part has a time limit. Probes each second feed `Wire.silent_s`."""
+    connection = socket.create_connection((target.host, target.vault_port), UNREACHABLE_AFTER_S)
+    connection.settimeout(None)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (socket.TCP_NODELAY, socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        connection.setsockopt(socket.IPPROTO_TCP, option, 1)
+    return connection
