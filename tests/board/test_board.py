@@ -12,7 +12,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 import lockstep
-from lockstep.board import Board, Queue, Seat, bytes_of, pack
+from lockstep.board import Board, Queue, WorkerHandle, bytes_of, pack
 from lockstep.model.unfold import unfold
 from lockstep.node.boards import shared_board
 from lockstep.node.core.scheduling.core_table import Terms
@@ -90,7 +90,7 @@ def open_queue(board, keep=99, linger_s=0.0):
 
 
 def serve(address, allocates=False):
-    seat, count = Seat(address), 0
+    seat, count = WorkerHandle(address), 0
     while (call := seat.next()) is not None:
         seat.finish(run(call, *seat.allocate([8] * allocates)), USAGE)
         count += 1
@@ -134,7 +134,7 @@ def test_any_mix_of_agent_and_workers_gives_the_same_blocks(partitions, rounds, 
     while queue.look() or queue.count or seats or jobs:
         row, move = random.randrange(3), random.randrange(4)
         if row not in seats and move:
-            seats[row] = Seat(queue.seat(row))
+            seats[row] = WorkerHandle(queue.seat(row))
         elif row not in seats:
             jobs += filter(None, [queue.take(random.random() < 0.5)])
         elif move and (call := seats[row].next()):
@@ -196,7 +196,7 @@ def test_extents_never_overlap_and_all_come_back(moves):
 
 def test_an_output_keeps_only_the_bytes_that_it_fills():
     board = shared_board(1)
-    _, offset = Seat(board.seat(0)).allocate([1 << 20, 1 << 20])
+    _, offset = WorkerHandle(board.seat(0)).allocate([1 << 20, 1 << 20])
     assert board.claim(0, [output := number(1, offset)])
     assert (board.used, output.hold is None) == (64, False)
     assert not board.claim(0, [number(1, offset)])  # That task had taken nothing.
@@ -279,7 +279,7 @@ def test_a_row_takes_the_other_programs_tasks_by_their_shares(lending, shares, s
     board = Board(1)
     for side in Side:
         post(board, [ring(p, 2, 2) for p in range(2)], side=side)
-    seat, taken = Seat(Queue(board, Side.SIMULATION).seat(0)), ""
+    seat, taken = WorkerHandle(Queue(board, Side.SIMULATION).seat(0)), ""
     board.steer([Terms(keep=1, share=share) for share in shares], lending, 0)
     while call := seat.next():
         taken += str(seat.where()[0])
@@ -293,7 +293,7 @@ def test_a_worker_that_ends_or_stops_under_the_lock_breaks_the_board_only(number
     flow = post(board, [ring(p, 2, 3) for p in range(2)])
     post(other, [ring(p, 2, 3) for p in range(2)])
     queue = open_queue(board)
-    seat = Seat(queue.seat(0))
+    seat = WorkerHandle(queue.seat(0))
     pid = in_child(lambda: seat.finish([Fatal(number)], USAGE))
     os.waitid(os.P_PID, pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
     assert (board.unseat(0), queue.take(True), board.collect()) == (None, None, None)
@@ -332,7 +332,7 @@ def declared(simulate, partitions=1):
 
 def names_in_order(board, limit=10_000):
     """Runs tasks as a worker does."""
-    seat, names = Seat(open_queue(board).seat(0)), []
+    seat, names = WorkerHandle(open_queue(board).seat(0)), []
     while len(names) < limit and seat.next() is not None:
         names.append(seat.where()[3])
         seat.finish([number(0)], USAGE)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lockstep.board import Board, Seat, Stopwatch
+from lockstep.board import Board, Stopwatch, WorkerHandle
 from lockstep.protocol.graph import Export, Graph, Imports, Side, Task
 from lockstep.protocol.work import Usage
 from tests.board.test_board import number, open_queue, post
@@ -28,7 +28,7 @@ class Bench:
         self.posting = flow.parts[0].posting
 
     def sit(self):
-        self.seat = Seat(self.queue.seat(0))
+        self.seat = WorkerHandle(self.queue.seat(0))
 
     def work(self, seconds, usage=None):
         assert self.seat.next(wait=False)

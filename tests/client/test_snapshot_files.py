@@ -5,7 +5,7 @@ import pickle
 import numpy as np
 import pytest
 
-from lockstep.board import Seat, bytes_of
+from lockstep.board import WorkerHandle, bytes_of
 from lockstep.client import folder, snapshots
 from lockstep.client.snapshots import kept_steps, read_snapshot
 from lockstep.errors import LockstepError
@@ -23,7 +23,7 @@ def values(partition):
 
 def piece(step, partition, run="run", generation=1):
     board, given = shared_board(1), values(partition)
-    (heap := Heap(board.source)).begin(Seat(board.seat(0)))
+    (heap := Heap(board.source)).begin(WorkerHandle(board.seat(0)))
     blobs = dict(zip(given, heap.write(given.values()), strict=True))
     assert board.claim(0, list(blobs.values()))
     for blob in blobs.values():

@@ -12,7 +12,7 @@ from msgspec import structs
 from lockstep.controller.core.membership.nodes import NodeState
 from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.sharing import fair_share
-from lockstep.controller.core.sharing.queue import Entrant, Queue
+from lockstep.controller.core.sharing.queue import Candidate, Queue
 from lockstep.protocol.client import StepStats
 from lockstep.protocol.control import Counters, Disk, Gauge, Hello, Meter, Report
 from lockstep.protocol.record import Member, Phase, Plan, RunRecord, RunSpec, Totals
@@ -35,7 +35,7 @@ class Floor:
         record = RunRecord(id=run, user=user, submitted_at=order, spec=spec, phase=Phase.QUEUED)
         accounts = Accounts(Totals(), 0.0)
         accounts.history += [StepStats(step, step, 0, 0, 0, 0, 0, 0) for step in range(2)]
-        self.runs[run], self.loads[run] = Entrant(record, accounts, ()), load
+        self.runs[run], self.loads[run] = Candidate(record, accounts, ()), load
 
     def play(self, seconds=60):
         for _ in range(2 * seconds):

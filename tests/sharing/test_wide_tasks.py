@@ -10,7 +10,7 @@ from lockstep.protocol.control import Share
 from lockstep.protocol.graph import Side
 
 
-class Lane:
+class ReadyQueue:
     def __init__(self, side, borrows):
         self.side, self.tenant, self.family = side, ("run", side), [("run", each) for each in Side]
         self.borrows, self.open, self.loan, self.items = borrows, True, 0, []
@@ -32,7 +32,7 @@ class Lane:
 
 def play(analysis_s, borrows=True):
     """Steps of 12 core-seconds on 4 cores, each analysed by a chain of 4 tasks."""
-    table, lanes = CoreTable(4), [Lane(side, borrows) for side in Side]
+    table, lanes = CoreTable(4), [ReadyQueue(side, borrows) for side in Side]
     simulation, analysis = lanes
     table.grant([Share("run", (3, 1))])
     simulation.add(12)

@@ -4,7 +4,7 @@ import statistics
 
 import pytest
 
-from lockstep.node.core.scheduling.priority import Reserve
+from lockstep.node.core.scheduling.priority import Backfill
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN
 from tests.simulation.verdict import judge
@@ -13,7 +13,7 @@ from tests.simulation.world import World
 
 def decisions(wastes, step_s=1.0):
     """Whether a node of 100 cores has a reserve after each step, given idle and traded cores."""
-    reserve, found = Reserve(100), []
+    reserve, found = Backfill(100), []
     for step, waste in enumerate([*wastes, (0, 0)]):
         reserve.observe(step, *waste, step * step_s)
         found.append(reserve.wanted)

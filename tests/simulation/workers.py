@@ -1,6 +1,6 @@
 """One run's simulated processes on a node. It mirrors `lockstep.node.pool` and the worker."""
 
-from lockstep.board import Seat, pack
+from lockstep.board import WorkerHandle, pack
 from lockstep.protocol.graph import Side
 from lockstep.protocol.work import Called, Raised, Serve, Served, Unfold, Unfolded, Usage
 from tests.simulation.program import code_of
@@ -30,7 +30,9 @@ class Pool:
         worker = self.workers.setdefault(effect.rows[0], Worker())
         assert worker.effect is None
         worker.effect = effect
-        worker.seat = Seat(effect.message.seat) if isinstance(effect.message, Serve) else None
+        worker.seat = (
+            WorkerHandle(effect.message.seat) if isinstance(effect.message, Serve) else None
+        )
         self._agent.host.occupy(len(effect.rows))
         if worker.seat:
             self._go_on(worker, effect)

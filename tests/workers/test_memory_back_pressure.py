@@ -4,7 +4,7 @@ import pytest
 
 import lockstep
 from lockstep.cluster import local
-from lockstep.node.core.replication.memory_window import Lookahead
+from lockstep.node.core.replication.memory_window import MemoryWindow
 from tests.client.test_shared_cluster import running
 from tests.waiting import eventually
 
@@ -76,7 +76,7 @@ def test_a_step_that_can_never_fit_fails_with_its_cause(run):
 
 
 def test_a_node_tries_more_steps_again_and_ever_less_often():
-    lookahead, published, waits = Lookahead(100 * MB), -1, []
+    lookahead, published, waits = MemoryWindow(100 * MB), -1, []
     for _ in range(3):
         lookahead.begin_attempt(published)
         assert lookahead.admit(published + 2) and lookahead.narrow()

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from lockstep.board import Seat, bytes_of
+from lockstep.board import WorkerHandle, bytes_of
 from lockstep.errors import ProgramError
 from lockstep.node.boards import shared_board
 from lockstep.protocol.graph import Blob
@@ -26,7 +26,7 @@ class Bench:
         self.heap = Heap(self.board.source)
 
     def run(self, function, *inputs):
-        self.heap.begin(Seat(self.board.seat(0)))
+        self.heap.begin(WorkerHandle(self.board.seat(0)))
         [blob] = self.heap.write([function(*map(self.heap.read, inputs))])
         self.heap.end()
         assert self.board.claim(0, [blob])

@@ -98,7 +98,7 @@ cdef class Board:
             while state.outboxes.first:
                 peers.append(self.nodes[<size_t>shift(&state.outboxes)])
             while state.done.first:
-                done.append((<Posting>self.postings[<size_t>shift(&state.done)]).owner)
+                done.append((<PostedGraph>self.postings[<size_t>shift(&state.done)]).owner)
             state.nudged = False
         finally:
             unlock(state)
@@ -314,7 +314,7 @@ cdef class Board:
         return blob_of(block, self.hold(block.extent) if block.extent else None)
 
     cdef Job job(self, Task *task):
-        cdef Posting posting = self.postings[<size_t>task.part]
+        cdef PostedGraph posting = self.postings[<size_t>task.part]
         cdef Job job = Job.__new__(Job)
         job.board, job.held, job.order, job.part = self, task, task.order, posting.owner
         job.name, job.kind = name_of(task), posting.names[task.kind - task.part.kinds]

@@ -71,7 +71,7 @@ class Board:
         """Moves here those that lie in another board's arena."""
 
     def seat(self, row: int) -> int:
-        """The address of a row's `Seat`."""
+        """The address of a row's `WorkerHandle`."""
 
     def idle_s(self, rows: Iterable[int]) -> float:
         """For how long workers have held these rows without a task."""
@@ -106,7 +106,7 @@ class Job:
     def call(self) -> Call: ...
     def finish(self, outputs: list[Blob]) -> None: ...
 
-class Posting:
+class PostedGraph:
     """One partition's graph. Its tasks of one name share a predicted cost."""
 
     def __init__(
@@ -158,7 +158,7 @@ class Queue:
     def look(self) -> None: ...
     def take(self, urgent: bool) -> Job | None: ...
     def seat(self, row: int) -> int:
-        """Puts the first task on a row, and gives the address of that row's `Seat`."""
+        """Puts the first task on a row, and gives the address of that row's `WorkerHandle`."""
 
     def arrivals(self) -> list[int]:
         """Rows that have come over from the other program since the last call."""
@@ -190,7 +190,7 @@ class Attachment:
 
     def __init__(self, path: bytes, address: int) -> None: ...
 
-class Seat:
+class WorkerHandle:
     """A worker's place on a board."""
 
     idle: bool

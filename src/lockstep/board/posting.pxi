@@ -4,7 +4,7 @@ cdef int64_t ADDRESSES = <int64_t>1 << 62
 
 
 @cython.final
-cdef class Posting:
+cdef class PostedGraph:
     cdef Board board
     cdef Part *part
     cdef Reader reader

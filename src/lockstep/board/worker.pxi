@@ -24,7 +24,7 @@ cdef class Attachment:
 
 
 @cython.final
-cdef class Seat:
+cdef class WorkerHandle:
     cdef Place *place
     cdef Task *task
     cdef double linger_s

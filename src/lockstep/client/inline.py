@@ -8,7 +8,7 @@ from typing import Any
 
 import threadpoolctl
 
-from lockstep.board import Job, Seat
+from lockstep.board import Job, WorkerHandle
 from lockstep.board import pack as pack_graph
 from lockstep.client import snapshots
 from lockstep.client.folder import Provenance, values_of
@@ -76,7 +76,7 @@ class _Runner(context.Context):
     def __init__(self, program: Program) -> None:
         self._program = program
         self._board = shared_board(1)
-        self._seat = Seat(self._board.seat(0))
+        self._seat = WorkerHandle(self._board.seat(0))
         self._heap = Heap(self._board.source)
         self._result: Blob | None = None
         self._pieces: Pieces = {}

@@ -21,7 +21,13 @@ from lockstep.node import children
 from lockstep.node.config import NodeConfig
 from lockstep.node.core.effects import Execute, StartProgram
 from lockstep.node.core.node import Node
-from lockstep.node.core.scheduling.ready_queue import GuestTask, Item, OwnTask, Shift, Unfolding
+from lockstep.node.core.scheduling.ready_queue import (
+    Item,
+    OwnTask,
+    StolenTask,
+    Unfolding,
+    WorkerLease,
+)
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
 from lockstep.protocol.graph import Side
@@ -279,10 +285,10 @@ class Pool:
 def _answers(item: Item, row: int, reply: work.Reply) -> bool:
     match reply:
         case work.Served():
-            return isinstance(item, Shift) and item.lane.board.running(row) is None
+            return isinstance(item, WorkerLease) and item.lane.board.running(row) is None
         case work.Called(outputs):
             own = isinstance(item, OwnTask) and len(outputs) == item.job.outputs
-            return own or isinstance(item, GuestTask)
+            return own or isinstance(item, StolenTask)
         case work.Unfolded(graph):
             if not isinstance(item, Unfolding) or graph.given.keys() - item.piece.keys():
                 return False

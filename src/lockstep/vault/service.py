@@ -34,9 +34,9 @@ from lockstep.vault.transfer.links import Dialer
 from lockstep.vault.transfer.repair import HolderRepair, HomeRepair, KeeperRepair
 from lockstep.vault.transfer.sender import Outlet
 from lockstep.vault.transfer.server import Server
-from lockstep.vault.util.affinity import Huddle
+from lockstep.vault.util.affinity import CpuAffinity
 from lockstep.vault.util.arenas import Arenas
-from lockstep.vault.util.batch_pool import Lanes, spawn
+from lockstep.vault.util.batch_pool import BatchPool, spawn
 from lockstep.vault.util.meter import Meter
 from lockstep.vault.util.outbox import Outbox
 
@@ -62,7 +62,7 @@ class Service:
         self._outbox = Outbox(agent)
         self._tell = self._outbox.tell
         self._arenas = Arenas()
-        self._huddle = Huddle()
+        self._huddle = CpuAffinity()
         self._stirred = threading.Event()
         self._revoked: set[str] = set()
         dialer = Dialer(credential, self._revoked)
@@ -77,9 +77,9 @@ class Service:
         self._server = Server(address, credential, disk, self._revoked, self._announce, self._stir)
         self._scrubber = Scrubber(disk.runs)
         self._dispatcher = Dispatcher(self._outlet, node)
-        self._registering: Lanes[Chore] = Lanes(_do_chores)
-        self._logging: Lanes[Chore] = Lanes(_do_chores)
-        self._loading: Lanes[Loading] = Lanes(
+        self._registering: BatchPool[Chore] = BatchPool(_do_chores)
+        self._logging: BatchPool[Chore] = BatchPool(_do_chores)
+        self._loading: BatchPool[Loading] = BatchPool(
             self._load_all, _LOAD_LANES, lambda item: (item[0].copy.key.step, item[0].copy.nbytes)
         )
 

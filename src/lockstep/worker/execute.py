@@ -8,7 +8,7 @@ import traceback
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar
 
-from lockstep.board import Seat
+from lockstep.board import WorkerHandle
 from lockstep.errors import ProgramError
 from lockstep.model.builder import open_call
 from lockstep.model.program import Program
@@ -36,7 +36,7 @@ def unfold_piece(
     return _guarded(heap, unfold, program, side, step, partition, readers, digest)
 
 
-def run_task(heap: Heap, seat: Seat, call: Call) -> Outcome:
+def run_task(heap: Heap, seat: WorkerHandle, call: Call) -> Outcome:
     heap.begin(seat)
     outcome = _guarded(heap, _compute, heap, call, os.getpid())
     for index in call.hashed:

@@ -16,7 +16,7 @@ import numpy as np
 import xxhash
 from numpy.typing import DTypeLike, NDArray
 
-from lockstep.board import Seat, Window
+from lockstep.board import Window, WorkerHandle
 from lockstep.errors import ProgramError
 from lockstep.protocol.arena import Source, aligned
 from lockstep.protocol.graph import Blob
@@ -36,12 +36,12 @@ class Heap:
     def __init__(self, source: Source) -> None:
         self._inputs = Window(source.arena, writable=False)
         self._outputs = Window(source.arena, writable=True)
-        self._seat: Seat | None = None
+        self._seat: WorkerHandle | None = None
         self._keeps = 0
         self._turn = threading.Lock()  # A task's threads may call `empty`, even after its end.
         _heaps.add(self)
 
-    def begin(self, seat: Seat) -> None:
+    def begin(self, seat: WorkerHandle) -> None:
         self._seat = seat
 
     def end(self) -> None:

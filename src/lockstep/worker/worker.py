@@ -11,7 +11,7 @@ from typing import Any
 
 from numpy.typing import DTypeLike, NDArray
 
-from lockstep.board import Attachment, Seat, pack
+from lockstep.board import Attachment, WorkerHandle, pack
 from lockstep.model import context, tracebacks
 from lockstep.model.program import Program
 from lockstep.protocol import work
@@ -38,7 +38,7 @@ class Worker(context.Context):
         self._slept_s = self._marked_at = 0.0
         self._attach: work.Attach | None = None  # Until it is carried out.
         self._board: Attachment | None = None
-        self._seat: Seat | None = None  # While it takes tasks from the board.
+        self._seat: WorkerHandle | None = None  # While it takes tasks from the board.
         self._in_task = False
         self._turn = threading.Lock()  # A task's own threads share the line to the agent.
 
@@ -94,7 +94,7 @@ class Worker(context.Context):
             where = (request.side, request.step, request.partition)
             graph = execute.unfold_piece(self._heap, self._program, *where, request.piece)
             return work.Unfolded(pack(graph))
-        seat = Seat(request.seat)
+        seat = WorkerHandle(request.seat)
         if request.cpus is None:
             return self._call(request, seat)
         self.cores = len(request.cpus)
@@ -105,7 +105,7 @@ class Worker(context.Context):
             self.cores = 1
 
     def _serve(self, request: work.Serve) -> work.Served:
-        seat = self._seat = Seat(request.seat)
+        seat = self._seat = WorkerHandle(request.seat)
         spans, spin_s = [], 0.0 if self._cpu is None else _SPIN_S
         while (call := seat.next(True, spin_s)) is not None:
             called = self._call(call, seat)
@@ -115,7 +115,7 @@ class Worker(context.Context):
                 self._agent.tell(work.Nudge())
         return work.Served(spans)
 
-    def _call(self, request: work.Call, seat: Seat) -> work.Called:
+    def _call(self, request: work.Call, seat: WorkerHandle) -> work.Called:
         self._slept_s = 0.0
         waits = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
         began = self._marked_at = time.monotonic()

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from lockstep.controller.core.api.requests import User
 from lockstep.controller.core.consensus.election import Election
-from lockstep.controller.core.consensus.fenced_key import Office
+from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import Close, Effect, LinkId, Read, Tell
 from lockstep.controller.core.leader import Leader
 from lockstep.protocol import client, control
@@ -87,7 +87,7 @@ class Controller:
     def _on_loaded(self, term: Term, ledger: dict[str, bytes] | None, now: float) -> None:
         self._loading = None
         if ledger is not None and term == self.election.term:
-            office = Office(term, self._out, self.election.deposed, self._unix_offset_s)
+            office = LeaderContext(term, self._out, self.election.deposed, self._unix_offset_s)
             self.leader = Leader(self._name, self._version, office, self._users, ledger, now)
             self.leader.roster.present_at = self._present_at
             self._out += [Tell(link, control.Leading(term)) for link in self._nodes]

@@ -5,16 +5,16 @@ from collections.abc import Mapping
 
 import msgspec
 
-from lockstep.controller.core.api.requests import Desk, User
+from lockstep.controller.core.api.requests import ClientApi, User
 from lockstep.controller.core.api.tombstones import DELETIONS_KEY, Tombstones
-from lockstep.controller.core.consensus.fenced_key import Office
+from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import Close, LinkId
 from lockstep.controller.core.grants import Split
 from lockstep.controller.core.membership.admin import SETTINGS_KEY, Settings
-from lockstep.controller.core.membership.known_nodes import CENSUS_KEY, Census
-from lockstep.controller.core.membership.nodes import NodeState, Roster
+from lockstep.controller.core.membership.known_nodes import CENSUS_KEY, KnownNodes
+from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.runs.coordinator import RUNS_PREFIX
-from lockstep.controller.core.runs.registry import Docket
+from lockstep.controller.core.runs.registry import RunRegistry
 from lockstep.errors import LockstepError
 from lockstep.protocol import control
 from lockstep.protocol.record import RECORD_FORMAT, RunRecord
@@ -25,19 +25,19 @@ class Leader:
         self,
         name: str,
         version: str,
-        office: Office,
+        office: LeaderContext,
         users: Mapping[LinkId, User],
         ledger: Mapping[str, bytes],
         now: float,
     ) -> None:
         self.office = office
-        self.roster = Roster(office, version, now)
-        self.docket = Docket(office, self.roster, now)
+        self.roster = Membership(office, version, now)
+        self.docket = RunRegistry(office, self.roster, now)
         self._settings = Settings(office, self.roster, ledger.get(SETTINGS_KEY))
-        self._census = Census(office, self.roster, ledger.get(CENSUS_KEY))
+        self._census = KnownNodes(office, self.roster, ledger.get(CENSUS_KEY))
         self._tombstones = Tombstones(office, self.roster, self.docket, ledger.get(DELETIONS_KEY))
         parts = (self.roster, self.docket, self._settings, self._census, self._tombstones)
-        self.desk = Desk(name, office, *parts, users)
+        self.desk = ClientApi(name, office, *parts, users)
         self.docket.on_phase = self.desk.on_phase
         self._names: dict[LinkId, str] = {}
         for key, value in sorted(ledger.items()):

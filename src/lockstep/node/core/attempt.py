@@ -15,13 +15,19 @@ from lockstep.node.core.effects import CarryHalos, Effect, SettleAgain, ToPeer
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.idle_time import Waits
 from lockstep.node.core.replication.copies import Blobs, Copies
-from lockstep.node.core.replication.memory_window import Lookahead
+from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.migration import Handovers
 from lockstep.node.core.scheduling.partition_graph import Part
-from lockstep.node.core.scheduling.priority import Reserve
-from lockstep.node.core.scheduling.ready_queue import GuestTask, Item, Lane, OwnTask, Unfolding
+from lockstep.node.core.scheduling.priority import Backfill
+from lockstep.node.core.scheduling.ready_queue import (
+    Item,
+    OwnTask,
+    ReadyQueue,
+    StolenTask,
+    Unfolding,
+)
 from lockstep.node.core.scheduling.steps import Pipeline, Stage
-from lockstep.node.core.stealing.rejoin import Homecoming
+from lockstep.node.core.stealing.rejoin import Rejoin
 from lockstep.node.core.stealing.shipping import Ring, Shipping
 from lockstep.protocol import peer
 from lockstep.protocol.control import Progress
@@ -45,7 +51,7 @@ class Attempt:
         board: Board,
         record: RunRecord,
         ring: Ring,
-        lookahead: Lookahead,
+        lookahead: MemoryWindow,
         held: dict[Key, Copy],
         out: list[Effect],
         part_done: Callable[[Stage, int], None],
@@ -53,8 +59,8 @@ class Attempt:
         self.record = record
         cores = len(hardware.cpus)
         self.board = board
-        self.lanes: list[Lane] = []
-        self.lanes += [Lane(record, side, board, self.lanes) for side in Side]
+        self.lanes: list[ReadyQueue] = []
+        self.lanes += [ReadyQueue(record, side, board, self.lanes) for side in Side]
         # Timers hold the rows of sleeping tasks on virtual cores, and only the agent has those.
         shifts = not (hardware.virtual and record.spec.sleeping)
         first = START if record.saved < 0 else record.saved + 1
@@ -64,8 +70,8 @@ class Attempt:
         self.copies = Copies(here, record, held, lookahead, out, self._stored, self._loaded)
         self.handovers = Handovers(self.copies, self._send_reliably)
         self.shipping = Shipping(here, cores, record, ring, self.lanes, self._send)
-        self.homecoming = Homecoming(here, self.lanes, self.shipping, self._send)
-        self.reserve = Reserve(cores)
+        self.homecoming = Rejoin(here, self.lanes, self.shipping, self._send)
+        self.reserve = Backfill(cores)
         self.waits = Waits(board, self.pipelines)
         self.has_news = False  # The leader should get `progress`.
         # Peers that were sent what cannot be sent again, and the last step that needs it.
@@ -156,7 +162,7 @@ class Attempt:
                 self._receipts[item.step] = reply.receipt
             self.pipelines[item.lane.side].finish(item, reply.outputs, reply.usage)
         else:
-            assert isinstance(item, GuestTask)
+            assert isinstance(item, StolenTask)
             self.shipping.give_back(item, reply.outputs, reply.usage)
 
     def collect(self, now: float) -> None:
@@ -223,7 +229,7 @@ class Attempt:
     def stages(self) -> list[Stage]:
         return [stage for pipeline in self.pipelines for stage in pipeline.stages.values()]
 
-    def stuck(self, lanes: list[Lane]) -> str | None:
+    def stuck(self, lanes: list[ReadyQueue]) -> str | None:
         """When nothing here is queued, away or with the vault: what waits for what."""
         busy = self.copies.busy or self.shipping.away or self._unposted
         if busy or any(one.waiting for one in lanes if one.open):

@@ -20,9 +20,9 @@ from lockstep.node.core.metrics.long_tasks import LongTaskWatch
 from lockstep.node.core.replication.retries import Retries, run_of
 from lockstep.node.core.run import Run
 from lockstep.node.core.scheduling.core_table import CoreTable
-from lockstep.node.core.scheduling.costs import Speedometer
+from lockstep.node.core.scheduling.costs import CpuShare
 from lockstep.node.core.scheduling.priority import arrange, is_overdue
-from lockstep.node.core.scheduling.ready_queue import Lane, OwnTask, Shift
+from lockstep.node.core.scheduling.ready_queue import OwnTask, ReadyQueue, WorkerLease
 from lockstep.protocol import control, drains, lineage, vault
 from lockstep.protocol.control import REPORT_EVERY_S, Counters, Gauge, Meter
 from lockstep.protocol.deletions import Deletions
@@ -51,7 +51,7 @@ class Node:
         self._leaving: set[str] = set()  # Deleted runs, until their last task has ended.
         self._out: list[Effect] = []
         self._live: list[Run] = []
-        self._speedometer = Speedometer()
+        self._speedometer = CpuShare()
         self._long_tasks = LongTaskWatch()
         self._retries = Retries()
         self._unclaimed: defaultdict[str, list[tuple[str, PeerMessage]]] = defaultdict(list)
@@ -194,7 +194,7 @@ class Node:
             self._speedometer.add(reply.usage)
         if item.lane.traced:
             run.logs.row_done(item, row, reply, now, held_s, self._hardware.unix_offset_s)
-        ended = item.end(row) if isinstance(item, Shift) else item
+        ended = item.end(row) if isinstance(item, WorkerLease) else item
         if ended is None or run.attempt is None or not run.is_current(ended):
             return
         if ended is item:
@@ -209,7 +209,7 @@ class Node:
         """A row's worker has ended. `cause` is None if its task is not to blame."""
         item, _ = self.table.release(row, now)
         run = self.runs[item.lane.tenant[0]]
-        ended = item.end(row) if isinstance(item, Shift) else item
+        ended = item.end(row) if isinstance(item, WorkerLease) else item
         if ended is not None and run.is_current(ended):
             run.on_crashed(ended, cause)
 
@@ -305,7 +305,7 @@ class Node:
         self.runs[record.id] = run
         return run
 
-    def _open_lanes(self) -> list[Lane]:
+    def _open_lanes(self) -> list[ReadyQueue]:
         lanes = []
         for run in self._live:
             if run.attempt and run.program == "loaded":

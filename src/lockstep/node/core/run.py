@@ -10,9 +10,9 @@ from lockstep.node.core.attempt import Attempt
 from lockstep.node.core.effects import AskVault, CarryHalos, Effect, StartProgram, StopProgram
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.logs import RunLogs
-from lockstep.node.core.replication.memory_window import Lookahead
+from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.repair import Duplication, Rebuild
-from lockstep.node.core.scheduling.ready_queue import GuestTask, Item, OwnTask, Unfolding
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask, Unfolding
 from lockstep.node.core.stealing.shipping import Ring
 from lockstep.protocol import vault
 from lockstep.protocol.control import Broken, Duplicate, Duplicated, Fatal, FromNode, Inventory
@@ -49,7 +49,7 @@ class Run:
         self._tell_leader = tell_leader
         self._ordered = False  # A record from the disk counts only once a leader confirms it.
         self._ring = Ring()
-        self._lookahead = Lookahead(hardware.memory_bytes)
+        self._lookahead = MemoryWindow(hardware.memory_bytes)
         self._bundle = b""
         self._load_crashes = 0  # Since the last result.
         self._recorded_s = 0.0  # `busy_s` when the last record came.
@@ -75,7 +75,7 @@ class Run:
             self.board, self._failures = None, []
             self.busy_s = self.paused_s = 0.0
         if record.phase.stopped:
-            self._lookahead = Lookahead(self._hardware.memory_bytes)
+            self._lookahead = MemoryWindow(self._hardware.memory_bytes)
         self._recorded_s = self.busy_s
         if fresh:
             self._duplication = None
@@ -215,14 +215,14 @@ class Run:
     def on_crashed(self, item: Item, cause: str | None) -> None:
         """`cause` is None for a task that was only waiting in the worker that died."""
         item.crashes += cause is not None
-        if isinstance(item, GuestTask) or item.crashes >= TRIES_MAX:
+        if isinstance(item, StolenTask) or item.crashes >= TRIES_MAX:
             self.on_raised(item, f"its worker {cause}, {TRIES_MAX} times")
         else:
             item.lane.push(item)
 
     def on_raised(self, item: Item, error: str, out_of_memory: bool = False) -> None:
         assert self.attempt is not None
-        if isinstance(item, GuestTask):
+        if isinstance(item, StolenTask):
             self.attempt.shipping.give_back(item, [], None)
             return
         if out_of_memory and self._lookahead.narrow():

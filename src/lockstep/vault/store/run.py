@@ -22,9 +22,9 @@ from lockstep.vault.store.assignment import Share
 from lockstep.vault.store.bundles import Bundles
 from lockstep.vault.store.interface import Store
 from lockstep.vault.store.logs import Logs
-from lockstep.vault.store.segment_store import Shelf
+from lockstep.vault.store.segment_store import SegmentStore
 from lockstep.vault.store.space import Space
-from lockstep.vault.util.batch_pool import Lanes
+from lockstep.vault.util.batch_pool import BatchPool
 from lockstep.vault.util.files import Register, make_folder
 
 Respond = Callable[[Reply], None]
@@ -48,8 +48,8 @@ class Run:
         self._register: Register[RunRecord] = Register(root / "records" / run, RunRecord)
         self._mend = mend
         self._making = threading.Lock()
-        self._keeping: Lanes[Respond] = Lanes(self._keep)
-        self._tidying: Lanes[None] = Lanes(self._tidy)
+        self._keeping: BatchPool[Respond] = BatchPool(self._keep)
+        self._tidying: BatchPool[None] = BatchPool(self._tidy)
         self._step_bytes = 0
         self._attempt_tidied = 0
         self._counting = threading.Lock()
@@ -63,8 +63,10 @@ class Run:
         self.committing: set[object] = set()  # Intakes that have passed the fence.
         self._keep_error: OSError | None = None
 
-        self.pieces = Shelf(folder / "pieces", self._make_folder, space, lambda: self.latest)
-        self.carried = Shelf(folder / "carried", self._make_folder, space, lambda: self.latest)
+        self.pieces = SegmentStore(folder / "pieces", self._make_folder, space, lambda: self.latest)
+        self.carried = SegmentStore(
+            folder / "carried", self._make_folder, space, lambda: self.latest
+        )
         self.archive = Archive(folder / "results", self._make_folder, space, self.doubt)
         self.archives = {
             Kind.RESULT: self.archive,

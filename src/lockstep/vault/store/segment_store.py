@@ -42,7 +42,7 @@ class _Spare(NamedTuple):
     path: Path
 
 
-class Shelf(Store[SegmentSlot]):
+class SegmentStore(Store[SegmentSlot]):
     def __init__(
         self,
         folder: Path,

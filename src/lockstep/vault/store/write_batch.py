@@ -20,7 +20,7 @@ _UNMETERED = contextlib.nullcontext()
 log = logging.getLogger(__name__)
 
 
-class Intake:
+class WriteBatch:
     """A batch of copies of one run and kind. Their `verdicts` are final after `commit`."""
 
     def __init__(self, run: Run, generation: int, manifests: list[Manifest]) -> None:

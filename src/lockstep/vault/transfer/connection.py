@@ -14,7 +14,7 @@ from lockstep.vault import rules
 from lockstep.vault.rules import Urgency
 from lockstep.vault.store.disk import DataFolder
 from lockstep.vault.store.run import Run
-from lockstep.vault.store.write_batch import Intake
+from lockstep.vault.store.write_batch import WriteBatch
 from lockstep.vault.transfer import dedup
 from lockstep.vault.transfer.links import Dialer
 from lockstep.vault.transfer.relay import Relay
@@ -30,7 +30,7 @@ class _Lacks(Exception):
     """Completes the sentence "node N ..."."""
 
 
-class Visit:
+class Connection:
     def __init__(
         self,
         wire: Wire[bulk.Request],
@@ -113,7 +113,7 @@ class Visit:
     def _take(
         self, run: Run, offer: bulk.Offer, announce: Callable[[list[Copy]], None] | None
     ) -> None:
-        with Intake(run, offer.generation, offer.manifests) as intake:
+        with WriteBatch(run, offer.generation, offer.manifests) as intake:
             wanted = intake.wanted
             if not offer.eager:
                 self.wire.send(bulk.Wanted(wanted))

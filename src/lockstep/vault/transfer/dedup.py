@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 from lockstep.protocol import bulk
 from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest, Unchanged
-from lockstep.vault.store.segment_store import Shelf
+from lockstep.vault.store.segment_store import SegmentStore
 from lockstep.vault.transfer.wire import Wire
 
 _BLOCK_BYTES_MIN = 1 << 12
@@ -33,7 +33,11 @@ def sent_bytes(manifest: Manifest, unchanged: Unchanged | None) -> int:
 
 
 def chunks(
-    manifest: Manifest, unchanged: Unchanged, shelf: Shelf, wire: Wire[bulk.Request], more: int
+    manifest: Manifest,
+    unchanged: Unchanged,
+    shelf: SegmentStore,
+    wire: Wire[bulk.Request],
+    more: int,
 ) -> Iterator[Chunk]:
     """A copy's bytes. Whatever the disk does, all that was sent of it is taken from the link.
 

@@ -8,11 +8,11 @@ from lockstep.protocol.record import Key, Kind, Member
 from lockstep.protocol.vault import Cause, Done, Failed, Reply
 from lockstep.vault import rules
 from lockstep.vault.store.run import FENCED, Run
-from lockstep.vault.store.write_batch import Intake
-from lockstep.vault.transfer.group_commit import Gatherer, share_of
+from lockstep.vault.store.write_batch import WriteBatch
+from lockstep.vault.transfer.group_commit import GroupCommit, share_of
 from lockstep.vault.transfer.job import Job
 from lockstep.vault.transfer.sender import Outlet, Sender
-from lockstep.vault.util.batch_pool import BULK_LANES, Lanes
+from lockstep.vault.util.batch_pool import BULK_LANES, BatchPool
 
 _WRITE_REPLIES: dict[Verdict, Reply] = {
     Verdict.STORED: Done(),
@@ -28,9 +28,9 @@ class Dispatcher:
     def __init__(self, outlet: Outlet, node: str) -> None:
         self._outlet = outlet
         self._node = node
-        self._gatherer = Gatherer()
+        self._gatherer = GroupCommit()
         self._lock = threading.Lock()
-        self._writers: dict[tuple[Run, int, Kind], Lanes[Job]] = {}
+        self._writers: dict[tuple[Run, int, Kind], BatchPool[Job]] = {}
         self._senders: dict[tuple[Run, int, Kind, Member], Sender] = {}
 
     def write(self, run: Run, job: Job) -> None:
@@ -79,7 +79,7 @@ class Dispatcher:
         with self._lock:
             if queue not in self._writers:
                 write = functools.partial(self._write, run, key.generation)
-                self._writers[queue] = Lanes(write, BULK_LANES, Job.weigh)
+                self._writers[queue] = BatchPool(write, BULK_LANES, Job.weigh)
             self._writers[queue].put(*jobs)
 
     def _queue_sends(self, run: Run, generation: int, target: Member, jobs: list[Job]) -> None:
@@ -94,7 +94,7 @@ class Dispatcher:
             self._senders[route].send(jobs)
 
     def _write(self, run: Run, generation: int, jobs: list[Job]) -> list[Job]:
-        with Intake(run, generation, [job.manifest for job in jobs if job.manifest]) as intake:
+        with WriteBatch(run, generation, [job.manifest for job in jobs if job.manifest]) as intake:
             for index, (job, wanted) in enumerate(zip(jobs, intake.wanted, strict=True)):
                 if wanted:
                     # A second copy is checked on arrival, but a result may have only this one.

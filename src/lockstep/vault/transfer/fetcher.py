@@ -17,7 +17,7 @@ from lockstep.vault.rules import Urgency
 from lockstep.vault.store.archive import ROW_BYTES_MAX
 from lockstep.vault.store.bundles import BadBundle
 from lockstep.vault.store.run import Run
-from lockstep.vault.store.write_batch import Intake
+from lockstep.vault.store.write_batch import WriteBatch
 from lockstep.vault.transfer.links import Dialer, Links
 from lockstep.vault.util.batch_pool import RETRY_S
 from lockstep.vault.util.files import is_failing, is_full
@@ -167,7 +167,7 @@ def _commit(
 ) -> None:
     copies, batch[:] = batch[:], []
     if copies:
-        with Intake(run, generation, [manifest for manifest, _ in copies]) as intake:
+        with WriteBatch(run, generation, [manifest for manifest, _ in copies]) as intake:
             for index, (_, chunks) in enumerate(copies):
                 intake.fill(index, chunks)
             intake.commit()

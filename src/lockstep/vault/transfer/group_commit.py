@@ -50,7 +50,7 @@ class _Group:
             self.deliver(jobs)
 
 
-class Gatherer:
+class GroupCommit:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._groups: dict[tuple[Key, Hashable], _Group] = {}

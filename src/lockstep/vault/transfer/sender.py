@@ -23,7 +23,7 @@ from lockstep.vault.store.run import FENCED, Run
 from lockstep.vault.transfer import dedup
 from lockstep.vault.transfer.job import Job
 from lockstep.vault.transfer.wire import Wire
-from lockstep.vault.util.batch_pool import BULK_LANES, Lanes
+from lockstep.vault.util.batch_pool import BULK_LANES, BatchPool
 from lockstep.vault.util.meter import Meter
 
 UNREACHABLE_AFTER_S = 4.0
@@ -52,7 +52,7 @@ class Sender:
         self.generation = generation
         self._outlet = outlet
         self._target = target
-        self._lanes: Lanes[Job] = Lanes(self._send, BULK_LANES, Job.weigh)
+        self._lanes: BatchPool[Job] = BatchPool(self._send, BULK_LANES, Job.weigh)
         self._lock = threading.Lock()
         self._serial = ""  # Of the target's credential, once it has shown one.
         self._pending: set[Job] = set()

@@ -14,7 +14,7 @@ from lockstep.net.frames import REQUEST_BYTES_MAX, Codec
 from lockstep.protocol import bulk
 from lockstep.protocol.record import Copy
 from lockstep.vault.store.disk import DataFolder
-from lockstep.vault.transfer.connection import Visit
+from lockstep.vault.transfer.connection import Connection
 from lockstep.vault.transfer.links import Dialer
 from lockstep.vault.transfer.wire import Wire
 from lockstep.vault.util.batch_pool import RETRY_S, spawn
@@ -46,7 +46,7 @@ class Server:
         self._on_request = on_request
         self._lock = threading.Lock()
         self._strangers: dict[Wire[bulk.Request], None] = {}  # In a handshake, oldest first.
-        self._visits: set[Visit] = set()
+        self._visits: set[Connection] = set()
         family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
         try:
             self._listener = socket.create_server(address, family=family, backlog=4096)
@@ -86,7 +86,7 @@ class Server:
             tls.tune(wire.socket, _TIMEOUT_S)
             wire.stream.set_timeout(_TIMEOUT_S)
             peer = wire.stream.shake_hands()
-            visit = Visit(wire, peer, self._disk, self._dialer, self._announce)
+            visit = Connection(wire, peer, self._disk, self._dialer, self._announce)
             self._admit(visit)
             wire.send(bulk.Welcome(self._disk.node))
             while True:
@@ -106,7 +106,7 @@ class Server:
                 self._visits.discard(visit)
             wire.close()
 
-    def _admit(self, visit: Visit) -> None:
+    def _admit(self, visit: Connection) -> None:
         with self._lock:
             self._check(visit.peer)
             self._strangers.pop(visit.wire, None)

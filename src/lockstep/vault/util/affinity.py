@@ -19,7 +19,7 @@ _TICKS_MAX = 10
 _TICKS_AFTER_BULK = 60
 
 
-class Huddle:
+class CpuAffinity:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._cpus: set[int] = set()  # All that the vault may use, while it is confined.

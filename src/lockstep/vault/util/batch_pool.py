@@ -26,7 +26,7 @@ def spawn(work: Callable[..., object], *arguments: object) -> None:
     threading.Thread(target=work, args=arguments, daemon=True).start()
 
 
-class Lanes(Generic[T]):
+class BatchPool(Generic[T]):
     """Hands `work` whatever queued up while it was busy, so that one fsync serves many items.
 
     `work` returns the items that it wants again in a moment. Until then, others pass them.

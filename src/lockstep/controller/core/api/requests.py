@@ -10,14 +10,14 @@ from msgspec import structs
 
 from lockstep.controller.core.api import statuses
 from lockstep.controller.core.api.tombstones import Tombstones
-from lockstep.controller.core.consensus.fenced_key import Office
+from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import Close, LinkId, Tell
 from lockstep.controller.core.membership.admin import Settings
-from lockstep.controller.core.membership.known_nodes import Census
-from lockstep.controller.core.membership.nodes import Roster, machines
+from lockstep.controller.core.membership.known_nodes import KnownNodes
+from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.runs import edits
 from lockstep.controller.core.runs.coordinator import Coordinator, Edit
-from lockstep.controller.core.runs.registry import Docket
+from lockstep.controller.core.runs.registry import RunRegistry
 from lockstep.protocol import client
 from lockstep.protocol.client import Delete, NotNow, Refused, RunStatus
 from lockstep.protocol.record import Phase, RunRecord
@@ -38,15 +38,15 @@ class _Watcher:
     seen_step: int = -1
 
 
-class Desk:
+class ClientApi:
     def __init__(
         self,
         name: str,
-        office: Office,
-        roster: Roster,
-        docket: Docket,
+        office: LeaderContext,
+        roster: Membership,
+        docket: RunRegistry,
         settings: Settings,
-        census: Census,
+        census: KnownNodes,
         tombstones: Tombstones,
         users: Mapping[LinkId, User],
     ) -> None:

@@ -6,7 +6,7 @@ from msgspec import structs
 
 from lockstep.controller.core.diagnosis import summary
 from lockstep.controller.core.membership.known_nodes import Known
-from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.repair import retention, stopped_runs
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.protocol.client import NodeStatus, RunStatus
@@ -14,7 +14,7 @@ from lockstep.protocol.record import Member, Plan
 from lockstep.words import few
 
 
-def of_run(run: Coordinator, roster: Roster, now: float) -> RunStatus:
+def of_run(run: Coordinator, roster: Membership, now: float) -> RunStatus:
     record, accounts, up = run.record, run.accounts, roster.up
     active = record.phase.active
     meters = [accounts.meters.get(name) for name in record.plan.owners] if active else []
@@ -32,7 +32,7 @@ def of_run(run: Coordinator, roster: Roster, now: float) -> RunStatus:
 
 
 def of_nodes(
-    known: Mapping[str, Known], roster: Roster, runs: list[Coordinator]
+    known: Mapping[str, Known], roster: Membership, runs: list[Coordinator]
 ) -> list[NodeStatus]:
     active = [run for run in runs if run.record.phase.active]
     nodes = (
@@ -53,7 +53,7 @@ def _absent(name: str, known: Known) -> NodeStatus:
 
 
 def _of_node(
-    name: str, roster: Roster, active: list[Coordinator], runs: list[Coordinator]
+    name: str, roster: Membership, active: list[Coordinator], runs: list[Coordinator]
 ) -> NodeStatus:
     node, report = roster.nodes[name], roster.nodes[name].report
     state, reason = roster.trouble(name) or "up", roster.refusal(name)
@@ -82,7 +82,7 @@ def _of_node(
     )
 
 
-def _need(run: Coordinator, roster: Roster, name: str) -> str:
+def _need(run: Coordinator, roster: Membership, name: str) -> str:
     record = run.record
     if record.phase.active:
         holds = run.waiting or "it works for the run, or holds its latest snapshots"

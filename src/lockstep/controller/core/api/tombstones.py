@@ -9,9 +9,9 @@ import functools
 import msgspec
 from msgspec import Struct
 
-from lockstep.controller.core.consensus.fenced_key import Entry, Office
-from lockstep.controller.core.membership.nodes import Roster
-from lockstep.controller.core.runs.registry import Docket
+from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
+from lockstep.controller.core.membership.nodes import Membership
+from lockstep.controller.core.runs.registry import RunRegistry
 from lockstep.errors import check_format
 from lockstep.protocol.control import Forget, Hello
 from lockstep.protocol.deletions import Deletions
@@ -31,7 +31,7 @@ class _Stored(Struct, frozen=True):
 
 class Tombstones:
     def __init__(
-        self, office: Office, roster: Roster, docket: Docket, stored: bytes | None
+        self, office: LeaderContext, roster: Membership, docket: RunRegistry, stored: bytes | None
     ) -> None:
         self._stored = msgspec.msgpack.decode(stored, type=_Stored) if stored else _Stored()
         check_format(self._stored.format, DELETIONS_FORMAT, "the ledger's set of deleted runs")

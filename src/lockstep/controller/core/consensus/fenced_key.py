@@ -14,7 +14,7 @@ _RETRY_S = 0.05
 
 
 @dataclass(frozen=True)
-class Office:
+class LeaderContext:
     """What every part of one leader shares."""
 
     term: Term
@@ -26,7 +26,7 @@ class Office:
 class Entry:
     """Every value is new, since it holds a revision, so comparing values compares revisions."""
 
-    def __init__(self, office: Office, key: str, value: bytes | None) -> None:
+    def __init__(self, office: LeaderContext, key: str, value: bytes | None) -> None:
         self._office = office
         self._key = key
         self._value = value

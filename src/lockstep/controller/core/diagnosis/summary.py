@@ -2,7 +2,7 @@
 
 from lockstep.controller.core.diagnosis import delays
 from lockstep.controller.core.diagnosis.bottleneck import WELL_USED, Bottleneck
-from lockstep.controller.core.membership.nodes import NodeState, Roster
+from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.repair import shortage
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.protocol import homes
@@ -14,12 +14,12 @@ _SATURATED = 0.5
 _QUIET_S = 3 * REPORT_EVERY_S
 
 
-def reason(run: Coordinator, roster: Roster, now: float) -> str:
+def reason(run: Coordinator, roster: Membership, now: float) -> str:
     short = "" if roster.warming_up(now) else shortage.describe(run.record, roster)
     return "; ".join(filter(None, (_state(run, roster, now), short)))
 
 
-def _state(run: Coordinator, roster: Roster, now: float) -> str:
+def _state(run: Coordinator, roster: Membership, now: float) -> str:
     record = run.record
     match record.phase:
         case Phase.QUEUED if len(roster.up) < record.spec.nodes_min:
@@ -39,7 +39,7 @@ def _state(run: Coordinator, roster: Roster, now: float) -> str:
     return error or _lost_result(record, roster) or run.unmended
 
 
-def _lost_result(record: RunRecord, roster: Roster) -> str:
+def _lost_result(record: RunRecord, roster: Membership) -> str:
     """A result that each of its keepers, or of its homes, has sought in vain if it is up."""
     stores = (name for name in (*record.keepers, *record.plan.homes.nodes) if name in roster.up)
     missing = {name: roster.up[name].report.disk.missing.get(record.id) for name in stores}
@@ -52,7 +52,7 @@ def _lost_result(record: RunRecord, roster: Roster) -> str:
     return ""
 
 
-def _halted(run: Coordinator, roster: Roster, nodes: dict[str, NodeState], now: float) -> str:
+def _halted(run: Coordinator, roster: Membership, nodes: dict[str, NodeState], now: float) -> str:
     record = run.record
     if record.degraded:
         machine = record.plan.member[record.plan.layouts[0].nodes[0]].machine
@@ -82,7 +82,7 @@ def _delay(run: Coordinator, nodes: dict[str, NodeState], now: float) -> str:
     return waiting if accounts.step_s() else f"{_MEASURING}; {waiting}"
 
 
-def _bottleneck(run: Coordinator, roster: Roster, nodes: dict[str, NodeState]) -> str:
+def _bottleneck(run: Coordinator, roster: Membership, nodes: dict[str, NodeState]) -> str:
     record = run.record
     if record.saved >= record.last_step:
         return "publishing its last steps"

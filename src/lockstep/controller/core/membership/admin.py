@@ -9,8 +9,8 @@ from collections.abc import Callable
 import msgspec
 from msgspec import Struct, structs
 
-from lockstep.controller.core.consensus.fenced_key import Entry, Office
-from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
+from lockstep.controller.core.membership.nodes import Membership
 from lockstep.errors import LockstepError
 from lockstep.protocol import drains
 from lockstep.protocol.client import Drain, Revoke
@@ -33,7 +33,7 @@ _Edit = Callable[[_Stored], _Stored]
 
 
 class Settings:
-    def __init__(self, office: Office, roster: Roster, stored: bytes | None) -> None:
+    def __init__(self, office: LeaderContext, roster: Membership, stored: bytes | None) -> None:
         self._stored = _decode(stored) if stored else _Stored()
         self._epoch = office.term.epoch
         self._roster = roster

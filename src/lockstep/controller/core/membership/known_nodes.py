@@ -9,8 +9,8 @@ from collections.abc import Callable, Iterable
 import msgspec
 from msgspec import Struct
 
-from lockstep.controller.core.consensus.fenced_key import Entry, Office
-from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
+from lockstep.controller.core.membership.nodes import Membership
 from lockstep.errors import LockstepError
 
 CENSUS_KEY = "nodes"
@@ -29,8 +29,8 @@ class _Stored(Struct, frozen=True):
     nodes: dict[str, Known] = {}
 
 
-class Census:
-    def __init__(self, office: Office, roster: Roster, stored: bytes | None) -> None:
+class KnownNodes:
+    def __init__(self, office: LeaderContext, roster: Membership, stored: bytes | None) -> None:
         self._stored = msgspec.msgpack.decode(stored, type=_Stored) if stored else _Stored()
         if (found := self._stored.format) != CENSUS_FORMAT:
             raise LockstepError(f"the ledger's list of nodes has format {found}: upgrade Lockstep")

@@ -4,7 +4,7 @@ import statistics
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
-from lockstep.controller.core.consensus.fenced_key import Office
+from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import LinkId, Note, Tell
 from lockstep.protocol.control import REPORT_EVERY_S, Disk, Hello, Probe, Report, ToNode
 from lockstep.protocol.record import Member
@@ -43,8 +43,8 @@ class NodeState:
         return self.hello.cores
 
 
-class Roster:
-    def __init__(self, office: Office, version: str, now: float) -> None:
+class Membership:
+    def __init__(self, office: LeaderContext, version: str, now: float) -> None:
         self.nodes: dict[str, NodeState] = {}
         self.up: dict[str, NodeState] = {}  # The nodes that runs may use, in order of name.
         self.draining: frozenset[str] = frozenset()

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 from msgspec import structs
 
-from lockstep.controller.core.membership.nodes import Roster, machines
+from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.protocol.control import Disk, Meter, Search
 from lockstep.protocol.record import LAG_STEPS_MAX, Homes, Member, RunRecord
 
@@ -48,7 +48,7 @@ def refill(record: RunRecord, homes: Homes) -> Homes:
     return structs.replace(homes, serial=record.revision + 1, filling=filling)
 
 
-def are_filled(record: RunRecord, roster: Roster) -> bool:
+def are_filled(record: RunRecord, roster: Membership) -> bool:
     """Whether the homes and the keepers have reported all that came before their last change."""
     filling = record.plan.homes.filling
     assert filling is not None
@@ -70,7 +70,9 @@ def last_sent(record: RunRecord, meters: Mapping[str, Meter]) -> int:
     return min(homes.filling, max([record.saved, *steps]))
 
 
-def unfilled(record: RunRecord, roster: Roster, step: int, source: str | None = None) -> list[str]:
+def unfilled(
+    record: RunRecord, roster: Membership, step: int, source: str | None = None
+) -> list[str]:
     """The homes and keepers that lack a copy up to `step`; with a `source`, one it may have."""
     homes, behind = record.plan.homes, []
     for name in homes.nodes:
@@ -82,7 +84,7 @@ def unfilled(record: RunRecord, roster: Roster, step: int, source: str | None = 
     return list(dict.fromkeys(behind + unarchived(record, roster, step, source)))
 
 
-def unarchived(record: RunRecord, roster: Roster, step: int, source: str | None) -> list[str]:
+def unarchived(record: RunRecord, roster: Membership, step: int, source: str | None) -> list[str]:
     """The keepers that lack a result up to `step`, unless `source` has shown that it has none."""
     disks = {name: _disk(roster, name) for name in record.keepers}
     return [
@@ -93,7 +95,7 @@ def unarchived(record: RunRecord, roster: Roster, step: int, source: str | None)
     ]
 
 
-def archived(record: RunRecord, roster: Roster) -> int:
+def archived(record: RunRecord, roster: Membership) -> int:
     """The last step up to which both keepers have every result that is theirs to keep."""
     nodes = [roster.up.get(name) for name in record.keepers]
     return min((n.report.disk.archived.get(record.id, -1) if n else -1 for n in nodes), default=-1)
@@ -107,7 +109,7 @@ def keeping(record: RunRecord) -> tuple[tuple[int, int], ...]:
     return (*(each for each in record.keeping if each[0] < first), (first, every))
 
 
-def _disk(roster: Roster, name: str) -> Disk:
+def _disk(roster: Membership, name: str) -> Disk:
     return roster.up[name].report.disk if name in roster.up else Disk()
 
 

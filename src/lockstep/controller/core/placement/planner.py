@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec import structs
 
-from lockstep.controller.core.membership.nodes import NodeState, Roster
+from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.placement import balance, home_pairs
 from lockstep.controller.core.placement.geometry import Geometry
 from lockstep.controller.core.placement.payoff import Payoff
@@ -30,7 +30,7 @@ _TABLES_MAX = 8  # Layouts and restores in one record. Each has two bytes for ea
 
 
 class Planner:
-    def __init__(self, roster: Roster, partitions: int) -> None:
+    def __init__(self, roster: Membership, partitions: int) -> None:
         self.costs = balance.Costs(partitions)
         self.tended: object = None  # What a stopped run's homes last needed no change for.
         self._roster = roster

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec import structs
 
-from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.recovery import degraded, freshness, orphaned_results, search
 from lockstep.controller.core.recovery.freshness import Freshness
 from lockstep.controller.core.recovery.inventories import Inventories
@@ -31,8 +31,8 @@ class Wait:
         return f"{self.why}: {remedy}, which puts {self.steps} at risk"
 
 
-class Inquiry:
-    def __init__(self, roster: Roster, term: Term, now: float) -> None:
+class InventoryRound:
+    def __init__(self, roster: Membership, term: Term, now: float) -> None:
         self.hopeless = False  # Every holder has answered or was given up, and a piece is missing.
         self.wait: Wait | None = None
         self._roster = roster

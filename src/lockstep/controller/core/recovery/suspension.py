@@ -6,7 +6,7 @@ a machine that stays off at the next start.
 
 from msgspec import structs
 
-from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.membership.nodes import Membership
 from lockstep.protocol.record import Phase, RunRecord
 
 SUSPENDED_S = 120.0
@@ -14,7 +14,7 @@ SUSPENDED_S = 120.0
 
 
 class Suspension:
-    def __init__(self, roster: Roster, record: RunRecord, now: float) -> None:
+    def __init__(self, roster: Membership, record: RunRecord, now: float) -> None:
         """A leader that takes over in the middle of a stop keeps the run at rest."""
         self._roster = roster
         self._until = now + SUSPENDED_S if _is_suspended(record) else 0.0

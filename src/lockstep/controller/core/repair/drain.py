@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-from lockstep.controller.core.membership.nodes import Roster, machines
+from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.placement.replicas import choose_keepers
 from lockstep.protocol.record import Key, RunRecord
 
@@ -21,13 +21,16 @@ class Salvage(NamedTuple):
     freed: frozenset[str]  # The run does not need these nodes once the orders are carried out.
 
 
-def leaving(record: RunRecord, roster: Roster) -> frozenset[str]:
+def leaving(record: RunRecord, roster: Membership) -> frozenset[str]:
     """The draining holders whose copies have two other machines to go to."""
     return frozenset(roster.up.keys() & record.plan.holders) - roster.stores().keys()
 
 
 def plan(
-    record: RunRecord, roster: Roster, holdings: Iterable[tuple[str, Key]], lost_step: int | None
+    record: RunRecord,
+    roster: Membership,
+    holdings: Iterable[tuple[str, Key]],
+    lost_step: int | None,
 ) -> Salvage:
     """`lost_step` is one that the run can never pass, or None while it waits for silent nodes."""
     stores, sources = roster.stores(), leaving(record, roster)

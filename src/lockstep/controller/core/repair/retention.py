@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from msgspec import structs
 
-from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.placement.home_pairs import archived, last_sent, unarchived, unfilled
 from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.repair import shortage
@@ -19,7 +19,7 @@ GRACE_S = 5.0
 _COPYING = "its results or kept snapshots have yet to reach "
 
 
-def release(record: RunRecord, roster: Roster) -> RunRecord:
+def release(record: RunRecord, roster: Membership) -> RunRecord:
     """Lets nodes delete the snapshots whose results have two copies, all but the last saved."""
     if record.thin >= 0 and not record.degraded and archived(record, roster) >= record.thin:
         record = structs.replace(record, thin=-1)
@@ -28,7 +28,7 @@ def release(record: RunRecord, roster: Roster) -> RunRecord:
     return structs.replace(record, released=min(record.published, record.saved - 1))
 
 
-def tend(record: RunRecord, roster: Roster, planner: Planner, now: float) -> RunRecord:
+def tend(record: RunRecord, roster: Membership, planner: Planner, now: float) -> RunRecord:
     """Replaces an idle run's keeper or home that is draining, or has been away for long."""
     record = _tend_keepers(record, roster, planner, now)
     homes = record.plan.homes
@@ -44,11 +44,11 @@ def tend(record: RunRecord, roster: Roster, planner: Planner, now: float) -> Run
     return tended
 
 
-def _state(record: RunRecord, roster: Roster) -> tuple[int, int]:
+def _state(record: RunRecord, roster: Membership) -> tuple[int, int]:
     return roster.changes, record.plan.serial
 
 
-def _tend_keepers(record: RunRecord, roster: Roster, planner: Planner, now: float) -> RunRecord:
+def _tend_keepers(record: RunRecord, roster: Membership, planner: Planner, now: float) -> RunRecord:
     absent = [name for name in record.keepers if name not in roster.up]
     if any(roster.absent_s(name, now) < GRACE_S for name in absent):
         return planner.amend(record)  # The other may be looking for results, at old addresses.
@@ -62,7 +62,7 @@ def _tend_keepers(record: RunRecord, roster: Roster, planner: Planner, now: floa
 
 
 def need(
-    record: RunRecord, roster: Roster, meters: Mapping[str, Meter], node: str, holds: str
+    record: RunRecord, roster: Membership, meters: Mapping[str, Meter], node: str, holds: str
 ) -> str:
     """Why switching a node off now would cost a recovery or some second copy, if it would.
 
@@ -93,7 +93,7 @@ def need(
     return _COPYING + few(behind) if behind else ""
 
 
-def _waiting_for(node: str, record: RunRecord, roster: Roster) -> list[str]:
+def _waiting_for(node: str, record: RunRecord, roster: Membership) -> list[str]:
     """The holders that may still need a piece or carried state from a former holder."""
     plan = record.plan
     former = [n for each in plan.restores for n in each.silent] if plan.layouts else record.archives

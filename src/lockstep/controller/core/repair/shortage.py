@@ -2,21 +2,21 @@
 
 from collections.abc import Iterator
 
-from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.placement.home_pairs import unfilled
 from lockstep.protocol import replicas
 from lockstep.protocol.record import Phase, RunRecord
 from lockstep.words import few
 
 
-def unrestored(record: RunRecord, roster: Roster) -> list[str]:
+def unrestored(record: RunRecord, roster: Membership) -> list[str]:
     """While copies are moving: the holders that have not reported all of theirs."""
     return [
         name for name in sorted(replicas.all_holders(record)) if _lacking(record, roster, name) != 0
     ]
 
 
-def failed_searches(record: RunRecord, roster: Roster) -> Iterator[tuple[str, tuple[str, ...]]]:
+def failed_searches(record: RunRecord, roster: Membership) -> Iterator[tuple[str, tuple[str, ...]]]:
     """Each holder that has asked every source in vain, with the sources that did not answer."""
     for name in sorted(replicas.all_holders(record) & roster.up.keys()):
         search = roster.up[name].report.disk.holder_searches.get(record.id)
@@ -24,7 +24,7 @@ def failed_searches(record: RunRecord, roster: Roster) -> Iterator[tuple[str, tu
             yield name, search.failed
 
 
-def describe(record: RunRecord, roster: Roster) -> str:
+def describe(record: RunRecord, roster: Membership) -> str:
     """Which of a run's copies are not on two machines that are up, if any."""
     if record.phase in (Phase.UPLOADING, Phase.DELETED):
         return ""
@@ -46,12 +46,12 @@ def describe(record: RunRecord, roster: Roster) -> str:
     return found and f"short of copies: {found}"
 
 
-def _lacking(record: RunRecord, roster: Roster, name: str) -> int | None:
+def _lacking(record: RunRecord, roster: Membership, name: str) -> int | None:
     lack = roster.up[name].report.disk.lacking.get(record.id) if name in roster.up else None
     return lack.copies if lack and lack.attempt == record.attempt else None
 
 
-def _without_results(record: RunRecord, roster: Roster) -> list[str]:
+def _without_results(record: RunRecord, roster: Membership) -> list[str]:
     """Reports trail the record, so a lack counts only if every source was asked in vain."""
     if record.plan.homes.filling is not None and not record.phase.active:
         return unfilled(record, roster, min(record.plan.homes.filling, record.published))

@@ -11,9 +11,9 @@ from collections.abc import Iterable
 from msgspec import structs
 
 from lockstep.controller.core.commit import with_saved
-from lockstep.controller.core.membership.nodes import Roster, machines
+from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.placement.planner import Planner
-from lockstep.controller.core.recovery.round import Inquiry, describe
+from lockstep.controller.core.recovery.round import InventoryRound, describe
 from lockstep.controller.core.repair import drain, shortage
 from lockstep.controller.core.repair.retention import GRACE_S
 from lockstep.protocol.control import Duplicate, Duplicated
@@ -22,10 +22,10 @@ from lockstep.protocol.record import Phase, RunRecord
 COPYING = "its snapshots are being copied to other nodes"
 
 
-class Mender:
+class Repairer:
     """For one spell in which a run is stopped or queued."""
 
-    def __init__(self, roster: Roster, planner: Planner, epoch: int) -> None:
+    def __init__(self, roster: Membership, planner: Planner, epoch: int) -> None:
         self.waiting = ""  # Why the search cannot end, if it waits for more than answers.
         self._roster = roster
         self._planner = planner
@@ -70,7 +70,7 @@ class Mender:
         return record
 
     def advance(
-        self, record: RunRecord, inquiry: Inquiry, asked: Iterable[str], now: float
+        self, record: RunRecord, inquiry: InventoryRound, asked: Iterable[str], now: float
     ) -> RunRecord:
         """Where a copy is out of reach, the round stays open until the roster changes."""
         if self._round != (record.generation, self._roster.changes):
@@ -124,7 +124,9 @@ class Mender:
                 self._roster.blame_link(source, holder, now)  # The source has the only copy.
             return
 
-    def _salvage(self, record: RunRecord, inquiry: Inquiry, lost_step: int | None) -> RunRecord:
+    def _salvage(
+        self, record: RunRecord, inquiry: InventoryRound, lost_step: int | None
+    ) -> RunRecord:
         leaving = drain.leaving(record, self._roster)
         if self._freed is not None or not leaving or not leaving <= inquiry.answered:
             return record

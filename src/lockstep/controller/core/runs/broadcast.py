@@ -2,13 +2,13 @@
 
 from msgspec import structs
 
-from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.membership.nodes import Membership
 from lockstep.protocol.control import Order
 from lockstep.protocol.record import LAG_STEPS_MAX, Plan, RunRecord
 
 
-class Audience:
-    def __init__(self, roster: Roster, epoch: int) -> None:
+class Broadcaster:
+    def __init__(self, roster: Membership, epoch: int) -> None:
         # Every node that has a record of the run, with the last step of which it may hold copies.
         self.nodes: dict[str, int] = {}
         self.told: set[str] = set()  # By this leader.

@@ -13,19 +13,19 @@ from msgspec import structs
 
 from lockstep.controller.core.commit import Mismatch, Steps, have_holders_reported
 from lockstep.controller.core.consensus.election import first_generation
-from lockstep.controller.core.consensus.fenced_key import Entry, Office
+from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
 from lockstep.controller.core.effects import Note
-from lockstep.controller.core.membership.nodes import Roster, machines
+from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.recovery import degraded, freshness, search, split_brain
 from lockstep.controller.core.recovery.freshness import Freshness
-from lockstep.controller.core.recovery.round import Inquiry, describe, open_steps
+from lockstep.controller.core.recovery.round import InventoryRound, describe, open_steps
 from lockstep.controller.core.recovery.suspension import Suspension
 from lockstep.controller.core.repair import retention
-from lockstep.controller.core.repair.stopped_runs import Mender
+from lockstep.controller.core.repair.stopped_runs import Repairer
 from lockstep.controller.core.runs import edits
-from lockstep.controller.core.runs.broadcast import Audience
+from lockstep.controller.core.runs.broadcast import Broadcaster
 from lockstep.controller.core.runs.stalls import StallWatch
 from lockstep.controller.core.sharing import queue
 from lockstep.protocol import lineage
@@ -44,7 +44,7 @@ Edit = Callable[[RunRecord], RunRecord | str]
 class _Generation:
     """What the leader knows of one generation, and forgets with it."""
 
-    inquiry: Inquiry
+    inquiry: InventoryRound
     steps: Steps = field(default_factory=Steps)
     inherited: Mark | None = None  # How the ledger had it, if another leader began it.
     trouble: str = ""  # Why it must end.
@@ -53,7 +53,12 @@ class _Generation:
 
 class Coordinator:
     def __init__(
-        self, office: Office, roster: Roster, record: RunRecord, stored: bytes | None, now: float
+        self,
+        office: LeaderContext,
+        roster: Membership,
+        record: RunRecord,
+        stored: bytes | None,
+        now: float,
     ) -> None:
         """`stored` is the ledger's value, or None for a record that it does not have yet."""
         self.record = record if stored else structs.replace(record, confirmed_in=office.term.epoch)
@@ -62,9 +67,9 @@ class Coordinator:
         self.rationed = ""  # Why the queue gives it less than it could use.
         self.waiting = ""  # Why a recovery cannot end yet.
         self.accounts = Accounts(record.totals, office.unix_offset_s, record.open_core_s)
-        self.audience = Audience(roster, office.term.epoch)
+        self.audience = Broadcaster(roster, office.term.epoch)
         self.planner = Planner(roster, record.spec.partitions)
-        self.mender: Mender | None = None
+        self.mender: Repairer | None = None
         self.suspension = Suspension(roster, record, now)
         self.on_commit: Callable[[RunRecord, float], None] = lambda old, now: None
         self._office = office
@@ -196,7 +201,7 @@ class Coordinator:
         return record
 
     def _new_generation(self, now: float) -> _Generation:
-        return _Generation(Inquiry(self._roster, self._office.term, now))
+        return _Generation(InventoryRound(self._roster, self._office.term, now))
 
     def _is_ahead(self, theirs: Mark) -> bool:
         """Whether an earlier leader gave a node a record that the ledger has since lost."""
@@ -231,7 +236,7 @@ class Coordinator:
 
     def _preserve(self, record: RunRecord, now: float) -> RunRecord:
         if self.mender is None:
-            self.mender = Mender(self._roster, self.planner, self._office.term.epoch)
+            self.mender = Repairer(self._roster, self.planner, self._office.term.epoch)
         if (tended := retention.tend(record, self._roster, self.planner, now)) is not record:
             return tended
         if self.mender.is_due(record, now):

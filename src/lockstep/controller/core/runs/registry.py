@@ -4,8 +4,8 @@ import functools
 import itertools
 from collections.abc import Callable
 
-from lockstep.controller.core.consensus.fenced_key import Office
-from lockstep.controller.core.membership.nodes import Roster
+from lockstep.controller.core.consensus.fenced_key import LeaderContext
+from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.controller.core.sharing import queue
 from lockstep.protocol.deletions import Serial
@@ -14,8 +14,8 @@ from lockstep.protocol.record import Phase, RunRecord
 _STOPPED_EVERY_S = 1.0
 
 
-class Docket:
-    def __init__(self, office: Office, roster: Roster, now: float) -> None:
+class RunRegistry:
+    def __init__(self, office: LeaderContext, roster: Membership, now: float) -> None:
         self.runs: dict[str, Coordinator] = {}
         self.open: dict[str, Coordinator] = {}  # The runs that are queued or active.
         self.deleted: dict[str, Coordinator] = {}  # Those whose record is still in the ledger.
@@ -114,7 +114,7 @@ class Docket:
             return  # The runs keep their nodes until those have had time to say hello.
         usable = {name: node for name, node in roster.up.items() if node.cores}
         willing = {name: node for name, node in usable.items() if name not in roster.draining}
-        entrants = [queue.Entrant(run.record, run.accounts, run.crew) for run in runs.values()]
+        entrants = [queue.Candidate(run.record, run.accounts, run.crew) for run in runs.values()]
         chosen = self.queue.allocate(entrants, willing or usable, now)
         for run_id, run in runs.items():
             run.crew = chosen.get(run_id, ())

@@ -16,7 +16,7 @@ _HEADROOM = 1.5  # A wide task takes what it is given, so its run never shows a 
 
 
 @dataclass
-class Appetite:
+class Demand:
     """A run's load average: its tasks that are running or ready.
 
     Unlike its busy cores, that shows both a run with too many cores and one with too few.

@@ -10,7 +10,7 @@ _WORTH_A_MOVE = 0.15  # Of a node's cores.
 
 
 @dataclass(frozen=True)
-class Party:
+class PackingRequest:
     size: int  # In nodes.
     claim: float  # Cores on each of them.
     memory_bytes: float  # On each of them.
@@ -18,12 +18,16 @@ class Party:
     kept: Set[str] = frozenset()  # Those of them that it must not leave.
 
 
-def seat(parties: Mapping[str, Party], nodes: Mapping[str, NodeState]) -> dict[str, list[str]]:
+def seat(
+    parties: Mapping[str, PackingRequest], nodes: Mapping[str, NodeState]
+) -> dict[str, list[str]]:
     return _Seating(parties, nodes).run()
 
 
 class _Seating:
-    def __init__(self, parties: Mapping[str, Party], nodes: Mapping[str, NodeState]) -> None:
+    def __init__(
+        self, parties: Mapping[str, PackingRequest], nodes: Mapping[str, NodeState]
+    ) -> None:
         self._parties = parties
         self._nodes = nodes
         self._order = {name: at for at, name in enumerate(nodes)}

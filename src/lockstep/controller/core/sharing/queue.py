@@ -11,7 +11,7 @@ from lockstep import words
 from lockstep.controller.core.membership.nodes import NodeState
 from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.sharing import fair_share, packing
-from lockstep.controller.core.sharing.fair_share import Appetite
+from lockstep.controller.core.sharing.fair_share import Demand
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
 
 ALLOCATE_EVERY_S = 0.5
@@ -51,7 +51,7 @@ def refusal(record: RunRecord, nodes: Sequence[NodeState]) -> str:
 
 
 @dataclass(frozen=True)
-class Entrant:
+class Candidate:
     """A run that is queued or active."""
 
     record: RunRecord
@@ -64,7 +64,7 @@ class Queue:
 
     def __init__(self) -> None:
         self.rationed: dict[str, str] = {}  # Why a run waits, or has less than it could use.
-        self._appetites: dict[str, Appetite] = {}
+        self._appetites: dict[str, Demand] = {}
         self._claims: dict[str, float] = {}  # Cores on each node of its crew.
         self._seats: dict[str, dict[str, float]] = {}  # By run and node: until when it is kept.
 
@@ -73,7 +73,7 @@ class Queue:
         return fair_share.apportion(cores, [self._claims.get(run, 1.0) for run in runs], turn)
 
     def allocate(
-        self, entrants: Sequence[Entrant], nodes: Mapping[str, NodeState], now: float
+        self, entrants: Sequence[Candidate], nodes: Mapping[str, NodeState], now: float
     ) -> dict[str, list[str]]:
         """The crew of each run that should be running."""
         self.rationed = {}
@@ -100,7 +100,7 @@ class Queue:
         claims = {run: fair[run] / size for run, size in sizes.items()}
         self._claims = {run: claim or self._claims.get(run, 1.0) for run, claim in claims.items()}
         parties = {
-            r.id: packing.Party(
+            r.id: packing.PackingRequest(
                 sizes[r.id],
                 claims[r.id],
                 _memory(r) / sizes[r.id],
@@ -113,7 +113,7 @@ class Queue:
 
     def _welcome_back(
         self,
-        entrants: Sequence[Entrant],
+        entrants: Sequence[Candidate],
         held: Mapping[str, list[str]],
         nodes: Mapping[str, NodeState],
         now: float,
@@ -131,13 +131,13 @@ class Queue:
             held[run].extend(sorted(healed[run].difference(held[run])))
         return healed
 
-    def _measure(self, entrant: Entrant, room: "_Room", now: float) -> Appetite:
+    def _measure(self, entrant: Candidate, room: "_Room", now: float) -> Demand:
         record, accounts = entrant.record, entrant.accounts
         if (appetite := self._appetites.get(record.id)) is None:
             # After a failover, the nodes that a run has are the best guess.
             guess = len(entrant.crew) * room.node_cores
             guess = guess or fair_share.TASKS_PER_PARTITION * record.spec.partitions
-            return Appetite(guess, guess, guess, now)
+            return Demand(guess, guess, guess, now)
         if record.phase is not Phase.RUNNING:
             appetite.sampled_at = now
             return appetite
@@ -146,7 +146,7 @@ class Queue:
         appetite.sample(tasks, accounts.step_s(), now)
         return appetite
 
-    def _want(self, entrant: Entrant, room: "_Room") -> float:
+    def _want(self, entrant: Candidate, room: "_Room") -> float:
         """A run in its last step wants nothing, so that its heirs have loaded when it ends."""
         record = entrant.record
         if record.phase is Phase.RUNNING and record.saved >= max(record.last_step - 1, 0):

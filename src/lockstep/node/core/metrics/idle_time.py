@@ -12,7 +12,13 @@ from typing import TypeVar
 from lockstep.board import Board, Stopwatch
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.partition_graph import Part
-from lockstep.node.core.scheduling.ready_queue import Item, Lane, OwnTask, Shift, Unfolding
+from lockstep.node.core.scheduling.ready_queue import (
+    Item,
+    OwnTask,
+    ReadyQueue,
+    Unfolding,
+    WorkerLease,
+)
 from lockstep.node.core.scheduling.steps import Pipeline, Stage
 from lockstep.protocol import uses
 from lockstep.protocol.graph import Side
@@ -140,7 +146,7 @@ class Waits:
     def _count_running(self, table: CoreTable, now: float) -> None:
         counted_s, self._counted_s = self._counted_s, {}
         for row in table.rows:
-            if (item := row.item) and item.lane in self._lanes and type(item) is not Shift:
+            if (item := row.item) and item.lane in self._lanes and type(item) is not WorkerLease:
                 self._counted_s[item] = held_s = (now - row.started_at) * len(row.rows)
                 self._core_s[_use_of(item)] += held_s - counted_s.get(item, 0.0)
 
@@ -161,7 +167,7 @@ def _use_of(item: Item) -> Use:
     return Use.UNFOLDING if type(item) is Unfolding else Use(item.lane.side)
 
 
-def _obstacle(lanes: Sequence[Lane], table: CoreTable, unused: int) -> Use:
+def _obstacle(lanes: Sequence[ReadyQueue], table: CoreTable, unused: int) -> Use:
     """What keeps a ready task from one of the run's `unused` cores."""
     if unused > len(table.free):
         return Use.WAIT_OTHER_RUN

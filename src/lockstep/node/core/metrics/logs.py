@@ -5,7 +5,7 @@ from collections import defaultdict
 import msgspec
 
 from lockstep.node.core.effects import AskVault, Effect
-from lockstep.node.core.scheduling.ready_queue import GuestTask, Item, OwnTask, Shift
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask, WorkerLease
 from lockstep.node.core.scheduling.steps import Stage
 from lockstep.protocol.uses import Spent, by_name
 from lockstep.protocol.vault import Append
@@ -39,11 +39,11 @@ class RunLogs:
     def row_done(
         self, item: Item, row: int, reply: Reply, now: float, held_s: float, unix_offset_s: float
     ) -> None:
-        if isinstance(item, Shift):
+        if isinstance(item, WorkerLease):
             spans = reply.spans if isinstance(reply, Served) else []
         else:
             partition = item.part.partition if isinstance(item, OwnTask) else -1
-            name = f"{item.name} (for {item.owner})" if isinstance(item, GuestTask) else item.name
+            name = f"{item.name} (for {item.owner})" if isinstance(item, StolenTask) else item.name
             wall_s = reply.usage.wall_s if isinstance(reply, Called) and not item.wide else held_s
             spans = [Span(item.lane.side, item.step, partition, name, now, wall_s)]
         for span in spans:

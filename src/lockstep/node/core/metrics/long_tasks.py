@@ -5,7 +5,7 @@ from collections import defaultdict
 from msgspec import structs
 
 from lockstep.node.core.scheduling.core_table import CoreTable, Row
-from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, Shift, Unfolding
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, Unfolding, WorkerLease
 from lockstep.protocol.control import LONG_TASK_S, LongTask
 
 
@@ -21,7 +21,7 @@ class LongTaskWatch:
         by_run: defaultdict[str, list[LongTask]] = defaultdict(list)
         partition: int | None
         for row in table.rows:
-            if isinstance(item := row.item, Shift):
+            if isinstance(item := row.item, WorkerLease):
                 if (running := item.lane.board.running(row.index)) is None:
                     continue
                 _, step, partition, _, name = running

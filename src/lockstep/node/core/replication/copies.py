@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from lockstep.node.core.effects import AskVault, Effect
-from lockstep.node.core.replication.memory_window import Lookahead
+from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.protocol import homes
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import LAG_STEPS_MAX, Copy, Key, Kind, RunRecord
@@ -29,7 +29,7 @@ class Copies:
         here: str,
         record: RunRecord,
         held: dict[Key, Copy],
-        lookahead: Lookahead,
+        lookahead: MemoryWindow,
         out: list[Effect],
         stored: Callable[[Key], None],
         loaded: Callable[[Key, Blobs, float], None],

@@ -10,7 +10,7 @@ _RETRY_STEPS = 64
 """Memory may have been short only for a while. Each failed try waits twice as long."""
 
 
-class Lookahead:
+class MemoryWindow:
     """For one run on one node, across its attempts. The next step to publish is always allowed."""
 
     def __init__(self, memory_bytes: int) -> None:

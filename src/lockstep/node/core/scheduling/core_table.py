@@ -9,7 +9,13 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-from lockstep.node.core.scheduling.ready_queue import Item, Lane, Priority, Shift, Tenant
+from lockstep.node.core.scheduling.ready_queue import (
+    Item,
+    Priority,
+    ReadyQueue,
+    Tenant,
+    WorkerLease,
+)
 from lockstep.protocol.control import Share
 from lockstep.protocol.graph import Side
 
@@ -53,7 +59,7 @@ class CoreTable:
         self.owned: Counter[Tenant] = Counter()
         self.running: Counter[Tenant] = Counter()
         self.expecting: set[str] = set()  # Runs whose simulation will want its cores back soon.
-        self._shifts: Counter[Lane] = Counter()
+        self._shifts: Counter[ReadyQueue] = Counter()
         self._typical_s = 0.0  # The mean of recent tasks.
         # For runs with wide tasks: the analysis's core-seconds before the latest one, and since.
         self._analysis_s: dict[str, list[float]] = {}
@@ -61,7 +67,7 @@ class CoreTable:
     def grant(self, shares: Iterable[Share]) -> None:
         self.owned = Counter({(s.run, side): s.cores[side] for s in shares for side in Side})
 
-    def assign(self, lanes: Sequence[Lane], now: float) -> Iterator[tuple[Row, Item]]:
+    def assign(self, lanes: Sequence[ReadyQueue], now: float) -> Iterator[tuple[Row, Item]]:
         """Gives out free rows: to owners first, then on loan."""
         self._follow_shifts()
         while self.free and (lane := self._next_lane(lanes)) is not None:
@@ -74,14 +80,14 @@ class CoreTable:
                 row.rows = (row.index, *extra)
                 run = lane.tenant[0]
                 self._analysis_s[run] = [self._analysis_s.get(run, [0.0])[-1], 0.0]
-            elif type(item) is Shift:
+            elif type(item) is WorkerLease:
                 self._shifts[lane] += 1
             row.item, row.started_at = item, now
             self._typical_s += (item.predicted_s - self._typical_s) / 64
             self.running[lane.tenant] += len(row.rows)
             yield row, item
 
-    def steer(self, lanes: Sequence[Lane]) -> None:
+    def steer(self, lanes: Sequence[ReadyQueue]) -> None:
         """After `assign`: sets the terms on which workers go on without the agent."""
         for board, siblings in {lane.board: lane.siblings for lane in self._shifts}.items():
             free = [lane in lanes and lane.open and not lane.supervised for lane in siblings]
@@ -93,11 +99,11 @@ class CoreTable:
             ]
             board.steer(terms, lending, BRIEF_SHARE * self._typical_s)
 
-    def idle(self, lanes: Sequence[Lane]) -> int:
+    def idle(self, lanes: Sequence[ReadyQueue]) -> int:
         """How many rows have no task."""
         return len(self.free) + sum(lane.short.idle for lane in lanes)
 
-    def shifts(self, lane: Lane) -> int:
+    def shifts(self, lane: ReadyQueue) -> int:
         return self._shifts[lane]
 
     def release(self, index: int, now: float) -> tuple[Item, float]:
@@ -106,7 +112,7 @@ class CoreTable:
         item, row.item = row.item, None
         assert item is not None
         held_s = (now - row.started_at) * len(row.rows)
-        if type(item) is Shift:
+        if type(item) is WorkerLease:
             self._shifts -= Counter([item.lane])
             held_s = max(0.0, held_s + item.idle_before_s - item.lane.board.idle_s([index]))
         self.running[item.lane.tenant] -= len(row.rows)
@@ -140,7 +146,9 @@ class CoreTable:
                     self.running.update({lane.tenant: 1, item.lane.tenant: -1})
                     item.lane = lane
 
-    def _terms(self, lane: Lane, sharing: Sequence[Lane], lanes: Sequence[Lane]) -> Terms:
+    def _terms(
+        self, lane: ReadyQueue, sharing: Sequence[ReadyQueue], lanes: Sequence[ReadyQueue]
+    ) -> Terms:
         """`sharing` are the programs whose tasks its rows take."""
         shifts, claim = sum(self._shifts[each] for each in sharing), sum(map(self._claim, sharing))
         others = [each for each in lanes if each not in sharing and each.waiting and each.open]
@@ -157,14 +165,14 @@ class CoreTable:
             0.0 if others or all(each.finished for each in sharing) else LINGER_S,
         )
 
-    def _claim(self, lane: Lane) -> int:
+    def _claim(self, lane: ReadyQueue) -> int:
         """How many more rows are a program's to take."""
         return self.owned[lane.tenant] + lane.loan - self.running[lane.tenant]
 
-    def _width(self, lane: Lane) -> int:
+    def _width(self, lane: ReadyQueue) -> int:
         return max(1, self.owned[lane.tenant])
 
-    def _awaits_analysis(self, lane: Lane, lanes: Sequence[Lane]) -> bool:
+    def _awaits_analysis(self, lane: ReadyQueue, lanes: Sequence[ReadyQueue]) -> bool:
         """Whether a wide task ends sooner if it lets the analysis finish, and takes its cores."""
         run, side = lane.tenant
         analysis = next((each for each in lanes if each.tenant == (run, Side.ANALYSIS)), None)
@@ -178,7 +186,7 @@ class CoreTable:
         next_s = analysis.head().predicted_s if analysis.waiting else 0.0
         return max(before_s, since_s + next_s) < gain_s  # As if the analysis could use one core.
 
-    def _next_lane(self, lanes: Sequence[Lane]) -> Lane | None:
+    def _next_lane(self, lanes: Sequence[ReadyQueue]) -> ReadyQueue | None:
         best, best_standing, gathering = None, (False, False, 0), False
         for lane in lanes:
             if not lane.waiting or not lane.open:
@@ -200,7 +208,9 @@ class CoreTable:
                     best, best_standing = lane, standing
         return None if gathering and not best_standing[0] else best
 
-    def _standing(self, lane: Lane, freed: Lane | None = None) -> tuple[bool, bool, int]:
+    def _standing(
+        self, lane: ReadyQueue, freed: ReadyQueue | None = None
+    ) -> tuple[bool, bool, int]:
         """A run's idle row goes to its other program before any other run, lest that starve."""
         claim = self._claim(lane) + (freed is lane)
         idle = int(freed is not None and freed.tenant in lane.family)
@@ -211,7 +221,7 @@ class CoreTable:
     def _is_brief(self, item: Item) -> bool:
         return item.lane.borrows and item.predicted_s < BRIEF_SHARE * self._typical_s
 
-    def _may_borrow(self, lane: Lane) -> bool:
+    def _may_borrow(self, lane: ReadyQueue) -> bool:
         if not self.owned[lane.tenant]:
             return True  # A node with one core, or a run that is leaving, must still finish.
         if not lane.borrows:
@@ -223,7 +233,7 @@ class CoreTable:
             return own or run not in self.expecting or len(self.free) > 1
         return True
 
-    def _owed(self, sharing: Sequence[Lane], spare: int, others: Sequence[Lane]) -> int:
+    def _owed(self, sharing: Sequence[ReadyQueue], spare: int, others: Sequence[ReadyQueue]) -> int:
         """How many of these programs' rows `assign` would give to others, if they came free."""
         if not sharing[0].borrows and self.owned[sharing[0].tenant]:
             return max(0, spare)
@@ -236,7 +246,7 @@ class CoreTable:
             outranked = outranked or self._is_brief(head) or outranks
         return max(outranked, min(owed, spare))
 
-    def _outranks(self, other: Lane, lane: Lane) -> bool:
+    def _outranks(self, other: ReadyQueue, lane: ReadyQueue) -> bool:
         """Whether `other` would win a row that `lane` has just given back."""
         wins = self._standing(other, freed=lane) > self._standing(lane, freed=lane)
         return wins and (self._claim(other) > 0 or self._may_borrow(other))

@@ -95,7 +95,7 @@ class Tally:
         return self.predicted_s
 
 
-class Speedometer:
+class CpuShare:
     """The share of its cores' time that a node's tasks get. A stranger's process lowers it."""
 
     _MEMORY = 0.6  # Per report.

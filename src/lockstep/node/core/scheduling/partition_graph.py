@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator, Mapping
 
-from lockstep.board import Board, Posting
+from lockstep.board import Board, PostedGraph
 from lockstep.protocol.graph import NOTHING, Blob, Packed, Side
 
 
@@ -27,7 +27,7 @@ class Part:
             (flow.side, flow.step, partition),
             _tail_of(graph, partition, any(nodes for _, nodes in routes)),
         )
-        self.posting = Posting(flow.board, self, graph, where, tail, routes, piece)
+        self.posting = PostedGraph(flow.board, self, graph, where, tail, routes, piece)
         flow.parts[partition] = self
 
     def post(self, words: int) -> tuple[int, bool]:

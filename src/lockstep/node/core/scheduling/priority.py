@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 
-from lockstep.node.core.scheduling.ready_queue import GuestTask, Lane, Tenant
+from lockstep.node.core.scheduling.ready_queue import ReadyQueue, StolenTask, Tenant
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import RunRecord
 
@@ -17,7 +17,7 @@ _CALM_STEPS = 24
 """A reserve hides the waits that it fills. Only doing without tells, and that has to be rare."""
 
 
-class Reserve:
+class Backfill:
     """Decides whether a node keeps analysis back to fill the simulation's waits.
 
     That makes results a whole step later, however little is kept. So it starts only when waste
@@ -64,7 +64,7 @@ def is_overdue(record: RunRecord) -> bool:
 
 
 def arrange(
-    lanes: Sequence[Lane],
+    lanes: Sequence[ReadyQueue],
     policy: Policy,
     behind: int,
     owned: Mapping[Tenant, int],
@@ -74,7 +74,7 @@ def arrange(
 ) -> None:
     """`behind` counts the steps that this node has simulated and not yet analysed.
 
-    `helped` says that other nodes are running some of its tasks. `reserve` is `Reserve.wanted`,
+    `helped` says that other nodes are running some of its tasks. `reserve` is `Backfill.wanted`,
     and `overdue` is `is_overdue`.
     """
     simulation, analysis = lanes
@@ -102,5 +102,5 @@ def arrange(
     analysis.loan = -simulation.loan
 
 
-def _has_guest(lane: Lane) -> bool:
-    return bool(lane.heap) and isinstance(lane.heap[0][2], GuestTask)
+def _has_guest(lane: ReadyQueue) -> bool:
+    return bool(lane.heap) and isinstance(lane.heap[0][2], StolenTask)

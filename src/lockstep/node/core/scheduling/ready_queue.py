@@ -27,7 +27,9 @@ class Item:
 
     __slots__ = ("crashes", "lane", "name", "predicted_s", "priority", "ship_s", "step", "wide")
 
-    def __init__(self, lane: "Lane", name: str, predicted_s: float, priority: Priority) -> None:
+    def __init__(
+        self, lane: "ReadyQueue", name: str, predicted_s: float, priority: Priority
+    ) -> None:
         self.lane = lane
         self.name = name
         self.predicted_s = predicted_s
@@ -44,7 +46,9 @@ class Item:
 class Unfolding(Item):
     __slots__ = ("partition", "piece")
 
-    def __init__(self, lane: "Lane", step: int, partition: int, piece: Mapping[str, Blob]) -> None:
+    def __init__(
+        self, lane: "ReadyQueue", step: int, partition: int, piece: Mapping[str, Blob]
+    ) -> None:
         super().__init__(lane, "unfold", _UNFOLD_S, (step, partition))
         self.partition = partition
         self.piece = dict(piece)
@@ -56,7 +60,7 @@ class Unfolding(Item):
 class OwnTask(Item):
     __slots__ = ("job", "part", "taken_back")
 
-    def __init__(self, lane: "Lane", job: Job) -> None:
+    def __init__(self, lane: "ReadyQueue", job: Job) -> None:
         self.job = job
         self.part: Part = job.part
         predicted_s = lane.predictor.cost_s(job.kind, self.part.partition)
@@ -70,12 +74,12 @@ class OwnTask(Item):
         return self.job.call()
 
 
-class GuestTask(Item):
+class StolenTask(Item):
     """A task that another node shipped here. That node waits for it, so it goes early."""
 
     __slots__ = ("call", "id", "owner")
 
-    def __init__(self, lane: "Lane", owner: str, shipped: Shipped, blobs: list[Blob]) -> None:
+    def __init__(self, lane: "ReadyQueue", owner: str, shipped: Shipped, blobs: list[Blob]) -> None:
         super().__init__(lane, shipped.name, shipped.predicted_s, (-2, shipped.step))
         self.step = shipped.step
         self.owner = owner
@@ -87,7 +91,7 @@ class GuestTask(Item):
         return self.call
 
 
-class Shift(Item):
+class WorkerLease(Item):
     """A row's worker takes short tasks from the board by itself, for as long as it may.
 
     Where the programs lend each other cores, it takes those of both, and `lane` follows.
@@ -95,7 +99,7 @@ class Shift(Item):
 
     __slots__ = ("idle_before_s", "seat")
 
-    def __init__(self, lane: "Lane") -> None:
+    def __init__(self, lane: "ReadyQueue") -> None:
         super().__init__(lane, "short tasks", lane.short.predicted_s, lane.short.priority)
         self.seat = 0
         self.idle_before_s = 0.0
@@ -109,10 +113,12 @@ class Shift(Item):
         return None if job is None else OwnTask(self.lane.siblings[job.part.flow.side], job)
 
 
-class Lane:
+class ReadyQueue:
     """Short tasks wait on the board, in `short`. Everything else waits in `heap`."""
 
-    def __init__(self, record: RunRecord, side: Side, board: Board, siblings: list["Lane"]) -> None:
+    def __init__(
+        self, record: RunRecord, side: Side, board: Board, siblings: list["ReadyQueue"]
+    ) -> None:
         self.side = side
         self.siblings = siblings  # Both of the run's, by side.
         self.tenant: Tenant = (record.id, side)
@@ -148,12 +154,12 @@ class Lane:
 
     def head(self) -> Item:
         """What a free row would get. Something must be waiting."""
-        return Shift(self) if self._short_first() else self.heap[0][2]
+        return WorkerLease(self) if self._short_first() else self.heap[0][2]
 
     def start(self, row: int) -> Item:
         if not self._short_first():
             return self.pop()
-        shift = Shift(self)
+        shift = WorkerLease(self)
         shift.seat, shift.idle_before_s = self.short.seat(row), self.board.idle_s([row])
         return shift
 

@@ -4,7 +4,7 @@ import math
 
 from lockstep.node.core.scheduling.costs import Tally
 from lockstep.node.core.scheduling.partition_graph import Flow, Part
-from lockstep.node.core.scheduling.ready_queue import Lane, OwnTask
+from lockstep.node.core.scheduling.ready_queue import OwnTask, ReadyQueue
 from lockstep.protocol.control import Gauge, Work
 from lockstep.protocol.graph import Blob, Packed, add_digests
 from lockstep.protocol.layout import Layout
@@ -40,7 +40,7 @@ class Stage:
 
 
 class Pipeline:
-    def __init__(self, here: str, lane: Lane, first_step: int, shifts: bool) -> None:
+    def __init__(self, here: str, lane: ReadyQueue, first_step: int, shifts: bool) -> None:
         """Without `shifts`, no task counts as short."""
         self.lane = lane
         self.stages: dict[int, Stage] = {}  # In step order.

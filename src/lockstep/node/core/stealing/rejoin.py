@@ -5,7 +5,7 @@ Partitions reach a returning node only some steps later, and a balanced cluster 
 
 from collections.abc import Callable, Sequence
 
-from lockstep.node.core.scheduling.ready_queue import Lane, OwnTask
+from lockstep.node.core.scheduling.ready_queue import OwnTask, ReadyQueue
 from lockstep.node.core.stealing.shipping import Shipping
 from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage, Shipment, Volunteer
@@ -16,13 +16,13 @@ _RENEW_EVERY_S = 10.0  # An idle node may be cut off and heal without any record
 _FIT_SPEED = 0.5
 
 
-class Homecoming:
+class Rejoin:
     """Both roles of one node in one generation: the volunteer, and the owner of tasks."""
 
     def __init__(
         self,
         here: str,
-        lanes: Sequence[Lane],
+        lanes: Sequence[ReadyQueue],
         shipping: Shipping,
         send: Callable[[str, PeerMessage], None],
     ) -> None:

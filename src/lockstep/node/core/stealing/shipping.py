@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import cast
 
-from lockstep.node.core.scheduling.ready_queue import GuestTask, Item, Lane, OwnTask
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, ReadyQueue, StolenTask
 from lockstep.protocol.graph import Blob, Side
 from lockstep.protocol.peer import Offer, PeerMessage, Returned, Shipment, Shipped, Steal
 from lockstep.protocol.record import RunRecord
@@ -71,7 +71,7 @@ class Shipping:
         cores: int,
         record: RunRecord,
         ring: Ring,
-        lanes: Sequence[Lane],
+        lanes: Sequence[ReadyQueue],
         send: Callable[[str, PeerMessage], None],
     ) -> None:
         self.away: dict[int, _Away] = {}
@@ -213,10 +213,10 @@ class Shipping:
         self.guests += len(shipment.tasks)
         for shipped in shipment.tasks:
             lane = self._lanes[shipped.side]
-            lane.push(GuestTask(lane, node, shipped, shipment.blobs))
+            lane.push(StolenTask(lane, node, shipped, shipment.blobs))
         self._turn_guests_away()
 
-    def give_back(self, guest: GuestTask, outputs: list[Blob], usage: Usage | None) -> None:
+    def give_back(self, guest: StolenTask, outputs: list[Blob], usage: Usage | None) -> None:
         self.guests -= 1
         self.bytes_moved += sum(blob.nbytes for blob in outputs)
         self._send(guest.owner, Returned(*self._head, outputs, guest.id, usage))
@@ -243,8 +243,8 @@ class Shipping:
     def _turn_guests_away(self) -> None:
         """A node that has left the run has no program, and would keep them until it returns."""
         for lane in () if self._works else self._lanes:
-            while lane.heap and isinstance(lane.heap[0][2], GuestTask):  # They come first.
-                self.give_back(cast(GuestTask, lane.pop()), [], None)
+            while lane.heap and isinstance(lane.heap[0][2], StolenTask):  # They come first.
+                self.give_back(cast(StolenTask, lane.pop()), [], None)
 
     def _take_back(self, number: int) -> None:
         item = self.away.pop(number).item
@@ -292,7 +292,7 @@ def _identity(blob: Blob) -> object:
     return blob.offset, blob.nbytes, blob.rows, blob.form, blob.digest
 
 
-def _shipping_order(lane: Lane) -> tuple[bool, int]:
+def _shipping_order(lane: ReadyQueue) -> tuple[bool, int]:
     """Tasks that are cheap to ship first, and among those the oldest step."""
     head = lane.heap[0][2]
     return math.inf > head.ship_s > _CHEAP * head.predicted_s, head.step
