@@ -65,6 +65,7 @@ class Agent:
         if crowded := config.virtual and os.nice(0) > 0:  # One of hundreds on this machine.
             linux.wait_in_turn()
         self._config = config
+        self._release = release()
         self._rows = rows
         self._core_locks = core_locks
         self._boards = Boards(config.memory_bytes or cpus.block_memory_bytes())
@@ -104,7 +105,7 @@ class Agent:
             config.name, config.machine, secrets.randbits(48), config.host, port, opened.port
         )
         offset_s = time.time() - time.monotonic()
-        parts = (self._rows, self._boards.memory_bytes, release(), config.virtual, offset_s)
+        parts = (self._rows, self._boards.memory_bytes, self._release, config.virtual, offset_s)
         return Node(me, Hardware(*parts, self._boards.make, cpus.processor_type()), opened)
 
     def _services_cpu_s(self) -> tuple[float, float, float]:
@@ -180,6 +181,13 @@ class Agent:
             await asyncio.sleep(random.uniform(*(_REDIAL_S if hurry else _REDIAL_AT_EASE_S)))
 
     def _on_control(self, controller: str, message: control.ToNode) -> None:
+        if isinstance(message, control.Leading) and message.version != self._release:
+            log.error(
+                "this node runs Lockstep %s, and its leader %s, so it will be given no work: "
+                "install the same release on every host",
+                self._release,
+                message.version or "an earlier one",
+            )
         self._node.on_control(controller, message, time.monotonic())
         self._wake()
 

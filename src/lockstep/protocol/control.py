@@ -241,6 +241,7 @@ FromNode = (
 
 class Leading(Message, frozen=True):
     term: Term
+    version: str = ""  # So that a node that it will refuse can say why.
 
 
 class Command(Message, frozen=True):

@@ -60,7 +60,7 @@ class Controller:
             if (leader := self.leader) and (
                 link not in self._nodes or leader.roster.is_silent(message.name)
             ):
-                self._out.append(Tell(link, control.Leading(leader.office.term)))
+                self._out.append(Tell(link, control.Leading(leader.office.term, self._version)))
             self._nodes[link] = (message.name, now)
             self._present_at[message.name] = now
         elif isinstance(message, control.Outranked):
@@ -90,4 +90,4 @@ class Controller:
             office = LeaderContext(term, self._out, self.election.deposed, self._unix_offset_s)
             self.leader = Leader(self._name, self._version, office, self._users, ledger, now)
             self.leader.roster.present_at = self._present_at
-            self._out += [Tell(link, control.Leading(term)) for link in self._nodes]
+            self._out += [Tell(link, control.Leading(term, self._version)) for link in self._nodes]
