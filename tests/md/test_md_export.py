@@ -101,7 +101,7 @@ def test_a_branch_inherits_a_data_files_coefficients(tmp_path):
 
 
 def test_what_cannot_be_exported_is_named_and_leaves_no_file(alloy, tmp_path):
-    assert lockstep.kept_steps(alloy[0]) == [0, 2]
+    assert lockstep.kept_steps(alloy[0]) == [0, 2, 3]
     assert (
         "step 1 was not kept"
         in command("export", alloy[0], "--step", 1, tmp_path / "a.data").output

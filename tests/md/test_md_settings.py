@@ -19,6 +19,8 @@ LATTICE = {"cells": 6, "density": 0.8}
     [
         ({"cutof": 2}, "did you mean 'cutoff'"),
         ({"dt": -1}, "in dt"),
+        ({"units": "real"}, 'in units: unknown value .real.; it can be "lj", "metal"'),
+        ({"lattice": {"kind": "FCC", "cells": 3, "density": 1}}, 'it can be "bcc", "diamond", '),
         ({"input": "a.data"}, "either input or a"),
         ({"lattice": {"cells": 3}}, "either density or constant"),
         ({"lattice": {"cells": [3, 3], "density": 1}}, "lattice.cells"),

@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from lockstep import durable
+from lockstep.client import folder
 from lockstep.client.snapshots import read_snapshot
 from lockstep.errors import LockstepError
 
@@ -14,7 +15,7 @@ from lockstep.errors import LockstepError
 @click.command()
 @click.argument("out", metavar="DIR", type=click.Path(exists=True, path_type=Path))
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
-@click.option("--step", type=int, help="One that the run kept, with keep_every.")
+@click.option("--step", type=int, help="One that the run kept.  [default: the last]")
 def export(out: Path, file: Path, step: int | None) -> None:
     """Write a kept snapshot to FILE, with its velocities and masses.
 
@@ -36,3 +37,9 @@ def export(out: Path, file: Path, step: int | None) -> None:
         raise LockstepError(f"the folder {file.parent} does not exist")
     durable.replace_file(file, importlib.import_module(module).export(snapshot, file.name))
     click.echo(f"Wrote step {snapshot.step} to {file}")
+    if step is None and out.is_dir() and (last := folder.last_step(out)) > snapshot.step:
+        click.echo(
+            f"The results go on to step {last}, whose snapshot is not in {out} yet. "
+            "It comes when the run ends or is stopped in good order.",
+            err=True,
+        )

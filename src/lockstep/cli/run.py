@@ -1,5 +1,6 @@
 """`lockstep run` and `lockstep demo`."""
 
+import contextlib
 import itertools
 import os
 import shlex
@@ -22,6 +23,7 @@ from lockstep.cli.options import (
     print_json,
     trace_option,
 )
+from lockstep.cli.readout import loading
 from lockstep.client import folder
 from lockstep.client.collect import Progress
 from lockstep.cluster.run import Options, run_local
@@ -108,7 +110,6 @@ def demo(out: Path | None, policy: str, **options: Any) -> None:
         click.echo(
             f"A vapour condenses into droplets, and boils again. The run file is {file}", err=True
         )
-        click.echo("The first demo compiles its kernels, which can take a minute.", err=True)
         _run(file, out, chosen, as_json=False)
     click.echo(f"Look at {out / 'frames'} and {out / folder.TIMELINE}, or: lockstep movie {out}")
 
@@ -132,12 +133,14 @@ def _run(file: Path, out: Path, options: Options, as_json: bool) -> None:
     def observe(progress: Progress) -> None:
         if not under_way.is_set():
             under_way.set()
+            waiting.close()
             click.echo(_opening(progress, out, options), err=True)
         live(progress)
 
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, interrupt)
-    with LiveLine() as live:
+    with LiveLine() as live, contextlib.ExitStack() as waiting:
+        waiting.enter_context(loading(file))
         summary = run_local(file, out, options, observe, live.print_above, stop)
     if as_json:
         print_json(summary)
@@ -169,6 +172,7 @@ def _run_inline(file: Path, out: Path | None) -> None:
         # A set of strings must iterate as it does in a worker, and that is settled at the start.
         command = [sys.executable, *sys.orig_argv[1:]]
         os.execve(sys.executable, command, os.environ | {"PYTHONHASHSEED": "0"})
+    click.echo(f"Loading {file}", err=True)
     from lockstep.client import inline  # It imports NumPy.
 
     linux.keep_freed_memory()  # As in a worker, so that a profile shows the same.

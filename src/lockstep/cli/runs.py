@@ -16,6 +16,7 @@ from lockstep.cli.options import (
     print_json,
     trace_option,
 )
+from lockstep.cli.readout import loading
 from lockstep.client import rewind
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import require_finished
@@ -55,7 +56,8 @@ def submit(
     if out and origin:
         rewind.check(out, origin)
         choices["checkpoint"] = origin.path
-    run = connect(cluster).submit(file, **choices)
+    with loading(file):
+        run = connect(cluster).submit(file, **choices)
     if out and origin and (moved := rewind.rewind(out, origin)):
         click.echo(moved, err=True)
     if as_json and not out:
@@ -223,7 +225,7 @@ def _fetch(run: Run, out: Path, follow: bool, as_json: bool, **choices: Any) -> 
     stopped = None
     with LiveLine() as live:
         while True:
-            summary = run.fetch(out, follow, live, **choices)
+            summary = run.fetch(out, follow, live, snapshot_of_stop=True, **choices)
             if not follow or summary["phase"] in (Phase.FINISHED, Phase.PAUSED):
                 break
             if (record := run.status().record).phase == summary["phase"]:  # Or it was resumed.

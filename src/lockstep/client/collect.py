@@ -1,5 +1,6 @@
 """Brings a run's results from the cluster into an output folder."""
 
+import logging
 import math
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
@@ -8,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from lockstep.client import feed, folder, histories, snapshots
+from lockstep.client import feed, folder, histories, last_snapshot, snapshots
 from lockstep.client.feed import Batch, Feed
 from lockstep.client.folder import NamedGap, Provenance, Version
 from lockstep.client.gaps import Gap, Missing, Search
@@ -25,12 +26,16 @@ from lockstep.protocol.record import Phase, RunRecord, RunSpec
 from lockstep.protocol.result import Result, hash_of
 from lockstep.words import span
 
+log = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True)
 class Progress:
     status: RunStatus
     written: int  # How many steps the folder has, counted from step 0.
     trouble: str  # What the client itself waits for, if anything.
+    line: bytes = b""  # The last result that this reader has seen.
+    manifest: Manifest | None = None
 
 
 Observer = Callable[[Progress], None]
@@ -52,6 +57,9 @@ class Collector:
         self._meter = Meter(output.path, status.record.published)
         self._downloader = Downloader(leader, status.record.id, output.path, self._go_on)
         self._feed: Feed | None = None
+        self._line = b""
+        versions = output.provenance.versions if output.provenance else ()
+        self._manifest = versions[-1].manifest if versions else None
 
     def collect(self, follow: bool, observe: Observer, stop: Callable[[], bool]) -> None:
         """Call `require_all` afterwards."""
@@ -71,6 +79,18 @@ class Collector:
         joins = output.seal_at(began) if (output.path / folder.FORKED).exists() else None
         extended = joins is not None and (chain is None or joins.previous == chain.hex())
         histories.note_fork(output, self.status.record, extended)
+
+    def keep_last(self, leader: Leader) -> None:
+        """Gets the snapshot at which the run has ended or stopped, if its program wants that."""
+        record = self.status.record
+        if not (self._manifest and self._manifest.keep_last and record.phase.stopped):
+            return
+        try:
+            last_snapshot.download(leader, record.id, self._output.path, self._go_on)
+        except LockstepError as error:
+            if record.phase is Phase.FINISHED:
+                raise Incomplete(f"{error}. Every result is in {self._output.path}") from None
+            log.warning("The last saved step stays on the nodes only: %s", error)
 
     def require_all(self) -> None:
         """Raises `Incomplete` if the folder lacks anything that this run has published."""
@@ -178,12 +198,15 @@ class Collector:
     def _append(self, batch: Batch) -> None:
         if batch:
             self._output.append(batch)
+            self._line = batch[-1][0].line
         self._meter.saw(each.step for each, _ in batch)
 
     def _go_on(self, trouble: str) -> bool:
         if self._feed:
             self.status, trouble = self._feed.status, trouble or self._feed.trouble
-        self._observe(Progress(self.status, self._output.next_step, trouble))
+        self._observe(
+            Progress(self.status, self._output.next_step, trouble, self._line, self._manifest)
+        )
         return not self._stop()
 
     def summarise(self, cores: float | None = None, **more: object) -> dict[str, Any]:

@@ -56,7 +56,8 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
         program.check()
         runner = _Runner(program)
         for result in runner.results():
-            if program.keep_every and result.step % program.keep_every == 0:
+            is_last = program.keep_last and result.step == program.steps - 1
+            if is_last or (program.keep_every and result.step % program.keep_every == 0):
                 with snapshots.writing(out, result.step) as writer:
                     runner.write_pieces(result.step, writer)
                     writer.finish(result.step, result.snapshot, path.stem, identity)

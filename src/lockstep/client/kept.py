@@ -26,7 +26,7 @@ class Stopped(Exception):
     """The caller no longer wants the snapshot."""
 
 
-class _LinkFailed(Exception):
+class LinkFailed(Exception):
     """Unlike an `OSError` of the output folder's disk, this is reason to try another node."""
 
 
@@ -65,7 +65,7 @@ class Downloader:
             for member in self._sources(record, keys[0], silent):
                 try:
                     found = found or any(self._copies(member, keys, _TIMEOUT_S))
-                except _LinkFailed:
+                except LinkFailed:
                     silent.add(member.name)
         self._awaited |= silent
         return found
@@ -110,7 +110,7 @@ class Downloader:
                 try:
                     end = min(end, self._take(member, keys, writer, timeout_s))
                     self._awaited.discard(member.name)
-                except _LinkFailed:
+                except LinkFailed:
                     silent.add(member.name)
                 if writer.pieces > before:
                     break
@@ -139,14 +139,9 @@ class Downloader:
     def _copies(
         self, member: Member, keys: list[Key], timeout_s: float
     ) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
-        def watched(chunks: Iterator[Chunk]) -> Iterator[Chunk]:
-            with _link():
-                yield from chunks
+        for copy in read_copies(self._leader, member, keys, timeout_s):
+            yield copy
             self._ask("")
-
-        with _link(), VaultClient(self._leader.access.credential, member, timeout_s) as vault:
-            for manifest, chunks in vault.open_copies(keys):
-                yield manifest, watched(chunks)
 
     def _inspect(self) -> RunRecord:
         return self._leader.ask(Inspect(self._run)).record
@@ -158,12 +153,26 @@ class Downloader:
                 raise Stopped
 
 
+def read_copies(
+    leader: Leader, member: Member, keys: list[Key], timeout_s: float
+) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
+    """Those of `keys` that a node has. It raises `LinkFailed` for any fault of the link."""
+
+    def watched(chunks: Iterator[Chunk]) -> Iterator[Chunk]:
+        with _link():
+            yield from chunks
+
+    with _link(), VaultClient(leader.access.credential, member, timeout_s) as vault:
+        for manifest, chunks in vault.open_copies(keys):
+            yield manifest, watched(chunks)
+
+
 @contextmanager
 def _link() -> Iterator[None]:
     try:
         yield
     except (OSError, Unavailable) as error:
-        raise _LinkFailed from error
+        raise LinkFailed from error
 
 
 def _by_homes(record: RunRecord, step: int, partitions: Iterable[int]) -> Iterator[list[Key]]:

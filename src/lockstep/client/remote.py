@@ -141,12 +141,14 @@ class Run:
         observe: Observer = lambda progress: None,
         start: int | None = None,
         allow_gaps: bool = False,
+        snapshot_of_stop: bool = False,
     ) -> dict[str, Any]:
         """Adds the steps that the folder lacks, and returns its summary.
 
         A new folder begins at the step `start`, if that is given. If something cannot be had, it
         gets the rest and then raises. It stops at results that a silent node may still have,
-        unless it may `allow_gaps`.
+        unless it may `allow_gaps`. A program with `keep_last` gives its last snapshot once it has
+        finished, and with `snapshot_of_stop` also if it is paused, cancelled or failed.
         """
         status = self.status()
         if start is not None:
@@ -161,6 +163,8 @@ class Run:
             collector.collect(follow, observe, stop=lambda: False)
             summary = collector.summarise()
             collector.require_all()
+            if snapshot_of_stop or collector.status.record.phase is Phase.FINISHED:
+                collector.keep_last(self._leader)
             return summary
 
     def pause(self, wait: bool = True) -> RunStatus:

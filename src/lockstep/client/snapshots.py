@@ -29,6 +29,7 @@ _LOST = ".lost"
 _INCOMPLETE = ".incomplete"
 _ABSENT = 2**64 - 1  # The offset of a piece that an incomplete snapshot lacks.
 _NAME = re.compile(r"step-(\d+)\.snapshot")
+_STOPPED = re.compile(r"step-(\d+)\.stopped\.snapshot")
 _NOTE = re.compile(r"step-(\d+)\.lost")
 
 Place = str | os.PathLike[str]
@@ -43,8 +44,14 @@ class _Index(Struct, frozen=True, kw_only=True):
     offsets: bytes  # Of each partition's piece, 8 bytes each.
 
 
-def path_of(out: Path, step: int) -> Path:
-    return out / folder.SNAPSHOTS / f"step-{step:06d}.snapshot"
+def path_of(out: Path, step: int, stopped: bool = False) -> Path:
+    return out / folder.SNAPSHOTS / f"step-{step:06d}{'.stopped' * stopped}.snapshot"
+
+
+def of_stops(out: Path) -> dict[int, Path]:
+    """By step, the snapshot at which the run stopped. The next stop, or the end, replaces it."""
+    found = ((_STOPPED.fullmatch(p.name), p) for p in (out / folder.SNAPSHOTS).glob("step-*"))
+    return {int(name[1]): path for name, path in found if name}
 
 
 def kept_steps(out: Place) -> list[int]:
@@ -56,20 +63,23 @@ def kept_steps(out: Place) -> list[int]:
 
 
 def read_snapshot(path: Place, step: int | None = None) -> "Snapshot":
-    """Takes an output folder and a step, or a snapshot's own file."""
+    """Takes an output folder and a step, by default its last, or a snapshot's own file."""
     if not Path(path).is_dir():
         snapshot = Snapshot(Path(path))
         if step not in (None, snapshot.step):
             raise LockstepError(f"{path} is the snapshot of step {snapshot.step}, not of {step}")
         return snapshot
-    if step is not None and (file := path_of(Path(path), step)).is_file():
-        return read_snapshot(file, step)
-    if step is not None and (note := file.with_suffix(_LOST)).is_file():
+    out = Path(path)
+    files = of_stops(out) | {each: path_of(out, each) for each in kept_steps(out)}
+    step = max(files, default=None) if step is None else step
+    if step is not None and step in files:
+        return read_snapshot(files[step], step)
+    if step is not None and (note := path_of(out, step).with_suffix(_LOST)).is_file():
         raise LockstepError(note.read_text().strip())
-    if not (steps := kept_steps(path)):
+    if not files:
         raise LockstepError(f"{path} has no kept snapshot: the run needs `keep_every`")
-    lack = "name a step" if step is None else f"step {step} was not kept"
-    raise LockstepError(f"{lack}: {path} has {few([str(each) for each in steps], 8)}")
+    steps = few([str(each) for each in sorted(files)], 8)
+    raise LockstepError(f"step {step} was not kept: {path} has {steps}")
 
 
 class Snapshot:
@@ -213,12 +223,12 @@ class Writer:
 
 
 @contextmanager
-def writing(out: Path, step: int) -> Iterator[Writer]:
+def writing(out: Path, step: int, stopped: bool = False) -> Iterator[Writer]:
     """The file appears whole and durable, or not at all. The caller holds the folder's lock.
 
     One that lacks pieces gets another suffix, and a note that says why.
     """
-    path, draft = path_of(out, step), out / folder.HIDDEN / "drafts" / "snapshot"
+    path, draft = path_of(out, step, stopped), out / folder.HIDDEN / "drafts" / "snapshot"
     note, incomplete = path.with_suffix(_LOST), path.with_suffix(_INCOMPLETE)
     try:
         with draft.open("wb") as file:

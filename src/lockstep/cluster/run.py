@@ -114,6 +114,8 @@ def run_local(
             collector = Collector(leader, status, output)
             collector.collect(follow=True, observe=observe_all, stop=stopped)
             _wind_up(Leader(cluster.access, _STOP_S), collector, out)
+            finished = collector.status.record.phase is Phase.FINISHED
+            collector.keep_last(leader if finished else Leader(cluster.access, _STOP_S))
         prints.flush(status.record.id)
         cores = sum(each / options.slow.get(node, 1) for node, each in enumerate(shape.node_cores))
         summary = collector.summarise(

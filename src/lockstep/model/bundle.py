@@ -202,6 +202,8 @@ def _pack(
         snapshot_bytes=int(program.snapshot_bytes),
         sleeping=bool(program.sleeping),
         keep_every=program.keep_every,
+        keep_last=bool(program.keep_last),
+        readout={str(name): str(unit) for name, unit in program.readout.items()},
     )
     if prepared:
         others = [content, *((name, digest_of(path)) for name, path in sorted(files.items()))]

@@ -89,6 +89,10 @@ class Program:
     """The largest snapshot expected, over all partitions. A run that cannot fit is refused."""
     keep_every: int = 0
     """Keeps the snapshots of step 0 and of every multiple of this. 0 keeps none."""
+    keep_last: bool = False
+    """The output folder also gets the snapshot at which the run ends or stops."""
+    readout: Mapping[str, str] = field(default_factory=dict)
+    """Published numbers for the terminal to show, with their units. A time shows as a speed."""
     sleeping: bool = False
     """Its tasks spend their time in `lockstep.sleep`, so virtual cores can share a process."""
 

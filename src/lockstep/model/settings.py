@@ -1,6 +1,7 @@
 """Checks a run file's table against a typed description, with errors in the file's own terms."""
 
 import difflib
+import json
 import re
 import tomllib
 from collections.abc import Iterator, Mapping
@@ -42,10 +43,28 @@ def read_settings(table: Mapping[str, Any], kind: type[T]) -> T:
         elif missing := re.match(r"Object missing required field `(.*)`", problem):
             problem = f"no value for {missing[1]!r}{place}"
         else:
-            problem = f"a wrong value{place}: {problem[0].lower()}{problem[1:]}".replace(
-                " | null", ""
-            )
+            problem = f"a wrong value{place}: {problem[0].lower()}{problem[1:]}"
+            problem = problem.replace(" | null", "").replace("invalid enum value", "unknown value")
+            if valid := [*_choices(inspect.type_info(kind), re.findall(r"\w+", where))]:
+                problem += f"; it can be {', '.join(map(json.dumps, valid))}"
         raise ProgramError(f"the run file has {problem}") from None
+
+
+def _choices(info: inspect.Type, path: list[str]) -> Iterator[object]:
+    """The values of the key at the end of `path`, if they can be listed."""
+    if isinstance(info, inspect.UnionType):
+        for each in info.types:
+            yield from _choices(each, path)
+    elif isinstance(info, inspect.CollectionType):
+        yield from _choices(info.item_type, path[1:])
+    elif isinstance(info, inspect.StructType) and path:
+        for field in info.fields:
+            if field.encode_name == path[0]:
+                yield from _choices(field.type, path[1:])
+    elif isinstance(info, inspect.LiteralType) and not path:
+        yield from info.values
+    elif isinstance(info, inspect.EnumType) and not path:
+        yield from (each.value for each in info.cls)
 
 
 def _keys(info: inspect.Type) -> Iterator[str]:

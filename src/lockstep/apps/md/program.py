@@ -26,6 +26,10 @@ from lockstep.apps.md.thermo import thermo
 from lockstep.apps.md.units import UNITS
 
 _FORMAT = "1"  # Of the pieces. A run does not resume across a change.
+_READOUT = {
+    "lj": {"temperature": "", "total_energy": "", "time": "tau"},
+    "metal": {"temperature": "K", "total_energy": "eV", "time": "ps"},
+}
 
 
 def build(table: Mapping[str, Any]) -> lockstep.Program:
@@ -76,6 +80,8 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         partitions=system.grid.size,
         steps=settings.steps,
         keep_every=settings.keep_every,
+        keep_last=settings.keep_last,
+        readout=_READOUT[units],
         neighbours=system.grid,
         warm_up=warm_up,
         identity=_identity(settings, system, source, choice),
@@ -129,11 +135,11 @@ def _describe(system: System, source: Source, potential: str) -> str:
 def _identity(
     settings: Settings, system: System, source: Source, choice: potentials.Choice
 ) -> dict[str, str]:
-    """Files count by their content, and `steps`, `keep_every` and the analysis not at all."""
+    """Files count by their content, and `steps`, what is kept and the analysis not at all."""
     values = msgspec.structs.asdict(settings)
     values |= {"units": system.units, "dt": system.dt, "cutoff": system.cutoff}
     values |= {"grid": system.grid.shape, "masses": system.masses}
-    del values["steps"], values["keep_every"], values["analysis"]
+    del values["steps"], values["keep_every"], values["keep_last"], values["analysis"]
     if not source.numbered and settings.type_names is None:
         # An order that was derived. Runs of earlier releases had one of these two, and no entry.
         labels = tuple(label for _, label in sorted(choice.claims.labels.items()))

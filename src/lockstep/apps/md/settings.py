@@ -74,6 +74,7 @@ class Settings(_Table, frozen=True, kw_only=True):
     steps: Count
     timesteps_per_step: Count = 1
     keep_every: Annotated[int, Meta(ge=0, le=2**40)] = 0
+    keep_last: bool = True
     units: Literal["lj", "metal"] | None = None
     dt: Positive | None = None
     cutoff: Positive | None = None

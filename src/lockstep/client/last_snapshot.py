@@ -1,0 +1,91 @@
+"""Brings the last saved step of a run that has ended or stopped into its output folder.
+
+The nodes hold that step anyway, for a resume. So keeping it costs the run no time and no copy.
+"""
+
+import itertools
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from lockstep.client import snapshots
+from lockstep.client.kept import LinkFailed, read_copies
+from lockstep.client.leader import PATIENCE_S, Leader
+from lockstep.client.snapshots import Writer
+from lockstep.errors import LockstepError
+from lockstep.protocol.bulk import Damaged
+from lockstep.protocol.client import Inspect
+from lockstep.protocol.record import Key, Kind, Member, Phase, RunRecord
+
+_KEYS_AT_ONCE = 256
+_RETRY_S = 0.25
+_TIMEOUT_S = 5.0
+
+
+class Missing(LockstepError):
+    """No node that answers has some piece."""
+
+
+def download(leader: Leader, run: str, out: Path, say: Callable[[str], object]) -> None:
+    """Waits for silent nodes only if the run has finished. The caller holds the folder's lock."""
+    record = leader.ask(Inspect(run)).record
+    last = next((each for each in record.live if each.step == record.saved), None)
+    if last is None or not record.phase.stopped:
+        return
+    finished = record.phase is Phase.FINISHED
+    path = snapshots.path_of(out, last.step, stopped=not finished)
+    if not (path.exists() or snapshots.path_of(out, last.step).exists()):
+        with snapshots.writing(out, last.step, stopped=not finished) as writer:
+            _fill(leader, record, writer, PATIENCE_S * finished, say)
+            writer.finish(last.step, last.digest, record.spec.name, record.spec.identity)
+    for earlier in snapshots.of_stops(out).values():
+        if earlier != path:
+            earlier.unlink()
+
+
+def _fill(
+    leader: Leader,
+    record: RunRecord,
+    writer: Writer,
+    patience_s: float,
+    say: Callable[[str], object],
+) -> None:
+    step, partitions, moved_at = record.saved, record.spec.partitions, time.monotonic()
+
+    def holders(partition: int) -> tuple[str, ...]:
+        return tuple(record.plan.layout(step).holders(partition)) if record.plan.layouts else ()
+
+    members = _members(leader)
+    while (before := writer.pieces) < partitions:
+        say(f"fetching the snapshot of step {step}: {before / partitions:.0%}")
+        ahead = range(before, min(before + _KEYS_AT_ONCE, partitions))
+        planned, together = next(itertools.groupby(ahead, holders))
+        keys = [record.key(Kind.PIECE, step, partition) for partition in together]
+        # After a recovery, any node may have a piece.
+        for name in dict.fromkeys([*planned, *members]):
+            if writer.pieces == before and name in members:
+                try:
+                    _take(leader, members[name], keys, writer)
+                except LinkFailed:
+                    del members[name]
+        if writer.pieces > before:
+            moved_at = time.monotonic()
+        elif time.monotonic() - moved_at >= patience_s:
+            raise Missing(f"no node that answers has partition {before} of step {step}'s snapshot")
+        else:
+            time.sleep(_RETRY_S)
+            members = _members(leader)
+
+
+def _members(leader: Leader) -> dict[str, Member]:
+    return {node.member.name: node.member for node in leader.survey().nodes if node.member.host}
+
+
+def _take(leader: Leader, member: Member, keys: list[Key], writer: Writer) -> None:
+    """As many of `keys` as the node has without a gap."""
+    with suppress(Damaged):
+        for manifest, chunks in read_copies(leader, member, keys, _TIMEOUT_S):
+            if manifest.key.partition != writer.pieces:
+                return
+            writer.add(manifest, chunks)
