@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     from lockstep.model.context import sleep as sleep
     from lockstep.model.listing import input_names as input_names
     from lockstep.model.loading import input_file as input_file
+    from lockstep.model.opened import noting_inputs as noting_inputs
     from lockstep.model.parallel import parallel_map as parallel_map
     from lockstep.model.parallel import show_progress as show_progress
     from lockstep.model.prepared import prepared_input as prepared_input
@@ -52,6 +53,7 @@ _MODULES = {
     "model.context": ["cores", "empty", "progress", "sleep"],
     "model.listing": ["input_names"],
     "model.loading": ["input_file"],
+    "model.opened": ["noting_inputs"],
     "model.parallel": ["parallel_map", "show_progress"],
     "model.prepared": ["prepared_input"],
     "model.program": ["Grid", "Program", "ring"],

@@ -145,3 +145,30 @@ def test_a_resume_notices_a_change_in_a_module_that_the_potential_imports(tmp_pa
         manifests.append(packing.pack(path).manifest)
     with pytest.raises(lockstep.LockstepError, match=r"inner\.py is not what the saved steps"):
         continuing.require_same_inputs(*manifests)
+
+
+@pytest.mark.parametrize("path", ["Path(__file__).with_name('weights.txt')", "'{}/weights.txt'"])
+def test_a_file_that_the_potential_opens_travels_and_must_not_change(tmp_path, path):
+    (tmp_path / "soft.py").write_text(
+        f"from pathlib import Path\nW = float(open({path.format(tmp_path)}).read())\n"
+        "def soft(r):\n    return W * (2 - r), W + 0 * r\n"
+    )
+    keys = {"lattice": {"cells": 3, "density": 0.8}, "force": "soft.py:soft", "cutoff": 2}
+    options = {"out": tmp_path / "out", "nodes": 2, "cores": 1, "virtual_cores": True}
+    (tmp_path / "weights.txt").write_text("1")
+    assert len(list(lockstep.run(run_file(tmp_path, **keys), **options))) == 1
+    (tmp_path / "weights.txt").write_text("2")
+    with pytest.raises(lockstep.LockstepError, match=r"weights\.txt is not what the saved steps"):
+        list(lockstep.run(run_file(tmp_path, **keys, steps=2), **options))
+
+
+def test_one_type_cannot_be_two_elements(tmp_path):
+    header = 'Lattice="9 0 0 0 9 0 0 0 9" Properties=species:S:1:pos:R:3:type:I:1'
+    (tmp_path / "start.xyz").write_text(f"2\n{header}\nCu 1 1 1 1\nNi 4 4 4 1\n")
+    with pytest.raises(ProgramError, match="line 4: atoms of one type must be of the same element"):
+        load(tmp_path, input="start.xyz")
+
+
+def test_a_style_in_another_script_is_named(tmp_path):
+    with pytest.raises(ProgramError, match=r"knows no style|Unrecognized"):
+        load(tmp_path, **xyz(tmp_path, "Cu"), **style("Baë Lönö", "* * 1"))

@@ -9,6 +9,7 @@ from typing import Any, Self
 
 import click
 
+from lockstep.cli.readout import Readout
 from lockstep.client.collect import Progress
 from lockstep.protocol.record import Phase
 from lockstep.words import count
@@ -20,43 +21,50 @@ _PLAIN_S = (1.0, 60.0)
 
 
 class LiveLine:
-    """Redraws one line on a terminal. Elsewhere it prints lines, more rarely as the run goes on."""
+    """Redraws two lines on a terminal. Elsewhere it prints lines, ever more rarely."""
 
     def __init__(self) -> None:
         self._terminal = sys.stderr.isatty()
         self._began = time.monotonic()
         self._shown_at = 0.0
         self._shown = ""
+        self._readout = Readout()
         self._marks: deque[tuple[float, int]] = deque(maxlen=20)  # Recent times, and steps done.
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        if self._terminal and self._shown:
-            click.echo("\r\x1b[K", nl=False, err=True)
+        self._erase()
 
     def __call__(self, progress: Progress) -> None:
         now = time.monotonic()
         marks = self._marks
         if not marks or (progress.written > marks[-1][1] and now - marks[-1][0] > 0.5):
             marks.append((now, progress.written))
+        self._readout.numbers(progress)  # Its speed needs the time at which each result came.
         plain_s = min(max((now - self._began) / 30, _PLAIN_S[0]), _PLAIN_S[1])
         if now - self._shown_at < (_REDRAW_S if self._terminal else plain_s):
             return
         line = self._line(progress)
         if line != self._shown and self._terminal:
             # Wrapping is off meanwhile, so that a narrow terminal cuts the line short.
-            click.echo(f"\r\x1b[K\x1b[?7l{line}\x1b[?7h", nl=False, err=True)
+            click.echo(f"{self._erasure()}\x1b[?7l{line}\x1b[?7h", nl=False, err=True)
         elif line != self._shown:
             click.echo(line, err=True)
         self._shown, self._shown_at = line, now
 
     def print_above(self, node: str, line: str) -> None:
-        if self._terminal:
-            click.echo("\r\x1b[K", nl=False, err=True)
-            self._shown = ""
+        self._erase()
         click.echo(f"{node}: {line}", err=True)
+
+    def _erase(self) -> None:
+        if self._terminal and self._shown:
+            click.echo(self._erasure(), nl=False, err=True)
+            self._shown = ""
+
+    def _erasure(self) -> str:
+        return "\r\x1b[K" + "\x1b[A\x1b[K" * self._shown.count("\n")
 
     def _line(self, progress: Progress) -> str:
         status, record = progress.status, progress.status.record
@@ -66,9 +74,11 @@ class LiveLine:
             f"simulated {max(status.simulated + 1, saved)}, saved {saved}, "
             f"published {progress.written}/{steps}"
         ]
+        details = [plain(self._readout.numbers(progress))]
         if record.phase is Phase.RUNNING:
             lag = saved - max(record.published + 1, progress.written)
             parts += [self._split(*status.cores), f"lag {lag}"]
+            details.append(self._readout.cores_in_use(record.totals))
             if left := self._time_left(steps - progress.written):
                 parts.append(f"{left} left")
         else:
@@ -76,7 +86,8 @@ class LiveLine:
             parts.append("starting" if starting else record.phase)
         if (note := progress.trouble or status.reason) not in ("", parts[-1]):
             parts.append(click.style(plain(note), dim=True))
-        return " | ".join(parts)
+        lines = (" | ".join(filter(None, each)) for each in (parts, details))
+        return ("\n" if self._terminal else " | ").join(filter(None, lines))
 
     def _split(self, simulation: int, analysis: int) -> str:
         if not self._terminal or shutil.get_terminal_size().columns < 100:

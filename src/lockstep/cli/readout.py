@@ -66,7 +66,7 @@ class Readout:
         """By the simulation's and the analysis's own code, whichever program owns the cores."""
         spent = (*totals.spent, 0.0, 0.0)
         rates = [rate.add(totals.wall_s, spent[side]) for side, rate in enumerate(self._cores)]
-        return "" if None in rates else f"using {rates[0]:.1f} + {rates[1]:.1f}"
+        return "" if None in rates else f"in use: {rates[0]:.1f} sim + {rates[1]:.1f} analysis"
 
     def numbers(self, progress: Progress) -> str:
         """Those of the last result that the program's `readout` names."""

@@ -51,7 +51,7 @@ class Imports:
         if name in self._seen or top in ("", "lockstep", "__main__", *sys.builtin_module_names):
             return
         places = _places(name)
-        if top in APP_PACKAGES or not any(map(self._is_own, places or _places(top))):
+        if top in APP_PACKAGES or not any(map(self.is_own, places or _places(top))):
             if required and top not in sys.stdlib_module_names:
                 self._installed.add(top)
             return
@@ -76,7 +76,7 @@ class Imports:
                 versions |= {owner: installed_version(owner) for owner in owners.get(name, [])}
         return {name: version for name, version in sorted(versions.items()) if version}
 
-    def _is_own(self, place: Path) -> bool:
+    def is_own(self, place: Path) -> bool:
         real = place.resolve()
         return not (
             any(map(real.is_relative_to, self._libraries))

@@ -46,14 +46,16 @@ def choose(settings: keys.Settings, source: Source, units: str) -> Choice:
     if settings.eam is not None:
         return _eam(settings, source)
     if settings.potential is not None:
-        users = UserPotential(settings.potential)
+        with lockstep.noting_inputs():
+            users = UserPotential(settings.potential)
+            split_check.check(users, source.types, units)
         claims = Claims(by_number=users.name not in BUNDLED)
         choice = Choice(users, users.name, _file_of(users.name), claims)
-        split_check.check(users, source.types, units)
     elif settings.force is not None:
         if settings.cutoff is None:
             raise ProgramError("a force function needs a cutoff in the run file")
-        pair = CustomPair(find_function(settings.force), settings.cutoff)
+        with lockstep.noting_inputs():
+            pair = CustomPair(find_function(settings.force), settings.cutoff)
         claims = Claims(by_number=pair.is_typed)
         choice = Choice(pair, settings.force, _file_of(settings.force), claims)
     else:
@@ -87,7 +89,12 @@ def _pair_style(settings: keys.Settings, source: Source, units: str) -> Choice:
     lines = tuple(filter(str.strip, lines.splitlines())) if isinstance(lines, str) else lines
     given = Commands(settings.pair_style, lines, settings.pair_modify)
     labels, commands = given.labels(source.types), given.numbered(source.type_names)
-    potential = PairStyle(commands, source.types, units)
+    try:
+        potential = PairStyle(commands, source.types, units)
+    except UnicodeDecodeError:  # LAMMPS has cut its error message inside a character.
+        words = itertools.chain(given.style, *given.coefficients)
+        odd = next((w for w in words if not w.isascii() and w not in given.files), given.name)
+        raise ProgramError(f"LAMMPS knows no style, keyword or file {odd!r}") from None
     claims = Claims("pair_coeff", labels, potential.masses, given.tells_types_by_number)
     number_types(settings, source, claims)
     if (renumbered := given.numbered(source.type_names)).coefficients != commands.coefficients:

@@ -30,6 +30,7 @@ _IMAGE_MAX = 2**30
 _LINE = ("line", "<i8")
 _VELOCITY = np.dtype([("id", "<i8"), _LINE, ("velocity", "<f8", 3)])
 _SAME_MASS = "atoms of one type must have the same mass"
+_SAME_NAME = "atoms of one type must be of the same element"
 
 
 class _Kind(NamedTuple):
@@ -206,6 +207,8 @@ def _kinds(rows: Places, types: Records, columns: Columns) -> dict[int, _Kind]:
     if (masses := columns.get("mass")) is not None:
         rows.require(masses > 0, "a mass must be positive")
         rows.require(masses == masses[firsts][back], _SAME_MASS)
+    if (names := columns.get("name")) is not None:
+        rows.require(names == names[firsts][back], _SAME_NAME)
     words = {code: word for word, code in columns.get("names", {}).items()}
     return {
         int(kind): _Kind(
@@ -223,6 +226,8 @@ def _merge(name: str, batches: Iterable[dict[int, _Kind]]) -> dict[int, _Kind]:
         for number, kind in kinds.items():
             if merged.setdefault(number, kind).mass != kind.mass:
                 raise Places(name, [kind.line]).error(0, _SAME_MASS)
+            if merged[number].name != kind.name:
+                raise Places(name, [kind.line]).error(0, _SAME_NAME)
     return dict(sorted(merged.items()))
 
 

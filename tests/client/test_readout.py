@@ -1,0 +1,37 @@
+"""The numbers that the terminal shows of a run."""
+
+from types import SimpleNamespace
+
+from lockstep.cli import readout
+from lockstep.client.collect import Progress
+from lockstep.protocol.record import Phase, Totals
+
+MANIFEST = SimpleNamespace(readout={"temperature": "K", "total_energy": "eV", "time": "ps"})
+
+
+def shown(monkeypatch, published):
+    """After two results, 0.5 ps and 2 s apart."""
+    status = SimpleNamespace(record=SimpleNamespace(phase=Phase.RUNNING, published=published))
+    numbers = readout.Readout()
+    for step in (0, 1):
+        monkeypatch.setattr(readout, "time", SimpleNamespace(monotonic=lambda step=step: 2 * step))
+        line = b'{"temperature":300.25,"total_energy":-1234.5,"time":%f}' % (step / 2)
+        text = numbers.numbers(Progress(status, step + 1, "", line, MANIFEST))
+    return text
+
+
+def test_numbers_have_their_units_and_time_is_a_speed(monkeypatch):
+    assert shown(monkeypatch, 0) == "temperature 300.25 K, total energy -1234.5 eV, 21.6 ns/day"
+
+
+def test_a_reader_that_catches_up_shows_no_speed(monkeypatch):
+    assert shown(monkeypatch, 500) == "temperature 300.25 K, total energy -1234.5 eV"
+
+
+def test_the_cores_in_use_are_those_of_the_last_seconds():
+    cores = readout.Readout()
+    assert cores.cores_in_use(Totals()) == ""
+    for second in range(1, 30):
+        spent = (3.0 * min(second, 20) + max(second - 20, 0), second / 2)
+        text = cores.cores_in_use(Totals(wall_s=second, spent=spent))
+    assert text == "in use: 1.0 sim + 0.5 analysis"
