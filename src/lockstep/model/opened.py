@@ -28,7 +28,8 @@ def noting_inputs() -> Iterator[None]:
     Installed packages, the system's files, and caches in hidden or temporary folders are left out.
     """
     _install_hook()
-    _watching.append(opened := {})
+    opened: dict[Path, bool] = {}
+    _watching.append(opened)
     try:
         yield
     finally:
