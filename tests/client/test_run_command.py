@@ -137,7 +137,9 @@ def test_a_script_runs_its_own_program_to_the_end_without_waiting(tmp_path):
     ],
 )
 def test_a_wrong_option_gets_one_sentence(cli, run_file, tmp_path, words, sentence):
-    [line] = cli("run", run_file(1), "--out", tmp_path / "out", *words, code=1).splitlines()
+    path = run_file(1)
+    said = cli("run", path, "--out", tmp_path / "out", *words, code=1)
+    [line] = said.removeprefix(f"Loading {path}\n").splitlines()
     assert sentence in line and not (tmp_path / "out").exists()
 
 

@@ -101,9 +101,9 @@ def test_a_reader_outlives_a_frozen_leader_and_a_frozen_store(run_file, tmp_path
 
 
 def test_a_follower_goes_on_if_the_run_is_resumed_while_it_ends(run_file, tmp_path, monkeypatch):
-    def fetch_and_resume(run, *arguments):
+    def fetch_and_resume(run, *arguments, **choices):
         monkeypatch.setattr(Run, "fetch", fetch)
-        summary = fetch(run, *arguments)
+        summary = fetch(run, *arguments, **choices)
         assert summary["phase"] == "cancelled"
         run.resume()
         return summary
