@@ -1,5 +1,6 @@
 """Each mistake in a program gets a message that names it."""
 
+import ctypes
 import operator
 import re
 
@@ -161,6 +162,20 @@ def test_a_task_cannot_change_its_input(wrap):
         results(lambda step: spoil.options(name="spoiler")(same(wrap(np.zeros(2)))), partitions=1)
     advice, where = caught.value.__notes__
     assert "change a copy" in advice and where == "in task spoiler of analysis step 0, partition 0"
+
+
+@pytest.mark.parametrize("returned", [False, True])
+@pytest.mark.parametrize(("shape", "beyond"), [((1024,), 0), ((3,), 7), ((0,), 0), ((4, 100), 99)])
+def test_a_task_that_writes_past_the_end_of_its_array_is_named(shape, beyond, returned):
+    @lockstep.task
+    def overrun():
+        out = lockstep.empty(shape)
+        ctypes.c_double.from_address(out.ctypes.data + out.nbytes + 8 * beyond).value = 0.0
+        return out if returned else None
+
+    with refused(f"past the end of an array of shape {shape}") as caught:
+        results(lambda step: overrun.options(name="careless")(), partitions=1)
+    assert caught.value.__notes__ == ["in task careless of analysis step 0, partition 0"]
 
 
 def test_the_limits_are_named(monkeypatch):

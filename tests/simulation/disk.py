@@ -42,4 +42,5 @@ class Drive:
 
     room: int = Urgency.LATER  # The least urgent write that fits. Below 0, nothing does.
     failing: bool = False
+    hung: bool = False  # Nothing that it begins ends.
     write_s: float = 0.02

@@ -2,7 +2,10 @@
 
 import pytest
 
-from tests.simulation import faults
+from lockstep.protocol import vault
+from lockstep.protocol.record import Phase
+from tests.simulation import faults, resting
+from tests.simulation.faults.disks import hang_disk
 from tests.simulation.stories import RUN, Story
 
 
@@ -33,3 +36,58 @@ def test_a_run_starts_although_a_disk_fails_as_it_is_unpacked(lasts_s):
     with faults.changed(story.host(story.record.plan.crew[-1]).drive, "failing", True):
         story.wait(lasts_s)
     story.finish()
+
+
+@pytest.mark.parametrize("victim", range(4))
+def test_a_run_goes_on_without_a_disk_that_hangs(victim):
+    story = Story().reach(3)
+    story.begin(hang_disk, 1000, story.hosts[victim])
+    story.run_until(lambda: story.record.published >= 12, limit_s=30)
+    assert story.record.totals.recoveries == 1
+
+
+def test_a_disk_that_hangs_is_noticed_on_a_node_that_only_takes_second_copies():
+    story = Story(nodes=0, partitions=1)
+    story.add_node("machine-0", 2)
+    story.add_node("machine-1", 0)
+    story.add_node("machine-2", 0)
+    story.reach(3).begin(hang_disk, 1000, story.holders()[1])
+    story.run_until(lambda: story.record.published >= 12, limit_s=30)
+
+
+@pytest.mark.parametrize("drained", [0, 1])
+@pytest.mark.parametrize("paused", [False, True])
+def test_a_disk_that_hangs_holds_up_no_drain(paused, drained):
+    story = Story(steps=1000).reach(3)
+    if paused:
+        story.begin(faults.pause_run, 1000)
+        story.run_until(lambda: story.record.phase.stopped)
+    story.begin(hang_disk, 1000, story.holders()[0])
+    assert resting.drain(story, story.holders()[drained]) == []
+
+
+def test_disks_that_are_only_slow_are_not_set_aside_again_and_again():
+    story = Story(steps=1000).reach(3)
+    for _ in range(5):
+        story.begin(hang_disk, 25, story.hosts[1])
+        story.wait(35)
+    assert story.record.totals.recoveries == 1
+
+
+@pytest.mark.parametrize("times", [1, 100])
+def test_a_block_that_changes_in_memory_is_blamed_on_no_disk(times):
+    story = Story().reach(3)
+    agent, altered = story.hosts[1].agent, set()
+    answer = agent.vault._answer
+
+    def alter(request, reply):
+        if isinstance(request, vault.Send) and request.blobs and len(altered) < times:
+            altered.add(request.generation)
+            reply = vault.Failed(vault.Cause.ALTERED)
+        answer(request, reply)
+
+    agent.vault._answer = alter
+    story.run_until(lambda: story.record.phase.stopped)
+    assert story.record.phase is (Phase.FINISHED if times == 1 else Phase.FAILED)
+    assert times == 1 or "writes outside its arrays" in story.record.error
+    assert not [line for line in story.story if "disk" in line]

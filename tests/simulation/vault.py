@@ -79,7 +79,7 @@ class Vault(Process):
             case messages.Unpack():
                 self.spawn(self._unpack(request))
             case messages.Check():
-                self._answer(request, _DAMAGED if self._host.drive.failing else Done())
+                self.spawn(self._check(request))
             case messages.KeepTerm():
                 self.spawn(self._keep_term(request))
             case messages.KeepDeletions():
@@ -159,6 +159,7 @@ class Vault(Process):
             if rules.urgency(self.latest.get(key.run), key) <= drive.room:
                 self._committing.append(file)
                 yield self._disk_s()
+                yield from self._hang()
                 self._committing.remove(file)
                 self._place(self.sync(file, second))
                 return Done()
@@ -213,7 +214,16 @@ class Vault(Process):
         while self._host.drive.room < Urgency.ESSENTIAL:
             yield _RETRY_S
         yield self._disk_s()
+        yield from self._hang()
         return not self._host.drive.failing
+
+    def _hang(self):
+        while self._host.drive.hung:
+            yield _RETRY_S
+
+    def _check(self, request):
+        yield from self._hang()
+        self._answer(request, _DAMAGED if self._host.drive.failing else Done())
 
     def _keep_term(self, request):
         if not (yield from self._persist()):

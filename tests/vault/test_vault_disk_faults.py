@@ -91,7 +91,7 @@ def test_a_copy_that_does_not_match_its_digest_is_not_acknowledged(lab):
     bad, good = here.blobs(a=noise(100)), here.blobs(a=noise(100, 1))
     bytes_of(bad["a"])[0] ^= 1
     sends = [here.ask(v.Send(key(0, p), 1, there.member, b)) for p, b in enumerate((bad, good))]
-    assert sends[0].result(PATIENCE_S).cause is v.Cause.DAMAGED
+    assert sends[0].result(PATIENCE_S).cause is v.Cause.ALTERED
     assert sends[1].result(PATIENCE_S) == v.Done()
     assert there.restart().survey() == ({copy_of(key(0, 1), good)}, False)
 
@@ -106,6 +106,17 @@ def test_a_second_copy_is_acknowledged_only_after_its_fsync(lab):
     assert there.arrived.empty()
     there.fault("stall-segment").unlink()
     assert send.result(PATIENCE_S) == v.Done()
+
+
+def test_a_check_ends_only_after_the_writes_that_began_before_it(lab):
+    node = lab.node(faulty=True)
+    node.fault("stall-segment").touch()
+    node.ask(v.Write(key(0), node.blobs(a=b"x")))
+    until(node.fault("stalled").exists)
+    check = node.ask(v.Check())
+    assert not wait([check], 0.3).done
+    node.fault("stall-segment").unlink()
+    assert check.result(PATIENCE_S) == v.Done()
 
 
 def test_a_failed_fsync_is_never_taken_for_a_good_one(lab):

@@ -63,4 +63,4 @@ def test_a_block_that_is_wrong_in_memory_is_still_refused(lab):
     send(owner, partner, 0)
     blobs = owner.blobs(**blocks(1))
     bytes_of(blobs["before"])[:4] = b"ruin"
-    assert owner.call(v.Send(key(1), 1, partner.member, blobs)).cause is v.Cause.DAMAGED
+    assert owner.call(v.Send(key(1), 1, partner.member, blobs)).cause is v.Cause.ALTERED

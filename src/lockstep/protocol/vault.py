@@ -81,9 +81,12 @@ class Unpack(Message):
 
 
 class Check(Message):
-    """Done unless the disk gives errors. If it does, a program that failed may be blameless."""
+    """Done once a small write, and all that began before it, have reached the disk.
 
-    failure: Fatal
+    If the disk gives an error, a program that had a `failure` may be blameless.
+    """
+
+    failure: Fatal | None = None
 
 
 class Append(Message):
@@ -135,6 +138,7 @@ class Done(Message):
 class Cause(StrEnum):
     FENCED = "fenced"  # A later generation or record made the request pointless.
     DAMAGED = "damaged"  # The copy on this disk is missing or bad, or the disk gave an error.
+    ALTERED = "altered"  # A block in memory has changed since its checksum was taken.
     UNREACHABLE = "unreachable"
     INVALID = "invalid"  # A bundle that no disk could unpack.
 

@@ -160,6 +160,7 @@ class Service:
 
     def _check(self) -> Reply:
         self._disk.check()
+        self._disk.space.writing.outwait()
         return Done()
 
     def _register(self, save: Callable[[], None]) -> Reply:

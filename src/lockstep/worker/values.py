@@ -18,7 +18,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from lockstep.board import Window, WorkerHandle
 from lockstep.errors import ProgramError
-from lockstep.protocol.arena import Source, aligned
+from lockstep.protocol.arena import ALIGNMENT, Source, aligned
 from lockstep.protocol.graph import Blob
 from lockstep.worker import encoding, padding
 
@@ -26,6 +26,9 @@ from lockstep.worker import encoding, padding
 # whose tasks often keep some therefore copies small ones beforehand.
 _KEEPS_MAX = 200
 _COPIED_BYTES = 4 << 20
+
+_CANARY = xxhash.xxh3_128_digest(b"canary") * 256
+"""Up to a row of it lies behind each `empty` array, where compiled code may write by mistake."""
 
 _heaps: "weakref.WeakSet[Heap]" = weakref.WeakSet()
 
@@ -38,6 +41,7 @@ class Heap:
         self._outputs = Window(source.arena, writable=True)
         self._seat: WorkerHandle | None = None
         self._keeps = 0
+        self._canaries: list[tuple[int, int, list[int]]] = []  # Offset, length, and array's shape.
         self._turn = threading.Lock()  # A task's threads may call `empty`, even after its end.
         _heaps.add(self)
 
@@ -48,6 +52,9 @@ class Heap:
         """Must come before anyone else gets the task's outputs, or the memory of its inputs."""
         with self._turn:
             self._seat = None
+            canaries, self._canaries = self._canaries, []
+        span = self._outputs.span
+        overrun = [shape for at, n, shape in canaries if bytes(span(at, n)) != _CANARY[:n]]
         if self._inputs.lent or self._outputs.lent:
             gc.collect(1)  # Mostly it is only garbage that still refers to them.
             self._keeps += self._inputs.lent or self._outputs.lent
@@ -56,6 +63,12 @@ class Heap:
             raise ProgramError(
                 "it wrote to an array that it was given, as np.add.at or compiled code can. "
                 "Those arrays are read-only: change a copy."
+            )
+        if overrun:
+            raise ProgramError(
+                f"it wrote past the end of an array of shape {tuple(overrun[0])} from "
+                "lockstep.empty, as compiled code can. Check its indices: Numba does so "
+                "with NUMBA_BOUNDSCHECK=1."
             )
 
     def empty(self, shape: int | Sequence[int], dtype: DTypeLike) -> NDArray[Any]:
@@ -67,7 +80,10 @@ class Heap:
         with self._turn:
             if self._seat is None or (self._keeps > _KEEPS_MAX and nbytes < _COPIED_BYTES):
                 return np.empty(sizes, kind)
-            [offset] = self._seat.allocate([nbytes])
+            guard = min(max(ALIGNMENT, math.prod(sizes[1:]) * kind.itemsize), len(_CANARY))
+            [offset] = self._seat.allocate([nbytes + guard])
+            memoryview(self._outputs.span(offset + nbytes, guard))[:] = _CANARY[:guard]
+            self._canaries.append((offset + nbytes, guard, sizes))
             return np.ndarray(sizes, kind, self._outputs.fresh(offset, nbytes))
 
     def read(self, blob: Blob) -> Any:

@@ -85,3 +85,9 @@ def fail_disk(world, lasts_s):
 def slow_disk(world, lasts_s):
     with changed(victim_of(world).drive, "write_s", 0.7):
         yield lasts_s
+
+
+@fault
+def hang_disk(world, lasts_s, host=None):
+    with changed(victim_of(world, host).drive, "hung", True):
+        yield lasts_s

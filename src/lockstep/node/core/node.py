@@ -17,6 +17,7 @@ from lockstep.node.core.effects import (
 from lockstep.node.core.fencing import Follower
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.long_tasks import LongTaskWatch
+from lockstep.node.core.replication.disk_watch import DiskWatch
 from lockstep.node.core.replication.retries import Retries, run_of
 from lockstep.node.core.run import Run
 from lockstep.node.core.scheduling.core_table import CoreTable
@@ -54,6 +55,7 @@ class Node:
         self._speedometer = CpuShare()
         self._long_tasks = LongTaskWatch()
         self._retries = Retries()
+        self._disk_watch = DiskWatch()
         self._unclaimed: defaultdict[str, list[tuple[str, PeerMessage]]] = defaultdict(list)
         self._report_at = 0.0
         self._reported_cpu_s: dict[Run, Amounts] = {}
@@ -91,6 +93,7 @@ class Node:
             self._report(now)
         effects = self._out[:]
         self._out.clear()
+        self._disk_watch.requests += sum(type(each) is AskVault for each in effects)
         return effects
 
     def boards(self) -> dict[tuple[str, int], Board]:
@@ -101,6 +104,8 @@ class Node:
     def on_tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - (self._ticked_at or now), now
         self._out += map(AskVault, self._retries.due(now))
+        if check := self._disk_watch.tick(bool(self._live), elapsed_s, now):
+            self._out.append(AskVault(check))
         for name in [name for name in self._leaving if self.table.forget(name)]:
             self._leaving.remove(name)
             self._retries.forget(name)
@@ -151,6 +156,7 @@ class Node:
 
     def on_answer(self, request: vault.Request, reply: vault.Reply, now: float) -> None:
         name = run_of(request)
+        self._disk_watch.requests -= 1
         if name and name not in self.runs:  # It has been deleted meanwhile.
             return
         self._retries.note(request, reply, now)
@@ -161,8 +167,10 @@ class Node:
                 self.runs[name].on_surveyed(generation, reply, self._speedometer.speed, now)
             case vault.Unpack(bundle=bundle):
                 self.runs[name].on_unpacked(bundle, reply)
-            case vault.Check(failure=failure):
+            case vault.Check(failure=failure) if failure:
                 self.runs[name].on_checked(failure, reply)
+            case vault.Check():
+                self._disk_watch.checked(now)
             case vault.KeepTerm(term=term):
                 if isinstance(reply, vault.Done) and self.follower.kept(term):
                     self._greet(now)
@@ -328,7 +336,8 @@ class Node:
         self._reported_cpu_s = dict.fromkeys(self._live, self.services_cpu_s)
         nonce, refused = self.follower.ask(now), self.follower.grants_refused
         speed = self._speedometer.speed
-        state = (self._disk, self.memory_bytes, refused, self._retries.failing)
+        failing = self._retries.failing or self._disk_watch.hung
+        state = (self._disk, self.memory_bytes, refused, failing)
         long_tasks = self._long_tasks.look(self.table, now)
         self._tell_leader(control.Report(nonce, speed, meters, *state, long_tasks))
         for run in self._live:

@@ -15,6 +15,7 @@ from lockstep.node.core.replication.repair import Duplication, Rebuild
 from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask, Unfolding
 from lockstep.node.core.stealing.shipping import Ring
 from lockstep.protocol import vault
+from lockstep.protocol.bulk import describe
 from lockstep.protocol.control import Broken, Duplicate, Duplicated, Fatal, FromNode, Inventory
 from lockstep.protocol.graph import START, Side
 from lockstep.protocol.peer import PeerMessage
@@ -52,6 +53,7 @@ class Run:
         self._lookahead = MemoryWindow(hardware.memory_bytes)
         self._bundle = b""
         self._load_crashes = 0  # Since the last result.
+        self._altered_in: int | None = None  # The generation in which a block first changed.
         self._recorded_s = 0.0  # `busy_s` when the last record came.
         self._rebuild: Rebuild | None = None
         self._duplication: Duplication | None = None
@@ -75,6 +77,7 @@ class Run:
             self.board, self._failures = None, []
             self.busy_s = self.paused_s = 0.0
         if record.phase.stopped:
+            self._altered_in = None
             self._lookahead = MemoryWindow(self._hardware.memory_bytes)
         self._recorded_s = self.busy_s
         if fresh:
@@ -164,6 +167,8 @@ class Run:
         key = request.copy.key if isinstance(request, vault.Load) else request.key
         if not isinstance(reply, vault.Failed) or self.record.is_obsolete(key):
             self.attempt.copies.answered(request, reply, now)
+        elif reply.cause is vault.Cause.ALTERED:
+            self._on_altered(key)
         elif reply.cause is not vault.Cause.FENCED:
             away = isinstance(request, vault.Send) and reply.cause is vault.Cause.UNREACHABLE
             peer = request.target.name if isinstance(request, vault.Send) and away else ""
@@ -255,6 +260,20 @@ class Run:
         else:
             self._announce(Broken(self.record.id, failure.generation))
             self._manage_program()
+
+    def _on_altered(self, key: Key) -> None:
+        """No disk is to blame. Once may be the hardware, and a recovery drops all its memory."""
+        what = f"{describe(key)} changed in memory after its task had ended"
+        if self._altered_in in (None, self.record.generation):
+            self._altered_in = self.record.generation
+            self._announce(
+                Broken(self.record.id, self.record.generation, cause=f"found that {what}")
+            )
+        else:
+            cause = (
+                "Some task of this run writes outside its arrays, or that node's memory is faulty."
+            )
+            self.fail(key.step, f"{what}, on {self._me.name}, and not for the first time\n{cause}")
 
     def _announce(self, message: _News) -> None:
         if message not in self._news:

@@ -55,6 +55,7 @@ class DataFolder:
             with tempfile.TemporaryFile(dir=self._root, buffering=0) as file:
                 file.write(b"check")
                 os.fsync(file.fileno())
+                os.pread(file.fileno(), 1, 0)
         except OSError as error:
             if not is_full(error):
                 raise

@@ -17,7 +17,7 @@ from lockstep.vault.util.batch_pool import BULK_LANES, BatchPool
 _WRITE_REPLIES: dict[Verdict, Reply] = {
     Verdict.STORED: Done(),
     Verdict.FENCED: FENCED,
-    Verdict.CORRUPT: Failed(Cause.DAMAGED, "the copy does not match its checksum"),
+    Verdict.CORRUPT: Failed(Cause.ALTERED, "the copy does not match its checksum"),
     Verdict.DISK_ERROR: Failed(Cause.DAMAGED, "the disk gave an error"),
 }
 

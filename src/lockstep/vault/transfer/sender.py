@@ -128,7 +128,7 @@ class Sender:
             if verdict is Verdict.CORRUPT and job.unchanged:
                 job.unchanged = None  # The target's earlier copy may be to blame.
             elif verdict is not Verdict.FULL:
-                self._respond(job, self._reply_to(verdict))
+                self._respond(job, self._reply_to(job, verdict))
         return [job for job in jobs if job in self._pending]
 
     def _find(self, job: Job) -> bool:
@@ -234,14 +234,15 @@ class Sender:
             self._pending.remove(job)
         job.respond(reply)
 
-    def _reply_to(self, verdict: Verdict) -> Reply:
+    def _reply_to(self, job: Job, verdict: Verdict) -> Reply:
         match verdict:
             case Verdict.STORED:
                 return Done()
             case Verdict.FENCED:
                 return FENCED
             case Verdict.CORRUPT:
-                return Failed(Cause.DAMAGED, "the copy does not match its checksum")
+                cause = Cause.DAMAGED if job.blobs is None else Cause.ALTERED
+                return Failed(cause, "the copy does not match its checksum")
         return self._unreachable("its disk gave an error")
 
     def _unreachable(self, why: object) -> Failed:

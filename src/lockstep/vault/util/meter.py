@@ -10,6 +10,7 @@ class Meter:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._inside = 0
+        self._entered_at: dict[int, float] = {}  # By thread.
         self._since = self._read_at = time.monotonic()
         self._busy_s = 0.0
         self._thread_s = 0.0
@@ -18,9 +19,17 @@ class Meter:
 
     def __enter__(self) -> None:
         self._move(1)
+        self._entered_at[threading.get_ident()] = self._since
 
     def __exit__(self, *_: object) -> None:
+        self._entered_at.pop(threading.get_ident(), None)
         self._move(-1)
+
+    def outwait(self) -> None:
+        """Returns once all who are inside now have left."""
+        began = time.monotonic()
+        while min(self._entered_at.copy().values(), default=began) < began:
+            time.sleep(0.05)
 
     def excuse(self, seconds: float) -> None:
         """Some of a thread's time inside was spent waiting for something else."""

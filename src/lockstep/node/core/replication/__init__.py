@@ -1,4 +1,4 @@
 """Gets a node's pieces onto two machines, and to their partitions' next owners.
 
-In reading order: copies, memory_window, migration, repair, retries.
+In reading order: copies, memory_window, migration, repair, retries, disk_watch.
 """

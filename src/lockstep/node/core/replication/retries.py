@@ -20,8 +20,8 @@ def run_of(request: Request) -> str:
             return run
         case vault.KeepRecord():
             return request.record.id
-        case vault.Check():
-            return request.failure.run
+        case vault.Check(failure=failure) if failure:
+            return failure.run
     return ""
 
 
