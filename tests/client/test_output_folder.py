@@ -2,6 +2,7 @@ import csv
 import json
 import os
 import subprocess
+from contextlib import suppress
 
 import pytest
 from click.testing import CliRunner
@@ -9,7 +10,7 @@ from PIL import Image
 
 import lockstep
 from lockstep.cli import main
-from lockstep.client.folder import Provenance
+from lockstep.client.folder import NamedGap, Provenance
 from lockstep.client.output import InUse, Output
 from lockstep.protocol.result import Result, hash_of, pack
 
@@ -170,3 +171,46 @@ def test_lines_that_are_removed_while_it_writes_are_fetched_again(tmp_path):
             output.append(list(results(3))[2:])
     write(tmp_path, results(3))
     assert lockstep.verify(tmp_path).problems == []
+
+
+def write_around(path, gap):
+    write(path, results(gap.start))
+    with Output(path) as output:
+        output.skip(NamedGap(gap.start, gap.stop - 1, "lost"))
+        output.append(list(results(8))[gap.stop :])
+
+
+def fill(path, batch):
+    with Output(path) as output:
+        output.insert(batch[step] for hole in output.holes() for step in hole)
+        output.name_gaps([])
+        output.table.rebuild()
+
+
+def test_a_crash_while_a_gap_is_filled_leaves_it_named_and_the_lines_in_order(
+    tmp_path, monkeypatch
+):
+    write(tmp_path / "whole", batch := list(results(8)))
+    for crash_at in range(100):
+        out, calls = tmp_path / str(crash_at), iter(range(crash_at, -1, -1))
+        write_around(out, range(2, 5))
+
+        def sync(_, calls=calls):
+            if not next(calls):
+                raise Crash
+
+        with monkeypatch.context() as patch, suppress(Crash):
+            patch.setattr(os, "fsync", sync)
+            fill(out, batch)
+            break
+        assert lockstep.verify(out).problems in ([], ["steps 2 to 4 are missing (lost)"])
+        fill(out, batch)
+        assert visible(out) == visible(tmp_path / "whole")
+    assert 3 < crash_at < 99
+
+
+def test_a_gap_takes_no_results_of_another_trajectory(tmp_path):
+    write_around(tmp_path, range(2, 5))
+    with pytest.raises(lockstep.LockstepError, match="step 5 does not follow"):
+        fill(tmp_path, list(results(8, lambda step: {"other": 1} if step == 3 else {})))
+    assert lockstep.verify(tmp_path).problems == ["steps 2 to 4 are missing (lost)"]

@@ -24,6 +24,7 @@ class Crowded:
     def __init__(self, steps=STEPS):
         self.watches = self.surveys = 0
         self.read, self.others = [], []
+        self.nodes = list(map(_node, range(1000)))
         spec = RunSpec(name="long", bundle=b"", partitions=4000, steps=2 * steps)
         ends = {"saved": steps, "published": steps - 1}
         record = RunRecord(id="a", user="u", submitted_at=0, spec=spec, phase=Phase.RUNNING, **ends)
@@ -33,7 +34,7 @@ class Crowded:
     def survey(self):
         self.surveys += 1
         runs = [self.status, *self.others]
-        return ClusterStatus("controller-0", 1, list(map(_node, range(1000))), runs, [])
+        return ClusterStatus("controller-0", 1, self.nodes, runs, [])
 
     def watch(self, run):
         self.watches += 1
@@ -46,6 +47,9 @@ class Crowded:
 
     def last_step(self, status):
         return status.record.published
+
+    def origin(self, status, step):
+        return None
 
     def line(self, status, step):
         self.read.append(step)

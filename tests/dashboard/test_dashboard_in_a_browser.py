@@ -79,7 +79,7 @@ def test_a_local_run_is_shown_while_it_runs_and_afterwards(page, start_dashboard
 def test_a_thousand_nodes_fit_on_the_screen_and_trouble_is_named(page):
     with crowded.serving(crowded.Crowded()) as (url, own_pass):
         page.goto(f"{url}/#pass={own_pass}")
-        expect(page.locator("#unwell")).to_have_text("node-240 is slow, node-617 is silent")
+        expect(page.locator("#unwell")).to_have_text("node-617 is silent; node-240 is slow")
         box = page.locator("#map").bounding_box()
         assert box["height"] <= 320 and box["width"] * box["height"] >= 1000 * 10 * 10
 

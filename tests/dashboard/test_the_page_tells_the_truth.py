@@ -126,5 +126,6 @@ def test_the_folder_of_a_submitted_run_and_a_dead_node(page, start_dashboard, tm
             for process in frozen:
                 process.resume()
     expect(page.locator("#reason")).to_contain_text("as of the last fetch")
+    expect(page.locator("#trouble")).to_contain_text("may be old")
     (out / "summary.json").unlink()
     expect(page.locator("#phase")).to_have_text("unknown")

@@ -78,6 +78,16 @@ def test_a_recovery_and_a_new_leader_lose_no_time_from_the_account():
     assert found.spent[Use.SIMULATION] == pytest.approx(100 * 16 * 0.2, rel=0.1)
 
 
+def test_a_new_leader_gives_no_figure_for_a_delay_or_cost_that_it_did_not_see():
+    world = world_with(lambda side, *_: 0.4 if side is Side.ANALYSIS else 0.05, steps=100)
+    world.run_until(lambda: world.audit.published.get("run", -1) > 5)
+    world.leader.alive = False
+    world.run_until(lambda: world.audit.published["run"] > 20)
+    steps = world.leader.core.leader.docket.runs["run"].accounts.history
+    for figures in ([s.latency_s for s in steps], [s.simulation_core_s for s in steps]):
+        assert figures[0] is None and figures[-1] > 0 and 0 not in figures
+
+
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize(
     ("expected", "planted", "advised"),

@@ -162,9 +162,9 @@ def last_step(folder: Path) -> int:
     return -1 if step is None else step
 
 
-def line_of(folder: Path, step: int) -> bytes | None:
+def line_of(folder: Path, step: int, name: str = RESULTS) -> bytes | None:
     """Found by bisection, so gaps and rewrites of the file do no harm."""
-    with suppress(FileNotFoundError, ValueError), _mapped(folder / RESULTS) as text:
+    with suppress(FileNotFoundError, ValueError), _mapped(folder / name) as text:
 
         def line_at(offset: int) -> bytes:
             return text[text.rfind(b"\n", 0, offset) + 1 : text.find(b"\n", offset)]

@@ -120,7 +120,9 @@ class Meter:
                 stats, published = self._stats.pop(step, (None, 0.0))
                 if step > self._history:
                     at_s = seen - self._began
-                    latency_s = stats.latency_s + max(seen - published, 0) if stats else None
+                    latency_s = stats.latency_s if stats else None
+                    if latency_s is not None:
+                        latency_s += max(seen - published, 0)
                     timings.append(Timing(step, self._admitted_at, at_s, latency_s, stats))
                 elif stats:
                     at_s, latency_s = stats.published_s, stats.latency_s

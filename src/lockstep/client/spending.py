@@ -33,11 +33,20 @@ GROUPS = (
     Group("waiting for a result", "#c4cf7a", (Use.WAIT_COMMIT,)),
     Group("given no work", "#cfd4db", (Use.WAIT_POLICY, Use.NO_PARTITION)),
     Group("recovery", "#d2332d", (Use.RECOVERY,)),
+    Group("repeated work", "#8c1d40", ()),
 )
 
 
-def shares(core_s: Sequence[float]) -> list[float]:
-    """By group. They add up to 1, unless nothing was spent."""
-    sums = [group.sum(core_s) for group in GROUPS]
+def shares(core_s: Sequence[float], repeated_s: float = 0.0) -> list[float]:
+    """By group. They add up to 1, unless nothing was spent.
+
+    Nodes count a task before a fault makes it worthless, so `repeated_s` is taken out of the two
+    programs' time, in proportion.
+    """
+    simulation_s, analysis_s, *others, _ = (group.sum(core_s) for group in GROUPS)
+    programs_s = simulation_s + analysis_s
+    repeated_s = min(max(repeated_s, 0.0), programs_s)
+    kept = 1 - repeated_s / (programs_s or 1.0)
+    sums = [simulation_s * kept, analysis_s * kept, *others, repeated_s]
     whole = sum(sums) or 1.0
     return [each / whole for each in sums]

@@ -3,7 +3,8 @@
 import functools
 import io
 import itertools
-from collections.abc import Iterator, Mapping
+import math
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from statistics import fmean
 from typing import Any, NamedTuple
@@ -27,7 +28,7 @@ _GREY = "#6b7280"
 
 class _Point(NamedTuple):
     end_s: float
-    simulation_core_s: float
+    simulation_core_s: float | None
     analysis_core_s: float
     simulation_cores: float
     analysis_cores: float
@@ -113,10 +114,12 @@ def _stretches(points: list[_Point]) -> Iterator[_Point]:
 
 def _caption(summary: Mapping[str, Any], resumed: bool) -> str:
     since = " since the last resume (dotted)" if resumed else ""
+    repeated_s = summary.get("repeated_core_s", 0.0)
     parts = [
         f"{summary['steps']:,} steps",
         f"policy {summary['policy']}",
         f"efficiency {summary['efficiency']:.2f}{since}",
+        *([f"{repeated_s:,.1f} core-s of the work was repeated"] if repeated_s >= 0.05 else []),
         *summary.get("labels", ()),
     ]
     return "  ·  ".join(parts)
@@ -135,12 +138,18 @@ def _points(path: Path) -> Iterator[_Point]:
                 yield _Point(end_s, *costs, *cores, stats.lag, resumed_s, stats.spent)
 
 
+def _mean(values: Sequence[float | None]) -> float:
+    """Of those that are known. A NaN leaves a gap in the line."""
+    known = [each for each in values if each is not None]
+    return fmean(known) if known else math.nan
+
+
 def _thinned(path: Path) -> Iterator[_Point]:
     """Means over runs of steps, but the worst lag and all that was spent."""
     stride = 1 + sum(1 for _ in folder.whole_lines(path / folder.TIMINGS)) // POINTS_MAX
     points = _points(path)
     while group := list(itertools.islice(points, stride)):
         ends, *columns, lags, resumes, spent = zip(*group, strict=True)
-        simulation_s, analysis_s, simulation, analysis = map(fmean, columns)
+        simulation_s, analysis_s, simulation, analysis = map(_mean, columns)
         means = simulation_s, analysis_s, simulation, analysis
         yield _Point(ends[-1], *means, max(lags), resumes[-1], functools.reduce(uses.add, spent))

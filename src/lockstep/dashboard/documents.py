@@ -9,7 +9,7 @@ import msgspec
 
 from lockstep.client import spending
 from lockstep.client.outline import outline
-from lockstep.dashboard.history import History
+from lockstep.dashboard.history import SERIES_MAX, History
 from lockstep.dashboard.offline import Offline
 from lockstep.protocol.client import ClusterStatus, RunStatus, StepStats
 from lockstep.protocol.record import Phase
@@ -28,11 +28,12 @@ class Document:
         return time.monotonic() - self._made_at
 
 
-def cluster_view(status: ClusterStatus, trouble: str) -> dict[str, Any]:
+def cluster_view(status: ClusterStatus, trouble: str, age_s: float) -> dict[str, Any]:
     listed = _listed(status.runs)
     return {
         "leader": status.leader,
         "trouble": trouble,
+        "age_s": round(age_s, 1),
         "nodes": [
             {
                 "name": node.member.name,
@@ -55,7 +56,7 @@ def cluster_view(status: ClusterStatus, trouble: str) -> dict[str, Any]:
 def run_view(
     status: RunStatus, stats: Mapping[int, StepStats], history: History, spent: bool
 ) -> dict[str, Any]:
-    shares = spending.shares(status.record.totals.spent)
+    shares = spending.shares(status.record.totals.spent, status.record.totals.repeated_core_s)
     return _summary(status) | {
         "first": status.record.first_result,
         "error": status.record.error,
@@ -66,6 +67,9 @@ def run_view(
             if share
         ],
         "stats": [msgspec.structs.replace(stats[step], spent=()) for step in sorted(stats)],
+        "doubtful": isinstance(status, Offline) and status.is_doubtful,
+        "edition": history.edition,
+        "unplotted": history.plotted()[SERIES_MAX:],
         "newest": history.newest,
         "read": history.count,
         "spent": spent,
@@ -74,11 +78,17 @@ def run_view(
 
 
 def _listed(runs: list[RunStatus]) -> list[RunStatus]:
-    """The open runs, then those that stopped last. Others' short runs push out no failure."""
+    """The open runs, then those that stopped last.
+
+    Others' short runs push out no paused run, no failure, and nobody's latest run.
+    """
     stopped = sorted((r for r in runs if r.record.phase.stopped), key=_stopped_at, reverse=True)
-    failed = [run for run in stopped[_STOPPED_RUNS_MAX:] if run.record.phase is Phase.FAILED]
-    recent = stopped[:_STOPPED_RUNS_MAX] + failed[:_STOPPED_RUNS_MAX]
-    return [run for run in runs if not run.record.phase.stopped] + recent
+    older = stopped[_STOPPED_RUNS_MAX:]
+    failed = [run for run in older if run.record.phase is Phase.FAILED][:_STOPPED_RUNS_MAX]
+    latest = {run.record.user: run for run in reversed(stopped)}.values()
+    kept = {run.record.id for run in (*stopped[:_STOPPED_RUNS_MAX], *failed, *latest)}
+    shown = [run for run in stopped if run.record.id in kept or run.record.phase is Phase.PAUSED]
+    return [run for run in runs if not run.record.phase.stopped] + shown
 
 
 def _stopped_at(status: RunStatus) -> float:
@@ -87,5 +97,12 @@ def _stopped_at(status: RunStatus) -> float:
 
 
 def _summary(status: RunStatus) -> dict[str, Any]:
-    phase = status.phase if isinstance(status, Offline) else status.record.phase
-    return outline(status) | {"phase": phase, "cores": status.cores}
+    record = status.record
+    phase = status.phase if isinstance(status, Offline) else record.phase
+    if phase == Phase.RECOVERING and not record.attempt:  # It has nothing to recover yet.
+        phase = "loading"
+    return outline(status) | {
+        "phase": phase,
+        "cores": status.cores,
+        "submitted": record.submitted_at,
+    }

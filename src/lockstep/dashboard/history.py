@@ -5,6 +5,8 @@ period falls between them. So each step that is read counts towards the extremes
 """
 
 import math
+import secrets
+import sys
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -12,8 +14,8 @@ from msgspec import Struct
 
 SERIES_MAX = 48
 POINTS_MAX = 400
-_EARLIER_MAX = 4
-_UNREAD, _OTHER = 0, 255
+_NAMES_MAX = 250  # And as many again for images.
+_EARLIER_MAX = 64  # Of the steps that stand in for anything but images.
 _GOLDEN = (5**0.5 - 1) / 2
 
 Point = tuple[int, float | None]
@@ -67,28 +69,68 @@ class _Series:
         self._stretches[index] = points
 
 
+class _Steps:
+    """A set of indices, at a bit each."""
+
+    def __init__(self) -> None:
+        self._bits = bytearray()
+
+    def add(self, index: int) -> None:
+        self._bits += bytes(max(0, index // 8 + 1 - len(self._bits)))
+        self._bits[index // 8] |= 1 << index % 8
+
+    def last(self, index: int) -> int:
+        """The highest one up to `index`, or -1."""
+        if index // 8 < len(self._bits) and self._bits[index // 8] >> index % 8 & 1:
+            return index
+        return (int.from_bytes(self._bits, "little") & (2 << index) - 1).bit_length() - 1
+
+
+class _Name:
+    """Which steps have published a name, and as what."""
+
+    def __init__(self) -> None:
+        self.has_numbers = self.has_others = self.has_images = False
+        self.series = _Series()
+        self._nulls, self._values = _Steps(), _Steps()
+
+    @property
+    def is_plotted(self) -> bool:
+        """Among numbers a null is a NaN. Among images, lists or texts it is a step without one."""
+        return self.has_numbers or not self.has_others
+
+    def add(self, index: int, value: Any) -> None:
+        (self._nulls if value is None else self._values).add(index)
+        self.has_numbers |= _is_number(value)
+        self.has_others |= value is not None and not _is_number(value)
+        self.has_images |= _is_image(value)
+
+    def last(self, index: int) -> int:
+        return max(self._values.last(index), self._nulls.last(index) if self.is_plotted else -1)
+
+
 class History:
-    """Takes a byte for each step, and a bounded amount for each plot."""
+    """Takes a byte for each step, two bits more for each name, and a bounded plot for each."""
 
     def __init__(self, first: int) -> None:
         self.count = 0  # Of the steps that have been added.
-        self._first = first
-        self._series: dict[str, _Series] = {}
-        self._name_sets: dict[frozenset[str], int] = {}  # Numbered from 1.
-        self._steps = bytearray()  # From `first` on: the number of each step's set of names.
+        self.edition = secrets.token_hex(4)  # Tells the page that a new history has begun.
+        self.first = first
+        self._names: dict[str, _Name] = {}
+        self._steps = bytearray()  # From `first` on: whether each has been added.
 
     @property
     def newest(self) -> int | None:
-        return self._first + len(self._steps) - 1 if self._steps else None
+        return self.first + len(self._steps) - 1 if self._steps else None
 
     def lacks(self, step: int) -> bool:
-        index = step - self._first
-        return index >= len(self._steps) or (index >= 0 and self._steps[index] == _UNREAD)
+        index = step - self.first
+        return index >= len(self._steps) or (index >= 0 and not self._steps[index])
 
     def lacking(self, last: int) -> Iterator[int]:
         """In an order of which any beginning is spread over the run, and over any period in it."""
-        gap = self._steps.find(_UNREAD)
-        start = self._first + (gap if gap >= 0 else len(self._steps))
+        gap = self._steps.find(0)
+        start = self.first + (gap if gap >= 0 else len(self._steps))
         length = last + 1 - start
         jump = round(length * _GOLDEN)
         while math.gcd(jump, length) > 1:
@@ -98,29 +140,41 @@ class History:
     def add(self, step: int, values: Mapping[str, Any]) -> None:
         if not self.lacks(step):
             return
-        names, index = frozenset(values), step - self._first
-        if len(self._name_sets) + 1 < _OTHER:
-            self._name_sets.setdefault(names, len(self._name_sets) + 1)
+        index = step - self.first
         self._steps += bytes(max(0, index + 1 - len(self._steps)))
-        self._steps[index] = self._name_sets.get(names, _OTHER)
+        self._steps[index] = True
         self.count += 1
         for name, value in values.items():
-            if name != "step" and (value is None or type(value) in (int, float)):
-                if name not in self._series and len(self._series) < SERIES_MAX:
-                    self._series[name] = _Series()
-                if name in self._series:
-                    self._series[name].add((step, value))
+            if name == "step":
+                continue
+            if name not in self._names:
+                if len(self._names) >= _NAMES_MAX * (1 + _is_image(value)):
+                    continue
+                self._names[name] = _Name()
+            self._names[name].add(index, value)
+            if self._names[name].is_plotted and (value is None or _is_number(value)):
+                fits = value is not None and abs(value) <= sys.float_info.max
+                self._names[name].series.add((step, value if fits else None))
 
     def plots(self) -> list[Plot]:
-        return [series.plot(name) for name, series in self._series.items()]
+        return [self._names[name].series.plot(name) for name in self.plotted()[:SERIES_MAX]]
+
+    def plotted(self) -> list[str]:
+        return [name for name, each in self._names.items() if each.is_plotted]
 
     def earlier(self, step: int) -> list[int]:
-        """The nearest steps before this one that have a name which the later ones lack."""
-        end, found = step - self._first + 1, []
-        places = {self._steps.rfind(each, 0, end): names for names, each in self._name_sets.items()}
-        seen: set[str] = set()
-        for index in sorted(places.keys() - {-1}, reverse=True):
-            if places[index] - seen and index < end - 1:
-                found.append(self._first + index)
-            seen |= places[index]
-        return found[:_EARLIER_MAX]
+        """For each value that a step lacks, the nearest earlier step with it. Nearest first."""
+        index = step - self.first
+        places = [(each.last(index), each.has_images) for each in self._names.values()]
+        lacking = sorted({at for at, _ in places} - {-1, index}, reverse=True)
+        images = {at for at, is_image in places if is_image}
+        kept = (at for rank, at in enumerate(lacking) if rank < _EARLIER_MAX or at in images)
+        return [self.first + at for at in kept]
+
+
+def _is_number(value: Any) -> bool:
+    return type(value) in (int, float)
+
+
+def _is_image(value: Any) -> bool:
+    return isinstance(value, str) and value.startswith("frames/")

@@ -18,6 +18,7 @@ class Hub:
         self.revoked = frozenset(self.status.revoked)
         self._source = source
         self._trouble = ""
+        self._surveyed_at = time.monotonic()
         self._tracks: dict[str, Track] = {}
         self._document: documents.Document | None = None
         self._metrics = b""
@@ -28,6 +29,7 @@ class Hub:
             await asyncio.sleep(SURVEY_EVERY_S)
             try:
                 self.status, self._trouble = await asyncio.to_thread(self._source.survey), ""
+                self._surveyed_at = time.monotonic()
             except Unreachable as error:
                 self._trouble = str(error)
             self.revoked = self.revoked.union(self.status.revoked)
@@ -35,8 +37,10 @@ class Hub:
             self._tracks = {run: each for run, each in self._tracks.items() if not each.ended}
 
     def document(self) -> documents.Document:
-        if self._document is None:
-            self._document = documents.Document(documents.cluster_view(self.status, self._trouble))
+        if self._document is None or self._document.age_s > SURVEY_EVERY_S:
+            age_s = time.monotonic() - self._surveyed_at
+            view = documents.cluster_view(self.status, self._trouble, age_s)
+            self._document = documents.Document(view)
         return self._document
 
     def metrics(self) -> bytes:
@@ -51,5 +55,6 @@ class Hub:
             return None
         if run not in self._tracks or self._tracks[run].ended:
             self._tracks[run] = Track(self._source, status)
+        self._tracks[run].offer(status)
         self._tracks[run].viewed_at = time.monotonic()
         return self._tracks[run]

@@ -18,6 +18,11 @@ _STOPPED = (Phase.PAUSED, Phase.CANCELLED, Phase.FAILED)
 class Offline(RunStatus, frozen=True):
     phase: str = ""  # In place of the record's, which has no word for not knowing.
 
+    @property
+    def is_doubtful(self) -> bool:
+        """Whether the run may have gone on without the folder."""
+        return bool(self.reason) and self.phase != "inline"
+
 
 def read_status(path: Path) -> Offline:
     if (made := folder.read_provenance(path)) is None:
@@ -61,6 +66,8 @@ def _phase(path: Path, made: Provenance, summary: dict[str, Any], last: int) -> 
             if daemon.holder(path / folder.CLUSTER) is None:
                 return ended or "stopped", ""
         return "unknown", "its cluster has been started, but no controller answers"
+    if made.run == "inline":
+        return "inline", "it runs, or ran, with --inline"
     if ended:
         return ended, "as of the last fetch: no controller answers for this run"
     return "unknown", "no controller answers for this run: name its access file with --cluster"

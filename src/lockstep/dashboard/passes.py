@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec import Struct
 
 from lockstep.errors import LockstepError
+from lockstep.net.authority import read_identity
 from lockstep.net.credentials import Credential, Role
 
 PASS_FORMAT = 1
@@ -48,22 +49,26 @@ class Gate:
     def __init__(self, credential: Credential | None) -> None:
         """Without a credential there is no cluster, and only `own_pass` opens it."""
         self.own_pass = secrets.token_urlsafe(24)  # For whoever started this process.
+        self.takes_links = credential is not None  # Those that users sign themselves.
+        self._starter = read_identity(credential.path).name if credential else ""
         roots = credential.roots()[:1] if credential else []
         self._roots = [x509.load_pem_x509_certificate(each.encode()) for each in roots]
         self._verified = functools.lru_cache(1024)(self._verify)
 
-    def admit(self, token: str, revoked: Collection[str]) -> None:
+    def admit(self, token: str, revoked: Collection[str]) -> str:
+        """Returns the name of the user, if it is known."""
         if not token or not token.isascii():
             raise Denied("Open this page with a login link.")
         if secrets.compare_digest(token, self.own_pass):
-            return
-        serial, expires_at = self._verified(token)
+            return self._starter
+        user, serial, expires_at = self._verified(token)
         if serial in revoked:
             raise Denied("The credential behind this link has been revoked.")
         if time.time() > expires_at:
             raise Denied("This login link has expired.")
+        return user
 
-    def _verify(self, token: str) -> tuple[str, int]:
+    def _verify(self, token: str) -> tuple[str, str, int]:
         try:
             [root] = self._roots
             found = msgspec.msgpack.decode(base64.urlsafe_b64decode(f"{token}=="), type=_Pass)
@@ -84,8 +89,10 @@ class Gate:
         [role] = certificate.subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)
         if found.format != PASS_FORMAT or role.value not in (Role.USER, Role.ADMIN):
             raise Denied("This login link was not made from a user's credential.")
-        serial = certificate.serial_number
-        return serial.to_bytes((serial.bit_length() + 7) // 8).hex().upper(), found.expires_at
+        [name] = certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+        number = certificate.serial_number
+        serial = number.to_bytes((number.bit_length() + 7) // 8).hex().upper()
+        return str(name.value), serial, found.expires_at
 
 
 def _statement(expires_at: int) -> bytes:

@@ -10,7 +10,7 @@ from typing import Protocol
 from msgspec import structs
 
 from lockstep.client import access, folder, meter
-from lockstep.client.leader import Leader
+from lockstep.client.leader import Leader, Unreachable
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.dashboard import offline
 from lockstep.errors import LockstepError
@@ -34,6 +34,9 @@ class Results(Protocol):
         """Whether old steps are now too costly to read just for the plots."""
 
     def last_step(self, status: RunStatus) -> int: ...
+
+    def origin(self, status: RunStatus, step: int) -> object:
+        """It changes if this step, or an earlier one, is computed again with another result."""
 
     def line(self, status: RunStatus, step: int) -> bytes: ...
 
@@ -76,7 +79,7 @@ class _Stores:
         self._credential = credential
         self._lock = threading.Lock()
         self._vault: VaultClient | None = None
-        self._cache: OrderedDict[int, tuple[Result, int]] = OrderedDict()
+        self._cache: OrderedDict[tuple[int, int | None], tuple[Result, int]] = OrderedDict()
         self._fetched_bytes = 0
 
     @property
@@ -85,6 +88,9 @@ class _Stores:
 
     def last_step(self, status: RunStatus) -> int:
         return status.record.published
+
+    def origin(self, status: RunStatus, step: int) -> object:
+        return status.record.era(step) if 0 <= step <= status.record.published else None
 
     def line(self, status: RunStatus, step: int) -> bytes:
         return self._result(status, step).line
@@ -100,9 +106,9 @@ class _Stores:
             vault.close()
 
     def _result(self, status: RunStatus, step: int) -> Result:
-        cache = self._cache
+        cache, key = self._cache, (step, status.record.era(step))
         with self._lock:
-            if step not in cache:
+            if key not in cache:
                 packed = self._fetch(status, step)
                 self._fetched_bytes += len(packed)
                 room = _CACHE_BYTES - len(packed)
@@ -110,9 +116,9 @@ class _Stores:
                     len(cache) >= _CACHE_RESULTS or sum(size for _, size in cache.values()) > room
                 ):
                     cache.popitem(last=False)
-                cache[step] = result.unpack(packed), len(packed)
-            cache.move_to_end(step)
-            return cache[step][0]
+                cache[key] = result.unpack(packed), len(packed)
+            cache.move_to_end(key)
+            return cache[key][0]
 
     def _fetch(self, status: RunStatus, step: int) -> bytes:
         trouble = "no node that keeps it is up"
@@ -134,6 +140,10 @@ class _Files:
 
     def last_step(self, status: RunStatus) -> int:
         return min(status.record.published, folder.last_step(self._path))
+
+    def origin(self, status: RunStatus, step: int) -> object:
+        # Both, since a folder that is being deleted may have either.
+        return [folder.line_of(self._path, step, name) for name in (folder.SEALS, folder.RESULTS)]
 
     def line(self, status: RunStatus, step: int) -> bytes:
         if (line := folder.line_of(self._path, step)) is None:
@@ -161,7 +171,10 @@ class FolderSource:
 
     def survey(self) -> ClusterStatus:
         """With only the folder's own run, since the folder has no other's results."""
-        stored = offline.read_status(self._path)
+        try:
+            stored = offline.read_status(self._path)
+        except (LockstepError, OSError) as error:  # It was emptied, perhaps for another run.
+            raise Unreachable(str(error)) from None
         with suppress(LockstepError, OSError):
             found = self._leader().survey()
             if own := [run for run in found.runs if run.record.id == stored.record.id]:

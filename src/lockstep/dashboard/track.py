@@ -18,6 +18,7 @@ _LOOK_BACK_STEPS = 32
 _UNWATCHED_S = 30.0
 _RETRY_S = 1.0
 _TICK_S = 0.2
+_QUIET_S = 3.0
 
 
 class Track:
@@ -31,6 +32,8 @@ class Track:
         self._lock = threading.Lock()
         self._stats: dict[int, StepStats] = {}
         self._history = History(status.record.first_result)
+        self._heard_at = time.monotonic()
+        self._origin = -1, self.results.origin(status, -1)  # Of the newest step.
         self._document: documents.Document | None = None
         self._ended = threading.Event()
         for work in (self._listen, self._read_results):
@@ -41,6 +44,12 @@ class Track:
         if time.monotonic() - self.viewed_at > _UNWATCHED_S:
             self._ended.set()
         return self._ended.is_set()
+
+    def offer(self, status: RunStatus) -> None:
+        """Takes the survey's status while its own link is quiet, so that it is never the older."""
+        with self._lock:
+            if time.monotonic() - self._heard_at > _QUIET_S:
+                self.status = status
 
     def document(self) -> documents.Document:
         with self._lock:
@@ -65,7 +74,7 @@ class Track:
     def _listen(self) -> None:
         for status in self._source.watch(self.status.record.id):
             with self._lock:
-                self.status = status
+                self.status, self._heard_at = status, time.monotonic()
                 if status.steps:
                     self._stats = _thinned(self._stats | {each.step: each for each in status.steps})
             if self.ended:
@@ -76,6 +85,8 @@ class Track:
         backlog: Iterator[int] = iter(())
         while not self._ended.wait(_TICK_S) and not self.ended:
             last, began = self.results.last_step(self.status), time.monotonic()
+            if self._forget_replaced(last):
+                backlog = iter(())
             self._look_back(last)
             for step in () if self.results.spent else backlog:
                 self._read(step)
@@ -85,6 +96,18 @@ class Track:
                 backlog = self._history.lacking(last)
         self.results.close()
 
+    def _forget_replaced(self, last: int) -> bool:
+        """Starts again if a folder was written anew, or a run has replaced its results."""
+        status, (step, origin) = self.status, self._origin
+        self._origin = last, self.results.origin(status, last)
+        same = self.results.origin(status, step) == origin
+        if same and status.record.first_result == self._history.first:
+            return False
+        with self._lock:
+            self._history = History(status.record.first_result)
+            self._stats = {at: each for at, each in self._stats.items() if at <= last}
+        return True
+
     def _look_back(self, step: int) -> None:
         began = time.monotonic()
         for each in range(step, step - _LOOK_BACK_STEPS, -1):
@@ -93,13 +116,13 @@ class Track:
                 break
 
     def _read(self, step: int) -> None:
-        if self._history.lacks(step):
+        if (history := self._history).lacks(step):
             # A store may be just behind the leader, so the step stays in the backlog.
             with suppress(LockstepError, msgspec.DecodeError):
                 line = self.results.line(self.status, step)
                 values = msgspec.json.decode(line, type=dict[str, Any])
                 with self._lock:
-                    self._history.add(step, values)
+                    history.add(step, values)
 
 
 def _thinned(by_step: dict[int, StepStats]) -> dict[int, StepStats]:

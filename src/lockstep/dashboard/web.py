@@ -44,6 +44,7 @@ def application(hub: Hub, gate: Gate) -> web.Application:
     routes = _Routes(hub, gate)
     app = web.Application(middlewares=[routes.guard])
     app.on_response_prepare.append(_add_headers)
+    app.router.add_get("/api/user", routes.user)
     app.router.add_get("/api/cluster", routes.cluster)
     app.router.add_get("/api/runs/{run}", routes.run)
     app.router.add_get(_STEP, routes.values)
@@ -75,17 +76,20 @@ class _Routes:
     @web.middleware
     async def guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         if request.path not in self.assets:
-            token = request.headers.get("Authorization", "").removeprefix("Bearer ")
             try:
-                self._gate.admit(token, self._hub.revoked)
+                self._admit(request)
             except Denied as denied:
-                challenge = {"WWW-Authenticate": "Bearer"}
+                realm = "cluster" if self._gate.takes_links else "folder"
+                challenge = {"WWW-Authenticate": f'Bearer realm="{realm}"'}
                 raise web.HTTPUnauthorized(text=str(denied), headers=challenge) from None
         return await handler(request)
 
     async def asset(self, request: web.Request) -> web.Response:
         body, kind = self.assets[request.path]
         return web.Response(body=body, content_type=kind, charset="utf-8")
+
+    async def user(self, request: web.Request) -> web.Response:
+        return web.json_response(self._admit(request))
 
     async def cluster(self, request: web.Request) -> web.Response:
         return _send(request, self._hub.document())
@@ -112,6 +116,10 @@ class _Routes:
             raise web.HTTPNotFound(text="only images are shown")
         data = await self._read(lambda: track.results.file(track.status, step, f"frames/{name}"))
         return web.Response(body=data, content_type=kind)
+
+    def _admit(self, request: web.Request) -> str:
+        token = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        return self._gate.admit(token, self._hub.revoked)
 
     def _track(self, request: web.Request) -> Track:
         if (track := self._hub.track(request.match_info["run"])) is None:

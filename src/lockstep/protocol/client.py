@@ -127,8 +127,8 @@ Request = (
 class StepStats(Struct, frozen=True):
     step: int
     published_s: float  # Since the run was admitted.
-    latency_s: float  # From computed on every node to published.
-    simulation_core_s: float
+    latency_s: float | None  # From computed on every node to published.
+    simulation_core_s: float | None  # Both are unknown if the step was saved before a failover.
     analysis_core_s: float
     simulation_cores: int  # As granted, over all nodes.
     analysis_cores: int

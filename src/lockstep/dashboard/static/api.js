@@ -3,6 +3,7 @@
 export class Denied extends Error {}
 export class Missing extends Error {}
 
+// Returns whether there was one.
 export function takePass() {
   const fields = new URLSearchParams(location.hash.slice(1)), given = fields.get("pass");
   if (given) {
@@ -10,6 +11,7 @@ export function takePass() {
     fields.delete("pass");
     history.replaceState(null, "", location.pathname + (fields.size ? `#${fields}` : ""));
   }
+  return Boolean(given);
 }
 
 export async function get(path) {
@@ -18,7 +20,8 @@ export async function get(path) {
     signal: AbortSignal.timeout(60_000),
   });
   if (response.ok) return response;
-  throw new ({ 401: Denied, 404: Missing }[response.status] ?? Error)(await response.text());
+  const error = new ({ 401: Denied, 404: Missing }[response.status] ?? Error)(await response.text());
+  throw Object.assign(error, { isFolder: response.headers.get("WWW-Authenticate")?.includes("folder") });
 }
 
 export const getJson = async (path) => (await get(path)).json();

@@ -1,16 +1,7 @@
+import { digitsFor, share, ticks } from "./axis.js";
 import { html, number, show, svg } from "./dom.js";
 
 const TOP = 6, BOTTOM = 16, DIGIT_WIDTH = 6.2, NULL_WIDTH_MIN = 2;
-
-// Round values that enclose the data.
-function ticks(low, high) {
-  const margin = Math.abs(high) / 1000 || 1;
-  if (high - low <= 1e-9 * margin) [low, high] = [low - margin, high + margin];
-  const rough = (high - low) / 3, unit = 10 ** Math.floor(Math.log10(rough));
-  const gap = unit * ([1, 2, 5].find((factor) => factor * unit >= rough) ?? 10);
-  const first = Math.floor(low / gap), length = Math.ceil(high / gap) - first + 1;
-  return Array.from({ length }, (_, index) => (first + index) * gap);
-}
 
 // The indices of each unbroken stretch of values that pass the test.
 function stretches(ys, test) {
@@ -25,15 +16,16 @@ function stretches(ys, test) {
 
 // Each layer is {ys, kind}, and those with `area` are filled down to the axis.
 // A null, which is how NaN and infinity are published, breaks the line and is marked.
+// A value that is undefined, because nobody knows it, only breaks the line.
 export function draw(box, xs, layers, { cursor, floor, label = number } = {}) {
   const values = layers.flatMap((layer) => layer.ys).filter(Number.isFinite);
   if (!xs.length) return show(box);
   const levels = values.length ? ticks(floor ?? Math.min(...values), Math.max(...values, floor + 1e-3 || -Infinity)) : [];
-  const names = levels.map((level) => number(level, 7));
+  const names = levels.map((level) => number(level, Math.min(digitsFor(levels[0], levels.at(-1)), 16)));
   const left = 8 + DIGIT_WIDTH * Math.max(0, ...names.map((name) => name.length));
   const width = box.clientWidth, base = box.clientHeight - BOTTOM;
-  const x = (at) => (left + ((width - left) * (at - xs[0])) / (xs.at(-1) - xs[0] || 1)).toFixed(1);
-  const y = (at) => (base - ((base - TOP) * (at - levels[0])) / (levels.at(-1) - levels[0])).toFixed(1);
+  const x = (at) => (left + (width - left) * share(at, xs[0], xs.at(-1))).toFixed(1);
+  const y = (at) => (base - (base - TOP) * share(at, levels[0], levels.at(-1))).toFixed(1);
   const parts = levels.flatMap((level, index) => [
     svg("line", { class: "grid", x1: left, x2: width, y1: y(level), y2: y(level) }),
     svg("text", { x: left - 6, y: y(level), dy: 3, "text-anchor": "end" }, names[index]),
@@ -45,7 +37,7 @@ export function draw(box, xs, layers, { cursor, floor, label = number } = {}) {
       parts.push(svg("rect", { class: "null", ...band }));
     }
     const lines = stretches(ys, Number.isFinite).map((line) => line.map((i) => `${x(xs[i])},${y(ys[i])}`));
-    const path = (some) => some.map((line) => `M${line.join("L")}${area ? `V${base}H${left}Z` : "h0"}`).join("");
+    const path = (some) => some.map((line) => `M${line.join("L")}${area ? `V${base}H${parseFloat(line[0])}Z` : "h0"}`).join("");
     const lone = lines.filter((line) => line.length === 1);
     if (lines.length) parts.push(svg("path", { class: kind, d: path(lines) }));
     if (lone.length && kind === "line") parts.push(svg("path", { class: "dots", d: path(lone) }));
@@ -53,9 +45,11 @@ export function draw(box, xs, layers, { cursor, floor, label = number } = {}) {
   if (cursor >= xs[0] && cursor < xs.at(-1)) {
     parts.push(svg("line", { class: "cursor", x1: x(cursor), x2: x(cursor), y1: TOP, y2: base }));
   }
+  const [first, last] = [xs[0], xs.at(-1)].map((at) => label(at, digitsFor(xs[0], xs.at(-1))));
+  const start = Math.max(0, Math.min(left, width - DIGIT_WIDTH * (first.length + last.length + 1)));
   parts.push(
-    svg("text", { x: left, y: base + 14 }, label(xs[0])),
-    svg("text", { x: width, y: base + 14, "text-anchor": "end" }, label(xs.at(-1))),
+    svg("text", { x: start, y: base + 14 }, first),
+    svg("text", { x: width, y: base + 14, "text-anchor": "end" }, last),
   );
   show(box, svg("svg", {}, ...parts));
 }

@@ -14,10 +14,29 @@ export const html = (tag, attributes = {}, ...children) =>
 export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
-// Leaves equal content alone, so that a selection or the focus survives an update.
+// Changes the nodes that are there, so that a click, a selection or the focus survives an update.
 export function show(parent, ...children) {
-  const wanted = fill(parent.cloneNode(), {}, children);
-  if (!parent.isEqualNode(wanted)) parent.replaceChildren(...wanted.childNodes);
+  patch(parent, [...fill(document.createDocumentFragment(), {}, children).childNodes]);
+}
+
+function patch(parent, wanted) {
+  wanted.forEach((node, index) => {
+    const old = parent.childNodes[index];
+    if (!old) parent.append(node);
+    else if (old.nodeName !== node.nodeName) old.replaceWith(node);
+    else if (!old.isEqualNode(node)) update(old, node);
+  });
+  while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
+}
+
+function update(old, node) {
+  if (node.nodeType === Node.TEXT_NODE) return void (old.data = node.data);
+  for (const name of old.getAttributeNames()) if (!node.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of node.attributes) {
+    if (name === "style") old.style.cssText = value; // The page's policy forbids the attribute.
+    else if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  }
+  patch(old, [...node.childNodes]);
 }
 
 export function tip(event, text) {
@@ -29,9 +48,11 @@ export function tip(event, text) {
 export function number(value, digits = 5) {
   if (typeof value !== "number") return "–";
   const size = Math.abs(value);
-  if (size >= 1e9 || (size && size < 1e-3)) return value.toExponential(digits - 3);
+  if (size >= 10 ** Math.max(9, digits) || (size && size < 1e-3)) {
+    return value.toLocaleString("en", { notation: "scientific", maximumSignificantDigits: digits }).toLowerCase();
+  }
   const precision = size >= 10 ** digits ? { maximumFractionDigits: 0 } : { maximumSignificantDigits: digits };
-  return value.toLocaleString("en", precision);
+  return (value + 0).toLocaleString("en", precision); // The sum turns -0 into 0.
 }
 
 export const count = (amount, noun) => `${number(amount)} ${noun}${amount === 1 ? "" : "s"}`;

@@ -1,16 +1,22 @@
 import { Denied, Missing, getJson, takePass } from "./api.js";
-import { $, count, html, number, percent, show } from "./dom.js";
+import { $, count, duration, number, percent, show } from "./dom.js";
 import { showNodes } from "./nodes.js";
-import { phase, showRun } from "./run.js";
+import { showQueue } from "./queue.js";
+import { showRun } from "./run.js";
 
-const POLL_MS = 500;
+const POLL_MS = 500, OLD_S = 5;
+const STOPPED = ["finished", "paused", "cancelled", "failed"];
 
-let chosen = null, wake = () => {};
+let chosen = null, user = null, wake = () => {};
+let freshAt = null, trouble = "", doubt = "";
 
 // The page never turns to another run by itself. A folder, though, has only one.
 function choose({ leader, runs }) {
   const named = new URLSearchParams(location.hash.slice(1)).get("run");
-  return named || (leader && chosen) || (runs.find((run) => run.phase === "running") ?? runs[0])?.id;
+  const own = runs.filter((run) => run.user === user);
+  const open = (own.length ? own : runs).filter((run) => !STOPPED.includes(run.phase));
+  const likeliest = open.findLast((run) => run.phase === "running") ?? open.at(-1) ?? own[0] ?? runs[0];
+  return named || (leader && chosen) || likeliest?.id;
 }
 
 async function getRun(id) {
@@ -22,38 +28,35 @@ async function getRun(id) {
   }
 }
 
-function showCluster({ leader, trouble, nodes, runs, unlisted }, shown) {
+function showCluster({ leader, nodes, runs, unlisted }, shown) {
   const up = nodes.filter((node) => node.state === "up");
   const cores = up.reduce((sum, node) => sum + node.cores, 0);
   const busy = up.reduce((sum, node) => sum + node.cores * node.busy, 0) / (cores || 1);
   const summary = `${number(up.length)} of ${count(nodes.length, "node")} up · ${count(cores, "core")} · ${percent(busy)} busy`;
   show($("cluster"), leader ? `${summary} · ${leader} leads` : "from the output folder");
-  show($("trouble"), trouble && "No controller leads: these figures are old");
-  $("trouble").title = trouble;
-  $("shared").hidden = !leader;
-  const extra = shown && !runs.some((run) => run.id === shown.id) ? [shown] : [];
-  show($("queue"), ...[...runs, ...extra].map(queueRow));
-  $("unlisted").hidden = unlisted <= extra.length;
-  show($("older"), count(unlisted - extra.length, "older run"));
+  $("runs").hidden = !leader;
+  showQueue(runs, unlisted, shown, user);
   showNodes(nodes, shown?.id ?? null);
 }
 
-function queueRow(run) {
-  const cells = [
-    html("a", { href: `#run=${run.id}`, title: run.id }, run.name),
-    run.user,
-    phase(run),
-    `${number(run.published + 1)} / ${number(run.steps)}`,
-    run.nodes ? `${number(run.cores[0])} + ${number(run.cores[1])}` : "",
-    html("span", { title: run.reason }, run.reason),
-  ];
-  return html("tr", { class: run.id === chosen ? "chosen" : "" }, ...cells.map((cell) => html("td", {}, cell)));
+// It has a timer of its own, since a request that hangs reports nothing.
+function showAge() {
+  const age = (Date.now() - freshAt) / 1000;
+  const why = trouble || (freshAt && age > OLD_S && !document.hidden ? "No answer" : "");
+  const warning = why && freshAt ? `${why}: these figures are old (${duration(Math.round(age))})` : why || doubt;
+  show($("trouble"), warning);
+  document.body.classList.toggle("old", Boolean(why));
 }
 
 async function refresh() {
-  const cluster = await getJson("cluster");
+  user ??= await getJson("user");
+  const cluster = await getJson("cluster"), surveyedAt = Date.now() - 1000 * cluster.age_s;
   chosen = choose(cluster);
   const run = chosen && (await getRun(chosen));
+  freshAt = surveyedAt;
+  trouble = cluster.trouble && (cluster.leader ? "No controller leads" : "The folder cannot be read");
+  doubt = run?.doubtful ? "No controller answers: these figures are the folder’s, and may be old" : "";
+  $("trouble").title = cluster.trouble;
   document.querySelector("main").hidden = false;
   $("login").hidden = true;
   $("run").hidden = !run;
@@ -65,27 +68,29 @@ async function refresh() {
   else document.title = "Lockstep";
 }
 
-function showDenial(why) {
+function showDenial({ message, isFolder }) {
+  [user, freshAt, trouble, doubt] = [null, null, "", ""];
   document.querySelector("main").hidden = true;
   $("login").hidden = false;
-  show($("denial"), why);
+  $("for-folder").hidden = !isFolder;
+  $("for-cluster").hidden = isFolder;
+  show($("denial"), message);
   show($("command"), `lockstep link ${location.origin}${location.pathname}`);
-  for (const id of ["cluster", "trouble"]) show($(id));
+  show($("cluster"));
 }
 
-$("queue").onclick = ({ target }) => {
-  location.hash = target.closest("tr").querySelector("a").hash;
-  scrollTo({ top: 0, behavior: "smooth" });
-};
 addEventListener("hashchange", () => wake());
+document.addEventListener("visibilitychange", () => wake());
+setInterval(showAge, POLL_MS);
 
 for (;;) {
-  takePass();
+  if (takePass()) user = chosen = null;
   try {
     if (!document.hidden) await refresh();
   } catch (error) {
-    if (error instanceof Denied) showDenial(error.message);
-    else show($("trouble"), `No update: ${error.message}`);
+    if (error instanceof Denied) showDenial(error);
+    else [trouble, $("trouble").title] = ["The dashboard does not answer", error.message];
   }
+  showAge();
   await new Promise((resolve) => setTimeout((wake = resolve), POLL_MS));
 }

@@ -10,7 +10,7 @@ const METRICS = {
   slowness: { colours: HEAT, ends: ["full speed", "stopped"], of: (node) => 1 - node.speed },
   lag: { colours: HEAT, ends: ["0", "4 steps"], of: (node) => node.lag / 4 },
 };
-const HEIGHT = 320, CELL_MAX = 60, LABELS_FROM = 34, NAMED_MAX = 6, SLOW = 0.7;
+const HEIGHT = 320, CELL_MAX = 60, LABELS_FROM = 34, NAMED_MAX = 12, SLOW = 0.7;
 
 let metric = "busy", nodes = [], chosen = null, grid = { columns: 1, cell: 1 };
 
@@ -28,11 +28,22 @@ export function showNodes(all, run) {
   show($("low"), ends[0]);
   show($("high"), ends[1] + (chosen ? " · a bar marks the chosen run" : ""));
   $("ramp").style.background = `linear-gradient(to right, ${colours.map((each) => `rgb(${each})`)})`;
-  // One square in a thousand is easy to miss, so trouble is also spelled out.
-  const unwell = nodes.filter((node) => node.state !== "up" || (node.speed < SLOW && node.runs.length));
-  const named = unwell.slice(0, NAMED_MAX).map((node) => `${node.name} is ${node.state === "up" ? "slow" : node.state}`);
-  show($("unwell"), named.join(", ") + (unwell.length > NAMED_MAX ? `, and ${unwell.length - NAMED_MAX} more` : ""));
+  show($("unwell"), unwell());
+  $("unwell").hidden = !$("unwell").textContent;
   paint();
+}
+
+// One square in a thousand is easy to miss, so trouble is also spelled out: each kind, the worst first.
+function unwell() {
+  const trouble = (node) => (node.state !== "up" ? node.state : node.speed < SLOW && node.runs.length ? "slow" : "");
+  const rank = (state) => ["draining", "slow", "drained"].indexOf(state);
+  const states = [...new Set(nodes.map(trouble))].filter(Boolean).sort((a, b) => rank(a) - rank(b));
+  const sentence = (state) => {
+    const names = nodes.filter((node) => trouble(node) === state).map((node) => node.name);
+    const more = names.length > NAMED_MAX ? ` and ${number(names.length - NAMED_MAX)} more` : "";
+    return `${names.slice(0, NAMED_MAX).join(", ")}${more} ${names.length > 1 ? "are" : "is"} ${state}`;
+  };
+  return states.map(sentence).join("; ");
 }
 
 function paint() {
@@ -64,6 +75,7 @@ function paint() {
 const describe = (node) =>
   [
     `${node.name} on ${node.machine}: ${node.state}`,
+    ...(node.state === "silent" || node.state === "cut off" ? ["These figures are from its last report:"] : []),
     `${node.granted[0]} simulation + ${node.granted[1]} analysis, of ${count(node.cores, "core")}`,
     `${percent(node.busy)} busy, speed ${percent(node.speed)}, lag ${number(node.lag)}`,
     ...node.runs,

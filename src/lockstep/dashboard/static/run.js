@@ -1,18 +1,20 @@
 // The chosen run: its reason, progress, cores and measurements.
 
+import { digitsFor, extremes } from "./axis.js";
 import { draw, drawAll } from "./charts.js";
 import { $, count, duration, html, number, percent, show } from "./dom.js";
 import { Viewer, isCurve } from "./viewer.js";
 
-const LAG_STEPS_MAX = 3, RECENT_STEPS = 8, STALL_S = 3, CURVES_MAX = 12, CURVE_POINTS_MAX = 2000, ARRIVING_STEPS_MAX = 100;
-const LISTED_FROM = 0.005;
+const LAG_STEPS_MAX = 3, RECENT_STEPS = 8, STALL_S = 3, CURVES_MAX = 12, CURVE_STRETCHES = 1000;
+const LISTED_FROM = 0.005, ARRIVING_S = 5, NAMED_MAX = 12;
 
-let current = null;
+let current = null, caughtUpAt = 0;
 const viewer = new Viewer(() => showPlots(current));
 
 export const phase = (run) => html("span", { class: `phase ${run.phase}` }, run.phase);
 
 export function showRun(run) {
+  if (run.id !== current?.id || run.newest !== current.newest || (run.newest ?? run.first - 1) >= run.published) caughtUpAt = Date.now();
   current = run;
   document.title = `${run.name} · Lockstep`;
   show($("name"), run.name);
@@ -43,7 +45,7 @@ function showProgress(run) {
     [`${run.saved - run.published} of ${LAG_STEPS_MAX}`, "lag"],
     [totals.core_s ? percent(Math.min(1, totals.useful_core_s / totals.core_s)) : "–", "mean efficiency"],
     [pace ? duration(pace) : "–", "a step"],
-    moving ? [duration(pace * (run.steps - run.published - 1)), "left"] : [duration(totals.wall_s), "taken"],
+    moving ? [duration(pace * (run.steps - run.published - 1)), "left"] : [totals.wall_s ? duration(totals.wall_s) : "–", "taken"],
     [number(totals.recoveries), "recoveries"],
   ];
   show($("figures"), ...figures.map(([value, name]) => html("div", {}, html("b", {}, value), html("span", {}, name))));
@@ -69,26 +71,30 @@ function stepSeconds(stats) {
 function showPlots(run) {
   const { stats } = run, steps = stats.map((each) => each.step);
   const byStep = { cursor: viewer.step, label: (step) => `step ${number(step)}` };
-  const held = stats.map((each) => each.simulation_cores + each.analysis_cores);
-  const costs = stats.map((each) => each.simulation_core_s / (each.simulation_core_s + each.analysis_core_s));
+  $("ownership").hidden = !stats.length;
+  // A new leader does not know what its first steps cost, or when they were computed.
+  const held = stats.map((each) => each.simulation_cores + each.analysis_cores || undefined);
+  const costs = stats.map((each) => (each.simulation_core_s ?? NaN) / (each.simulation_core_s + each.analysis_core_s));
   const layers = [
     { kind: "analysis", area: true, ys: held },
-    { kind: "simulation", area: true, ys: stats.map((each) => each.simulation_cores) },
+    { kind: "simulation", area: true, ys: stats.map((each, index) => held[index] && each.simulation_cores) },
     { kind: "cost", ys: costs.map((share, index) => share * held[index]) },
   ];
   draw($("cores"), steps, layers, { ...byStep, floor: 0 });
   const delay = (name, field) => {
-    const ys = stats.map((each) => each[field]);
+    const ys = stats.map((each) => each[field] ?? undefined);
     return { ...byStep, name, value: number(ys.at(-1), 2), xs: steps, ys, floor: 0 };
   };
   drawAll($("delays"), [delay("lag, in steps", "lag"), delay("computed to published, s", "latency_s")]);
 
   const plots = run.series.map(({ name, xs, ys, nulls }) => {
     const warning = nulls && `NaN in ${count(nulls, "step")}`, value = viewer.values.get(name);
-    return { ...byStep, name, warning, value: (value === null ? "NaN" : number(value)) + viewer.age(name), xs, ys };
+    const numbers = ys.filter(Number.isFinite), digits = digitsFor(Math.min(...numbers), Math.max(...numbers));
+    return { ...byStep, name, warning, value: (value === null ? "NaN" : number(value, digits)) + viewer.age(name), xs, ys };
   });
-  plots.push(...curves([...viewer.values].filter(([, value]) => isCurve(value))));
-  showCoverage(run);
+  const lists = curves([...viewer.values].filter(([, value]) => isCurve(value)));
+  plots.push(...lists.slice(0, CURVES_MAX).map(plotCurve));
+  showCoverage(run, [...run.unplotted, ...lists.slice(CURVES_MAX).map(([name]) => name)]);
   // Without images, the plots take their place.
   const home = $("frames").hidden ? $("stage") : $("measurements");
   if ($("plots").parentNode !== home) home.append($("plots"));
@@ -98,12 +104,19 @@ function showPlots(run) {
 }
 
 // The last few steps of a running run are always on their way, which is not worth a note.
-function showCoverage({ first, published, phase, newest, read, spent }) {
-  const arriving = phase === "running" && published - newest < ARRIVING_STEPS_MAX;
+function showCoverage({ first, published, phase, newest, read, spent }, unplotted) {
+  const behind = Date.now() - caughtUpAt > 1000 * ARRIVING_S, arriving = phase === "running" && !behind;
   const steps = (arriving ? (newest ?? first - 1) : published) + 1 - first;
-  const rest = spent ? "A folder from “lockstep fetch” shows them all." : "";
-  $("partial").hidden = read >= steps;
-  show($("partial"), `The plots cover ${number(read)} of ${count(steps, "step")}. ${rest}`);
+  const more = unplotted.length > NAMED_MAX ? ` and ${number(unplotted.length - NAMED_MAX)} more` : "";
+  const notes = [
+    behind && `These results are old: the run has published step ${number(published)}, which has not arrived here.`,
+    read < steps && `The plots cover ${number(read)} of ${count(steps, "step")}.`,
+    read < steps && spent && "A folder from “lockstep fetch” shows them all.",
+    unplotted.length && `There is no room to plot ${unplotted.slice(0, NAMED_MAX).join(", ")}${more}.`,
+  ].filter(Boolean);
+  $("partial").hidden = !notes.length;
+  $("partial").className = behind ? "warning" : "dim";
+  show($("partial"), notes.join(" "));
 }
 
 // A list named like "rdf_r" is the x axis of "rdf".
@@ -111,12 +124,13 @@ function curves(lists) {
   const isAxis = ([axis, xs], [name, ys]) =>
     axis.startsWith(`${name}_`) && xs.length === ys.length && xs.every((x, i) => !i || x > xs[i - 1]);
   const plotted = lists.filter((list) => !lists.some((other) => isAxis(list, other)));
-  return plotted.slice(0, CURVES_MAX).map(([name, list]) => {
-    const [xs, ys] = Array.isArray(list[0])
-      ? [0, 1].map((at) => list.toSorted(([a], [b]) => a - b).map((point) => point[at]))
-      : [lists.find((other) => isAxis(other, [name, list]))?.[1] ?? [...list.keys()], list];
-    const edge = (i) => ys[i] === null && (ys[i - 1] !== null || ys[i + 1] !== null);
-    const thin = (all) => all.filter((_, i) => i % Math.ceil(ys.length / CURVE_POINTS_MAX) === 0 || edge(i));
-    return { name, value: `at step ${number(viewer.stepOf(name))}`, xs: thin(xs), ys: thin(ys), label: (x) => number(x, 3) };
-  });
+  return plotted.map((list) => [...list, lists.find((other) => isAxis(other, list))?.[1]]);
+}
+
+function plotCurve([name, list, axis]) {
+  const [xs, ys] = Array.isArray(list[0])
+    ? [0, 1].map((at) => list.toSorted(([a], [b]) => a - b).map((point) => point[at]))
+    : [axis ?? [...list.keys()], list];
+  const kept = extremes(ys, CURVE_STRETCHES), thin = (all) => kept.map((at) => all[at]);
+  return { name, value: `at step ${number(viewer.stepOf(name))}`, xs: thin(xs), ys: thin(ys) };
 }

@@ -3,8 +3,8 @@
 import { get, getJson } from "./api.js";
 import { $, html, number, show } from "./dom.js";
 
-const FRAME = /^frames\/(\w[\w .-]*-\d+\.(?:png|jpe?g))$/;
-const FRAMES_MAX = 4, TEXTS_MAX = 12, TEXT_LENGTH_MAX = 200;
+const FRAME = /^frames\/([^/]+-\d+\.(?:png|jpe?g))$/;
+const TEXTS_MAX = 48, TEXT_LENGTH_MAX = 200;
 
 const isNumber = (each) => each === null || typeof each === "number";
 const isFrame = (each) => typeof each === "string" && FRAME.test(each);
@@ -17,6 +17,9 @@ export class Viewer {
   step = null; // The one on the screen.
   values = new Map(); // By name: that step's value, or else the latest one before it.
   #steps = new Map(); // By name: the step that its value is from.
+  #lines = new Map(); // By step, and #images by path: those on the screen, which need no new request.
+  #images = new Map();
+  #view = null; // The name of the one image to show, or null for all.
   #shown = "";
   #run = null;
   #live = true;
@@ -27,14 +30,18 @@ export class Viewer {
     this.#onChange = onChange;
     $("slider").oninput = () => this.#setLive(false);
     $("live").onclick = () => this.#setLive(!this.#live);
+    $("views").onclick = ({ target }) => {
+      if (target.matches("button")) this.#view = target.getAttribute("data-view");
+      this.#load();
+    };
   }
 
   follow(run) {
-    const changed = run.id !== this.#run?.id;
+    const changed = run.id !== this.#run?.id, renewed = changed || run.edition !== this.#run.edition;
     this.#run = run;
-    if (changed) {
-      [this.step, this.values, this.#shown] = [null, new Map(), ""];
-      this.#paint([], "No result yet");
+    if (renewed) {
+      [this.step, this.values, this.#lines, this.#images, this.#shown] = [null, new Map(), new Map(), new Map(), ""];
+      this.#paint([], [], "No result yet");
     }
     Object.assign($("slider"), { min: run.first, max: run.newest ?? run.first, disabled: run.newest === null });
     this.#setLive(this.#live || changed);
@@ -57,48 +64,74 @@ export class Viewer {
 
   // One request at a time, so that dragging the slider skips steps and builds no queue.
   async #load() {
-    const id = this.#run.id, step = Number($("slider").value);
+    const { id, edition } = this.#run, step = Number($("slider").value), view = this.#view;
     if (this.#loading || $("slider").disabled) return;
     this.#loading = true;
     try {
       const path = (each) => `runs/${id}/steps/${each}`;
-      const steps = [...(await getJson(`${path(step)}/earlier`)).reverse(), step], wanted = `${id} ${steps}`;
+      const steps = [...(await getJson(`${path(step)}/earlier`)).reverse(), step], wanted = `${edition} ${steps} ${view}`;
       if (wanted !== this.#shown) {
-        const lines = await Promise.all(steps.map((each) => getJson(path(each))));
-        const values = new Map(lines.flatMap((line) => Object.entries(line)));
-        const from = new Map(lines.flatMap((line) => Object.keys(line).map((name) => [name, line.step])));
-        const frames = [...values].filter(([, value]) => isFrame(value)).slice(0, FRAMES_MAX);
-        const images = await Promise.all(frames.map(([name, value]) => image(path(from.get(name)), FRAME.exec(value)[1])));
-        if (id === this.#run.id) {
-          [this.step, this.values, this.#steps, this.#shown] = [step, values, from, wanted];
-          this.#paint(images, "");
-          const older = new Set(frames.map(([name]) => from.get(name)).filter((each) => each !== step));
-          if (older.size) $("step").append(`, image of ${[...older].map((each) => number(each)).join(" and ")}`);
+        const lines = await Promise.all(steps.map((each) => this.#lines.get(each) ?? getJson(path(each))));
+        const [values, from] = merge(lines);
+        const names = [...values.keys()].filter((name) => isFrame(values.get(name))).sort();
+        const shown = names.includes(view) ? [view] : names, files = shown.map((name) => values.get(name));
+        const load = (file, index) => this.#images.get(file) ?? image(path(from.get(shown[index])), FRAME.exec(file)[1]);
+        const images = await Promise.all(files.map(load));
+        if (edition === this.#run.edition) {
+          const whole = images.every(Boolean); // Or else it is tried again.
+          [this.step, this.values, this.#steps, this.#shown] = [step, values, from, whole ? wanted : ""];
+          this.#lines = new Map(lines.map((line) => [line.step, line]));
+          this.#images = new Map(files.map((file, index) => [file, images[index]]));
+          this.#paint(names, shown, "");
           this.#onChange();
         }
       }
     } catch (error) {
-      $("step").textContent = `step ${number(step)} is out of reach`;
+      if (step === this.step && this.#shown) return; // It is on the screen already.
+      const instead = this.step === null ? "" : `, so this is still step ${number(this.step)}`;
+      show($("step"), html("span", { class: "warning", title: error.message }, `step ${number(step)} is out of reach${instead}`));
       this.#shown = "";
-      $("step").title = error.message;
       return;
     } finally {
       this.#loading = false;
     }
-    if (id !== this.#run.id || step !== Number($("slider").value)) this.#load();
+    if (edition !== this.#run.edition || view !== this.#view || step !== Number($("slider").value)) this.#load();
   }
 
-  #paint(images, otherwise) {
-    $("frames").replaceChildren(...(images.length ? images : [otherwise]));
-    $("frames").hidden = !images.length && !otherwise;
-    $("step").textContent = this.step === null ? "" : `step ${number(this.step)}`;
+  #paint(names, shown, otherwise) {
+    const figure = (name) => {
+      const picture = this.#images.get(this.values.get(name)) ?? "It cannot be shown.";
+      return html("figure", {}, picture, html("figcaption", {}, name + this.age(name)));
+    };
+    $("frames").replaceChildren(...(shown.length ? shown.map(figure) : [otherwise]));
+    $("frames").hidden = !shown.length && !otherwise;
+    const all = html("button", { "aria-pressed": shown.length > 1 }, `All ${names.length}`);
+    const tab = (name) => html("button", { "data-view": name, "aria-pressed": shown.length === 1 && shown[0] === name }, name);
+    $("views").hidden = names.length < 2;
+    show($("views"), all, ...names.map(tab));
+    const older = shown.length === 1 && this.age(shown[0]) ? `, image of ${number(this.stepOf(shown[0]))}` : "";
+    show($("step"), this.step === null ? "" : `step ${number(this.step)}${older}`);
     const texts = [...this.values]
       .filter(([, value]) => !isNumber(value) && !isCurve(value) && !isFrame(value))
       .map(([name, value]) => [name, typeof value === "string" ? value : JSON.stringify(value)]);
-    const row = ([name, text]) =>
-      html("div", {}, html("dt", {}, name), html("dd", {}, text.slice(0, TEXT_LENGTH_MAX) + this.age(name)));
-    show($("values"), ...texts.slice(0, TEXTS_MAX).map(row));
+    const cut = (text) => (text.length > TEXT_LENGTH_MAX ? `${text.slice(0, TEXT_LENGTH_MAX)}…` : text);
+    const row = ([name, text]) => html("div", {}, html("dt", {}, name), html("dd", {}, cut(text) + this.age(name)));
+    const more = texts.length > TEXTS_MAX ? `and ${number(texts.length - TEXTS_MAX)} more` : "";
+    show($("values"), ...texts.slice(0, TEXTS_MAX).map(row), more);
   }
+}
+
+// Each name's latest value, and its step. After an image, a list or a text, a null is no value.
+function merge(lines) {
+  const values = new Map(), from = new Map();
+  for (const line of lines) {
+    for (const [name, value] of Object.entries(line)) {
+      if (value === null && !isNumber(values.get(name) ?? null)) continue;
+      values.set(name, value);
+      from.set(name, line.step);
+    }
+  }
+  return [values, from];
 }
 
 async function image(path, name) {
@@ -108,6 +141,6 @@ async function image(path, name) {
     await element.decode().finally(() => URL.revokeObjectURL(element.src));
     return element;
   } catch {
-    return `${name} cannot be shown`;
+    return null;
   }
 }

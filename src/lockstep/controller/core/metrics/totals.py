@@ -123,11 +123,12 @@ class Accounts:
         self, record: RunRecord, works: Sequence[Work], computed_at: float | None, now: float
     ) -> None:
         step, analysis_s = record.published, self._accept(works)
-        latency_s = 0.0 if computed_at is None else now - computed_at
-        costs = (self._simulation_s.pop(step, 0.0), analysis_s)
+        latency_s = None if computed_at is None else now - computed_at
+        simulation_s = self._simulation_s.pop(step, None)
+        costs = simulation_s, analysis_s
         lag = record.saved - step + 1
         self._moved_at = now
-        self.breakdown.published(costs, now)
+        self.breakdown.published((simulation_s or 0.0, analysis_s), now)
         spent, self._spent_on_step = uses.rounded(self._spent_on_step), ()
         self._spent = uses.add(self._spent, spent)
         self.history.append(
