@@ -86,6 +86,7 @@ def test_a_new_leader_gives_no_figure_for_a_delay_or_cost_that_it_did_not_see():
     steps = world.leader.core.leader.docket.runs["run"].accounts.history
     for figures in ([s.latency_s for s in steps], [s.simulation_core_s for s in steps]):
         assert figures[0] is None and figures[-1] > 0 and 0 not in figures
+    assert {s.simulation_cores + s.analysis_cores for s in steps if s.analysis_cores} == {16}
 
 
 @pytest.mark.parametrize("seed", range(2))

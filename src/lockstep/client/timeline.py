@@ -28,7 +28,7 @@ _GREY = "#6b7280"
 
 class _Point(NamedTuple):
     end_s: float
-    simulation_core_s: float | None
+    simulation_core_s: float
     analysis_core_s: float
     simulation_cores: float
     analysis_cores: float
@@ -135,12 +135,13 @@ def _points(path: Path) -> Iterator[_Point]:
             if stats := each.stats:
                 costs = stats.simulation_core_s, stats.analysis_core_s
                 cores = stats.simulation_cores, stats.analysis_cores
-                yield _Point(end_s, *costs, *cores, stats.lag, resumed_s, stats.spent)
+                figures = [math.nan if each is None else each for each in (*costs, *cores)]
+                yield _Point._make((end_s, *figures, stats.lag, resumed_s, stats.spent))
 
 
-def _mean(values: Sequence[float | None]) -> float:
+def _mean(values: Sequence[float]) -> float:
     """Of those that are known. A NaN leaves a gap in the line."""
-    known = [each for each in values if each is not None]
+    known = [each for each in values if not math.isnan(each)]
     return fmean(known) if known else math.nan
 
 

@@ -130,8 +130,8 @@ class StepStats(Struct, frozen=True):
     latency_s: float | None  # From computed on every node to published.
     simulation_core_s: float | None  # Both are unknown if the step was saved before a failover.
     analysis_core_s: float
-    simulation_cores: int  # As granted, over all nodes.
-    analysis_cores: int
+    simulation_cores: int | None  # As granted, once the leader has heard from all nodes.
+    analysis_cores: int | None
     lag: int  # Saved steps that were not published, just before this one was.
     spent: tuple[float, ...] = ()  # Core-seconds reported since the step before, by `uses.Use`.
 

@@ -72,7 +72,7 @@ function showPlots(run) {
   const { stats } = run, steps = stats.map((each) => each.step);
   const byStep = { cursor: viewer.step, label: (step) => `step ${number(step)}` };
   $("ownership").hidden = !stats.length;
-  // A new leader does not know what its first steps cost, or when they were computed.
+  // A new leader does not know its first steps' costs, cores or delays.
   const held = stats.map((each) => each.simulation_cores + each.analysis_cores || undefined);
   const costs = stats.map((each) => (each.simulation_core_s ?? NaN) / (each.simulation_core_s + each.analysis_core_s));
   const layers = [

@@ -126,13 +126,16 @@ class Accounts:
         latency_s = None if computed_at is None else now - computed_at
         simulation_s = self._simulation_s.pop(step, None)
         costs = simulation_s, analysis_s
+        # Nodes keep their grants through a failover, and a new leader hears of them one by one.
+        unheard = self._inherited and not self.splits.keys() >= set(record.plan.crew)
+        cores: tuple[int | None, int | None] = (None, None) if unheard else self.cores()
         lag = record.saved - step + 1
         self._moved_at = now
         self.breakdown.published((simulation_s or 0.0, analysis_s), now)
         spent, self._spent_on_step = uses.rounded(self._spent_on_step), ()
         self._spent = uses.add(self._spent, spent)
         self.history.append(
-            StepStats(step, self._wall_s(now), latency_s, *costs, *self.cores(), lag, spent)
+            StepStats(step, self._wall_s(now), latency_s, *costs, *cores, lag, spent)
         )
 
     def saw_lag(self, record: RunRecord) -> None:
