@@ -18,7 +18,7 @@ The seeded simulation found none of them, because its users resumed every run at
 | Let the leader compare inventories with the record, and order each copy | Needs a leader, a new generation and a search that ends. It was the old way, and the third loss is its limit. |
 | **Let each vault compare its disk with its record, and fetch the difference** | Chosen. It does not matter how a copy went missing. The leader only chooses holders, and hears from those that lack something. |
 
-`protocol/replicas.py` and `protocol/homes.py` say who should hold what, and `vault/repair.py` is the loop. It replaced the spreader, the fetcher's healing and the mending's orders.
+`protocol/replicas.py` and `protocol/homes.py` say who should hold what, and `vault/transfer/repair.py` is the loop. It replaced the spreader, the fetcher's healing and the mending's orders.
 An adopted step is the one delicate case, since its second copy saves it. It is fetched in step order, under the generation that adopted it, and never while a search is open.
 
 Two pushes remain. Neither was built as a fetch, so these are reasons and not measurements:

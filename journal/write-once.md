@@ -48,6 +48,13 @@ Thread CPU time of a task's bookkeeping, as the median of 3,000, against plain a
 
 That leaves out the second set of page tables, which each worker fills once. A task that keeps an array pays 40 µs, and then a fault for each page that its worker touches again.
 
+## Writes past the end
+
+A Numba loop that was off by one changed the next block in the arena after its checksum. The partner refused that copy, the leader blamed the sender's disk,
+and after three refusals another user's run lost the node for 30 s. A page without access behind each array would stop the write, but costs two system calls
+and a whole page for each. So each `empty` array has a row of known bytes behind it, which is compared when its task ends. A longer jump can still reach
+another block. The vault now tells a block that changed in memory from a bad copy on disk: the first time in a run it costs a recovery, and the second time fails the run.
+
 ## The same bytes
 
 Copying a structured array goes field by field, so its padding kept whatever the arena had held. Padding is now zeroed, also inside pickles and for long doubles.

@@ -57,7 +57,7 @@ def _of_node(
 ) -> NodeStatus:
     node, report = roster.nodes[name], roster.nodes[name].report
     state, reason = roster.trouble(name) or "up", roster.refusal(name)
-    if state == "up" and name in roster.draining:
+    if state in ("up", "disk failing") and name in roster.draining:
         reason = next(filter(None, (_need(run, roster, name) for run in runs)), "")
         state = "draining" if reason else "drained"
     here = [run for run in active if name in run.accounts.splits]

@@ -97,6 +97,8 @@ def _waiting_for(node: str, record: RunRecord, roster: Membership) -> list[str]:
     """The holders that may still need a piece or carried state from a former holder."""
     plan = record.plan
     former = [n for each in plan.restores for n in each.silent] if plan.layouts else record.archives
+    if plan.layouts and record.phase.active and not record.saving and node in former:
+        return sorted(plan.layouts[0].all_holders)  # A recovery is still making second copies.
     if not replicas.is_moving(record) or node not in former:
         return []
     searches = shortage.failed_searches(record, roster)
