@@ -60,8 +60,9 @@ class Spreader:
                 for key in lacking:
                     failed.update(self._vault.unreachable(kept, homes.sources(kept, key)))
                     stored &= yield from self._fetch(kept, key)
-                for key in surplus:
-                    yield from self._let_go(kept, key)
+                for pair in dict.fromkeys(homes.homes_of(kept, key) for key in surplus):
+                    keys = [key for key in surplus if homes.homes_of(kept, key) == pair]
+                    yield from self._let_go(kept, pair, keys)
         self._busy.remove(kept.id)
         if any(share.is_due(kept) for share in self._of(kept.id)):
             self.searches.note(kept, failed, stored)
@@ -79,14 +80,17 @@ class Spreader:
                 return False
         return True
 
-    def _let_go(self, kept, key):
+    def _let_go(self, kept, pair, keys):
+        """Like the real vault, it asks each home once for all that they share."""
         vault = self._vault
-        for name in homes.homes_of(kept, key):
-            if not any(home.spreader.vouches(key) for home in vault.reach(kept, [name])):
+        for name in pair:
+            asked = list(vault.reach(kept, [name]))
+            if not (keys := [k for k in keys if any(home.spreader.vouches(k) for home in asked)]):
                 return
             yield 0.3 * vault.clock.random.random() ** 4
-        if (latest := vault.latest.get(key.run)) and rules.same_homes(latest, kept):
-            self._remove(key)
+        if (latest := vault.latest.get(kept.id)) and rules.same_homes(latest, kept):
+            for key in keys:
+                self._remove(key)
 
     def _remove(self, key):
         if self._vault.disk.results.pop(key, None):
