@@ -101,6 +101,7 @@ def test_a_scripts_program_object_travels_too(project, tmp_path):
     shutil.rmtree(project)
     [result] = run_elsewhere(data, tmp_path / "node")
     assert result["found"] == [1, 2, 3, 4, 5, "table", "beside"]
+    assert run_elsewhere(data, tmp_path / "upgraded", lockstep="0.2.0") == [result]
 
 
 @pytest.mark.parametrize(

@@ -49,13 +49,8 @@ def load(folder: Path) -> Program:
             f"the program was submitted with Python {manifest.python}, "
             f"but this node has {platform.python_version()}"
         )
-    # A program's files load in later releases too. A pickle holds Lockstep's own objects.
     is_older = _release(manifest.lockstep) < _release(__version__)
-    own = (
-        {}
-        if is_older and not manifest.entry.endswith(_PICKLE_NAME)
-        else {"lockstep": manifest.lockstep}
-    )
+    own = {} if is_older else {"lockstep": manifest.lockstep}
     for name, wanted in (own | manifest.packages).items():
         if (found := __version__ if name == "lockstep" else installed_version(name)) is None:
             raise ProgramError(f"the program needs the package {name}, which this node lacks")
