@@ -74,6 +74,16 @@ KEYWORDS = {
         f"compute t all temp/partial 1 1 0; compute p all pressure t; {NPT} iso 1 1 5; "
         "fix_modify 1 temp t press p",
     ),
+    "biases": stages(
+        f"{FLUID}; fix 1 all nvt temp 1 1 0.5",
+        *(
+            f"compute t all temp/{bias}; fix_modify 1 temp t"
+            for bias in (
+                *("com", "deform", "profile 1 1 1 z 2", "ramp vx 0 1 z 0 3", "region low"),
+                "rotate",
+            )
+        ),
+    ),
     "tallies": stages(
         SLAB,
         "fix 1 all gravity 0.1 chute 20; fix_modify 1 energy yes",
@@ -95,5 +105,10 @@ IGNORED = {
         after="pair_modify pair lj/cut compute no",
     ),
     "bonds alone": script(f"{BONDED}; fix 1 all nve; pair_modify compute no"),
+    "no pairs": script(f"{BONDED}; fix 1 all nve".replace("pair_", "# pair_")),
+    "after a halt": script(
+        f"{BONDED}; fix 1 all nve; variable s equal step; fix 2 all halt 1 v_s > 9 error continue; "
+        "run 50; unfix 2; if '$(step) < 50' then 'pair_modify compute no'; run 20"
+    ),
     "disable": script(f"{NVE}; fix 1 all gravity 1 vector 0 0 1 disable"),
 }

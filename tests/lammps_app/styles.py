@@ -425,6 +425,10 @@ SERIAL = {
         "3 all wall/gran hooke/history 2000 NULL 50 NULL 0.5 0 zplane -0.49 NULL",
         f"{SPHERES}; pair_style gran/hertz/history 2000 NULL 50 NULL 0.5 1; pair_coeff * *",
     ),
+    "one partition": script(
+        f"{NVE}; variable i uloop 2; label a; run 12; next i; jump SELF a; "
+        "variable u universe 5; run $u"
+    ),
     "binary dump": script(f"{NVE}; dump 1 all atom 9 1.bin"),
     "topology": script(
         f"{BONDED}; fix 1 all nve; run 12; delete_bonds all angle 1 remove; "

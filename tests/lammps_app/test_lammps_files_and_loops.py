@@ -52,6 +52,12 @@ FILES = {
     "a table": "pair_write 1 1 99 r 0.7 2.2 t.table A; run 25; "
     "pair_write 1 2 99 r 0.7 2.2 t.table B; "
     f"{UNSEEN}; pair_style table linear 99; pair_coeff * * t.table A; {END}",
+    "a folder": 'shell mkdir out; run 25; if "$(is_file(out))" then "velocity all scale 3"; run 5',
+    "restarts by a variable": "variable s equal stride(10,100,10); restart v_s s.*; run 35; "
+    "clear; read_restart s.*; fix move all nve; run 55 upto",
+    "write_dump": "run 15; write_dump all custom/gz a.gz id x modify compression_level 3",
+    "a list that it reads and prints": "print a file a.txt; run 15; print b append a.txt; run 15; "
+    "variable v file a.txt; next v; print $v append a.txt",
     "a word of the clock": "variable tag string melt-cpu; run 25; write_data ${tag}.data",
     "compression": "dump 1 all custom/gz 5 1.gz id x; dump_modify 1 compression_level 1; "
     "dump 2 all xyz/gz 5 2.*.gz; dump 3 all atom/gz 5 3.gz; dump_modify 3 buffer no; run 25; "
@@ -83,6 +89,15 @@ LOOPS = {
     "next": "variable t file temps.txt; run 30 every 15 'velocity all scale $t' 'next t'; run 5",
     "a new clock": f'run 5; run 40 upto every 15 "reset_timestep 0" {ADD}',
     "a run within": f'run 30 every 15 "run 12 every 6 NULL" "minimize 0 0 2 9" {ADD}',
+    "no timesteps, after a halt": f"{HALT} v_now > 12; run 30; run 0 every 5 'print a file a.txt'",
+    "comments": 'run 30 every 15 "# next turn" ""; if "1" then "# nothing" "run 5 # more"',
+    "a quoted label": 'run 12; jump SELF "b"; run 7; label "b"; run 15',
+    "the shorter list": "variable a index 1 2 3; variable b index 4 5; label t; run 11; next a b; "
+    "jump SELF t",
+    "a skipped jump": "variable a loop 1; next a; variable b loop 2; label t; run 11; next b; "
+    "jump SELF t",
+    "up to, after a branch": 'run 25; if "$(temp) > 1.1" then "run 100"; run 60 upto',
+    "up to, after a halt": f"{HALT} v_now > 12 error continue; run 100; unfix stop; run 50 upto",
     "no timesteps": f"run 0 every 15 {ADD}; run 15",
 }
 
@@ -173,6 +188,11 @@ def test_a_script_removes_no_file_outside_its_results(write, tmp_path):
     path = write(f"dump 1 all atom 5 {tmp_path}/f.*; dump_modify 1 maxfiles 1; run 25")
     assert len(list(lockstep.run_inline(on_a_node(path)))) == 3
     assert [each.read_text() for each in tmp_path.glob("f.*")] == ["mine"]
+
+
+def test_a_folder_that_cannot_travel_is_refused(write):
+    with pytest.raises(lockstep.ProgramError, match="`is_file` for the folder more"):
+        on_a_node(write('if "$(is_file(more))" then "run 5"; run 5'))
 
 
 def test_a_call_that_no_snapshot_can_carry_is_refused(write):

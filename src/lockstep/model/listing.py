@@ -16,7 +16,11 @@ def input_names(pattern: str, folder: str | os.PathLike[str] = "") -> list[str]:
     origin = loading.origin
     start = PurePath("" if PurePath(pattern).is_absolute() else folder)
     paths = map(PurePath, origin.inputs if loading.under_way else ())
-    names = (str(path.relative_to(start)) for path in paths if path.is_relative_to(start))
+    names = (
+        str(path.relative_to(start))
+        for path in paths
+        if path != start and path.is_relative_to(start)
+    )
     travelling = fnmatch.filter(names, pattern)
     root = (origin.folder if loading.under_way else Path.cwd()) / Path(folder).expanduser()
     found = glob.glob(pattern, root_dir=root, include_hidden=True)  # noqa: PTH207 (may be absolute)

@@ -54,7 +54,7 @@ _REFUSED = {
     "dump dcd": "each frame rewrites the start of its file. Use `dump xtc` or `dump custom`",
 }
 _TIMINGS = re.compile(r"\b(cpu|tpcpu|spcpu|cpuuse|cpuremain|timeremain)\b")
-_NOT_A_KEYWORD = re.compile(r"\bis_\w+\([^)]*\)|\$\{\w+\}")
+_NOT_A_KEYWORD = re.compile(r"\bis_\w+\([^)]*\)|\$\{\w+\}|\b(count|mass|charge|.cm|ke)\(\w+")
 _CLOCK_WORDS = {
     **dict.fromkeys(("variable equal", "variable vector", "variable atom"), _TIMINGS),
     "timer": re.compile(r"\b(timeout)\b(?! +(off|unlimited))"),
@@ -78,7 +78,7 @@ def features_of(words: list[str], lammps: Any) -> list[str]:
     """A command's name, or its name with each style that it chooses, such as `fix nve`."""
     name, place = words[0], _STYLE_PLACES.get(words[0])
     if name == "write_dump" and len(words) > 2:
-        return [name, *([] if words[2] == "dcd" else [f"dump {words[2]}"])]
+        return [name, *([] if words[2] == "dcd" else [f"dump {_VARIANT.sub('', words[2])}"])]
     if place is None:
         return [name]
     styles = words[place : place + 1]

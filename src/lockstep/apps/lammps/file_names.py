@@ -13,7 +13,7 @@ from pathlib import PurePath
 
 from msgspec import Struct
 
-from lockstep.apps.lammps.script import Line, commands_in, words_of
+from lockstep.apps.lammps.script import Line, commands_in, is_label
 
 # No script has these characters.
 _NUMBER, _ANY, _NEWEST, _PART = "\1", "\2", "\3", "\4"
@@ -26,12 +26,19 @@ _IMMEDIATE = re.compile(rf"\$\({_NESTED}\)")
 _VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\w)")
 _IS_FILE = re.compile(r"\bis_file\(([^)]+)\)")
 _WRITERS = re.compile(r"write_\w+|dump(_modify)?|restart|log")
-_WITHOUT_FILES = ("if", "print", "variable", "label", "next", "run", "shell", "thermo_style")
+_WITHOUT_FILES = ("if", "print", "variable", "label", "run", "shell", "thermo_style")
 
 
 class Patterns(frozenset[str]):
     def __contains__(self, name: object) -> bool:
         return bool(_regex_of(self).fullmatch(os.path.normpath(str(name))))
+
+    def examples(self) -> list[str]:
+        return sorted(re.sub("[\1-\4]", "0", each) for each in self)
+
+    def overlaps(self, other: "Patterns") -> bool:
+        pairs = (self, other), (other, self)
+        return any(name in one for one, two in pairs for name in two.examples())
 
     def globs(self) -> list[str]:
         """They match all that the patterns do, and more."""
@@ -58,7 +65,7 @@ class FileNames(Struct):
     values: dict[str, set[str]] = {}  # Of each variable, which may name further variables.
 
     def learn(self, name: str, lines: list[Line]) -> None:
-        self.scripts[name] = lines
+        self.scripts[name] = [*self.scripts.get(name, ()), *lines]
         for words in _commands(lines):
             match words:
                 case ["variable", variable, "index" | "string" | "world" | "universe", *values]:
@@ -72,10 +79,14 @@ class FileNames(Struct):
             if words[0] == "variable" and words[2:3] == ["file"]:
                 yield words[1], self._patterns(words[3:])
 
-    def printed(self) -> set[str]:
-        """The lines that the script may write into such a list."""
-        commands = _commands(self._all())
-        return {each[1] for each in commands if each[0] == "print" and _after_keywords(each[2:])}
+    def printed(self, files: Patterns) -> Iterator[tuple[str, Line]]:
+        """Each line that the script may print into one of these files, with the file's pattern."""
+        for line in self._all():
+            for words in _commands([line]):
+                targets = self._patterns(_after_keywords(words[2:]) if words[0] == "print" else ())
+                if targets.overlaps(files):
+                    rows = (line._replace(text=row.strip()) for row in words[1].splitlines())
+                    yield from itertools.product(sorted(targets), rows)
 
     def included(self) -> Patterns:
         commands = _commands(self._all())
@@ -85,8 +96,14 @@ class FileNames(Struct):
         """By the whole script, or by `lines` and all that they may lead to."""
         words = [word for each in self._reach(lines) for word in _read_by(each)]
         # A formula may be evaluated long after the line that gave it.
-        words += [name for line in self._all() for name in _IS_FILE.findall(line.text)]
-        return self._patterns(words)
+        return Patterns(self._patterns(words) | self.asked_for())
+
+    def asked_for(self) -> Patterns:
+        return self._patterns(name for line in self._all() for name in _IS_FILE.findall(line.text))
+
+    def made_folders(self) -> Patterns:
+        commands = (each for each in _commands(self._all()) if each[:2] == ["shell", "mkdir"])
+        return self._patterns(word for each in commands for word in each[2:])
 
     def written(self) -> Patterns:
         words = []
@@ -109,13 +126,13 @@ class FileNames(Struct):
                     queue += self._all()
                 elif _is_flow(words):
                     files = self._patterns([line.file if words[1] == "SELF" else words[1]])
-                    for name in filter(files.__contains__, self.scripts):
+                    for name in (each for each in self.scripts if files.overlaps(Patterns([each]))):
                         queue += _from_label(self.scripts[name], words[2:])
 
     def _patterns(self, words: Iterable[str]) -> Patterns:
         texts = {text for word in set(words) for text in self._spellings(word, ())}
         texts.update([part for text in texts for part in text.split()])
-        return Patterns(os.path.normpath(text) for text in texts if PurePath(text).name)
+        return Patterns(os.path.normpath(text) for text in texts if PurePath(text).name.strip(_ANY))
 
     def _spellings(self, word: str, outer: Collection[str]) -> list[str]:
         parts = _VARIABLE.split(_IMMEDIATE.sub(_NUMBER, word))
@@ -131,12 +148,8 @@ class FileNames(Struct):
 
 
 def _commands(lines: Iterable[Line]) -> Iterator[list[str]]:
-    """With those that the script prints into a file, since it may include that."""
     for line in lines:
-        for words in commands_in(_IMMEDIATE.sub(_NUMBER, line.text)):
-            yield words
-            if words[0] == "print" and _after_keywords(words[2:]):
-                yield from _commands(line._replace(text=row) for row in words[1].splitlines())
+        yield from commands_in(_IMMEDIATE.sub(_NUMBER, line.text))
 
 
 def _read_by(words: list[str]) -> list[str]:
@@ -144,6 +157,8 @@ def _read_by(words: list[str]) -> list[str]:
     match words:
         case ["read_restart", name, *_]:
             return [_with_wildcards(name)]
+        case ["next", *_]:  # For `uloop`, LAMMPS counts in this file, and waits until it exists.
+            return ["tmp.lammps.variable"]
         case ["read_dump", name, *_]:
             return [name.replace("%", _PART)]
         case ["variable", _, "file" | "atomfile", name]:
@@ -167,7 +182,7 @@ def _is_flow(words: list[str]) -> bool:
 
 
 def _from_label(lines: list[Line], label: list[str]) -> list[Line]:
-    places = (at for at, line in enumerate(lines) if words_of(line.text) == ["label", *label])
+    places = (at for at, line in enumerate(lines) if is_label(line, label))
     return lines[next(places, 0) :]
 
 

@@ -8,7 +8,7 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
 from lockstep.apps.lammps.file_names import FileNames, Patterns
-from lockstep.apps.lammps.script import read_lines
+from lockstep.apps.lammps.script import Line, read_lines
 
 
 class Inputs(Mapping[str, Path]):
@@ -24,6 +24,7 @@ class Inputs(Mapping[str, Path]):
         self._read = self._written = Patterns()
         self._follow({PurePath(script).name})
         self._find(self.names.read())
+        self._refuse_folders()
         for name in files:
             self.given[os.path.normpath(name)] = str(self._folders[0] / name)
         self._read, self._written = self.names.read(), self.names.written()
@@ -50,14 +51,31 @@ class Inputs(Mapping[str, Path]):
 
     def _follow(self, scripts: set[str]) -> None:
         """Included files give further variables, and those may name further files."""
-        while scripts:
+        names, known = self.names, set[str | tuple[str, Line]]()
+        printed: list[tuple[str, Line]] = []
+        while scripts or printed:
+            known.update(scripts, printed)
             for name in sorted(scripts):
-                self.names.learn(name, read_lines(self[name], name))
-            for variable, patterns in list(self.names.lists()):
-                lines = (read_lines(self[name], name) for name in self._find(patterns))
-                values = self.names.values.setdefault(variable, set())
-                values.update(self.names.printed(), (row.text for each in lines for row in each))
-            scripts = self._find(self.names.included()) - self.names.scripts.keys()
+                names.learn(name, read_lines(self[name], name))
+            for name, line in printed:
+                names.learn(name, [line])
+            for variable, files in list(names.lists()):
+                lines = [row for name in self._find(files) for row in read_lines(self[name], name)]
+                lines += [line for _, line in names.printed(files)]
+                names.values.setdefault(variable, set()).update(line.text for line in lines)
+            included = names.included()
+            scripts = self._find(included) - known
+            printed = [each for each in names.printed(included) if each not in known]
+
+    def _refuse_folders(self) -> None:
+        """Only files travel. Where the script makes the folder if it is missing, that is enough."""
+        made, folder = self.names.made_folders(), self._folders[0]
+        for name in self.names.asked_for().examples():
+            if name not in made and lockstep.input_names("*", folder / name):
+                raise ProgramError(
+                    f"the script asks `is_file` for the folder {name}, and folders do not travel "
+                    "with a run. Ask for a file within it"
+                )
 
     def _find(self, patterns: Patterns) -> set[str]:
         found = set()

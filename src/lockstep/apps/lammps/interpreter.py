@@ -16,7 +16,14 @@ from lockstep import LockstepError, ProgramError
 from lockstep.apps.lammps import atoms, commands
 from lockstep.apps.lammps.columns import Columns
 from lockstep.apps.lammps.image import Instance, Span, ascii_name
-from lockstep.apps.lammps.script import Line, read_lines, unquoted, words_of
+from lockstep.apps.lammps.script import (
+    Line,
+    is_label,
+    read_lines,
+    unquoted,
+    without_comment,
+    words_of,
+)
 
 COMMANDS_MAX = 1_000_000
 """Between two runs. More is taken for a loop that never ends."""
@@ -131,13 +138,15 @@ class Interpreter:
                     self._jump(line, file, label)
                 cursor.skip_jump = False
             case ["if", *_]:
-                chosen = [line._replace(text=unquoted(each)) for each in self._choose(words)]
-                cursor.pending[-1] += chosen[::-1]
+                chosen = [without_comment(unquoted(each)) for each in self._choose(words)]
+                cursor.pending[-1] += [line._replace(text=text) for text in chosen[::-1]]
             case ["quit", *_]:
                 self.quit()
-            case ["next", variable, *_]:
+            case ["next", *variables]:
                 self.execute(words)
-                cursor.skip_jump = not self.lammps.has_id("variable", variable)
+                cursor.skip_jump |= not all(self.lammps.has_id("variable", v) for v in variables)
+            case ["shell", "mkdir", *folders]:
+                self.instance.files.make_folders(folders)
             case _ if not _is_ignored(plain):
                 self.execute(words)
 
@@ -181,8 +190,10 @@ class Interpreter:
             raise ProgramError("`run` needs whole numbers of timesteps")
         last = int(arguments[0]) + (0 if "upto" in arguments else now)
         is_valid = all(re.fullmatch(_OPTIONS.get(k, "$."), v) for k, v in values.items())
-        if len(options) % 2 or not is_valid or last < now:
+        if len(options) % 2 or not is_valid:
             raise ProgramError("this is no valid `run` command")
+        if last < now:
+            raise ProgramError(f"this `run` would end before the present timestep, {now}")
         return Run(line, now, last, values)
 
     def _begin(self, run: Run) -> None:
@@ -201,21 +212,17 @@ class Interpreter:
         run, (every, *between) = self._plan_run(line, words[1:at]), words[at + 1 :] or [""]
         if not every.isdecimal() or not int(every) or not between:
             raise ProgramError("`every` needs a number of timesteps and a command")
-        between = [] if between == ["NULL"] else between
+        between = [] if between == ["NULL"] else list(map(without_comment, between))
         return Loop(line, run.last - run.first, int(every), run.options, between)
 
     def _go_on_with_loop(self, mark: Line) -> None:
         """Does what `Run::command` does around each run of the series."""
         loop, lines, now = self.cursor.loops[-1], self.cursor.pending[-1], self.instance.timestep
         if mark.text == _AFTER_RUN:
-            assert loop.latest is not None
-            if now == loop.latest.first < loop.latest.last:  # A `fix halt` has ended the series.
-                self.cursor.loops.pop()
-                return
             lines += [mark._replace(text=text) for text in (_NEXT_TURN, *loop.commands[::-1])]
             if loop.commands:
                 self.lammps.clearstep_compute()
-        elif loop.turns and not loop.left:
+        elif (loop.turns and not loop.left) or self.lammps.eval("is_timeout()"):  # By `fix halt`.
             self.cursor.loops.pop()
         else:
             last = now + min(loop.left, loop.every)
@@ -258,7 +265,7 @@ class Interpreter:
         if not label:
             return lines
         for index, each in enumerate(lines):
-            if words_of(each.text) == ["label", *label]:
+            if is_label(each, label):
                 return lines[index + 1 :]
         raise ProgramError(f"there is no label {label[0]}")
 
@@ -268,7 +275,7 @@ def _words_of(run: Run, options: dict[str, str]) -> list[str]:
 
 
 def _is_ignored(words: list[str]) -> bool:
-    """Threads are the runtime's to choose, and folders are made when a file is written there."""
+    """By LAMMPS. Threads are the runtime's to choose."""
     match words:
         case [] | ["label", _] | ["shell", "mkdir", *_] | ["package", "omp", *_]:
             return True

@@ -37,7 +37,8 @@ _MISTAKE = (
     "not set|missing argument|syntax"
 )
 """In LAMMPS's messages: the script is wrong whatever its results, or wherever its atoms are."""
-_STATELESS = ("variable", "print", "if", "jump", "include", "next")
+_FLOW = ("if", "jump", "include")
+_STATELESS = ("variable", "print", "next", *_FLOW)
 _latest_line = mmap.mmap(-1, 300)  # It outlives a crash of the child process.
 
 
@@ -122,7 +123,7 @@ class _NeedsOmp(BaseException):
 class _Rehearsal(Interpreter):
     def __init__(self, instance: image.Instance, request: Request, survey: Survey) -> None:
         super().__init__(instance, Cursor([]), request.allowed)
-        self._request, self._survey, self._foresight = request, survey, Foresight()
+        self._request, self._survey, self._foresight = request, survey, Foresight(True)
         self._scripts: dict[str, list[Line]] = {}
         self._restarts: dict[int, tuple[int, list[str]]] = {}  # By the number of their names.
         self._read = survey.names.read()
@@ -133,6 +134,8 @@ class _Rehearsal(Interpreter):
         self._has_failed = False  # A command, which later ones may need.
         self._rehearsed: set[tuple[Line, int]] = set()  # Runs, with their numbers of atoms.
         self._has_branched = False  # On such a result.
+        self._doubt, self._may_have_branched = Foresight(False), False
+        self._computes = {"thermo_temp": "temp"}  # Their styles.
 
     def perform(self, variables: dict[str, str], has_omp: bool) -> None:
         request, survey = self._request, self._survey
@@ -149,7 +152,7 @@ class _Rehearsal(Interpreter):
                 f"{request.script} has over {RUNS_MAX:,} runs; set `steps` to end it"
             )
         survey.has_ended = run is None and survey.steps <= (request.steps or math.inf)
-        if self._has_branched or not survey.has_ended:
+        if self._has_branched or self._may_have_branched or not survey.has_ended:
             self._check_all_lines()
 
     def read(self, name: str) -> list[Line]:
@@ -164,9 +167,12 @@ class _Rehearsal(Interpreter):
         if words[0] == "next":
             self._turns.clear()
         depends = self._foresight.depends_on_results(line.text)
+        is_doubtful = self._doubt.depends_on_results(line.text)
         if not self._has_skipped:
             return super().interpret(line)
-        if depends and words[0] in ("if", "jump", "include"):
+        self._may_have_branched |= is_doubtful and words[0] in _FLOW
+        depends |= words[0] == "run" and "upto" in words and self._is_clock_unsure()
+        if depends and words[0] in _FLOW:
             self._has_branched = True
             self._turns[line] += 1
             if self._turns[line] > _TURNS_MAX and self._request.steps is None:
@@ -241,6 +247,8 @@ class _Rehearsal(Interpreter):
             execute(words)
         if (obstacle := atoms.obstacle_to_analysis(lammps)) and lammps.get_natoms():
             survey.obstacle = survey.obstacle or f"{self._line}: {obstacle}"
+        if lammps.extract_global("pair_style") == "none":  # Then threads drop the bonds' forces.
+            self._note_features(["pair_style", "none"])
         if lammps.get_natoms() > survey.atoms:
             survey.atoms, survey.memory_bytes = lammps.get_natoms(), self.instance.image_bytes()
         units, dt = lammps.extract_global("units"), lammps.extract_global("dt")
@@ -262,7 +270,7 @@ class _Rehearsal(Interpreter):
                 raise
             message = str(error).partition("Last input line")[0]
             if re.search(_NO_FILE, message):
-                is_wrong = not (depends or self._has_branched or self._may_have_written(message))
+                is_wrong = not (depends or self._has_branched or self._may_have_written(str(error)))
             else:
                 is_wrong = bool(re.search(_WRONG_NAME if depends else _MISTAKE, message))
             if is_wrong and not self._has_failed:
@@ -272,10 +280,14 @@ class _Rehearsal(Interpreter):
             return False
         return True
 
+    def _is_clock_unsure(self) -> bool:
+        return self._has_branched or self._has_failed or "fix halt" in self._survey.features
+
     def _may_have_written(self, message: str) -> bool:
         """Whether the file that LAMMPS misses is one that the skipped dynamics would have made."""
         written = self._survey.names.written()
-        return any(word.rstrip(":") in written for word in message.split())
+        words = message.replace("*", "0").split()
+        return any(word.strip(":\"'") in written for word in words)
 
     def _write_restarts(self, run: Run) -> None:
         """Those of `restart` that the script may read, since the rest of it needs a system."""
@@ -303,10 +315,11 @@ class _Rehearsal(Interpreter):
                 self._dumps.pop(name, None)
             case ["restart", "0"]:
                 self._restarts.clear()
-            case ["restart", every, *names] if every.isdecimal():
+            case ["restart", every, *names]:
+                period = int(every) if every.isdecimal() else 1  # A variable may choose any.
                 names = names if len(names) == 2 else names[:1]
                 is_plain = len(names) == 1 and "*" not in names[0]
-                self._restarts[len(names)] = int(every), [f"{names[0]}.*"] if is_plain else names
+                self._restarts[len(names)] = period, [f"{names[0]}.*"] if is_plain else names
             case ["clear"]:
                 self._dumps.clear()
                 self._restarts.clear()
@@ -319,6 +332,12 @@ class _Rehearsal(Interpreter):
                 self._survey.features.setdefault(feature, self._line)
             for keyword in commands.keywords_of(words, self.lammps):
                 self._survey.keywords.setdefault(keyword, self._line)
+        match words:
+            case ["compute", name, _, style, *_]:
+                self._computes[name] = style
+            case ["fix_modify", _, *rest] if "temp" in rest[:-1]:  # Threads remove its bias.
+                style = self._computes.get(rest[rest.index("temp") + 1], "unknown")
+                self._survey.keywords.setdefault(f"fix_modify {style}", self._line)
 
     def _note_restored_styles(self) -> None:
         """A restart file brings styles that no line names. Those within a hybrid stay unknown."""

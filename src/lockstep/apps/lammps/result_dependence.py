@@ -8,14 +8,18 @@ _VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\w)|\bv_(\w+)")
 _IMMEDIATE = re.compile(r"\$\(([^\s\"']*)")
 _NAME = re.compile(r"(?<![\w.%$\{])[A-Za-z]\w*")
 _FORESEEN = {
-    *("PI", "version", "on", "off", "true", "false", "yes", "no", "dt", "step", "time", "sqrt"),
+    *("PI", "version", "on", "off", "true", "false", "yes", "no", "sqrt"),
     *("exp", "ln", "log", "abs", "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "ceil"),
     *("floor", "round", "ternary"),
 }
+_CLOCK = {"dt", "step", "time"}  # `minimize`, `fix halt` and `fix dt/reset` move it by results.
 
 
 class Foresight:
-    def __init__(self) -> None:
+    def __init__(self, is_hopeful: bool) -> None:
+        """A hopeful one takes the clock as known, and files as inputs."""
+        self._foreseen = _FORESEEN | (_CLOCK if is_hopeful else set())
+        self._is_hopeful = is_hopeful
         self._unforeseen: set[str] = set()  # Variables.
 
     def depends_on_results(self, text: str) -> bool:
@@ -30,7 +34,8 @@ class Foresight:
             formulas = _IMMEDIATE.findall(text)
         names = {name for each in formulas for name in _NAME.findall(each) if name[:2] != "v_"}
         used = {"".join(groups) for groups in _VARIABLE.findall(text)}
-        depends = bool(names - _FORESEEN or used & self._unforeseen)
+        depends = bool(names - self._foreseen or used & self._unforeseen)
         if is_variable:
+            depends |= words[2] == "file" and not self._is_hopeful
             (self._unforeseen.add if depends else self._unforeseen.discard)(words[1])
         return depends

@@ -32,11 +32,19 @@ def read_lines(path: Path, name: str) -> list[Line]:
         elif text.endswith("&"):
             text = text[:-1]
         else:
-            code = _BEFORE_COMMENT.match(text)
-            if code and code[0].strip():
-                lines.append(Line(name, first, code[0].strip()))
+            if code := without_comment(text):
+                lines.append(Line(name, first, code))
             text, first = "", number + 1
     return lines
+
+
+def without_comment(text: str) -> str:
+    code = _BEFORE_COMMENT.match(text)
+    return code[0].strip() if code else ""
+
+
+def is_label(line: Line, label: list[str]) -> bool:
+    return line.text.startswith("label") and next(commands_in(line.text)) == ["label", *label]
 
 
 def words_of(text: str) -> list[str]:
@@ -55,7 +63,7 @@ def commands_in(text: str) -> Iterator[list[str]]:
         inner = [word for word in words[words.index("every") + 2 :] if word != "NULL"]
     yield from filter(None, [words])
     for each in inner:
-        yield from commands_in(each)
+        yield from commands_in(without_comment(each))
 
 
 def unquoted(word: str) -> str:

@@ -51,6 +51,7 @@ class SavedFiles(Struct):
     streams: dict[int, Stream]  # By the address that LAMMPS knows.
     contents: dict[str, tuple[bytes, int]]  # The start of a file, and its length.
     spellings: dict[str, str] = {}
+    folders: list[str] = []
 
 
 def ascii_name(name: str) -> str:
@@ -113,6 +114,10 @@ class Files:
         self._taken = {name: size for name, size in self._taken.items() if name not in (old, new)}
         return 0
 
+    def make_folders(self, names: list[str]) -> None:
+        for name in names:
+            Path(_local(name)).mkdir(parents=True, exist_ok=True)
+
     def open_folder(self, name: str) -> int:
         """For `opendir`. A folder holds the inputs and what the script has written."""
         self._entries = iter(self.names_in(name))
@@ -130,7 +135,7 @@ class Files:
         return sorted({path.name for path in paths if path.parent == local})
 
     def is_folder(self, name: str) -> bool:
-        return name == "." or bool(self.names_in(name))
+        return Path(_local(name)).is_dir() or bool(self.names_in(name))
 
     def close(self, address: int) -> int:
         stream, handle = self._streams.pop(address, None), ctypes.c_void_p(address)
@@ -190,12 +195,14 @@ class Files:
             for address, each in self._streams.items()
         }
         spellings = {name: each for name, each in self._spellings.items() if name in contents}
-        return SavedFiles(streams, contents, spellings)
+        folders = read_later(sorted(str(path) for path in Path().rglob("*") if path.is_dir()))
+        return SavedFiles(streams, contents, spellings, sorted(folders))
 
     def load(self, saved: SavedFiles) -> None:
         self.close_all()
-        for name in self.names():
-            Path(name).unlink()
+        for path in sorted(Path().rglob("*"), reverse=True):
+            (path.rmdir if path.is_dir() else path.unlink)()
+        self.make_folders(saved.folders)
         self._spellings = dict(saved.spellings)
         self._taken = {name: length for name, (_, length) in saved.contents.items()}
         for name, (start, length) in saved.contents.items():
