@@ -47,6 +47,31 @@ LAMMPS fixes its thread count before the box exists, and an image keeps that cou
 
 `hbond/dreiding/lj/omp` doubles its energy, so `omp` is used only if every command and style of a script has been compared on a changing number of threads.
 
+## What lies outside the image
+
+Seven ordinary scripts gave other results than LAMMPS, with no error. Each had met something that the image does not hold.
+
+**Files.** Only the files that the rehearsal opened used to travel, or to stay in a snapshot. The rehearsal has no true results, so it takes other branches than the run.
+
+| Option | Verdict |
+|---|---|
+| Send the script's whole folder, and keep every written file | Not built. Such folders hold old trajectories, and a snapshot would grow with every dump. |
+| Send a list of the folder's names, and stop when the run opens a file that stayed at home | Not built. It is never wrong, but it stops a correct script midway. |
+| **Derive patterns from the script's text** | Chosen. Every name comes from the text and from variables, whose possible values the text also gives: a list, a number, or the lines of a file. |
+
+A snapshot keeps the written files that the lines still ahead can name. Without that limit, the usual continuation script (`read_restart state.*`, then `restart`) would keep every restart file.
+We first took any printed text for a possible command. A script that printed a variable which it had read from a file then matched every name in its folder. Printed text now counts only if its file may be included or read as a list.
+
+**`run ... every`** was rewritten as a series of plain runs. LAMMPS's own loop also sets up its first run under `pre no`, ends after a `fix halt`, clears cached computes, and counts as running while the commands execute, so that `elapsed` and `ramp()` work in them.
+That loop cannot be paused, because its place is on the stack. So its state is in the cursor, and the fields that say "running" are set around each command.
+
+**Threads.** The list of styles that had been compared on threads said nothing of their keywords. We compared eight suspicious settings under `-sf omp` in plain LAMMPS, and three gave other physics:
+`pair_modify compute no`, the same for one part of a hybrid, and `fix gravity ... disable`. Of 57 further combinations of listed styles, one was wrong: bonds without any pair style.
+Keywords now have a list of their own, and one that is not on it means one thread. Comparing forces with and without threads in the rehearsal was not built: it misses integrators, and the branches that the rehearsal does not take.
+
+**Calls.** We went through the library's imports and their callers. zlib, the listing of folders, `remove` (which deleted the user's own files under an absolute name), `std::random_device`, and MPI's operations and types are now carried.
+The last of these aborted `fix balance ... rcb` in the next process. Sockets, other programs, and libraries with state of their own are refused when LAMMPS calls them.
+
 ## What we got wrong
 
 - The thermo line that Lockstep asks for in the middle of a run had the temperature of the last printed line, because LAMMPS caches computes until they are cleared. All differential tests passed,
