@@ -46,6 +46,44 @@ The move is committed by one rename, and finished by whoever next opens the fold
 because a crash can leave files whose seal was never written. A plain `fetch` never moves anything for a checkpoint: repeating an old command
 from the shell's history must not take a folder back. Only the job and `submit --from --out` do, after comparing the checkpoint's hash with the folder's.
 
+## Taking over a killed job's copies
+
+A killed job leaves saved steps on its hosts, and a requeue often gets the same hosts. The next job used to delete them, and simulated up to 15 minutes again.
+
+| Option | Verdict |
+|---|---|
+| Read the disks, and build a checkpoint without a cluster | It would be a second copy of the recovery's search. Not built. |
+| Start on the old disks, and let the same run go on | It saves one start and one upload. But a host that missed a job would then hold an old state of the current run, and giving up on the absent hosts could fork it. Drains would also outlive their job. Not built. |
+| Start on the old disks, write a checkpoint, and go on with a new run | Chosen. There stays one way to go on, and an old disk can only hold a run that has ended. |
+
+The takeover has new keys and an empty ledger, so processes of the old job cannot join it. Its results count only if their hashes follow from the output folder's.
+In one trial, the other hosts had worked on for 40 s after the first host lost power, and the takeover published those steps too: 89 more than the folder had.
+
+## Losing the first host
+
+**A wrong guess:** that Slurm requeues a job whose batch host fails. With `--no-kill` it only takes the host out, and the job idles until its time limit.
+The tests had three `slurmd` on one host, where no host can die. They now give each host its own namespaces.
+
+| Option | Verdict |
+|---|---|
+| Drop `--no-kill` | Any one of 512 hosts would then send the job back to the queue. |
+| `strigger` | Only Slurm's own user may set triggers. |
+| Another host takes over the script's work | Slurm would signal a script that is gone, and nothing could give the job its exit status. Not built. |
+| Two other hosts ask Slurm every 20 s, and requeue the job | Chosen. They start before anything else, and no timeout of ours decides. |
+
+A live host that is set DOWN behaves differently: Slurm kills the script, and the job has failed 80 ms later. The sentinels get SIGTERM then, and can still requeue it.
+
+A host that is only cut off keeps the output folder's lock, and every queued job failed on it. Breaking the lock is unsafe, as a writer cuts `results.jsonl` back to its own cursor.
+So the next job asks Slurm whether the holder has ended, and leaves it a notice. A host that is frozen and keeps its locks still stops the chain, with an error that says so.
+
+## The grace time, and the time limit
+
+At the start of a grace time Slurm sends SIGTERM to every process of every step, and not to the script. Making etcd and all workers immune would have changed how every cluster stops.
+Instead the job launches its step again whenever it ends, which also mends a launch that Slurm aborts because one host has died. With a `GraceTime` of 40 s, the job
+was back in the queue after 15 s, with no step lost.
+
+The script used to ask for a signal 300 s before the limit, which ended a five-minute job at once. The job cannot tell that signal from a user's, so it now asks Slurm for its limit instead.
+
 ## The job is a Python command
 
 The shell script would have needed a timer, a fallback to the older checkpoint, and a watch for lost hosts. As `lockstep cluster job`,

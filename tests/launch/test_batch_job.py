@@ -15,7 +15,7 @@ import psutil
 import pytest
 
 from lockstep import connect
-from lockstep.cluster import job, probe
+from lockstep.cluster import ending, job, probe
 from lockstep.node.cpus import usable_cpus
 from tests.launch.batch import Batch
 from tests.launch.rig import alive, lockstep, processes_in, refusal
@@ -32,7 +32,13 @@ for host in $(echo "$SLURM_JOB_NODELIST" | tr , ' '); do
     [ -e "$SITE/$host-has-left" ] || echo $host
 done | paste -sd,
 """
-SCONTROL = 'echo "$3" | tr , "\\n"'
+SCONTROL = """
+case $1-$2 in
+show-hostnames) echo "$3" | tr , "\\n" ;;
+show-job) cat "$SITE/job" ;;
+*) echo "$*" >>"$SITE/requests" ;;
+esac
+"""
 SRUN = """
 [ "$1" = --help ] && exec echo "  --oom-kill-step[=0|1]"
 echo "$*" >>"$SITE/steps"
@@ -42,7 +48,10 @@ while [ "${1#--}" != "$1" ]; do
 done
 export SLURM_CPUS_ON_NODE=1
 case $hosts in
-*\\ *) for host in $hosts; do SLURMD_NODENAME=$host "$@" & done; wait ;;
+*\\ *) for host in $hosts; do
+        [ -e "$SITE/$host-dies" ] && touch "$SITE/$host-is-down" && exit 1
+    done
+    for host in $hosts; do SLURMD_NODENAME=$host "$@" & done; wait ;;
 *) [ -e "$SITE/$hosts-is-down" ] && echo "Required node not available" >&2 && exit 1; exec "$@" ;;
 esac
 """
@@ -74,13 +83,17 @@ def lead_from(site, name):
         kill([each for each in processes_in(site) if words <= set(each.cmdline())])
 
 
+def processes_of(site, name):
+    [share] = site.glob(f"my out.jobs/*/hosts/{name}.json")
+    [host] = [each for each in processes_in(site) if str(share) in each.cmdline()]
+    return [host, *host.children(recursive=True)]
+
+
 def kill_host(site, name, slurm_knows=True):
     (site / f"{name}-is-down").touch()
     if slurm_knows:
         (site / f"{name}-has-left").touch()
-    [share] = site.glob(f"my out.jobs/*/hosts/{name}.json")
-    [host] = [each for each in processes_in(site) if str(share) in each.cmdline()]
-    kill([host, *host.children(recursive=True)])
+    kill(processes_of(site, name))
 
 
 @pytest.fixture
@@ -199,6 +212,45 @@ def test_failed_hosts_do_not_fail_the_job(site, monkeypatch):
     steps = (site / "steps").read_text().splitlines()
     [long_step] = [step for step in steps if "--no-kill" in step]
     assert "--oom-kill-step=0" in long_step and all("--mem=0" in step for step in steps)
+
+
+def describe_job(site, **changes):
+    fields = {"JobState": "RUNNING", "Requeue": 1, "Restarts": 0, "TimeLimit": "UNLIMITED"}
+    words = (f"{name}={value}" for name, value in (fields | changes).items())
+    (site / "job").write_text(f"JobId=1 JobName=JobState=FAILED\n   {' '.join(words)}\n")
+
+
+def test_a_job_outlasts_a_host_that_dies_at_the_launch_and_uses_its_grace_time(site, monkeypatch):
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
+    (site / "n2-dies").touch()
+    describe_job(site)
+    batch = Batch(site)
+    process = begin(batch, 100_000)
+    eventually(lambda: len(batch.lines()) >= 3 or process.poll() is not None, 240)
+    assert "starts without n2" in batch.said()
+    describe_job(site, PreemptTime="2030-01-01T00:00:00")
+    for each in [*processes_of(site, "n1"), *processes_of(site, "n3")]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            each.terminate()  # Slurm warns every process of a step, and not the job's own.
+    assert process.wait(240) == 0, batch.said()
+    assert batch.checkpointed()[0] == len(batch.lines()) - 1
+    assert (site / "requests").read_text() == f"requeue {os.environ['SLURM_JOB_ID']}\n"
+
+
+@pytest.mark.parametrize(
+    ("limit", "elapsed", "left_s"),
+    [
+        ("00:05:00", "00:00:05", 220),
+        ("2-00:00:00", "1-23:00:00", 3300),
+        ("00:20:00", "00:15:01", -1),
+    ],
+)
+def test_a_job_keeps_five_minutes_for_its_end_or_a_quarter_of_its_time(
+    site, limit, elapsed, left_s
+):
+    describe_job(site, TimeLimit=limit, RunTime=elapsed)
+    end = ending.Ending(lambda: False)
+    assert end.ask() == pytest.approx(left_s, abs=5) and end.is_near() == (left_s < 0)
 
 
 def test_a_silent_host_is_given_up_only_once_slurm_has_taken_it_out_of_the_job(site):

@@ -14,7 +14,7 @@ import msgspec
 from lockstep.cli.live import LiveLine
 from lockstep.cli.options import changed_inputs_option, cluster_option
 from lockstep.client import access
-from lockstep.cluster import admin, allocation, host, launch, probe
+from lockstep.cluster import admin, allocation, host, launch, probe, sentinel
 from lockstep.cluster.hosts import read_cluster_file, read_share
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.protocol.client import ClusterStatus
@@ -179,6 +179,7 @@ def job(
     warnings: list[int] = []
     signal.signal(signal.SIGUSR1, lambda number, _: warnings.append(number))
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    from lockstep.cluster.ending import Ending
     from lockstep.cluster.job import Job
 
     with LiveLine() as live:
@@ -190,10 +191,17 @@ def job(
             announce=_announce,
             say=click.echo,
             observe=live,
-            is_ending=lambda: bool(warnings),
+            ending=Ending(lambda: bool(warnings)),
             checkpoint_every_s=checkpoint_every,
             accept_changed_inputs=accept_changed_inputs,
         ).run()
+
+
+@cluster.command(hidden=True)
+@click.argument("first_host")
+def watch(first_host: str) -> None:
+    """Requeue this Slurm job once it has lost FIRST_HOST."""
+    sentinel.watch(first_host)
 
 
 @cluster.command("host")

@@ -255,7 +255,10 @@ class Run:
             self.resume()  # A saved step is never simulated again, so it is published first.
             self._until(lambda record: record.phase is Phase.RUNNING or record.phase.stopped)
             record = self._halt()
-        if record.reach > record.published:
+            if record.degraded and record.saved == record.published:
+                log.warning("step %d waits for a second machine, and is left out", record.saved + 1)
+                break
+        if record.reach > record.published and record.phase is Phase.FAILED:
             raise LockstepError(f"run {self.id} has failed: mend and resume it first")
         if record.published < 0:
             raise LockstepError(f"run {self.id} is stopped, but has saved no step to go on from")

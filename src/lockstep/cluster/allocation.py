@@ -1,7 +1,9 @@
 """Turns a Slurm allocation into a cluster file, by asking its hosts."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
+
+from msgspec import structs
 
 from lockstep.cluster import probe, remote
 from lockstep.cluster.hosts import ClusterFile, Host, is_loopback
@@ -18,6 +20,11 @@ class Allocation:
     cluster: ClusterFile
     left: dict[str, str]  # By host: the data folder in which an earlier job left its run.
 
+    def without(self, names: Collection[str]) -> "Allocation":
+        host = {name: each for name, each in self.cluster.host.items() if name not in names}
+        left = {name: data for name, data in self.left.items() if name not in names}
+        return Allocation(structs.replace(self.cluster, hosts=list(host), host=host), left)
+
     def delete_left(self) -> None:
         """A host that misses this is swept by the next job that gets it."""
         probes = [
@@ -25,6 +32,10 @@ class Allocation:
             for name, data in self.left.items()
         ]
         remote.through_slurm(self.cluster, probes, "probe")
+
+
+def can_spare(failed: int, hosts: int) -> bool:
+    return hosts - failed >= 2 and failed <= max(1, _FAILED_SHARE_MAX * hosts)
 
 
 def describe(
@@ -39,8 +50,7 @@ def describe(
     found = probe.examine(cluster, remote.through_slurm, interface, leftovers)
     found.require_own_disks()
     if failed := few([f"{name} ({why})" for name, why in found.failures.items()]):
-        spare = max(1, _FAILED_SHARE_MAX * len(cluster.hosts))
-        if len(found.answers) < 2 or len(found.failures) > spare:
+        if not can_spare(len(found.failures), len(cluster.hosts)):
             raise LockstepError(f"could not start {failed}")
         warn(f"The cluster starts without {failed}.")
     for warning in found.warnings:

@@ -8,12 +8,11 @@ A job may be killed at any moment. The next one needs only those three folders, 
 hosts. If it gets the same ones, it first takes over the steps that were saved on their disks.
 """
 
-import fcntl
 import shutil
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -26,15 +25,19 @@ from lockstep.client.feed import TICK_S
 from lockstep.client.leader import Unreachable
 from lockstep.client.packing import Packed, pack
 from lockstep.client.remote import Cluster, Run, connect
-from lockstep.cluster import admin, launch, remote, takeover
+from lockstep.cluster import admin, job_lock, launch, remote, takeover
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.allocation import Allocation
+from lockstep.cluster.ending import Ending
 from lockstep.cluster.hosts import read_share
 from lockstep.cluster.leftovers import Leftovers
+from lockstep.cluster.sentinel import Sentinels
+from lockstep.cluster.slurm import Start
+from lockstep.cluster.step import Step
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.client import ClusterStatus
-from lockstep.protocol.record import Phase
+from lockstep.protocol.record import Phase, RunRecord
 from lockstep.words import count, few
 
 KEPT = 2
@@ -43,6 +46,7 @@ _PERIOD_S = (60.0, 600.0)
 _DUTY = 0.01
 _LOOK_EVERY_S = 0.5
 _INQUIRE_AFTER_S = 5.0
+_ASK_SLURM_EVERY_S = 60.0
 _STUCK_S = 600.0
 """Slurm gives a job no new hosts, so a run that waits this long for one only wastes the others."""
 
@@ -62,7 +66,7 @@ class Job:
     announce: Callable[[ClusterStatus, Path], None]  # Is also given the state folder.
     say: Callable[[str], None]
     observe: Observer
-    is_ending: Callable[[], bool]  # Whether the time limit is near.
+    ending: Ending
     checkpoint_every_s: float | None = None
     accept_changed_inputs: bool = False
     _drained: set[str] = field(default_factory=set, init=False)
@@ -74,51 +78,83 @@ class Job:
     def run(self) -> None:
         """Returns if the run has finished, or has a checkpoint of its last published step."""
         state = Path(f"{self.out}.jobs") / remote.slurm_start()
-        with self._alone(state.parent):
-            packed = pack(self.file, continuing.manifest_of(self.out))
-            if self._is_complete(packed):
-                return self.say(f"{self.out} has all {count(packed.manifest.steps, 'step')}.")
-            unfinished = takeover.unfinished_run(self.out, self.checkpoints, packed)
-            hosts = self.describe(Leftovers(self._earlier_data(state.parent), unfinished))
-            shutil.rmtree(state, ignore_errors=True)  # Slurm uses its ids again.
-            if hosts.left:
-                self._take_over(unfinished, hosts, state / "takeover")
-                if self._is_complete(packed):
-                    return self.say(f"All {count(packed.manifest.steps, 'step')} are in {self.out}")
-                if hosts.cluster.data in hosts.left.values():  # Left under the same id.
-                    hosts.delete_left()
-            erase = True
+        with self._attending(state.parent), job_lock.alone(state.parent, self.say):
             try:
-                status = launch.start_allocation(hosts.cluster, state)
-                self.announce(status, state)
-                if len({node.member.machine for node in status.nodes}) < 2:
-                    raise LockstepError("the job needs two machines, as each step is saved on two")
-                run = self._submit(connect(state / ACCESS_FILE), packed)
-                erase = False  # Until the last checkpoint, only the hosts have the last steps.
-                follower = self._accompany(run, state, hosts)
-                self._checkpoint_last(run)
-                erase = True
-                follower.finish()
-                record = run.status().record
-            finally:
-                self._stop(state, erase)
-        if record.phase is Phase.PAUSED:
-            return self.say("The run is not finished. Submit the same job again to go on.")
-        require_finished(record)
-        return self.say(f"All {count(record.spec.steps, 'step')} are in {self.out}")
+                finished = self._go_on(state)
+            except LockstepError as error:
+                if isinstance(error, RunFailed) or not self._requeue_if_preempted(f"{error}. "):
+                    raise
+            else:
+                if not finished and not self._requeue_if_preempted():
+                    self.say("The run is not finished. Submit the same job again to go on.")
 
     @contextmanager
-    def _alone(self, jobs: Path) -> Iterator[None]:
-        """A second job would go on from the same checkpoint."""
+    def _attending(self, jobs: Path) -> Iterator[None]:
+        """Meanwhile, keeps the sentinels running and the time that is left up to date."""
         jobs.mkdir(parents=True, exist_ok=True)
-        with (jobs / "lock").open("ab") as lock:
+        sentinels, done = Sentinels(jobs / "sentinels.log"), threading.Event()
+
+        def attend() -> None:
+            while True:
+                sentinels.tend()
+                left_s = self.ending.ask()
+                if done.wait(left_s if 0 < left_s < _ASK_SLURM_EVERY_S else _ASK_SLURM_EVERY_S):
+                    return
+
+        threading.Thread(target=attend, daemon=True).start()
+        with closing(sentinels):
             try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise LockstepError(
-                    f"another job writes to {self.out}: chain jobs with --dependency=singleton"
-                ) from None
-            yield
+                yield
+            finally:
+                done.set()
+
+    def _requeue_if_preempted(self, trouble: str = "") -> bool:
+        """Some releases of Slurm take a job that exits within its grace time for completed."""
+        state = Start.this().state()
+        if not (state and state.preempted and state.can_requeue):
+            return False
+        self.say(f"{trouble}The job is preempted, and goes back to the queue.")
+        return Start.this().requeue()
+
+    def _go_on(self, state: Path) -> bool:
+        """Returns whether the run has finished."""
+        packed = pack(self.file, continuing.manifest_of(self.out))
+        steps = count(packed.manifest.steps, "step")
+        if self._is_complete(packed):
+            self.say(f"{self.out} has all {steps}.")
+            return True
+        unfinished = takeover.unfinished_run(self.out, packed)
+        hosts = self.describe(Leftovers(self._earlier_data(state.parent), unfinished))
+        shutil.rmtree(state, ignore_errors=True)  # Slurm uses its ids again.
+        if hosts.left:
+            hosts = self._take_over(unfinished, hosts, state / "takeover")
+        if not self._is_complete(packed):
+            record = self._compute(packed, hosts, state)
+            if record.phase is Phase.PAUSED:
+                return False
+            require_finished(record)
+        self.say(f"All {steps} are in {self.out}")
+        return True
+
+    def _compute(self, packed: Packed, hosts: Allocation, state: Path) -> RunRecord:
+        if hosts.cluster.data in hosts.left.values():  # Left under the same id.
+            hosts.delete_left()
+        step, erase = Step(state, self.ending.ask), True
+        try:
+            status = launch.start_step(hosts.cluster, step, self.say)
+            self.announce(status, state)
+            if len({node.member.machine for node in status.nodes}) < 2:
+                raise LockstepError("the job needs two machines, as each step is saved on two")
+            run = self._submit(connect(state / ACCESS_FILE), packed)
+            erase = False  # Until the last checkpoint, only the hosts have the last steps.
+            follower = self._accompany(run, state, hosts)
+            self._checkpoint_last(run)
+            record = run.status().record
+            erase = record.reach == record.published  # A lone machine may have further steps.
+            follower.finish()
+            return record
+        finally:
+            self._stop(step, erase)
 
     def _is_complete(self, packed: Packed) -> bool:
         """Refuses another program's folder before any host is started."""
@@ -140,13 +176,13 @@ class Job:
                 folders.add(read_share(next(start.glob("hosts/*.json")).read_bytes()).data)
         return sorted(folders)
 
-    def _take_over(self, run: str, hosts: Allocation, state: Path) -> None:
-        """The copies stay, unless they have become a checkpoint."""
+    def _take_over(self, run: str, hosts: Allocation, state: Path) -> Allocation:
+        """The copies stay unless they become a checkpoint. Returns the hosts that did start."""
         self.say(f"The job takes over the copies of run {run} on {few(list(hosts.left))}.")
         cluster = structs.replace(hosts.cluster, data=next(iter(hosts.left.values())))
-        erase = False
+        step, erase = Step(state, self.ending.ask), False
         try:
-            launch.start_allocation(cluster, state)
+            launch.start_step(cluster, step, self.say)
             deadline = time.monotonic() + _STUCK_S
 
             def check(reason: str) -> None:
@@ -160,12 +196,14 @@ class Job:
             except Unreachable:
                 raise  # That says nothing about the copies.
             except LockstepError as error:
-                return self.say(f"The job cannot go on from those copies: {error}")
-            erase = True
-            self.say(f"Wrote {path}")
-            checkpoint.keep_newest(self.checkpoints, KEPT)
+                self.say(f"The job cannot go on from those copies: {error}")
+            else:
+                erase = True
+                self.say(f"Wrote {path}")
+                checkpoint.keep_newest(self.checkpoints, KEPT)
         finally:
-            self._stop(state, erase)
+            self._stop(step, erase)
+        return hosts.without(step.failed)
 
     def _submit(self, cluster: Cluster, packed: Packed) -> Run:
         """From the newest checkpoint that is sound, or from the start if none was written."""
@@ -227,8 +265,14 @@ class Job:
                     self.say(f"The job ends early, as {why}.")
                     over.set()
                 moved_at = now
-            if self.is_ending() or over.is_set():
+            if self.ending.is_near() and not over.is_set():
                 over.set()
+                self.say(f"The job writes its last checkpoint, as {self.ending.why}.")
+                if self.ending.preempted:  # The steps under way may outlast the grace time.
+                    with suppress(LockstepError):
+                        run.pause(wait=False)
+                        self.say(f"Wrote {run.checkpoint(self.checkpoints, self.out, pause=False)}")
+            if over.is_set():
                 run.pause(wait=False)
             follower.join(_LOOK_EVERY_S)
 
@@ -275,9 +319,10 @@ class Job:
             raise
         checkpoint.keep_newest(self.checkpoints, KEPT)
 
-    def _stop(self, state: Path, erase: bool) -> None:
+    def _stop(self, step: Step, erase: bool) -> None:
+        step.close()
         try:
-            launch.stop(state, erase, warn=self.say)
+            launch.stop(step.state, erase, warn=self.say)
         except LockstepError as error:
             self.say(f"Slurm will end the hosts' processes, as Lockstep {error}.")
 

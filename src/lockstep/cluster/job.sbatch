@@ -12,8 +12,6 @@
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
-# The seconds that are kept for the last checkpoint. Slurm may send the signal a minute early.
-#SBATCH --signal=B:USR1@300
 
-# Slurm sends that signal to this process alone, so Lockstep must take its place.
+# Slurm sends a job's signals to this process alone, so Lockstep must take its place.
 exec @LOCKSTEP@ cluster job "$@"

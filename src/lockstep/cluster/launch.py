@@ -13,7 +13,7 @@ import logging
 import os
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 import msgspec
@@ -24,6 +24,7 @@ from lockstep.cluster import allocation, daemon, probe, remote
 from lockstep.cluster.admin import ACCESS_FILE, forget_others, send_revocations, suspend
 from lockstep.cluster.hosts import ClusterFile, Share, divide, read_cluster_file
 from lockstep.cluster.local import LocalCluster, account_name
+from lockstep.cluster.step import Step
 from lockstep.cluster.supervisor import arguments, last_words
 from lockstep.durable import write_private
 from lockstep.errors import LockstepError, check_format
@@ -35,6 +36,8 @@ from lockstep.words import few
 
 START_S = 120.0
 _INQUIRE_EVERY_S = 5.0
+_STRAGGLER_S = 60.0
+_NOT_JOINED = "its node has not joined"
 LAUNCH_FORMAT = 1
 
 Warn = Callable[[str], None]
@@ -53,6 +56,10 @@ class _Launch(msgspec.Struct):
         way = remote.through_slurm if self.slurm else remote.over_ssh
         outcomes = way(self.cluster, shares, action)
         return {name: text for name, (worked, text) in outcomes.items() if not worked}
+
+    def check(self, shares: list[Share]) -> dict[str, str]:
+        """Under Slurm, a host that does not run may simply not have begun yet."""
+        return {k: v for k, v in self.act(shares, "check").items() if "not running" not in v}
 
 
 def state_folder(file: Path | None = None, slurm: bool = False) -> Path:
@@ -104,21 +111,41 @@ def start_slurm(
     warn: Warn = log.warning,
 ) -> ClusterStatus:
     """Starts a cluster on this job's allocation, all of whose hosts must see `state`."""
-    return start_allocation(allocation.describe(data, stand_in, interface, warn).cluster, state)
+    cluster = allocation.describe(data, stand_in, interface, warn).cluster
+    with contextlib.closing(Step(state)) as step:
+        return start_step(cluster, step, warn)
 
 
-def start_allocation(cluster: ClusterFile, state: Path) -> ClusterStatus:
+def start_step(cluster: ClusterFile, step: Step, warn: Warn = log.warning) -> ClusterStatus:
+    """Goes on without a few hosts, if they fail meanwhile or keep all the others waiting."""
+    state = step.state
     if (state / "launch.json").exists():
         raise LockstepError(f"a cluster was started in {state} already: stop it first")
     launch = _Launch(cluster, prepare(cluster, state), slurm=True)
     _remember(launch, state)
-    step = remote.begin_slurm_step(cluster, state.absolute() / "hosts", state / "srun.log")
+    step.begin(cluster.python, launch.shares, launch.check)
+    names, inquire = set(cluster.hosts), _Inquirer(launch)
+    awaited, awaited_since = set(names), time.monotonic()
 
-    def check_step() -> None:
-        if step.poll() is not None:
-            raise LockstepError(f"srun ended: {last_words(state / 'srun.log')}")
+    def check(missing: set[str]) -> None:
+        nonlocal awaited, awaited_since
+        if missing != awaited:
+            awaited, awaited_since = set(missing), time.monotonic()
+        failed = step.failed | inquire(missing, step.failed)
+        if time.monotonic() > awaited_since + _STRAGGLER_S:
+            late = dict.fromkeys(sorted(missing), _NOT_JOINED) | failed
+            failed = late if allocation.can_spare(len(late), len(cluster.hosts)) else failed
+        if not allocation.can_spare(len(failed), len(cluster.hosts)):
+            raise LockstepError(f"could not start {_list(failed)}")
+        if step.has_ended:
+            raise LockstepError(f"srun ended: {last_words(step.log)}")
+        step.failed |= failed
+        names.difference_update(failed)
 
-    return _await_hosts(launch, state, check_step)
+    status = _await_nodes(state, names, check)
+    if step.failed:
+        warn(f"The cluster starts without {_list(step.failed)}.")
+    return status
 
 
 def start_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> ClusterStatus:
@@ -205,28 +232,37 @@ def _recall(state: Path) -> _Launch | None:
     return launch
 
 
-def _await_hosts(
-    launch: _Launch, state: Path, check_more: Callable[[], None] = lambda: None
-) -> ClusterStatus:
-    inquire_at = time.monotonic() + _INQUIRE_EVERY_S
+class _Inquirer:
+    """Now and then during a start, asks a few hosts that may be the cause of the wait."""
+
+    def __init__(self, launch: _Launch) -> None:
+        self._launch = launch
+        self._due_at = time.monotonic() + _INQUIRE_EVERY_S
+
+    def __call__(self, missing: set[str], known: Collection[str] = ()) -> dict[str, str]:
+        if time.monotonic() < self._due_at:
+            return {}
+        shares = [share for share in self._launch.shares if share.name not in known]
+        suspects = [share for share in shares if Role.CONTROLLER in share.credentials]
+        suspects += [s for s in shares if s.name in missing and s not in suspects][:2]
+        failed = self._launch.check(suspects)
+        self._due_at = time.monotonic() + _INQUIRE_EVERY_S
+        return failed
+
+
+def _await_hosts(launch: _Launch, state: Path) -> ClusterStatus:
+    inquire = _Inquirer(launch)
 
     def check(missing: set[str]) -> None:
-        nonlocal inquire_at
-        check_more()
-        if time.monotonic() > inquire_at:
-            suspects = [share for share in launch.shares if Role.CONTROLLER in share.credentials]
-            suspects += [s for s in launch.shares if s.name in missing and s not in suspects][:2]
-            failed = launch.act(suspects, "check")
-            # Under Slurm a host may simply not have begun yet.
-            if failed := {k: v for k, v in failed.items() if "not running" not in v}:
-                raise LockstepError(_list(failed))
-            inquire_at = time.monotonic() + _INQUIRE_EVERY_S
+        if failed := inquire(missing):
+            raise LockstepError(_list(failed))
 
     nodes = {share.name for share in launch.shares if Role.NODE in share.credentials}
     return _await_nodes(state, nodes, check)
 
 
 def _await_nodes(state: Path, names: set[str], check: Callable[[set[str]], None]) -> ClusterStatus:
+    """If `check` takes a name out of `names`, the others get their time anew."""
     leader = Leader(access.find(state / ACCESS_FILE), patience_s=2)
     deadline, missing = time.monotonic() + START_S, names
     while True:
@@ -239,10 +275,13 @@ def _await_nodes(state: Path, names: set[str], check: Callable[[set[str]], None]
             missing = names - {node.member.name for node in status.nodes if node.state != "silent"}
             if not missing:
                 return forget_others(leader, status, names)
-            problem = _list(dict.fromkeys(sorted(missing), "its node has not joined"))
+            problem = _list(dict.fromkeys(sorted(missing), _NOT_JOINED))
         except Unreachable as error:
             problem = str(error)
+        expected = len(names)
         check(missing)
+        if len(names) < expected:
+            deadline = time.monotonic() + START_S
         if time.monotonic() > deadline:
             raise LockstepError(f"after {START_S:.0f} s, {problem}; try `lockstep doctor`")
         time.sleep(0.1)

@@ -41,7 +41,7 @@ def over_ssh(cluster: ClusterFile, requests: Sequence[Request], action: str) -> 
         if cluster.ssh or not is_here:
             options = ["-o", "BatchMode=yes", "-o", "ConnectTimeout=10"]
             command = [*(cluster.ssh or ["ssh"]), *options, request.address, shlex.join(command)]
-        return _call(command, msgspec.json.encode(request))
+        return call(command, msgspec.json.encode(request))
 
     return _on_each(requests, act)
 
@@ -53,23 +53,27 @@ def through_slurm(
 
     def act(request: Request) -> Outcome:
         command = [*lockstep_command(cluster.python), "cluster", "host", action, "-"]
-        srun = _srun([request.name])
-        if "SLURM_JOB_GPUS" in os.environ:  # Before 22.05, it would wait for the long step's GPUs.
-            srun.append("--gres=none")
-        return _call([*srun, *command], msgspec.json.encode(request))
+        return call([*_srun_beside(request.name), *command], msgspec.json.encode(request))
 
     return _on_each(requests, act)
 
 
-def begin_slurm_step(cluster: ClusterFile, shares: Path, log: Path) -> subprocess.Popen[bytes]:
+def begin_on(name: str, arguments: list[str], log: Path) -> subprocess.Popen[bytes]:
+    """Starts `lockstep ARGUMENTS` on one host of the job."""
+    return daemon.spawn([*_srun_beside(name), *lockstep_command(), *arguments], log)
+
+
+def begin_slurm_step(
+    python: str, names: list[str], shares: Path, log: Path
+) -> subprocess.Popen[bytes]:
     """One step holds all hosts, and stays: Slurm ends whatever a step leaves behind."""
-    command = [*lockstep_command(cluster.python), "cluster", "host", "run"]
+    command = [*lockstep_command(python), "cluster", "host", "run"]
     script = f'exec {shlex.join(command)} {shlex.quote(str(shares))}/"$SLURMD_NODENAME".json'
     outlast_a_host = ["--no-kill", "--kill-on-bad-exit=0", "--wait=0"]
     # Under OOMKillStep, one worker's death would end every host. Only a new srun has the option.
-    if "--oom-kill-step" in _call(["srun", "--help"])[1]:
+    if "--oom-kill-step" in call(["srun", "--help"])[1]:
         outlast_a_host.append("--oom-kill-step=0")
-    srun = ["env", "SLURM_OOM_KILL_STEP=0", *_srun(cluster.hosts), *outlast_a_host]
+    srun = ["env", "SLURM_OOM_KILL_STEP=0", *_srun(names), *outlast_a_host]
     return daemon.spawn([*srun, "sh", "-c", script], log)
 
 
@@ -93,12 +97,12 @@ def slurm_data(data: str | None, start: str) -> str:
 def read_allocation(data: str | None) -> ClusterFile:
     """The hosts have no addresses where `PrivateData=nodes` hides them."""
     job, nodes = slurm_job(), os.environ["SLURM_JOB_NODELIST"]
-    worked, output = _call(["sinfo", "--noheader", "--Node", "--all", "-n", nodes, "-o", "%N %o"])
+    worked, output = call(["sinfo", "--noheader", "--Node", "--all", "-n", nodes, "-o", "%N %o"])
     if worked and output.strip():
         lines = map(str.split, output.splitlines())
         hosts = {name: Host(address=address) for name, address in lines}
     else:
-        worked, output = _call(["scontrol", "show", "hostnames", nodes])  # It only expands them.
+        worked, output = call(["scontrol", "show", "hostnames", nodes])  # It only expands them.
         if not worked:
             raise LockstepError(f"cannot read the allocation: {output}")
         hosts = {name: Host() for name in output.split()}
@@ -112,9 +116,9 @@ def read_allocation(data: str | None) -> ClusterFile:
 
 def lost_to_slurm(names: set[str]) -> set[str]:
     """Those hosts that Slurm has taken out of the job. If it does not answer, there are none."""
-    worked, nodes = _call(["squeue", "--noheader", f"--jobs={slurm_job()}", "--format=%N"])
+    worked, nodes = call(["squeue", "--noheader", f"--jobs={slurm_job()}", "--format=%N"])
     if worked and nodes.strip():
-        worked, left = _call(["scontrol", "show", "hostnames", nodes.strip()])
+        worked, left = call(["scontrol", "show", "hostnames", nodes.strip()])
         if worked and left.strip():
             return names.difference(left.split())
     return set()
@@ -137,12 +141,17 @@ def _srun(names: list[str]) -> list[str]:
     ]
 
 
+def _srun_beside(name: str) -> list[str]:
+    """Before 22.05, a step with GPUs and the long step would wait for each other."""
+    return _srun([name]) + ["--gres=none"] * ("SLURM_JOB_GPUS" in os.environ)
+
+
 def _on_each(requests: Sequence[Request], act: Callable[[Request], Outcome]) -> dict[str, Outcome]:
     with ThreadPoolExecutor(_AT_ONCE) as pool:
         return dict(zip((each.name for each in requests), pool.map(act, requests), strict=True))
 
 
-def _call(command: list[str], given: bytes = b"") -> Outcome:
+def call(command: list[str], given: bytes = b"") -> Outcome:
     try:
         done = subprocess.run(command, input=given, capture_output=True, timeout=_ACTION_S)
     except subprocess.TimeoutExpired:

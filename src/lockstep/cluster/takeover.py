@@ -7,34 +7,28 @@ a run that has ended, and can never give the current one a second history.
 
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 
 from lockstep.client import access, folder
-from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.leader import Leader
 from lockstep.client.packing import Packed
 from lockstep.client.remote import Cluster
 from lockstep.cluster import admin
 from lockstep.errors import LockstepError
-from lockstep.protocol.record import Phase
+from lockstep.protocol.identity import changed_names
 
 _LOOK_EVERY_S = 0.5
 
 
-def unfinished_run(out: Path, checkpoints: Path, packed: Packed) -> str:
-    """The run that last wrote to `out`, if it may have saved steps that no checkpoint has."""
-    before, last = folder.read_provenance(out), folder.last_step(out)
+def unfinished_run(out: Path, packed: Packed) -> str:
+    """The run that last wrote to `out`, if this job may go on with it."""
+    before = folder.read_provenance(out)
     if before is None or before.local:
         return ""
-    if last < 0:  # A folder without results may go to another program.
+    if folder.last_step(out) < 0:  # A folder without results may go to another program.
         same = all(packed.is_same_program(v.bundle, v.manifest) for v in before.versions[-1:])
-        return before.run if same and before.identity == packed.spec().identity else ""
-    summary = folder.read_summary(out)
-    if summary.get("run") == before.run and summary.get("phase") == Phase.PAUSED:
-        with suppress(LockstepError):
-            if Checkpoint.find(checkpoints).head.origin.step == last:
-                return ""
+        if not same or changed_names(before.identity, packed.spec().identity):
+            return ""
     return before.run
 
 

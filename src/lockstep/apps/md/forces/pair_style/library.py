@@ -17,11 +17,16 @@ _ENVIRONMENT = {
     "UCX_HANDLE_ERRORS": "no",
     "UCX_DEBUG_SIGNO": "0",
 }
+_LAUNCHERS = ("SLURM_STEP_ID", "SLURM_STEPID", "PMI_", "PMIX_")
+"""With these variables, MPI takes a process for a rank of the step that `srun` has launched."""
 
 
 @functools.cache
 def load() -> Any:
     """The `lammps` module. No instance starts, so it is safe to fork afterwards."""
+    for name in [name for name in os.environ if name.startswith(_LAUNCHERS) and "MCA" not in name]:
+        del os.environ[name]
+    os.environ.setdefault("OMPI_MCA_ess_singleton_isolated", "1")  # Open MPI 4 starts no daemon.
     try:
         import lammps
     except ImportError:

@@ -1,0 +1,100 @@
+"""What Slurm knows of a job, and what a job asks of Slurm. It may always fail to answer."""
+
+import math
+import os
+import re
+import signal
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from lockstep.cluster import remote
+
+_DURATION = re.compile(r"(?:(\d+)-)?(\d+):(\d+):(\d+)")
+
+
+@dataclass(frozen=True)
+class State:
+    """Of a start of a job that still has its hosts."""
+
+    can_requeue: bool
+    preempted: bool  # Its grace time has begun.
+    elapsed_s: float
+    limit_s: float
+
+
+class Start(Struct, frozen=True):
+    """One start of a job. A requeued job keeps its id."""
+
+    cluster: str
+    job: str  # In an array it is ARRAY_TASK, as the last task's own id also means the whole array.
+    restarts: int
+
+    @classmethod
+    def this(cls) -> "Start":
+        job, task = str(remote.slurm_job()), os.environ.get("SLURM_ARRAY_TASK_ID")
+        return cls(
+            os.environ.get("SLURM_CLUSTER_NAME", ""),
+            f"{os.environ['SLURM_ARRAY_JOB_ID']}_{task}" if task else job,
+            int(os.environ.get("SLURM_RESTART_COUNT") or 0),
+        )
+
+    def state(self) -> State | None:
+        fields = self._fields()
+        if not fields or not self._is_running(fields):
+            return None
+        return State(
+            can_requeue=fields.get("Requeue") == "1" and fields.get("BatchFlag") != "0",
+            preempted=fields.get("PreemptTime", "None") != "None",
+            elapsed_s=_seconds(fields.get("RunTime", "")) or 0.0,
+            limit_s=_seconds(fields.get("TimeLimit", "")) or math.inf,
+        )
+
+    def has_ended(self) -> bool:
+        """Only if Slurm says so."""
+        fields = self._fields()
+        return fields is not None and not self._is_running(fields)
+
+    def was_killed(self) -> bool:
+        """Whether it ends because its script got SIGKILL. A cancel begins with SIGTERM."""
+        fields = self._fields() or {}
+        failing = fields.get("JobState") in ("COMPLETING", "FAILED") and self._is_this(fields)
+        return failing and fields.get("ExitCode") == f"0:{signal.SIGKILL:d}"
+
+    def requeue(self) -> bool:
+        return remote.call(["scontrol", "requeue", self.job])[0]
+
+    def cancel(self) -> bool:
+        return remote.call(["scancel", self.job])[0]
+
+    def _fields(self) -> dict[str, str] | None:
+        """Empty for a job that Slurm has forgotten."""
+        if self.cluster != Start.this().cluster:
+            return None
+        worked, text = remote.call(["scontrol", "show", "job", self.job])
+        if not worked:
+            return {} if "Invalid job id" in text else None
+        # The job's name has the first line. Its comment and its paths follow Slurm's own fields.
+        fields = dict(reversed(re.findall(r"(\w+)=(\S*)", text.partition("\n")[2])))
+        return fields if "JobState" in fields else None
+
+    def _is_running(self, fields: dict[str, str]) -> bool:
+        running = ("RUNNING", "CONFIGURING", "SUSPENDED", "STOPPED", "RESIZING", "SIGNALING")
+        return fields.get("JobState") in running and self._is_this(fields)
+
+    def _is_this(self, fields: dict[str, str]) -> bool:
+        return fields.get("Restarts") == str(self.restarts)
+
+
+def is_down(host: str) -> bool:
+    """Never under `PrivateData=nodes`."""
+    query = ["sinfo", "--noheader", "--all", f"--nodes={host}", "--states=down", "--format=%N"]
+    worked, names = remote.call(query)
+    return worked and host in names.split()
+
+
+def _seconds(duration: str) -> float | None:
+    if not (match := _DURATION.fullmatch(duration)):
+        return None
+    days, hours, minutes, seconds = map(int, match.groups("0"))
+    return ((days * 24 + hours) * 60 + minutes) * 60 + seconds
