@@ -151,6 +151,15 @@ def test_a_continuation_takes_only_the_newest_restart_file_along(write, machines
     assert differential.differences(differential.unbroken(path), found) == []
 
 
+def test_a_node_ignores_a_newer_restart_file_on_a_shared_disk(write, tmp_path):
+    path = write("write_restart s.0; run 5")
+    (tmp_path / "s.0").write_bytes(differential.unbroken(path).files["s.0"])
+    path.write_text(f"read_restart {tmp_path}/s.*\nrun 5\n")
+    submitted, copies = on_a_node(path), loading.inputs()
+    (tmp_path / "s.9").write_text("Another job wrote this.")
+    assert loading.load(tmp_path / "node/run.toml", copies).identity == submitted.identity
+
+
 @pytest.mark.parametrize("tail", ["", "; clear; read_restart s.*; run 1"])
 def test_snapshots_do_not_grow_with_the_restart_files(tail, write, monkeypatch):
     def take_step(replica, step, before, real=stepping.take_step):

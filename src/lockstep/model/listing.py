@@ -11,17 +11,14 @@ from lockstep.model import loading
 def input_names(pattern: str, folder: str | os.PathLike[str] = "") -> list[str]:
     """The files that match a shell pattern, as named from `folder`. They do not travel yet.
 
-    `folder` starts where the paths of `input_file` do. A node sees the files that travelled.
+    `folder` starts where the paths of `input_file` do. A node sees only the files that travelled.
     """
     origin = loading.origin
-    start = PurePath("" if PurePath(pattern).is_absolute() else folder)
-    paths = map(PurePath, origin.inputs if loading.under_way else ())
-    names = (
-        str(path.relative_to(start))
-        for path in paths
-        if path != start and path.is_relative_to(start)
-    )
-    travelling = fnmatch.filter(names, pattern)
+    if loading.under_way and origin.has_travelled:
+        start = PurePath("" if PurePath(pattern).is_absolute() else folder)
+        paths = (path for path in map(PurePath, origin.inputs) if path.is_relative_to(start))
+        names = (str(path.relative_to(start)) for path in paths if path != start)
+        return sorted(fnmatch.filter(names, pattern))
     root = (origin.folder if loading.under_way else Path.cwd()) / Path(folder).expanduser()
     found = glob.glob(pattern, root_dir=root, include_hidden=True)  # noqa: PTH207 (may be absolute)
-    return sorted({*travelling, *(name for name in found if (root / name).is_file())})
+    return sorted(name for name in found if (root / name).is_file())

@@ -32,6 +32,7 @@ class _Origin:
     fixed: set[Path] = field(default_factory=set)
     earlier: Mapping[str, Input] = field(default_factory=dict)
     prepared: dict[str, tuple[Input, OpenFile | None]] = field(default_factory=dict)
+    has_travelled: bool = False
 
 
 origin = _Origin()
@@ -116,6 +117,7 @@ def load(
     if not path.is_file():
         raise ProgramError(f"{path} does not exist")
     origin = _Origin(path.resolve().parent, dict(inputs or {}), earlier=earlier)
+    origin.has_travelled = inputs is not None
     if str(origin.folder) not in sys.path:
         sys.path.insert(0, str(origin.folder))
     with _loading(), registering():
