@@ -15,9 +15,10 @@ def input_names(pattern: str, folder: str | os.PathLike[str] = "") -> list[str]:
     """
     origin = loading.origin
     if loading.under_way and origin.has_travelled:
-        start = PurePath("" if PurePath(pattern).is_absolute() else folder)
-        paths = (path for path in map(PurePath, origin.inputs) if path.is_relative_to(start))
-        names = (str(path.relative_to(start)) for path in paths if path != start)
+        names = list(origin.inputs)
+        if not PurePath(pattern).is_absolute():
+            paths = (path for path in map(PurePath, names) if PurePath(folder) in path.parents)
+            names = [str(path.relative_to(folder)) for path in paths]
         return sorted(fnmatch.filter(names, pattern))
     root = (origin.folder if loading.under_way else Path.cwd()) / Path(folder).expanduser()
     found = glob.glob(pattern, root_dir=root, include_hidden=True)  # noqa: PTH207 (may be absolute)
