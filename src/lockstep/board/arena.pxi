@@ -144,18 +144,23 @@ cdef inline void join(Zone *zone, Extent *below, Extent *above) noexcept nogil:
         zone.highest = below
 
 
-cdef Extent *returned(Place *place, int64_t offset, int64_t nbytes) noexcept nogil:
+cdef dict extents_of(Place *place):
+    """What a row's task has taken, by where it starts. Its outputs may come in any order."""
+    cdef dict extents = {}
+    cdef Node *node = place.extents.first
+    while node:
+        extents[(<Extent *>node).start] = <size_t>node
+        node = node.next
+    return extents
+
+
+cdef Extent *returned(dict extents, int64_t offset, int64_t nbytes) except? NULL:
     """The extent in which a row's task has put an output, or NULL."""
-    cdef Node *last = place.extents.last
-    cdef Extent *extent = NULL
-    # Outputs mostly come in the order of their extents, so the search goes on where it stopped.
-    while nbytes > 0 and place.extents.first and <Node *>extent != last:
-        extent = <Extent *>shift(&place.extents)
-        append(&place.extents, extent)
-        if extent.start == offset and nbytes <= extent.nbytes:
-            extent.filled = max(extent.filled, aligned(nbytes))
-            return extent
-    return NULL
+    cdef Extent *extent = <Extent *><size_t>extents.get(offset, 0)
+    if not extent or not 0 < nbytes <= extent.nbytes:
+        return NULL
+    extent.filled = max(extent.filled, aligned(nbytes))
+    return extent
 
 
 cdef int clear_place(Place *place) except -1 nogil:

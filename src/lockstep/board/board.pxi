@@ -234,8 +234,9 @@ cdef class Board:
         if not self.lock():
             return True
         try:
+            extents = extents_of(place)
             for blob in blobs:
-                extent = returned(place, blob.offset, blob.nbytes)
+                extent = returned(extents, blob.offset, blob.nbytes)
                 blob.hold = self.hold(extent) if extent else None
                 honest = honest and (extent != NULL or not (blob.nbytes or blob.offset))
             clear_place(place)

@@ -86,26 +86,12 @@ cdef class WorkerHandle:
         return offsets
 
     def store(self, Window window not None, list blobs, list contents):
-        copies = [at for at in range(len(blobs)) if not self.has(window, blobs[at], contents[at])]
+        own = extents_of(self.place)
+        copies = [at for at in range(len(blobs)) if not is_in(own, window, blobs[at], contents[at])]
         offsets = self.allocate([blobs[at].nbytes for at in copies]) if copies else []
         for at, offset in zip(copies, offsets):
             blobs[at].offset = offset
             copy_in(window, offset, blobs[at].nbytes, contents[at])
-
-    cdef bint has(self, Window window, blob, list parts) except -1:
-        """Whether it is in place already, at the start of memory that this task has taken."""
-        cdef Py_buffer part
-        if not blob.nbytes:
-            return True
-        if len(parts) != 1 or window.mapping is None or not self.place.extents.first:
-            return False
-        PyObject_GetBuffer(parts[0], &part, PyBUF_SIMPLE)
-        cdef size_t offset = <char *>part.buf - window.mapping.guard.start
-        PyBuffer_Release(&part)
-        if offset >= window.mapping.guard.nbytes or not returned(self.place, offset, blob.nbytes):
-            return False
-        blob.offset = offset
-        return True
 
     def waits(self):
         slept, self.slept = self.slept, 0
@@ -137,8 +123,9 @@ cdef class WorkerHandle:
             useful_s *= not task.builtin
             kind.useful_s += useful_s
             count_task(place, useful_s, wall_s - cost_s, blocked_s)
+            extents = extents_of(place)
             for index, blob in enumerate(outputs):
-                block = block_of(state, blob, returned(place, blob.offset, blob.nbytes))
+                block = block_of(state, blob, returned(extents, blob.offset, blob.nbytes))
                 kind.output_bytes += block.nbytes
                 fill(state, task.outputs[index], block)
             clear_place(place)
@@ -158,6 +145,22 @@ cdef class WorkerHandle:
         if not self.task:
             raise ValueError("no task is running on this seat")
         return self.task
+
+
+cdef bint is_in(dict extents, Window window, blob, list parts) except -1:
+    """Whether it is in place already, at the start of memory that this task has taken."""
+    cdef Py_buffer part
+    if not blob.nbytes:
+        return True
+    if len(parts) != 1 or window.mapping is None or not extents:
+        return False
+    PyObject_GetBuffer(parts[0], &part, PyBUF_SIMPLE)
+    cdef size_t offset = <char *>part.buf - window.mapping.guard.start
+    PyBuffer_Release(&part)
+    if offset >= window.mapping.guard.nbytes or not returned(extents, offset, blob.nbytes):
+        return False
+    blob.offset = offset
+    return True
 
 
 cdef int copy_in(Window window, size_t offset, size_t nbytes, list parts) except -1:
