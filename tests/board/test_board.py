@@ -418,3 +418,11 @@ def test_a_sender_waits_for_a_slow_reader_once_memory_is_short(reader):
             job, board = ready.pop(0)
             job.finish([placed(board, Blob(b"", -1, 0, 1 << 20))])
     assert most < 20 << 20
+
+
+def test_outputs_are_found_in_any_order_however_many_they_are():
+    """A search from one extent to the next would take minutes."""
+    board = shared_board(1)
+    offsets = WorkerHandle(board.seat(0)).allocate([8] * 300_000)
+    outputs = [number(1, offset) for offset in reversed(offsets)]
+    assert board.claim(0, outputs) and all(each.hold for each in outputs)

@@ -317,3 +317,22 @@ def test_a_loop_gives_out_later_turns_blocks_before_its_own_tasks_can_run():
         return total
 
     assert everywhere(declare)[:2] == [80, 20]
+
+
+def test_a_carried_name_that_no_step_carries_is_an_error():
+    def analyse(step):
+        step.publish("total", step.gather(step.carried("total")))
+
+    with pytest.raises(lockstep.ProgramError, match=r"carried\('total'\) is read, but no step"):
+        results(analyse, steps=2)
+
+
+@pytest.mark.parametrize("reduced", [False, True])
+def test_every_step_may_read_what_only_some_steps_carry(reduced):
+    def analyse(step):
+        step.publish("before", step.gather(step.carried("x")))
+        if step.number % 4 == 0:
+            step.carry("x", step.reduce(max, step.number) if reduced else step.number)
+
+    got = [each["before"][0] for each in results(analyse, steps=8)]
+    assert got == [None, 0, None, None, None, 4, None, None]

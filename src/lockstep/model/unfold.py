@@ -10,6 +10,7 @@ from lockstep.protocol.graph import START, Graph, Side, add_digests
 from lockstep.words import few
 
 _CHAIN = "lockstep receipt"
+_HAS_CARRIED = "lockstep has carried"
 
 
 def unfold(
@@ -26,6 +27,7 @@ def unfold(
             analysis = AnalysisStep(*arguments)
             program.analyse(analysis)
             _add_name_check(recorder, analysis)
+            _add_carry_check(recorder, analysis)
             _add_result(recorder, analysis, digest)
         _copy_borrowed(recorder)
         return recorder.finish()
@@ -54,6 +56,28 @@ def _check_names(read: dict[str, object], unread: dict[str, object]) -> None:
             f"carried({missing[0]!r}) names nothing that the step before carried. "
             f"It carried {few([*map(repr, dropped)])}, which this step does not read"
         )
+
+
+def _add_carry_check(recorder: Builder, step: AnalysisStep) -> None:
+    """A step that only reads is sound if an earlier one carried. A mark remembers that.
+
+    Partition 0 alone can tell, since only it keeps what comes from a `reduce`.
+    """
+    if step.partition == 0 and step.number > 0 and step._carried and not step._carrying:
+        arguments = (dict(step._carried), step.carried(_HAS_CARRIED))
+        [mark] = recorder.call("carried", _check_carried, arguments)
+        recorder.graph.tasks[-1].builtin = True
+        step.carry(_HAS_CARRIED, mark)
+
+
+def _check_carried(read: dict[str, object], has_carried: bool | None) -> bool:
+    if not has_carried and all(value is None for value in read.values()):
+        name = min(read)
+        raise ProgramError(
+            f"carried({name!r}) is read, but no step has carried anything: "
+            f"call step.carry({name!r}, ...), with None until there is a value"
+        )
+    return True
 
 
 def _add_result(recorder: Builder, step: AnalysisStep, digest: bytes) -> None:

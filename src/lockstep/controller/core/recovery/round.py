@@ -34,7 +34,6 @@ class Wait:
 class InventoryRound:
     def __init__(self, roster: Membership, term: Term, now: float) -> None:
         self.hopeless = False  # Every holder has answered or was given up, and a piece is missing.
-        self.wait: Wait | None = None
         self._roster = roster
         self._term = term
         self._began_at = now
@@ -73,7 +72,6 @@ class InventoryRound:
         if self._searched is None or self._searched_for != state:
             self._searched, self._searched_for = self._judge(record, heard, fresh), state
         outcome = self._searched
-        self.wait = outcome if isinstance(outcome, Wait) else None
         if isinstance(outcome, Wait):
             return str(outcome)
         if isinstance(outcome, Missing):
@@ -82,6 +80,13 @@ class InventoryRound:
         if (outcome.lost or outcome.falls_back) and expected:
             return ""
         return outcome
+
+    def at_risk(self, record: RunRecord, node: str) -> str:
+        wait = self._searched
+        if isinstance(wait, Wait) and node in wait.nodes:
+            return wait.steps
+        holds = any(node in layout.all_holders for layout in record.plan.layouts)
+        return _open_steps(record) if holds else ""
 
     def fail(self, record: RunRecord, error: str) -> RunRecord:
         """Ends a hopeless run, unless its stored results are all that it had yet to publish."""
@@ -105,12 +110,12 @@ class InventoryRound:
             return Wait(tuple(awaited), why, f"every step from {record.published + 1} on")
         outcome = _search(record, held, fresh)
         if isinstance(outcome, Missing) and outcome.silent:
-            return Wait(outcome.silent, describe(record, outcome), open_steps(record, outcome.step))
+            return Wait(outcome.silent, describe(record, outcome), _open_steps(record, outcome.step))
         if isinstance(outcome, Missing):
             return outcome
         if awaited := freshness.lacking_for_quorum(record, held, roster.draining):
             why = f"waiting for {few(awaited)}, since one machine may not go on without the others"
-            return Wait(tuple(awaited), why, open_steps(record))
+            return Wait(tuple(awaited), why, _open_steps(record))
         return dataclasses.replace(outcome, epoch=self._term.epoch)
 
     def _may_have_served(self, record: RunRecord, held: Inventories) -> list[str]:
@@ -139,7 +144,7 @@ def _search(record: RunRecord, held: Inventories, fresh: Freshness) -> Found | M
     return outcome
 
 
-def open_steps(record: RunRecord, first: int | None = None) -> str:
+def _open_steps(record: RunRecord, first: int | None = None) -> str:
     """The steps that are or may be saved, and that the run still needs."""
     first = max(min(record.published + 1, record.saved) if first is None else first, 0)
     credited = record.reach if record.settled else record.published + LAG_STEPS_MAX

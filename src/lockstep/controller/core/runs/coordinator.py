@@ -20,12 +20,13 @@ from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.recovery import degraded, freshness, search, split_brain
 from lockstep.controller.core.recovery.freshness import Freshness
-from lockstep.controller.core.recovery.round import InventoryRound, describe, open_steps
+from lockstep.controller.core.recovery.round import InventoryRound, describe
 from lockstep.controller.core.recovery.suspension import Suspension
 from lockstep.controller.core.repair import retention
 from lockstep.controller.core.repair.stopped_runs import Repairer
 from lockstep.controller.core.runs import edits
 from lockstep.controller.core.runs.broadcast import Broadcaster
+from lockstep.controller.core.runs.setbacks import Setbacks
 from lockstep.controller.core.runs.stalls import StallWatch
 from lockstep.controller.core.sharing import queue
 from lockstep.protocol import lineage
@@ -48,6 +49,7 @@ class _Generation:
     steps: Steps = field(default_factory=Steps)
     inherited: Mark | None = None  # How the ledger had it, if another leader began it.
     trouble: str = ""  # Why it must end.
+    own_trouble: bool = False  # No fault of a node or a link explains it.
     followed: Sequence[str] | None = None  # The crew that the plan has caught up with.
 
 
@@ -71,6 +73,7 @@ class Coordinator:
         self.planner = Planner(roster, record.spec.partitions)
         self.mender: Repairer | None = None
         self.suspension = Suspension(roster, record, now)
+        self.setbacks = Setbacks()
         self.on_commit: Callable[[RunRecord, float], None] = lambda old, now: None
         self._office = office
         self._roster = roster
@@ -96,11 +99,7 @@ class Coordinator:
 
     def at_risk(self, node: str) -> str:
         """The steps that it may cost to give up on a silent node."""
-        record, wait = self.record, self._generation.inquiry.wait
-        if wait and node in wait.nodes and record.generation > record.attempt:
-            return wait.steps
-        holds = any(node in layout.all_holders for layout in record.plan.layouts)
-        return open_steps(record) if holds else ""
+        return self._generation.inquiry.at_risk(self.record, node)
 
     def edit(
         self, edit: Edit, done: Callable[[str, float], None] = lambda refusal, now: None
@@ -154,10 +153,8 @@ class Coordinator:
                 self._generation.steps.add(record, node, message, now)
             case Fatal() if record.phase.active:
                 self.edit(functools.partial(edits.fail, message))
-            case Broken() if record.phase.active and message.cause:
-                self._generation.trouble = self._generation.trouble or f"{node} {message.cause}"
             case Broken() if record.phase.active:
-                self._on_broken(node, message.peer, now)
+                self._on_broken(node, message, now)
 
     def on_meter(self, node: str, meter: Meter, now: float) -> None:
         if meter.generation == self.record.generation:
@@ -210,9 +207,12 @@ class Coordinator:
             return False
         return theirs > inherited or theirs.generation > inherited.generation
 
-    def _on_broken(self, node: str, peer: str, now: float) -> None:
-        generation, roster = self._generation, self._roster
-        if not peer:
+    def _on_broken(self, node: str, message: Broken, now: float) -> None:
+        generation, roster, peer = self._generation, self._roster, message.peer
+        if message.cause:
+            if not generation.trouble:
+                generation.trouble, generation.own_trouble = f"{node} {message.cause}", True
+        elif not peer:
             generation.trouble = generation.trouble or f"{node} has a bad copy or a failing disk"
             roster.blame_disk(node, now)
         elif not generation.trouble:  # One dead node has many accusers.
@@ -250,7 +250,7 @@ class Coordinator:
         if error := queue.refusal(record, list(self._roster.up.values())):
             return structs.replace(record, phase=Phase.FAILED, error=f"the run cannot fit: {error}")
         self.accounts.reset()
-        self._stalls = StallWatch()
+        self._stalls, self.setbacks = StallWatch(), Setbacks()
         return self._recovering(record)
 
     def _next_generation(self, record: RunRecord) -> RunRecord:
@@ -323,6 +323,8 @@ class Coordinator:
             self._checked = -1 if self._roster.warming_up(now) else self._roster.changes
             self._generation.followed = None
         if trouble := self._generation.trouble or self.suspension.trouble(record, now):
+            if error := self.setbacks.add(record, trouble, self._generation.own_trouble, now):
+                return edits.give_up(error, record)
             self._office.out.append(Note(f"run {record.id} recovers: {trouble}"))
             return self._recovering(record)
         if self._checked >= 0 and self.crew != self._generation.followed:
