@@ -10,6 +10,7 @@ from pathlib import Path
 
 import click
 
+from benchmarks.recovery import leader, power_cuts
 from benchmarks.recovery.saturation import saturate
 from benchmarks.recovery.trials import EVENTS, measure
 from tests.faults import sandbox
@@ -75,6 +76,25 @@ def _print_table(rows):
         head = (event, "burning" if burn else "sleeping", EVENTS[event].goal, len(group))
         cells = (*head, *times, sum(row["rolled_back"] for row in group))
         print(f"| {' | '.join(map(str, cells))} |")
+
+
+@main.command(name="leader")
+@click.option("--nodes", default=512, show_default=True)
+@click.option("--partitions", default=65_536, show_default=True)
+@click.option("--lost", default=1, show_default=True, help="Nodes that the run loses.")
+def run_leader(nodes, partitions, lost):
+    """The longest time for which a recovery holds the leader."""
+    with tempfile.TemporaryDirectory() as folder:
+        click.echo(json.dumps(leader.measure(nodes, partitions, lost, Path(folder))))
+
+
+@main.command(name="power-cuts")
+@click.argument("sizes", nargs=-1, type=int)
+@click.option("--trials", default=20, show_default=True)
+def run_power_cuts(sizes, trials):
+    """How often a simulated run on each number of machines needs an operator after a power cut."""
+    for nodes in sizes:
+        click.echo(json.dumps(power_cuts.count(nodes, trials)))
 
 
 main()

@@ -17,7 +17,7 @@ import pytest
 
 from lockstep.controller.core.recovery import search
 from lockstep.controller.core.recovery.inventories import Inventories
-from lockstep.protocol.control import Inventory
+from lockstep.protocol.control import Holding, Inventory
 from lockstep.protocol.graph import START
 from lockstep.protocol.layout import Layout, pack_indices
 from lockstep.protocol.record import (
@@ -147,7 +147,8 @@ def recovery_problem(ledger, disks, saved, stale):
         heard = {
             node: member(node, int(node in restarted)) for node in PARTNER if node not in silent
         }
-        answers = {n: Inventory("run", 2, [] if n == emptied else copies[n], False) for n in heard}
+        held = {n: Holding.of([] if n == emptied else copies[n]) for n in heard}
+        answers = {n: Inventory("run", 2, held[n], False) for n in heard}
         found = search.search(record, Inventories(record, answers, heard, set()), stale)
         if isinstance(found, search.Missing):
             if not found.silent:

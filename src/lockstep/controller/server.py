@@ -8,6 +8,7 @@ import itertools
 import logging
 import secrets
 import time
+from collections import deque
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -31,6 +32,7 @@ _FROM_USER: Codec[Any] = Codec(client.Request, REQUEST_BYTES_MAX)
 _UNREAD_MAX = 2000
 _MAINTAIN_EVERY_S = 5.0
 _RESIGN_S = 1.0
+_SENDING_S = 0.02
 
 log = logging.getLogger(__name__)
 
@@ -58,6 +60,7 @@ class _Server:
         self._wake = service.waker(self._settle)
         self._tasks = asyncio.TaskGroup()
         self._links: dict[effects.LinkId, Link[Any]] = {}
+        self._unsent: deque[effects.Tell | effects.Close] = deque()
         self._ids = itertools.count()
         self._stopping = False
 
@@ -131,16 +134,26 @@ class _Server:
     def _settle(self) -> None:
         for effect in () if self._stopping else self._core.settle(time.monotonic()):
             match effect:
-                case effects.Tell() if link := self._links.get(effect.link):
-                    link.send(effect.message)
-                    if link.backlog > _UNREAD_MAX:
-                        link.close()
-                case effects.Close() if link := self._links.get(effect.link):
-                    link.close()
+                case effects.Tell() | effects.Close():
+                    self._unsent.append(effect)
                 case effects.Read() | effects.Swap():
                     self._tasks.create_task(self._consult(effect))
                 case effects.Note():
                     log.info("%s", effect.text)
+        self._send()
+
+    def _send(self) -> None:
+        """A large plan for hundreds of nodes takes several turns, so that the lease is kept."""
+        deadline = time.monotonic() + _SENDING_S
+        while self._unsent and time.monotonic() < deadline:
+            effect = self._unsent.popleft()
+            if link := self._links.get(effect.link):
+                if isinstance(effect, effects.Tell):
+                    link.send(effect.message)
+                if isinstance(effect, effects.Close) or link.backlog > _UNREAD_MAX:
+                    link.close()
+        if self._unsent:
+            self._wake()
 
     async def _consult(self, effect: effects.Read | effects.Swap) -> None:
         outcome: Any = None

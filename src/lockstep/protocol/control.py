@@ -1,11 +1,15 @@
 """Between nodes and controllers. Each message is a whole state, so repeats do no harm."""
 
+from collections import defaultdict
+from collections.abc import Iterable
+
 from msgspec import Struct
 
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.drains import Drains
-from lockstep.protocol.graph import Side
-from lockstep.protocol.record import Copy, Key, Mark, Member, RunRecord, Term
+from lockstep.protocol.graph import Side, add_digests
+from lockstep.protocol.layout import pack_indices
+from lockstep.protocol.record import Copy, Key, Kind, Mark, Member, RunRecord, Term
 from lockstep.protocol.result import Kept, Receipt
 from lockstep.protocol.uses import Spent
 
@@ -176,12 +180,36 @@ class Progress(Message, frozen=True):
     spent: Spent | None = None  # With the last step.
 
 
+class Holding(Struct, frozen=True, array_like=True, gc=False):
+    """One node's copies of one step's pieces, or of its carried state."""
+
+    kind: Kind
+    step: int
+    generation: int
+    partitions: bytes  # Packed, in ascending order.
+    digests: bytes  # Of each partition's copy, joined.
+    total: bytes  # Their sum.
+
+    @classmethod
+    def of(cls, copies: Iterable[Copy]) -> list["Holding"]:
+        groups = defaultdict[tuple[Kind, int, int], dict[int, bytes]](dict)
+        for key, digest in sorted((copy.key, copy.digest) for copy in copies):
+            groups[key.kind, key.step, key.generation][key.partition] = digest
+        return [
+            cls(*at, pack_indices(each), b"".join(each.values()), add_digests(*each.values()))
+            for at, each in groups.items()
+        ]
+
+    def key(self, run: str, partition: int) -> Key:
+        return Key(run, self.step, self.kind, partition, self.generation)
+
+
 class Inventory(Message, frozen=True):
     """Sent once the node durably refuses copies from older generations."""
 
     run: str
     generation: int
-    copies: list[Copy]  # Pieces and carried state, each read back and checked.
+    copies: list[Holding]  # Each was read back and checked.
     damaged: bool  # It has found a bad copy, so the lack of a copy proves nothing.
     results: list[Kept] = []
     unreadable: bool = False  # It began with ruined files, which hold nothing that it confirmed.

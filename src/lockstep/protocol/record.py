@@ -1,6 +1,7 @@
 """A run's one ledger record, and the rules that every holder of it applies."""
 
 import functools
+import zlib
 from enum import IntEnum, StrEnum
 from typing import NamedTuple
 
@@ -99,7 +100,7 @@ class Phase(StrEnum):
         return not self.active and self not in (Phase.UPLOADING, Phase.QUEUED)
 
 
-class Restore(Struct, frozen=True):
+class Restore(Struct, frozen=True, dict=True):
     """Where a recovery found one step's pieces, or its carried state."""
 
     kind: Kind
@@ -107,9 +108,14 @@ class Restore(Struct, frozen=True):
     nodes: tuple[str, ...]
     sources: bytes  # For each partition, an index into `nodes`.
     silent: tuple[str, ...] = ()  # The other nodes, heard or not, that may have or have had copies.
+    deflated: bool = False  # `sources` is, from format 4 on. Every node is sent several.
+
+    @functools.cached_property
+    def table(self) -> bytes:
+        return zlib.decompress(self.sources) if self.deflated else self.sources
 
     def source(self, partition: int) -> str:
-        return self.nodes[unpack_indices(self.sources)[partition]]
+        return self.nodes[unpack_indices(self.table)[partition]]
 
 
 class Homes(Struct, frozen=True, dict=True):

@@ -16,7 +16,15 @@ from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask,
 from lockstep.node.core.stealing.shipping import Ring
 from lockstep.protocol import vault
 from lockstep.protocol.bulk import describe
-from lockstep.protocol.control import Broken, Duplicate, Duplicated, Fatal, FromNode, Inventory
+from lockstep.protocol.control import (
+    Broken,
+    Duplicate,
+    Duplicated,
+    Fatal,
+    FromNode,
+    Holding,
+    Inventory,
+)
 from lockstep.protocol.graph import START, Side
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
@@ -149,7 +157,7 @@ class Run:
         self._held = {copy.key: copy for copy in reply.copies}
         self._surveyed = True
         if self._is_asked():
-            found = (reply.copies, reply.damaged, reply.results, reply.unreadable)
+            found = (Holding.of(reply.copies), reply.damaged, reply.results, reply.unreadable)
             self._announce(Inventory(self.record.id, generation, *found))
         self._proceed(speed, now)
 

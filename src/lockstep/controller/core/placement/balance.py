@@ -1,6 +1,7 @@
 """Decides which node owns each partition, from what partitions cost and what nodes can do."""
 
 import heapq
+import itertools
 import math
 import operator
 import statistics
@@ -31,6 +32,7 @@ _POOL_LEEWAY = 1.08
 _HORIZON_STEPS = 3
 _RESPLIT_SHARE = 0.3
 _FINE = 1 / 16  # Of a node's share. Bricks of such partitions come out level.
+_NEAR_PARTITIONS = 8192  # Nodes beyond so many have no link to a lost one's neighbours anyway.
 _INHERITANCE = 0.04  # Of a node's share: it takes about so much of what was lost, or one partition.
 
 
@@ -162,10 +164,13 @@ def _spread_orphans(
     load, lost = loads(owners, costs), sum(costs[each] for each in orphans)
     heirs = min(len(orphans), math.ceil(lost / sum(costs) * len(capacity) / _INHERITANCE))
     anchors = {name: orphans[0] for name in capacity if name not in load}
-    for partition in geometry.outwards(orphans):
-        if len(anchors) >= min(max(heirs, MESH_NODES), len(capacity)):
+    wanted = min(max(heirs, MESH_NODES), len(capacity))
+    near = itertools.islice(geometry.outwards(orphans), _NEAR_PARTITIONS)
+    for partition in itertools.chain(near, range(len(owners))):
+        if len(anchors) >= wanted:
             break
-        anchors.setdefault(owners[partition], partition)
+        if owners[partition] in capacity:
+            anchors.setdefault(owners[partition], partition)
     emptiest = sorted((load[name] / capacity[name], at, name) for at, name in enumerate(anchors))
     shares: defaultdict[str, float] = defaultdict(float)
     for cost in sorted((costs[each] for each in orphans), reverse=True):

@@ -93,7 +93,7 @@ class Planner:
     ) -> RunRecord:
         """One layout for all of a new generation. Survivors keep their partitions."""
         self.costs.on_recovery()
-        geometry, capacity = self._geometry_of(record), self._capacity(record, crew)
+        geometry, capacity = self.geometry_of(record), self._capacity(record, crew)
         if record.plan.layouts:
             old = record.plan.layout(record.saved)
             owners, partners = _owners(old, record), old.partner_of
@@ -166,7 +166,7 @@ class Planner:
     ) -> tuple[Layout, ...]:
         last = record.plan.layouts[-1]
         before = owners = _owners(last, record)
-        geometry, capacity = self._geometry_of(record), self._capacity(record, ready)
+        geometry, capacity = self.geometry_of(record), self._capacity(record, ready)
         relieved = self._is_relieved(record, last, capacity)
         crew = frozenset(ready)
         if crew != (self._fitted or frozenset(last.nodes)) or not crew.issuperset(last.nodes):
@@ -212,7 +212,7 @@ class Planner:
         self._relief.observe(record, {name: self._roster.up[name] for name in capacity})
         return self._relief.suffices(capacity, not capacity.keys() >= set(last.nodes))
 
-    def _geometry_of(self, record: RunRecord) -> Geometry:
+    def geometry_of(self, record: RunRecord) -> Geometry:
         if self._geometry is None or self._geometry.topology != record.plan.topology:
             self._geometry = Geometry(record.plan.topology, record.spec.partitions)
         return self._geometry

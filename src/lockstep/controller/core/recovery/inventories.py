@@ -5,15 +5,24 @@ process has been up since the copy could first have come, and has found no damag
 node's disk may have been put back, and nothing on it would show.
 
 Silence proves nothing, however long it lasts, until an operator gives the node up.
+
+Partitions with the same holders and the same copies share their fate. So a search looks only at
+the first of each such group, and its cost follows the number of nodes.
 """
 
+import struct
+from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
+from itertools import chain
 
-from lockstep.protocol.control import Inventory
+from lockstep.protocol.control import Holding, Inventory
 from lockstep.protocol.graph import add_digests
+from lockstep.protocol.layout import unpack_indices
 from lockstep.protocol.record import Key, Kind, Member, RunRecord
 from lockstep.protocol.result import Kept
+
+_DIGEST = struct.Struct("16s")
 
 
 class Inventories:
@@ -36,30 +45,58 @@ class Inventories:
         self._former = sorted({n for r in record.plan.restores for n in (*r.nodes, *r.silent)})
         self._former_silent = self.silent(self._former)
         self._suspected: dict[int, tuple[str, ...]] = {}
-        self._digests: dict[Key, bytes] = {}
+        self._copies = defaultdict[tuple[Kind, int, int], list[Holding]](list)
+        sets = dict.fromkeys(each.partitions for one in answers.values() for each in one.copies)
+        self._first_of = _first_of_each_group(record, sets)
+        self._firsts = list(dict.fromkeys(self._first_of))
+        firsts = frozenset(self._firsts)
+        self._groups = {each: firsts.intersection(unpack_indices(each)) for each in sets}
         holding = defaultdict[Key, list[str]](list)
         for node, inventory in sorted(answers.items()):
-            for copy in inventory.copies:
-                holding[copy.key].append(node)
-                self._digests[copy.key] = copy.digest
+            for each in inventory.copies:
+                self._copies[each.kind, each.step, each.generation].append(each)
+                for partition in self._groups[each.partitions]:
+                    holding[each.key(record.id, partition)].append(node)
             for kept in inventory.results:
                 holding[self.result_key(kept)].append(node)
         self.holding = dict(holding)
 
     def keys(self, kind: Kind, step: int, generation: int) -> list[Key]:
-        partitions = range(self._record.spec.partitions)
-        return [Key(self._record.id, step, kind, each, generation) for each in partitions]
+        """One for each group of partitions."""
+        return [Key(self._record.id, step, kind, each, generation) for each in self._firsts]
 
     def result_key(self, kept: Kept) -> Key:
         return Key(self._record.id, kept.receipt.step, Kind.RESULT, 0, kept.generation)
 
     def digest(self, keys: Sequence[Key]) -> bytes:
         """Of a snapshot, or empty if a piece is missing."""
-        whole = all(key in self._digests for key in keys)
-        return add_digests(*(self._digests[key] for key in keys)) if whole else b""
+        if not all(key in self.holding for key in keys):
+            return b""
+        parts, counted = list[bytes](), set[int]()
+        for each in self._copies[keys[0].kind, keys[0].step, keys[0].generation]:
+            groups = self._groups[each.partitions]
+            if counted.isdisjoint(groups):
+                parts.append(each.total)
+            elif not counted >= groups:
+                digests = chain.from_iterable(_DIGEST.iter_unpack(each.digests))
+                pieces = zip(unpack_indices(each.partitions), digests, strict=True)
+                parts += [digest for at, digest in pieces if self._first_of[at] not in counted]
+            counted |= groups
+        return add_digests(*parts)
+
+    def sources(self, keys: Sequence[Key]) -> tuple[tuple[str, ...], bytes]:
+        """The nodes to fetch a step's copies from, and for each partition an index into them."""
+        nodes, indices = dict[str, int](), array("H", bytes(2 * len(self._first_of)))
+        holding = {key.partition: self.holding[key] for key in keys}
+        for odd in (0, 1):  # Alternating between a piece's holders spreads the reading.
+            firsts = self._first_of[odd::2]
+            chosen = ((each, holding[each][-odd]) for each in dict.fromkeys(firsts))
+            index = {each: nodes.setdefault(name, len(nodes)) for each, name in chosen}
+            indices[odd::2] = array("H", map(index.__getitem__, firsts))
+        return tuple(nodes), indices.tobytes()
 
     def machines(self, names: Iterable[str]) -> int:
-        return len({self._members[n].machine if n in self._members else n for n in names})
+        return len(set(map(self._machine, names)))
 
     def silent(self, names: Iterable[str]) -> list[str]:
         return [n for n in names if n not in self.answers and n not in self._given_up]
@@ -84,18 +121,20 @@ class Inventories:
     def is_doubled(self, key: Key) -> bool:
         return self.machines(self.holding.get(key, ())) > 1
 
-    def may_have_had(self, key: Key) -> list[str]:
-        """The nodes that show no copy, and are no witnesses."""
-        names, holding = self.holders(key), self.holding.get(key, ())
-        if self._is_restored(key):
-            names += self._suspects(key.generation)
-        return [n for n in names if n not in holding and not self.is_witness(n, key.generation)]
+    def may_have_had(self, keys: Sequence[Key]) -> set[str]:
+        """The nodes that show no copy of one of a step's keys, and are no witnesses."""
+        restored = self._suspects(keys[0].generation) if self._is_restored(keys[0]) else ()
+        return set(restored).union(*map(self._doubted_holders, keys))
 
     def was_single(self, key: Key) -> bool:
         """Whether witnesses show that it was never on two machines."""
         if self.is_doubled(key):
             return False
-        return self.machines((*self.holding.get(key, ()), *self.may_have_had(key))) < 2
+        names = (*self.holding.get(key, ()), *self._doubted_holders(key))
+        restored = self._suspects(key.generation) if self._is_restored(key) else ()
+        machines = map(self._machine, chain(names, restored))
+        first = next(machines, None)
+        return all(each == first for each in machines)
 
     def is_witness(self, name: str, generation: int) -> bool:
         return self.has_lasted(name, generation) and not self.answers[name].damaged
@@ -116,6 +155,13 @@ class Inventories:
         holders = record.plan.layout(record.saved).all_holders if record.plan.layouts else ()
         return bool(answer.copies) or record.saved < 0 or name not in holders
 
+    def _machine(self, name: str) -> str:
+        return self._members[name].machine if name in self._members else name
+
+    def _doubted_holders(self, key: Key) -> list[str]:
+        lacking = (name for name in self.holders(key) if name not in self.holding.get(key, ()))
+        return [name for name in lacking if not self.is_witness(name, key.generation)]
+
     def _is_restored(self, key: Key) -> bool:
         return key.generation != self._record.attempt
 
@@ -124,3 +170,19 @@ class Inventories:
             names = (name for name in self._former if not self.is_witness(name, generation))
             self._suspected[generation] = tuple(names)
         return self._suspected[generation]
+
+
+def _first_of_each_group(record: RunRecord, sets: Iterable[bytes]) -> list[int]:
+    """By partition: the first one that no table of the plan, and none of `sets`, tells from it."""
+    plan, count = record.plan, record.spec.partitions
+    labels, fresh = [0] * count, 1
+    for each in sets:
+        members = unpack_indices(each)
+        renamed = {old: new for new, old in enumerate({labels[at] for at in members}, fresh)}
+        fresh += len(renamed)
+        for at in members:
+            labels[at] = renamed[labels[at]]
+    tables = {*(each.owners for each in plan.layouts), *(each.table for each in plan.restores)}
+    rows = zip(labels, *map(unpack_indices, tables), strict=True)
+    firsts: dict[tuple[int, ...], int] = {}
+    return list(map(firsts.setdefault, rows, range(count)))

@@ -11,11 +11,14 @@ from lockstep.controller.core.recovery.freshness import Freshness
 from lockstep.controller.core.recovery.inventories import Inventories
 from lockstep.controller.core.recovery.search import Found, Missing
 from lockstep.protocol.control import Inventory
+from lockstep.protocol.layout import unpack_indices
 from lockstep.protocol.record import LAG_STEPS_MAX, Key, Kind, Phase, RunRecord, Term
 from lockstep.words import few
 
 INVENTORY_WAIT_S = 2.0
 """After this, a node that is up and has not answered is treated like a silent one."""
+
+_ONE_TURN_PARTITIONS = 8192  # With more, the search and the new layout each take a turn.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,8 +53,12 @@ class InventoryRound:
         return frozenset(self._inventories)
 
     def holdings(self) -> set[tuple[str, Key]]:
-        answers = self._inventories.items()
-        return {(node, copy.key) for node, (_, each) in answers for copy in each.copies}
+        return {
+            (node, holding.key(inventory.run, partition))
+            for node, (_, inventory) in self._inventories.items()
+            for holding in inventory.copies
+            for partition in unpack_indices(holding.partitions)
+        }
 
     def conclude(self, record: RunRecord, asked: Iterable[str], now: float) -> Found | str:
         """Where the run goes on, or else why it cannot yet."""
@@ -71,6 +78,8 @@ class InventoryRound:
         state = (roster.changes, fresh := freshness.of(record, self._term))
         if self._searched is None or self._searched_for != state:
             self._searched, self._searched_for = self._judge(record, heard, fresh), state
+            if record.spec.partitions > _ONE_TURN_PARTITIONS:
+                return ""
         outcome = self._searched
         if isinstance(outcome, Wait):
             return str(outcome)
@@ -110,7 +119,9 @@ class InventoryRound:
             return Wait(tuple(awaited), why, f"every step from {record.published + 1} on")
         outcome = _search(record, held, fresh)
         if isinstance(outcome, Missing) and outcome.silent:
-            return Wait(outcome.silent, describe(record, outcome), _open_steps(record, outcome.step))
+            return Wait(
+                outcome.silent, describe(record, outcome), _open_steps(record, outcome.step)
+            )
         if isinstance(outcome, Missing):
             return outcome
         if awaited := freshness.lacking_for_quorum(record, held, roster.draining):

@@ -5,6 +5,7 @@ some piece of it has no copy left.** `inventories` says what counts as proof. So
 the ledger's last is adopted if it is whole, and otherwise waited for, until one is left out.
 """
 
+import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
@@ -13,7 +14,6 @@ from msgspec import structs
 from lockstep.controller.core.recovery import degraded, orphaned_results
 from lockstep.controller.core.recovery.inventories import Inventories
 from lockstep.protocol import lineage
-from lockstep.protocol.layout import pack_indices
 from lockstep.protocol.record import LAG_STEPS_MAX, Extent, Key, Kind, Restore, RunRecord, SavedStep
 from lockstep.protocol.result import Kept
 
@@ -206,8 +206,9 @@ class _Search:
         held, following = self._held, self._snapshots[step - self._record.saved :][:1]
         # Only its own successor shows that a piece was there. After a move, that one's holders
         # can be silent although both of the piece's own have answered.
+        lost = {gap.partition for gap in gaps if not gap.silent}
         return any(
-            any(held.is_doubled(keys[gap.partition]) for gap in gaps if not gap.silent)
+            any(held.is_doubled(key) for key in keys if key.partition in lost)
             and all(held.is_doubled(key) or held.silent_holders(key) for key in keys)
             and not any(map(held.was_single, keys))
             for keys in following
@@ -255,13 +256,11 @@ class _Search:
         return needed + pieces
 
     def _restore(self, keys: list[Key]) -> Restore:
-        held, nodes = self._held, dict[str, int]()
-        # Alternating between a piece's holders spreads the reading.
-        sources = [held.holding[key][key.partition % len(held.holding[key])] for key in keys]
-        indices = pack_indices(nodes.setdefault(source, len(nodes)) for source in sources)
+        held = self._held
+        nodes, sources = held.sources(keys)
         others = {name for key in keys for name in (*held.holding[key], *held.silent_holders(key))}
         if keys[0].kind is Kind.PIECE and keys[0].step > self._record.saved:
             # A holder that may have lost its copy is why the step may be saved, now and later.
-            others.update(*map(held.may_have_had, keys))
-        silent = tuple(sorted(others - nodes.keys()))
-        return Restore(keys[0].kind, keys[0].step, tuple(nodes), indices, silent)
+            others.update(held.may_have_had(keys))
+        silent = tuple(sorted(others.difference(nodes)))
+        return Restore(keys[0].kind, keys[0].step, nodes, zlib.compress(sources, 1), silent, True)

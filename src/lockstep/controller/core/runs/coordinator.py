@@ -259,6 +259,7 @@ class Coordinator:
 
     def _recovering(self, record: RunRecord) -> RunRecord:
         self.mender = None
+        self.planner.geometry_of(record)  # Now, since the turn that ends the recovery is long.
         record = structs.replace(
             self._next_generation(record), phase=Phase.RECOVERING, quiescent=record.at_rest
         )
