@@ -37,7 +37,7 @@ def held_by(record, silent="", restarted=(), lacking=()):
         partitions = (*layout.partitions_of[name], *layout.partitions_of[layout.partner_of[name]])
         places = ((n, p) for n in (0, 1) for p in partitions if (name, n, p) not in lacking)
         copies = (
-            Copy(Key("run", n, Kind.PIECE, p, 1), xxhash.xxh3_128_digest(f"{n} {p}"), 1)
+            Copy(Key("run", n, Kind.PIECE, p, 1), xxhash.xxh3_128_digest(bytes(n), seed=p), 1)
             for n, p in places
         )
         answers[name] = Inventory("run", 2, Holding.of(copies), False)
