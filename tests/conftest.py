@@ -3,6 +3,7 @@ import os
 import pytest
 from hypothesis import HealthCheck, settings
 
+from lockstep.client import seeded
 from lockstep.cluster.etcd_program import find_etcd
 from lockstep.errors import LockstepError
 
@@ -20,6 +21,14 @@ def _own_settings(tmp_path_factory):
         for name in list(os.environ):
             if name == "LOCKSTEP_CLUSTER" or name.startswith("SLURM_"):
                 patch.delenv(name)
+        yield
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _inline_in_this_process():
+    """Hundreds of tests run a file inline, and a child would load its kernels again for each."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(seeded, "is_needed", lambda: False)
         yield
 
 

@@ -372,16 +372,16 @@ def member_with_old_disk(trial):
 
 @fault()
 def ledger_lost(trial):
-    trial.distrust_ledger()
-    with other_ledger(trial, trial.lab.members, old=False):
-        yield
+    with trial.lab.down(*trial.lab.members):
+        trial.replace_ledger(old=False)
+    yield
 
 
 @fault(needs="backups")
 def ledger_restored_from_backup(trial):
-    trial.distrust_ledger()
-    with other_ledger(trial, trial.lab.members, old=True):
-        yield
+    with trial.lab.down(*trial.lab.members):
+        trial.replace_ledger(old=True)
+    yield
 
 
 # Moments. The short ones are held open by freezing a process until the fault is in.

@@ -114,10 +114,9 @@ def test_an_old_ledger_and_nodes_that_were_off_since_do_not_replace_later_result
         stale_off.enter_context(lab.down(*stale))
         trial.release("simulation")
         trial.advance()
-        trial.distrust_ledger()
         with lab.down(*current):
             with lab.down(*control):
-                lab.replace_disk("m0", old=True)
+                trial.replace_ledger(old=True)
                 stale_off.close()
             reason = outwait(trial)
         trial.settle()

@@ -177,8 +177,12 @@ class Trial:
             self.run.fetch(self.out)
         self.start_client()
 
-    def distrust_ledger(self):
+    def replace_ledger(self, old):
+        """Of members that are all down: with empty disks, or with their backups."""
         self.ledger.witnesses = [self.lab.disk(node) for node in self.lab.nodes]
+        for member in self.lab.members:
+            self.lab.replace_disk(member, old)
+        self.note(h.LedgerReplaced(now()))
 
     def start_client(self):
         words = ["fetch", self.run.id, self.out, "--follow", "--cluster", self.lab.access]
@@ -200,7 +204,7 @@ class Trial:
         assert self.client.returncode == 0, "the client gave up"
         late = [line_of(values) for values in self.run.results(first, follow=False)]
         assert len(late) == record.published + 1 - first, "a late reader got too few results"
-        late = self.folder.lines[:first] + late
+        self.note(h.Joined(now(), "late", self.run.id, first))
         self.history += [h.Seen(now(), "late", self.run.id, line) for line in late]
         self.judge(record.published + 1)
         return record
@@ -246,16 +250,11 @@ class Trial:
         self.start_client()
         for look in (self._look_at_ledger, self.folder.look, *(r.look for r in self.readers)):
             observers.repeat(look, 0.03)
-        observers.repeat(Latecomer(self.readers[0], run, self._note_denial).look, 0.5)
+        observers.repeat(Latecomer(self.readers[0], run, self.note).look, 0.5)
         observers.repeat(self._look_at_disks, 0.06)
         for watch in self.watches.values() if self.load not in loads.SLEEPING else ():
             observers.repeat(watch.look_at_threads, 0.03)
         self.until("a first result", lambda: self.ledger.published >= 0)
-
-    def _note_denial(self, denial):
-        """After a loss, `published` steps back until the results are found or computed again."""
-        if not (self.ledger.ruined or self.ledger.witnesses):
-            self.note(denial)
 
     def _look_at_disks(self):
         for watch in self.watches.values():

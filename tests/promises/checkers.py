@@ -21,6 +21,8 @@ from tests.promises.history import (
     Frontier,
     Granted,
     Healed,
+    Joined,
+    LedgerReplaced,
     ResultDestroyed,
     Retracted,
     Rewound,
@@ -159,14 +161,15 @@ def _simulated_again(snapshots):
 def p2_ordered(history):
     """Each reader gets each result after the one before, and none before it is published."""
     first = {each.run: each.first_step for each in of(history, Begun)}
-    expected, newest, retracted = {}, {}, {}
+    expected, newest, retracted = {(e.reader, e.run): e.step for e in of(history, Joined)}, {}, {}
     for event in of(history, Seen, Frontier, Denied, Retracted, Forgotten):
         seen = newest.get(event.run)
         if isinstance(event, Retracted | Forgotten):
             retracted |= {reader: event.step for reader in expected if reader[1] == event.run}
             continue
         if isinstance(event, Denied):
-            if seen and seen.at < event.at and seen.line.step >= event.step:
+            late = seen and seen.at < event.at and seen.line.step >= event.step
+            if late and not _may_have_stepped_back(history, event):
                 yield (
                     f"{event.reader} was denied step {event.step} of {event.run} "
                     f"after {seen.reader} had seen step {seen.line.step}"
@@ -188,6 +191,19 @@ def p2_ordered(history):
         due = (n for n in itertools.count(first[end.run]) if n in steps or (end.run, n) not in gone)
         if steps != list(itertools.islice(due, len(steps))):
             yield f"the output of {end.run} has the steps {steps}"
+
+
+def _may_have_stepped_back(history, denial):
+    """After the loss of a disk or the ledger, until the run has got beyond where it then was."""
+    losses = [each.at for each in of(history, Destroyed, LedgerReplaced) if each.at < denial.at]
+    if not losses:
+        return False
+    frontiers = [each for each in of(history, Frontier) if each.run == denial.run]
+    then, since = (
+        max((each.published for each in frontiers if each.at < at), default=-1)
+        for at in (losses[-1], denial.at)
+    )
+    return since <= then + LAG_MAX + 1
 
 
 def p3_bounded_lag(history):

@@ -75,6 +75,18 @@ class Seen(Event, frozen=True):
     line: Line
 
 
+class Joined(Event, frozen=True):
+    """A reader asked for the results from `step` on, and not for earlier ones."""
+
+    reader: str
+    run: str
+    step: int
+
+
+class LedgerReplaced(Event, frozen=True):
+    """The test emptied the whole ledger, or put it back to a backup."""
+
+
 class Denied(Event, frozen=True):
     """A reader asked for a result, and was told that it is not published. `at` is when it asked."""
 
@@ -178,6 +190,8 @@ AnyEvent = (
     | Destroyed
     | Frontier
     | Seen
+    | Joined
+    | LedgerReplaced
     | Denied
     | Retracted
     | ResultDestroyed

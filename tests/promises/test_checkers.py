@@ -25,6 +25,7 @@ ANALYSED = h.Worked(6, "n0", "r", 1)
 SEEN = h.Seen(34, "ann", "r", line(0))
 REDONE = ended(h.Line(0, "another result", line(0).snapshot))
 CUT = [h.Cut(1, "n0"), h.Frontier(7, "r", 10)]
+REBUILT = [SEEN, h.Frontier(35, "r", 0), h.LedgerReplaced(40)]
 
 AGAIN = ("ann", "r", line(0))
 GONE = h.ResultDestroyed(35, "r", line(0))
@@ -47,6 +48,8 @@ GOOD = {
     ],
     "a step with one copy is simulated again": [*saved(1, 0, "a"), *saved(2, 0, generation=2)],
     "the user let a result be replaced": [*saved(1, 0), SEEN, h.Retracted(40, "r", 0), REDONE],
+    "a reader begins later": [h.Joined(1, "ann", "r", 1), h.Seen(2, "ann", "r", line(1))],
+    "a result is denied while the ledger is rebuilt": [*REBUILT, h.Denied(60, "bob", "r", 0)],
     "a reader asked too early": [h.Denied(33, "bob", "r", 0), SEEN],
     "a node that is cut off uses up its credit": [*CUT, h.Worked(9, "n0", "r", 0, 14)],
     "it works for another run": [*SHARED, h.Worked(7, "n0", "q", 1), ended()],
@@ -75,6 +78,10 @@ BAD = {
         [*saved(1, 0), h.Retracted(2, "r", 0), ended(line(0, snapshot=8))],
     ),
     "a reader is denied a result": ("P2", [SEEN, h.Denied(35, "bob", "r", 0)]),
+    "it is denied after the run has got over a loss": (
+        "P2",
+        [*REBUILT, h.Frontier(50, "r", 5), h.Denied(60, "bob", "r", 0)],
+    ),
     "new work while cut off": ("P5", [*CUT, h.Worked(9, "n0", "r", 0, 15)]),
     "both programs work, and no result comes": ("P5", [*HEALED, ANALYSED]),
     "a step is there twice": ("P1", [ended(line(0), line(0))]),

@@ -1,8 +1,9 @@
 """Runs a program in the calling process, task by task, for debuggers and tests."""
 
+import contextlib
 import os
 import sys
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -10,7 +11,7 @@ import threadpoolctl
 
 from lockstep.board import Job, WorkerHandle
 from lockstep.board import pack as pack_graph
-from lockstep.client import snapshots
+from lockstep.client import seeded, snapshots
 from lockstep.client.folder import Provenance, values_of
 from lockstep.client.output import Output
 from lockstep.errors import LockstepError, ProgramError
@@ -33,8 +34,14 @@ def run_inline(program: Program | str | os.PathLike[str]) -> Iterator[dict[str, 
     """Yields each step's published values, with a file's bytes in place of its path.
 
     Breakpoints work, and a task's exception reaches the caller. Nothing is saved.
+    A file runs in a child process with a worker's hash seed. A `Program` runs in this one.
     """
-    yield from map(values_of, inline_results(program))
+    if isinstance(program, Program) or not seeded.is_needed():
+        results = inline_results(program)
+    else:
+        results = seeded.results(Path(program))
+    with contextlib.closing(results):
+        yield from map(values_of, results)
 
 
 def write_inline(path: Path, out: Path) -> Iterator[Result]:
@@ -65,7 +72,7 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
             yield result
 
 
-def inline_results(program: Program | str | os.PathLike[str]) -> Iterator[Result]:
+def inline_results(program: Program | str | os.PathLike[str]) -> Generator[Result, None, None]:
     """The same results that a cluster would publish."""
     if not isinstance(program, Program):
         program = loading.load(Path(program))

@@ -1,0 +1,76 @@
+"""Runs a program's file inline, in a child process that hashes strings as a worker does.
+
+A set of strings iterates in the order of their hashes, and a process cannot change its seed.
+"""
+
+import os
+import pickle
+import subprocess
+import sys
+from collections.abc import Generator
+from multiprocessing.connection import Connection, Pipe
+from pathlib import Path
+
+from lockstep.errors import ProgramError
+from lockstep.protocol.result import Result
+
+
+def is_needed() -> bool:
+    """Not under a debugger, which could not follow the program there."""
+    return bool(sys.flags.hash_randomization) and sys.gettrace() is None
+
+
+def results(path: Path) -> Generator[Result, None, None]:
+    """The child computes a step only when asked, and shares the terminal for `breakpoint()`."""
+    ours, theirs = Pipe()
+    command = [sys.executable, "-P", "-m", __name__, str(theirs.fileno())]
+    environment = os.environ | {"PYTHONHASHSEED": "0", "PYTHONPATH": os.pathsep.join(sys.path)}
+    with theirs:
+        child = subprocess.Popen(command, env=environment, pass_fds=[theirs.fileno()])
+    with child, ours:
+        try:
+            ours.send(path)
+            while isinstance(answer := ours.recv(), Result):
+                yield answer
+                ours.send(None)
+        except (EOFError, ConnectionError):
+            raise ProgramError(f"{path} ended its process, with status {child.wait()}") from None
+        except BaseException:
+            child.kill()
+            raise
+    if answer is not None:
+        raise _rebuilt(*answer)
+
+
+def _rebuilt(pickled: bytes, story: str) -> BaseException:
+    try:
+        error: BaseException = pickle.loads(pickled)
+    except Exception:  # Its class may exist only in the program's file.
+        return ProgramError(f"the program failed:\n{story}")
+    error.add_note(story)
+    return error
+
+
+def _serve(caller: Connection) -> None:
+    from lockstep.client.inline import inline_results
+    from lockstep.model import tracebacks
+
+    try:
+        for result in inline_results(caller.recv()):
+            caller.send(result)
+            caller.recv()
+    except Exception as error:
+        try:
+            pickled = pickle.dumps(error)
+        except Exception:
+            pickled = b""
+        caller.send((pickled, tracebacks.describe(error)))
+    else:
+        caller.send(None)
+
+
+if __name__ == "__main__":
+    try:
+        _serve(Connection(int(sys.argv[1])))
+    except (KeyboardInterrupt, ConnectionError):
+        sys.exit(1)
