@@ -35,11 +35,19 @@ def of_nodes(
     known: Mapping[str, Known], roster: Membership, runs: list[Coordinator]
 ) -> list[NodeStatus]:
     active = [run for run in runs if run.record.phase.active]
+    known = {**_awaited(runs), **known}
     nodes = (
         _of_node(name, roster, active, runs) if name in roster.nodes else _absent(name, known[name])
         for name in sorted(known, key=lambda name: (len(name), name))
     )
     return [_with_risks(node, runs) if node.state == "silent" else node for node in nodes]
+
+
+def _awaited(runs: list[Coordinator]) -> dict[str, Known]:
+    """The ledger may have forgotten a node that a run waits for."""
+    waiting = (run for run in runs if run.waiting or run.unmended)
+    named = ((run, member) for run in waiting for member in run.record.plan.members)
+    return {each.name: Known(each.machine, 0) for run, each in named if run.at_risk(each.name)}
 
 
 def _with_risks(node: NodeStatus, runs: list[Coordinator]) -> NodeStatus:
