@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md import simulation, stage
+from lockstep.apps.md import simulation
 from lockstep.apps.md.integrator import BlowUp
 from lockstep.board import pack
 from lockstep.model.unfold import unfold
@@ -16,11 +16,10 @@ GAS = {"lattice": {"cells": 7, "density": 0.05, "fractions": [1, 1]}, "masses": 
 
 
 @pytest.mark.parametrize("kind", [None, "langevin", "csvr"])
-def test_the_trajectory_does_not_depend_on_how_the_work_is_divided(tmp_path, monkeypatch, kind):
+def test_the_trajectory_does_not_depend_on_how_the_work_is_divided(tmp_path, kind):
     keys = MELT | ({"thermostat": {"kind": kind, "temperature": 2, "damping": 0.5}} if kind else {})
-    [whole] = run(tmp_path, **keys, timesteps_per_step=40, grid=[1, 1, 1])
-    monkeypatch.setattr(stage, "_SLAB_S", 7.5e-6)
-    *_, divided = run(tmp_path, **keys, steps=4, timesteps_per_step=10, grid=[4, 2, 1])
+    [whole] = run(tmp_path, **keys, timesteps_per_step=40, grid=[1, 1, 1], domains=1)
+    *_, divided = run(tmp_path, **keys, steps=4, timesteps_per_step=10, grid=[4, 2, 1], domains=24)
     assert whole.images.any()
     assert np.array_equal(whole.images, divided.images)
     assert error(whole.positions, divided.positions) < 1e-11
@@ -97,17 +96,12 @@ def test_lattices_are_perfect_on_any_grid(tmp_path, kind, energy):
     assert energy is None or step.energies[0] == pytest.approx(energy)
 
 
-def test_a_dense_partition_makes_more_tasks(tmp_path):
-    program = load(tmp_path, **MELT, grid=[1, 1, 1])
-
-    def tasks(atoms, pairs):
-        piece = dict.fromkeys(simulation.STATE) | {
-            "sums": lambda: np.array([atoms, 0, 0, 0, pairs])
-        }
-        return sum(pack(unfold(program, Side.SIMULATION, 1, 0, piece, b"")).counts.values())
-
-    assert tasks(20_000, 30_000) == 4  # One saves the header, on partition 0 alone.
-    assert 4 < tasks(100_000, 2_700_000) < tasks(400_000, 10_800_000)
+def test_a_domain_takes_one_task_for_a_timestep(tmp_path):
+    program = load(tmp_path, **MELT, grid=[2, 1, 1], domains=8, timesteps_per_step=50)
+    piece = dict.fromkeys([*simulation.STATE, "forces"])
+    counts = pack(unfold(program, Side.SIMULATION, 1, 1, piece, b"")).counts
+    assert counts["begin"] + counts["advance"] + counts["tally"] == 4 * 50
+    assert sum(counts.values()) < 4 * 50 + 12
 
 
 @pytest.mark.parametrize(("gap", "words"), [(0.0, "not finite"), (0.3, "would move by")])

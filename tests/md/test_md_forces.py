@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from lockstep.apps.md import stage
 from tests.md.harness import INSTANT, brute_force, error, jostled, run, write_data
 
 MORSE = """
@@ -44,10 +43,10 @@ def test_a_droplet_in_a_nearly_empty_box(tmp_path):
     check(tmp_path, positions - 3, np.array([900.0, 40, 25]), grid=[4, 5, 2])
 
 
+@pytest.mark.parametrize("domains", [6, 64])
 @pytest.mark.parametrize("cells", [(9, 5, 5), (2, 2, 30), (1, 1, 1)])
-def test_slabs_of_a_dense_partition_find_every_pair(tmp_path, monkeypatch, cells):
-    monkeypatch.setattr(stage, "_SLAB_S", 2e-7 * np.prod(cells) ** 0.8)
-    check(tmp_path, *jostled(cells, 1.68), grid=[1, 1, 1])
+def test_the_domains_of_one_partition_find_every_pair(tmp_path, cells, domains):
+    check(tmp_path, *jostled(cells, 1.68), grid=[1, 1, 1], domains=domains)
 
 
 def test_the_users_own_force_function(tmp_path):

@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from lockstep.apps.md import stage
 from lockstep.apps.md.units import UNITS
 from tests.md.harness import (
     INSTANT,
@@ -130,12 +129,11 @@ def test_100_timesteps_of_the_standard_melt(tmp_path):
     compare_in_motion(tmp_path, crystal("lj", 0.8442, 20, 1.0, 1.44), pair, 100, cutoff=2.5)
 
 
-def test_100_timesteps_of_hot_copper_in_slabs(tmp_path, monkeypatch):
-    monkeypatch.setattr(stage, "_SLAB_S", 7.5e-5)
+def test_100_timesteps_of_hot_copper_in_many_domains(tmp_path):
     file = potential_file("Cu_u3.eam")
     pair = f"pair_style eam\npair_coeff 1 1 {file}"
     setup = crystal("metal", 3.615, 7, 63.55, 1600)
-    compare_in_motion(tmp_path, setup, pair, 100, eam=file, grid=[1, 2, 1])
+    compare_in_motion(tmp_path, setup, pair, 100, eam=file, grid=[1, 2, 1], domains=12)
 
 
 def test_energy_drifts_as_little_as_in_lammps_over_10000_timesteps(tmp_path):

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md import many_body
 from lockstep.apps.md.forces.lennard_jones import LennardJones
 from lockstep.apps.md.forces.user import UserPotential
 from tests.md.harness import (
@@ -49,16 +48,15 @@ class Root:
 """
 
 
-def test_the_bundled_potential_follows_lammps(tmp_path, monkeypatch):
+def test_the_bundled_potential_follows_lammps(tmp_path):
     positions, lengths = jostled((7, 6, 5), 4.2, amount=0.3)
     positions = positions[np.random.default_rng(0).random(len(positions)) < 0.7]
     velocities = np.random.default_rng(1).normal(0, 10, positions.shape)
     name = write_data(tmp_path / "start.data", positions, lengths, None, [28], velocities, -4.0)
     setup = f"units metal\nread_data {name}\npair_style sw\n"
     theirs = lammps(tmp_path, f"{setup}pair_coeff * * {potential_file('Si.sw')} Si", 40)
-    monkeypatch.setattr(many_body, "_SMALL_CHUNK_S", 2e-5)
     keys = {"input": name, "units": "metal", "potential": SILICON, "grid": [3, 2, 2]}
-    *_, ours = run(tmp_path, **keys, steps=4, timesteps_per_step=10)
+    *_, ours = run(tmp_path, **keys, domains=36, steps=4, timesteps_per_step=10)
     assert error(ours.velocities, theirs.velocities) < 1e-9
     assert ours.potential_energy == pytest.approx(theirs.potential_energy, rel=1e-9)
     assert ours.pressure == pytest.approx(theirs.pressure, rel=1e-9)
@@ -107,7 +105,7 @@ def test_forces_are_evaluated_once_for_each_timestep(tmp_path, monkeypatch, kind
     calls, forces = [], kind.forces
     monkeypatch.setattr(kind, "forces", lambda *a, **k: calls.append(1) or forces(*a, **k))
     keys = {"potential": {"name": "stillinger_weber"}} if kind is UserPotential else {}
-    program = load(tmp_path, **LIQUID, **keys, steps=5, timesteps_per_step=per_step)
+    program = load(tmp_path, **LIQUID, **keys, domains=4, steps=5, timesteps_per_step=per_step)
     calls.clear()
     assert len(list(lockstep.run_inline(program))) == 5
     assert len(calls) == program.partitions * (1 + 5 * per_step)  # And once for the input.
@@ -119,7 +117,7 @@ def test_pieces_without_forces_go_on_as_those_with_them(tmp_path):
     program = load(tmp_path, **LIQUID, steps=4, timesteps_per_step=5, thermostat=thermostat)
 
     def simulate(step):
-        step.names = tuple(set(step.names) - {"forces", "domain"})
+        step.names = tuple(set(step.names) - {"forces", "domains"})
         program.simulate(step)
 
     *_, usual = lockstep.run_inline(program)

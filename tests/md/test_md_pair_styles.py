@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md import many_body, simulation
+from lockstep.apps.md import simulation
 from lockstep.apps.md.forces.atoms import Atoms
 from lockstep.apps.md.forces.pair_style import library, styles
 from lockstep.apps.md.forces.pair_style.commands import Commands
@@ -111,12 +111,10 @@ def potentials(monkeypatch):
 
 @pytest.mark.parametrize("removed", [0.05, 0.7], ids=["dense", "porous"])
 @pytest.mark.parametrize("name", STYLES)
-def test_forces_energies_and_pressure(tmp_path, monkeypatch, name, removed):
+def test_forces_energies_and_pressure(tmp_path, name, removed):
     setup, keys = system(name, 23 if removed > 0.5 else 20, removed)
     theirs = lammps(tmp_path, setup)
-    if removed > 0.5:
-        monkeypatch.setattr(many_body, "_CHUNK_S", 1e-9)
-        monkeypatch.setattr(many_body, "_CHUNKS_MAX", 5)
+    keys["domains"] = 20 if removed > 0.5 else 1
     long = ("vashishta", "adp", "eim", "airebo", "pace", "morse")
     grid = [2, 1, 1] if name in long else [2, 2, 1]
     [ours] = run(tmp_path, **keys, dt=INSTANT, grid=grid)
@@ -221,11 +219,9 @@ def test_a_changed_potential_file_changes_the_identity(tmp_path):
 def test_the_default_grid_of_snap_fills_the_cores(tmp_path, cells, nodes, cores):
     lattice = {"kind": "bcc", "constant": 3.316, "cells": cells}
     program = load(tmp_path, lattice=lattice, masses=[181], pair_style=SNAP[0], pair_coeff=SNAP[1])
-    atoms = 2 * cells**3 / program.partitions
     piece = dict.fromkeys([*simulation.STATE, "forces"])
-    piece["sums"] = lambda: np.array([atoms, 0, 0, 0, 10 * atoms])
     tasks = unfold(program, Side.SIMULATION, 1, 1, piece, b"").tasks
-    at_once = sum("forces for" in task.name for task in tasks)
+    at_once = sum(task.name == "tally" for task in tasks)
     assert program.partitions >= 6 * nodes
     assert program.partitions * at_once >= 1.5 * cores
 
@@ -242,8 +238,8 @@ def test_an_answer_does_not_depend_on_the_calls_before(name):
         ids = np.arange(len(dimers))
         points = np.column_stack([dimers, ids % types, ids + 1])
         atoms = Atoms.of(points, len(points), True, used.cutoff, box)
-        last = used.forces(atoms)
-    assert all(map(np.array_equal, last, fresh.forces(atoms)))
+        last = used.forces_on(atoms)
+    assert all(map(np.array_equal, last, fresh.forces_on(atoms)))
 
 
 @pytest.mark.parametrize("offset", [2**30, 2**31 - 200, 2**32 - 200, 2**52])

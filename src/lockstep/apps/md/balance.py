@@ -3,7 +3,7 @@
 A plan is made during the step before it applies, so no timestep waits for it. It follows the data
 alone, because the cuts decide the order in which forces add up. Each axis takes one pass: every
 partition makes a histogram of its work within the parts so far, and `histogram_tree` adds those up
-and cuts the parts. A piece keeps only what its own partition needs to know of the plan.
+and cuts the parts. A piece keeps only the boxes that its own partition needs to know.
 """
 
 import itertools
@@ -13,49 +13,35 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import domains, grouping, histogram_tree, snapshot
+from lockstep.apps.md import charts, grouping, histogram_tree, snapshot
+from lockstep.apps.md.domains import Division, Links, Shape
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.kernel import In2, IndicesOut, Kernel, Reals
-from lockstep.apps.md.snapshot import System
 
 _TIMESTEPS_A_PLAN = 30  # At least. Density changes slowly.
+_BINS_A_DOMAIN = 128  # So fine that a cut can share a plane of a warm crystal.
 _BINS_MAX = 1 << 14
-_WIDTH_MIN = 2.5  # In cutoffs. Narrower domains have too many ghosts.
-_GAIN_MIN = 1.15
+_PROFILE_BINS = 32
+_GAIN_MIN = 1.06
 _DEALING_S = 1e-6  # What it is worth to take an atom to its domain and back, with the waits.
 
-Load = tuple[float, float]
-"""The cost of a timestep in some cells, and in the busiest of them."""
 
+class Load(NamedTuple):
+    """The cost of a timestep in some cells."""
 
-class Plan(NamedTuple):
-    """One partition's part in a plan. The tables are of boxes."""
-
-    partners: Reals
-    domains: Reals
-    """Those that overlap its cell."""
-    cells: Reals
-    """Those that overlap its domain."""
-    cost_s: float
-
-    def saved(self) -> Reals:
-        head = np.array([[len(self.partners), len(self.domains), self.cost_s, 0, 0, 0, 0]])
-        return np.concatenate([head, self.partners, self.domains, self.cells])
-
-    @classmethod
-    def read(cls, saved: Reals) -> "Plan":
-        tables, (first, second) = saved[1:].copy(), saved[0, :2].cumsum().astype(int)
-        return cls(tables[:first], tables[first:second], tables[second:], float(saved[0, 2]))
+    total_s: float
+    busiest_s: float
+    """Of their regular domains."""
+    profiles: Reals
+    """Along each axis of the box."""
 
 
 class Balancer:
-    def __init__(self, system: System, cost: Cost) -> None:
-        self._system, self._cost = system, cost
-        self._axes = [axis for axis in range(3) if system.grid.shape[axis] > 1]
-        # Bins are half a cutoff wide, and the work within one counts as evenly spread.
-        self._bins = [min(math.ceil(2 * x / system.cutoff), _BINS_MAX) for x in system.lengths]
+    def __init__(self, division: Division, cost: Cost) -> None:
+        self._division, self._system, self._cost = division, division.system, cost
+        self._domains = division.count * division.system.grid.size
         self._weigh = lockstep.task(outputs=2)(self.weigh)
-        self._count, self._divide = lockstep.task(self.count), lockstep.task(self.divide)
+        self._count, self._divide = lockstep.task(outputs=2)(self.count), lockstep.task(self.divide)
         self._excerpt = lockstep.task(self.excerpt)
 
     def load(self) -> None:
@@ -63,53 +49,62 @@ class Balancer:
 
     def declare(self, step: lockstep.SimulationStep, positions: Any) -> None:
         """Saves the plan for the next step."""
-        if not self._axes:
+        if self._domains == 1:
             return
         every = math.ceil(_TIMESTEPS_A_PLAN / self._system.timesteps_per_step)
-        if snapshot.DOMAIN in step.names and (step.number + 1) % every:
-            step.save(snapshot.DOMAIN, step.previous(snapshot.DOMAIN))
+        if snapshot.DOMAINS in step.names and (step.number + 1) % every:
+            step.save(snapshot.DOMAINS, step.previous(snapshot.DOMAINS))
             return
         weights, own = self._weigh(positions)
         load = step.allreduce(_add_loads, own)
         passes: list[Any] = []
-        for axis in self._axes:
-            histogram = self._count(positions, weights, load, passes)
-            keys = math.prod(self._system.grid.shape[:axis]), self._bins[axis]
-            passes.append(histogram_tree.share_out(step, axis, histogram, keys, self._divide))
-        step.save(snapshot.DOMAIN, self._excerpt(step.partition, load, passes))
+        for axis in range(3):
+            histogram, size = self._count(positions, weights, load, passes)
+            passes.append(histogram_tree.share_out(step, axis, histogram, size, self._divide, load))
+        step.save(snapshot.DOMAINS, self._excerpt(step.partition, load, passes))
 
-    def planned(self, step: lockstep.SimulationStep) -> Plan | None:
-        """This step's plan, unless every partition simulates its own cell."""
-        if snapshot.DOMAIN in step.names and len(saved := step.previous(snapshot.DOMAIN).value):
-            return Plan.read(saved)
-        return None
+    def links(self, step: lockstep.SimulationStep) -> Links:
+        """By the saved plan, or else between regular domains."""
+        if snapshot.DOMAINS in step.names and len(table := step.previous(snapshot.DOMAINS).value):
+            return self._division.links(table, step.partition)
+        return self._division.regular_links(step.partition)
 
     def weigh(self, positions: Reals) -> tuple[Reals, Load]:
-        weights = self._cost.of(1, grouping.pairs_of(positions, self._system.cutoff))
-        return weights, (float(weights.sum()),) * 2
+        system = self._system
+        weights = self._cost.of(1, grouping.pairs_of(positions, system.cutoff))
+        shape = self._division.shape(system.lengths)
+        places = [self._bins_of(positions, axis, shape[axis]) for axis in range(3)]
+        keys = np.ravel_multi_index(places, shape)
+        costs = np.bincount(grouping.number(keys)[0], weights, 1)
+        profiles = [
+            np.bincount(self._bins_of(positions, axis, _PROFILE_BINS), weights, _PROFILE_BINS)
+            for axis in range(3)
+        ]
+        return weights, Load(float(weights.sum()), float(costs.max()), np.array(profiles, float))
 
-    def count(self, positions: Reals, weights: Reals, load: Load, passes: list[Reals]) -> Reals:
-        """The next pass's histogram, which is empty if no plan could beat the cells."""
-        system, axis = self._system, self._axes[len(passes)]
-        if load[0] / system.grid.size >= self._to_beat(*load):
-            return np.empty((0, 2))
+    def count(
+        self, positions: Reals, weights: Reals, load: Load, passes: list[Reals]
+    ) -> tuple[Reals, tuple[int, int]]:
+        """The next pass's histogram, which is empty if no plan could pay, and its size."""
+        axis, shape = len(passes), self._shape(load)
+        bins = _bins_for(shape[axis])
+        size = math.prod(shape[:axis]), bins
+        if load.total_s / self._domains >= self._to_beat(load):
+            return np.empty((0, 2)), size
         parts = np.zeros(len(positions), np.int32)
-        for earlier, found in zip(self._axes, passes, strict=False):
+        for earlier, found in enumerate(passes):
             _descend(positions, earlier, found, parts)
-        across = (positions[:, axis] - system.origin[axis]) / system.lengths[axis]
-        bins = np.minimum(across * self._bins[axis], self._bins[axis] - 1).astype(np.int64)
-        return histogram_tree.merged(
-            np.column_stack([parts * float(self._bins[axis]) + bins, weights])
-        )
+        keys = parts * float(bins) + self._bins_of(positions, axis, bins)
+        return histogram_tree.merged(np.column_stack([keys, weights])), size
 
-    def divide(self, histogram: Reals, axis: int, parts: range) -> Reals:
+    def divide(self, histogram: Reals, parts: range, axis: int, load: Load) -> Reals:
         """For each part, a row of its edges and then the costs between them."""
-        system, bins = self._system, self._bins[axis]
-        edges, count = system.edges(axis), system.grid.shape[axis]
+        system, count = self._system, self._shape(load)[axis]
+        edges, bins = system.edges(axis, count), _bins_for(count)
         found = np.tile(np.concatenate([edges, np.zeros(count)]), (len(parts), 1))
         keys, weights = histogram[np.argsort(histogram[:, 0])].T
         starts = np.searchsorted(keys, np.arange(parts.start, parts.stop + 1) * bins)
-        width = min(_WIDTH_MIN * system.cutoff, edges[1] - edges[0])
+        width = min(system.cutoff, edges[1] - edges[0])  # Narrower domains have too many partners.
         for row, (begin, end) in zip(found, itertools.pairwise(starts), strict=True):
             if begin < end:
                 corners = np.add.outer(keys[begin:end] % bins, [0, 1]).ravel()
@@ -120,26 +115,35 @@ class Balancer:
         return found
 
     def excerpt(self, partition: int, load: Load, passes: list[Reals]) -> Reals:
-        """A saved `Plan`, or nothing if the cells do as well."""
-        system, shape = self._system, self._system.grid.shape
-        costs = passes[-1][:, shape[self._axes[-1]] + 1 :]
-        if not 0 < costs.max() < self._to_beat(*load):
-            return np.empty((0, 7))
-        cuts = [domains.regular_cuts(system, axis) for axis in range(3)]
-        for axis, found in zip(self._axes, passes, strict=True):
-            cuts[axis] = found[:, : shape[axis] + 1]
-        planned, cells = domains.Domains(system, cuts), domains.cells(system)
-        partners, [cell] = planned.partners(partition), cells.boxes([partition])
-        overlaps = planned.overlapping(cell), cells.overlapping(partners[0])
-        return Plan(partners, *overlaps, costs.flat[partition]).saved()
+        """The boxes that a partition needs, or none if regular domains do as well."""
+        shape = self._shape(load)
+        if not 0 < passes[-1][:, shape[-1] + 1 :].max() < self._to_beat(load):
+            return np.empty((0, charts.BOX))
+        cuts = [found[:, : count + 1] for found, count in zip(passes, shape, strict=True)]
+        return self._division.excerpt(cuts, partition)
 
-    def _to_beat(self, total_s: float, busiest_s: float) -> float:
-        simulating_s = total_s * self._system.timesteps_per_step
-        return busiest_s / _GAIN_MIN / (1 + _DEALING_S * self._system.atoms / simulating_s)
+    def _shape(self, load: Load) -> Shape:
+        """A film or a wire fills little of the box along some axes, and gets few cuts there."""
+        squares = (load.profiles * load.profiles).sum(axis=1)
+        filled = np.round(load.total_s * load.total_s / squares) / _PROFILE_BINS
+        return self._division.shape((filled * self._system.lengths).tolist())
+
+    def _bins_of(self, positions: Reals, axis: int, count: int) -> Any:
+        across = (positions[:, axis] - self._system.origin[axis]) / self._system.lengths[axis]
+        return np.minimum(across * count, count - 1).astype(np.int64)
+
+    def _to_beat(self, load: Load) -> float:
+        simulating_s = load.total_s * self._system.timesteps_per_step
+        return load.busiest_s / _GAIN_MIN / (1 + _DEALING_S * self._system.atoms / simulating_s)
+
+
+def _bins_for(count: int) -> int:
+    return 1 if count == 1 else min(_BINS_A_DOMAIN * count, max(_BINS_MAX, 8 * count))
 
 
 def _add_loads(one: Load, other: Load) -> Load:
-    return one[0] + other[0], max(one[1], other[1])
+    busiest_s = max(one.busiest_s, other.busiest_s)
+    return Load(one.total_s + other.total_s, busiest_s, one.profiles + other.profiles)
 
 
 def _cuts(places: Reals, reached: Reals, edges: Reals, width: float) -> Reals:

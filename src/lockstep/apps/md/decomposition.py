@@ -1,74 +1,100 @@
-"""Chooses the grid of partitions from the input alone, because the digits depend on it."""
+"""Chooses the partitions and the domains from the input alone, because the digits depend on them.
+
+Partitions are what nodes hold, save and analyse. Each costs some milliseconds a step, so there are
+just enough to share among the nodes that the system can use. Domains are what cores compute.
+"""
 
 import math
 
-import numpy as np
-
 import lockstep
+from lockstep.apps.md.charts import Margins
+from lockstep.apps.md.domains import Division
 from lockstep.apps.md.forces import ManyBody, Potential
-from lockstep.apps.md.halo import WIDTH_MIN
 from lockstep.apps.md.inputs.source import Source
 from lockstep.apps.md.settings import Settings
-from lockstep.apps.md.snapshot import Vector
+from lockstep.apps.md.snapshot import System, Vector
 from lockstep.apps.md.units import UNITS
 
-# Small systems buy parallelism with overhead: (atoms per partition, up to this many partitions).
-_SIZES = ((500, 8), (4_000, 64), (20_000, 32_768))
+WIDTH_MIN = 1.5
+"""The least width of a cell, in cutoffs, along an axis that is divided."""
+
 _IMAGES_MAX = 8
+_SKIN, _SKIN_RANGE = 0.4, (0.1, 0.35)  # In spacings, and in cutoffs.
 
-# A many-body potential is sized by its cost. A partition takes 10 to 25 ms a step by itself, so
-# chunks fill the cores, and partitions only the nodes. The costliest steps are for 512 nodes.
-_STEP_CORE_S = (0, 0.16, 6.4, 200, 1_600, 24_000)
-_PARTITIONS = (0, 8, 8, 250, 4_096, 60_000)
-_TIMESTEP_S_MIN = 0.008
-_COSTLY_ATOM_S = 2e-5  # Cutting such atoms into chunks takes under a hundredth of their work.
+_FEW_PARTITIONS, _PARTITIONS_MAX = 8, 4096
+_PARTITION_STEP_S = 0.3
+_PARTITION_ATOMS = (250, 2_400, 20_000)  # The least among few, the least among more, the most.
 
-# With this few partitions in a cube, each neighbours most others, and every timestep is a barrier.
-# In a flat grid each has 8 neighbours, so there is work to do while borders travel.
-_FLAT = range(16, 128)
-_FLAT_WIDTH_MIN = 4  # In cutoffs. Narrower cells have too many ghosts.
+# Small systems buy parallelism with overhead: up to so many domains, of this cost and size or more.
+_SIZES = ((32, 0.0002, 150), (64, 0.0015, 150), (math.inf, 0.002, 1_200), (math.inf, 0.02, 60))
+_PAIR_DOMAIN_ATOMS = 8_000
+_DOMAINS_A_PARTITION_MAX = 128
 
 
 def choose_grid(
     source: Source, potential: Potential, units: str, settings: Settings
 ) -> lockstep.Grid:
-    """A run resumes only on its own grid, so what a release has chosen must never change."""
-    atoms, lengths, cutoff, given = source.count, source.lengths, potential.cutoff, settings.grid
+    atoms, lengths, cutoff = source.count, source.lengths, potential.cutoff
     if min(lengths) * _IMAGES_MAX < cutoff:
         raise lockstep.ProgramError(
             f"the cutoff {cutoff:g} is over {_IMAGES_MAX} times the box's side {min(lengths):g}"
         )
     most = [max(int(length / (WIDTH_MIN * cutoff)), 1) for length in lengths]
-    if given is not None:
+    if (given := settings.grid) is not None:
         if any(count > limit for count, limit in zip(given, most, strict=True)):
             raise lockstep.ProgramError(
                 f"grid is {list(given)}, but a partition must be {WIDTH_MIN} cutoffs wide, "
                 f"which allows at most {most}"
             )
         return lockstep.Grid(given)
-    wanted = max(min(atoms / size, limit) for size, limit in _SIZES)
-    if isinstance(potential, ManyBody):
-        # Sparse atoms may be in clusters, or condense, so they count as those of a solid.
-        spacing = UNITS[units].spacing
-        density = max(atoms / math.prod(lengths), 1 / (spacing * spacing * spacing))
-        pairs = 2 * math.pi / 3 * cutoff * cutoff * cutoff * density
-        timestep_s = atoms * potential.cost.of(1, pairs)
-        step_s = timestep_s * settings.timesteps_per_step
-        by_cost = float(np.interp(step_s, _STEP_CORE_S, _PARTITIONS))
-        by_cost = min(by_cost, timestep_s / _TIMESTEP_S_MIN)
-        wanted = by_cost if timestep_s > atoms * _COSTLY_ATOM_S else max(wanted, by_cost)
-    flat = _divide(lengths, [*most[:2], 1], wanted)
-    is_wide = all(lengths[axis] / flat[axis] >= _FLAT_WIDTH_MIN * cutoff for axis in range(2))
-    if int(wanted) in _FLAT and is_wide and lengths[2] <= 1.5 * max(lengths[:2]):
-        return lockstep.Grid(flat)
-    return lockstep.Grid(_divide(lengths, most, wanted))
+    timestep_s = _timestep_s(atoms, lengths, potential, units)
+    tiny, small, large = (atoms / each for each in _PARTITION_ATOMS)
+    by_cost = min(timestep_s * settings.timesteps_per_step / _PARTITION_STEP_S, small)
+    wanted = min(max(min(tiny, _FEW_PARTITIONS), by_cost, large), _PARTITIONS_MAX)
+    return lockstep.Grid(_halve(lengths, most, wanted))
 
 
-def _divide(lengths: Vector, most: list[int], wanted: float) -> tuple[int, ...]:
+def divide(system: System, potential: Potential, settings: Settings) -> Division:
+    skin = 0.0  # A single timestep has no use for a list.
+    if system.timesteps_per_step > 1:
+        low, high = (share * system.cutoff for share in _SKIN_RANGE)
+        skin = min(max(_SKIN * UNITS[system.units].spacing, low), high)
+    partitions = system.grid.size
+    if settings.domains is not None:
+        count = max(round(settings.domains / partitions), 1)
+    else:
+        wanted = _domains_for(system, potential) / partitions
+        count = min(2 ** round(math.log2(max(wanted, 1))), _DOMAINS_A_PARTITION_MAX)
+    return Division(system, count, skin, margins_for(potential, potential.cutoff + skin))
+
+
+def margins_for(potential: Potential, reach: float) -> Margins:
+    reach *= 1 + 1e-9  # Rounding must never hide a pair.
+    return Margins(0.0 if potential.is_pairwise else reach, reach)
+
+
+def _domains_for(system: System, potential: Potential) -> float:
+    atoms = system.atoms
+    timestep_s = _timestep_s(atoms, system.lengths, potential, system.units)
+    sizes = [min(most, timestep_s / cost_s, atoms / size) for most, cost_s, size in _SIZES]
+    if not isinstance(potential, ManyBody):
+        return max(*sizes[:2], atoms / _PAIR_DOMAIN_ATOMS)
+    return sizes[0] if potential.ghost_work else max(sizes)
+
+
+def _timestep_s(atoms: int, lengths: Vector, potential: Potential, units: str) -> float:
+    """Sparse atoms may be in clusters, or condense, so they count as those of a solid."""
+    spacing, cutoff = UNITS[units].spacing, potential.cutoff
+    density = max(atoms / math.prod(lengths), 1 / (spacing * spacing * spacing))
+    pairs = 2 * math.pi / 3 * cutoff * cutoff * cutoff * density
+    return float(atoms * potential.cost.of(1, pairs))
+
+
+def _halve(lengths: Vector, most: list[int], wanted: float) -> tuple[int, ...]:
+    """Powers of two share out evenly among the usual numbers of nodes."""
     shape = [1, 1, 1]
-    while divisible := [axis for axis in range(3) if shape[axis] < most[axis]]:
-        axis = max(divisible, key=lambda axis: lengths[axis] / shape[axis])
-        if math.prod(shape) * (1 + 0.5 / shape[axis]) > wanted:
+    while divisible := [axis for axis in range(3) if 2 * shape[axis] <= most[axis]]:
+        if math.prod(shape) * math.sqrt(2) > wanted:
             break
-        shape[axis] += 1
+        shape[max(divisible, key=lambda axis: lengths[axis] / shape[axis])] *= 2
     return tuple(shape)

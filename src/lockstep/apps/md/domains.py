@@ -1,92 +1,176 @@
 """Who simulates which part of the box during one step.
 
-A partition saves the atoms of its cell of the regular grid, but simulates those of its domain.
-The box is cut along x, each slice along y, and each rod along z, into as many domains as cells.
-A table of boxes has rows of a low corner, a high corner and a partition.
+A partition saves the atoms of its *cell* of the regular grid, and simulates those of its *domains*.
+The box is cut along x, each slice along y, and each rod along z. Every partition gets an equal
+brick of those domains, and they are numbered partition by partition.
+A table of boxes has rows of a low corner, a high corner and a number.
 """
 
 import bisect
 import functools
-import itertools
 import math
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from lockstep.apps.md import halo
+from lockstep.apps.md import charts
+from lockstep.apps.md.charts import HIGH, NUMBER, Margins
+from lockstep.apps.md.integrator import MOVE_MAX
 from lockstep.apps.md.kernel import Reals
 from lockstep.apps.md.snapshot import System
 
+Shape = tuple[int, ...]
+Cuts = Sequence[Reals]
+"""For each axis, a row of edges for each part that the earlier axes have made."""
 
-class Domains:
-    def __init__(self, system: System, cuts: Sequence[Reals]) -> None:
-        """`cuts[axis]` has a row of edges for each part that the earlier axes have made."""
-        self.system, self._cuts = system, cuts
 
-    def boxes(self, partitions: Sequence[int]) -> Reals:
-        table, numbers = np.empty((len(partitions), 7)), np.asarray(partitions)
-        table[:, 6], parts = numbers, np.zeros_like(numbers)
-        for axis, places in enumerate(np.unravel_index(numbers, self.system.grid.shape)):
-            cuts = self._cuts[axis]
-            table[:, axis], table[:, 3 + axis] = cuts[parts, places], cuts[parts, places + 1]
-            parts = parts * (cuts.shape[1] - 1) + places
+class Domain(NamedTuple):
+    number: int
+    partners: list[int]
+    """The other domains that may hold one of its atoms."""
+    chart: bytes
+    cells: list[int]
+    """Those in which one of its atoms may begin or end the step."""
+    cells_chart: bytes
+
+
+class Links(NamedTuple):
+    """One partition's messages."""
+
+    domains: list[Domain]
+    nearby: list[int]
+    """The domains that have its cell among their `cells`."""
+    cell: bytes
+    """The chart of those."""
+
+
+@dataclass(frozen=True)
+class Division:
+    system: System
+    count: int
+    """Of each partition's domains."""
+    skin: float
+    margins: Margins
+
+    def shape(self, extents: Sequence[float]) -> Shape:
+        """The grid of domains that are closest to cubes, for atoms that fill these lengths."""
+        shape = [*self.system.grid.shape]
+        for factor in _prime_factors(self.count):
+            shape[max(range(3), key=lambda axis: extents[axis] / shape[axis])] *= factor
+        return tuple(shape)
+
+    def regular_cuts(self, shape: Shape) -> Cuts:
+        return [
+            np.broadcast_to(self.system.edges(axis, count), (math.prod(shape[:axis]), count + 1))
+            for axis, count in enumerate(shape)
+        ]
+
+    def excerpt(self, cuts: Cuts, partition: int) -> Reals:
+        """The boxes of a partition's domains, and of all others that can matter to it."""
+        grid, shape = self.system.grid, [each.shape[1] - 1 for each in cuts]
+        brick = np.floor_divide(shape, grid.shape)
+        places = np.indices(brick.tolist()).reshape(3, -1).T + grid.cell(partition) * brick
+        own = self._boxes(cuts, np.ravel_multi_index(tuple(places.T), shape))
+        around = [*own[:, :HIGH].min(axis=0), *own[:, HIGH:NUMBER].max(axis=0)]
+        found = self._near(cuts, around) | self._near(cuts, self.system.bounds(partition).ravel())
+        table = self._boxes(cuts, np.fromiter(found, np.int64))
+        return table[np.argsort(table[:, NUMBER])]
+
+    @functools.lru_cache(maxsize=256)  # noqa: B019
+    def regular_links(self, partition: int) -> Links:
+        cuts = self.regular_cuts(self.shape(self.system.lengths))
+        return self.links(self.excerpt(cuts, partition), partition)
+
+    def links(self, table: Reals, partition: int) -> Links:
+        """From an `excerpt`."""
+        system, numbers = self.system, table[:, NUMBER].astype(int)
+        chart_of = functools.partial(charts.chart_of, system.origin, system.lengths)
+        own = table[numbers // self.count == partition]
+        around = [*own[:, :HIGH].min(axis=0), *own[:, HIGH:NUMBER].max(axis=0)]
+        regular, cells = self.regular_cuts(system.grid.shape), Division(system, 1, 0, Margins())
+        places = sorted({partition, *self._near(regular, around)})
+        boxes = cells._boxes(regular, np.array(places))
+        held, held_own = self._held(table), self._held(own)
+        partnered = self._touch(held_own, held) & (own[:, NUMBER, None] != numbers)
+        reached = self._touch(held_own, boxes)
+        domains = [
+            Domain(
+                int(box[NUMBER]),
+                numbers[partners].tolist(),
+                chart_of(self.margins, box, table[partners]),
+                boxes[near, NUMBER].astype(int).tolist(),
+                chart_of(Margins(), box, boxes[near]),
+            )
+            for box, partners, near in zip(own, partnered, reached, strict=True)
+        ]
+        cell = boxes[[places.index(partition)]]
+        nearby = self._touch(held, cell)[:, 0]
+        chart = chart_of(self.margins, cell[0], table[nearby])
+        return Links(domains, numbers[nearby].tolist(), chart)
+
+    @property
+    def _jump(self) -> float:
+        """How far an anchor can get in one timestep."""
+        return (self.skin / 2 + MOVE_MAX * self.system.cutoff) * (1 + 1e-6)
+
+    def _held(self, boxes: Reals) -> Reals:
+        below, above = self.margins
+        held: Reals = boxes + np.array([*[-below] * 3, *[above] * 3, 0])
+        return held
+
+    def _touch(self, ones: Reals, others: Reals) -> NDArray[np.bool_]:
+        """Whether an anchor can jump between two boxes. Rounding is the same from both ends."""
+        (centres, sides), (other_centres, other_sides) = (
+            (each[:, :HIGH] + each[:, HIGH:NUMBER], each[:, HIGH:NUMBER] - each[:, :HIGH])
+            for each in (ones[:, None].swapaxes(1, 2), others.T[None])
+        )
+        lengths = np.array(self.system.lengths)[:, None]
+        apart = np.abs(centres - other_centres) / 2 % lengths
+        gaps = np.minimum(apart, lengths - apart) - (sides + other_sides) / 2
+        touching: NDArray[np.bool_] = (gaps < self._jump).all(axis=1)
+        return touching
+
+    def _boxes(self, cuts: Cuts, flat: NDArray[np.int64]) -> Reals:
+        """`flat` counts through the grid of domains."""
+        grid, shape = self.system.grid.shape, [each.shape[1] - 1 for each in cuts]
+        table, parts = np.empty((len(flat), charts.BOX)), np.zeros_like(flat)
+        partitions, within = np.zeros_like(flat), np.zeros_like(flat)
+        for axis, places in enumerate(np.unravel_index(flat, shape)):
+            edges, brick = cuts[axis], shape[axis] // grid[axis]
+            table[:, axis], table[:, HIGH + axis] = edges[parts, places], edges[parts, places + 1]
+            parts = parts * shape[axis] + places
+            partitions = partitions * grid[axis] + places // brick
+            within = within * brick + places % brick
+        table[:, NUMBER] = partitions * self.count + within
         return table
 
-    def partners(self, partition: int) -> Reals:
-        """Its own box, and those of the domains whose atoms can matter to it."""
-        near = self._near(self.boxes([partition])[0], halo.HEARING * self.system.cutoff)
-        return self.boxes([partition, *sorted(near - {partition})])
-
-    def overlapping(self, box: Reals) -> Reals:
-        return self.boxes(sorted(self._near(box, 0.0)))
-
-    def _near(self, box: Reals, distance: float) -> set[int]:
-        """The domains that are closer to a box than `distance` along every axis.
-
-        Rounding is the same from both ends, so two partitions always agree that they are near.
-        """
-        found, corners = {0}, box.tolist()
-        for axis, (cuts, length) in enumerate(zip(self._cuts, self.system.lengths, strict=True)):
-            low, high = corners[axis], corners[3 + axis]
+    def _near(self, cuts: Cuts, box: Sequence[float] | Reals) -> set[int]:
+        """At least the boxes whose margins an anchor can reach from those of `box`."""
+        found, distance = {0}, (sum(self.margins) + self._jump) * 1.001
+        for axis, (edges, length) in enumerate(zip(cuts, self.system.lengths, strict=True)):
+            low, high = float(box[axis]) - distance, float(box[HIGH + axis]) + distance
             found = {
-                part * (cuts.shape[1] - 1) + index
+                part * (edges.shape[1] - 1) + index
                 for part in found
-                for index in _along(cuts[part].tolist(), length, low, high, distance)
+                for index in _along(edges[part].tolist(), length, low, high)
             }
         return found
 
 
-class _Cells(Domains):
-    def partners(self, partition: int) -> Reals:
-        """The same, found faster: no cell is narrow enough to hear beyond its neighbours."""
-        grid = self.system.grid
-        return self.boxes([partition, *sorted({*grid(partition, grid.size)} - {partition})])
+def _along(edges: list[float], length: float, low: float, high: float) -> Iterator[int]:
+    """The intervals that meet some periodic image of the one from `low` to `high`."""
+    for shift in (-length, 0, length):
+        first = max(bisect.bisect_left(edges, low + shift) - 1, 0)
+        yield from range(first, min(bisect.bisect(edges, high + shift), len(edges) - 1))
 
 
-@functools.lru_cache(maxsize=4)
-def cells(system: System) -> Domains:
-    """The domains that are the cells themselves."""
-    return _Cells(system, [regular_cuts(system, axis) for axis in range(3)])
-
-
-def regular_cuts(system: System, axis: int) -> Reals:
-    shape = system.grid.shape
-    return np.broadcast_to(system.edges(axis), (math.prod(shape[:axis]), shape[axis] + 1))
-
-
-def numbers_of(boxes: Reals) -> list[int]:
-    numbers: list[int] = boxes[:, 6].astype(int).tolist()
-    return numbers
-
-
-def _along(
-    edges: list[float], length: float, low: float, high: float, distance: float
-) -> Iterator[int]:
-    laps = int(distance / length) + 1 if distance else 0
-    for lap in range(-laps, laps + 1):
-        shift = lap * length
-        first = max(bisect.bisect(edges, low - distance - shift) - 2, 0)
-        last = bisect.bisect(edges, high + distance - shift) + 2
-        for index, (begin, end) in enumerate(itertools.pairwise(edges[first:last]), first):
-            if max(begin - high + shift, low - end - shift) < distance:
-                yield index
+def _prime_factors(number: int) -> list[int]:
+    """The largest first."""
+    factors: list[int] = []
+    for factor in range(2, number + 1):
+        while number % factor == 0:
+            factors, number = [factor, *factors], number // factor
+    return factors

@@ -1,20 +1,18 @@
-"""Hands atoms and ghosts between partitions, in one message for each partner.
+"""The messages between domains, and between them and the cells.
 
-A partition's partners are itself and those whose domains are near its own. The sender chooses for
-each exactly the ghosts within the cutoff of its domain, and shifts them to their periodic places.
-Atoms that have left the sender's domain ride in the same message, so a timestep has one hop.
+Every domain that holds an atom has a copy of it, and moves that copy itself. So a timestep needs
+one hop: each domain tells the others its part of the force on the atoms that they hold, and all add
+the parts up in the same order. The same message brings the atoms that the receiver begins to hold.
 
-A message is a flat array: a header, the ghosts, the atoms that arrive, and a label for each ghost
-if the potential needs them. A label holds the ghost's type and the partition that owns it.
+A message is a flat array: two counts, rows of an id and its parts, and rows of arriving atoms.
 """
 
-import math
 from collections.abc import Sequence
-from typing import Any, NamedTuple
 
 import numpy as np
 
 import lockstep
+from lockstep.apps.md.charts import Routes
 from lockstep.apps.md.kernel import (
     In1,
     In2,
@@ -23,282 +21,126 @@ from lockstep.apps.md.kernel import (
     IndicesOut,
     Kernel,
     Out1,
-    Out2,
     Reals,
     inlined,
     load_all,
+    signed,
     unsigned,
 )
-from lockstep.apps.md.layout import ATOM, IMAGE, POINT, TYPE
+from lockstep.apps.md.layout import ATOM, ID
 
-WIDTH_MIN = 1.5
-"""The least width of a cell, in cutoffs, along an axis that is divided."""
-MOVE_MAX = 0.49
-"""The longest move in one timestep, in cutoffs. Then only neighbours need to hear of an atom."""
-HEARING = (1 + MOVE_MAX + WIDTH_MIN) / 2
-"""In cutoffs: domains that are further apart are not partners."""
+NO_ROUTES = Routes(np.empty(0, np.int32), np.empty(0, np.int32))
+NO_PARTS = np.empty((0, 0))
 
-# A chart has a row for the box, one for its lengths and the cutoff, and one for each partner.
-_BOX, _LENGTHS, _PARTNERS = 0, 1, 2
-_HIGH, _REACH, _PARTITION = 3, 3, 6
-
-_GHOSTS, _ARRIVALS, _HEADER = 0, 1, 2
-_TYPE_BITS = 10
-_ZONES = 64  # Two bits for each axis: near the low face, near the high face.
-_COPIES = np.array([2 ** zone.bit_count() - 1 for zone in range(_ZONES)])
+_PARTS, _ARRIVALS, _HEADER = 0, 1, 2
+_SCRAMBLE = np.uint64(0x9E3779B97F4A7C15)
 
 
-class Place(NamedTuple):
-    """A partition's domain during one step."""
-
-    chart: Any
-    others: list[int]
-    """Its partners, after itself."""
-    cost_s: float
-    """Of one timestep."""
-
-    def exchange(self, step: lockstep.Step, messages: Sequence[Any]) -> list[Any]:
-        """Gives each partner its message, and returns theirs."""
-        return [messages[0], *step.exchange_each(messages[1:], among=self.others)]
+def send(atoms: Reals, parts: Reals, shared: Routes, leaving: Routes) -> list[Reals]:
+    """For each partner, the `parts` of the `shared` rows, and the `leaving` atoms."""
+    ends = np.zeros(max(len(shared.starts), len(leaving.starts)), np.int32)
+    room = _HEADER * len(ends) + len(shared.rows) * (1 + parts.shape[1]) + len(leaving.rows) * ATOM
+    _pack(atoms, parts, *shared, *leaving, packed := lockstep.empty(room), ends)
+    edges = ends.tolist()
+    return [*map(packed.__getitem__, map(slice, edges, edges[1:]))]
 
 
-class Halo(NamedTuple):
-    """What a potential needs to know of a ghost, besides its position."""
-
-    labelled: bool
-    extra: bool = False
-    """The column `POINT`."""
-
-    def send(self, chart: Reals, atoms: Reals) -> tuple[Reals, ...]:
-        """The atoms that stay, then a message for each partner. It reorders `atoms`."""
-        zones, counts = np.empty(len(atoms), np.int32), np.zeros(_ZONES, np.int32)
-        staying = _classify(atoms, chart, zones, counts)
-        order, starts = _sort_by_zone(zones[:staying], counts)
-        ends = np.zeros(len(chart) - _PARTNERS + 1, np.int32)
-        room = 5 * int(counts @ _COPIES) + 64 * (len(atoms) - staying + len(chart))
-        given = (atoms, order, starts, zones[staying:], chart, 3 + self.extra, self.labelled)
-        while not _pack(*given, packed := np.empty(room), ends):
-            room *= 2
-        edges = ends.tolist()
-        return atoms[:staying], *map(packed.__getitem__, map(slice, edges, edges[1:]))
-
-    def receive(self, messages: Sequence[Reals], columns: int) -> tuple[Reals, Reals, Indices]:
-        """The atoms that have arrived, the ghosts as points, and the ghosts' owners if labelled."""
-        return _unpack(np.concatenate(messages), 3 + self.extra, self.labelled, columns)
-
-
-def chart_of(origin: Any, lengths: Any, cutoff: float, partners: Any) -> Reals:
-    """`partners` has rows of a low corner, a high corner and a partition: first one's own."""
-    reach = cutoff * (1 + 1e-9)
-    head = [[*origin, *np.add(origin, lengths), 0], [*lengths, reach, 0, 0, 0]]
-    return np.concatenate([head, partners], dtype=float)
-
-
-def partners_in(chart: Reals) -> Indices:
-    return chart[_PARTNERS:, _PARTITION].astype(np.int32)
-
-
-def bounds_in(chart: Reals) -> Reals:
-    return chart[_PARTNERS, :_PARTITION].reshape(2, 3)
-
-
-def joined(atoms: Reals, arrived: Reals, returned: bool) -> Reals:
-    """A copy to change. One that the task returns is made in shared memory."""
-    empty = lockstep.empty if returned else np.empty
-    return np.concatenate([atoms, arrived], out=empty((len(atoms) + len(arrived), ATOM)))
+def joined(messages: Sequence[Reals]) -> Reals:
+    return np.concatenate(messages) if messages else np.empty(0)
 
 
 def load() -> None:
-    load_all(_classify, _sort_by_zone, _pack, _unpack)
-
-
-@inlined
-def holds(boxes: Reals, row: int, atoms: Reals, i: int) -> bool:
-    inside = True
-    for axis in range(3):
-        x = atoms[i, axis]
-        inside &= (boxes[row, axis] <= x) & (x < boxes[row, _HIGH + axis])
-    return inside
-
-
-@inlined
-def home(boxes: Reals, first: int, atoms: Reals, i: int) -> int:
-    """The row, from `first` on, whose box holds an atom. One of them must."""
-    row = first
-    while row < len(boxes) - 1 and not holds(boxes, row, atoms, i):
-        row += 1
-    return row
-
-
-@Kernel
-def _classify(atoms: Out2, chart: In2, zones: IndicesOut, counts: IndicesOut) -> int:
-    """Moves the atoms that have left to the end, wrapped into the box, and counts the zones.
-
-    For an atom that has left, `zones` gets the partner that it goes to.
-    """
-    staying, i, reach, own = len(atoms), 0, chart[_LENGTHS, _REACH], chart[_PARTNERS]
-    while i < staying:
-        zone, inside = 0, True
-        for axis in range(3):
-            x, low, high = atoms[unsigned(i), axis], own[axis], own[_HIGH + axis]
-            zone |= (int(x < low + reach) | int(x >= high - reach) << 1) << 2 * axis
-            inside &= (low <= x) & (x < high)
-        if inside:
-            zones[unsigned(i)] = zone
-            counts[unsigned(zone)] += 1
-            i += 1
-            continue
-        for axis in range(3):
-            x, origin, end = atoms[i, axis], chart[_BOX, axis], chart[_BOX, _HIGH + axis]
-            if not origin <= x < end:
-                laps = math.floor((x - origin) / chart[_LENGTHS, axis])
-                x -= laps * chart[_LENGTHS, axis]
-                if x >= end:  # Rounding put it on the far face.
-                    laps, x = laps + 1, origin
-                atoms[i, axis] = max(x, origin)
-                atoms[i, IMAGE + axis] += laps
-        staying -= 1
-        zones[staying] = home(chart, _PARTNERS, atoms, i) - _PARTNERS
-        for column in range(ATOM):
-            atoms[i, column], atoms[staying, column] = atoms[staying, column], atoms[i, column]
-    return staying
-
-
-@Kernel
-def _sort_by_zone(zones: IndicesIn, counts: IndicesIn) -> tuple[Indices, Indices]:
-    starts, order = np.zeros(_ZONES + 1, np.int32), np.empty(len(zones), np.int32)
-    for zone in range(_ZONES):
-        starts[zone + 1] = starts[zone] + counts[zone]
-    places = starts.copy()
-    for i in range(len(zones)):
-        order[unsigned(places[unsigned(zones[i])])] = i
-        places[unsigned(zones[i])] += 1
-    return order, starts
-
-
-@inlined
-def _laps(chart: Reals, row: int, axis: int, low: float, high: float) -> range:
-    """The shifts, in box lengths, that bring part of an interval within reach of a partner."""
-    reach, length = chart[_LENGTHS, _REACH], chart[_LENGTHS, axis]
-    first = math.ceil((chart[row, axis] - reach - high) / length)
-    return range(first, math.floor((chart[row, _HIGH + axis] + reach - low) / length) + 1)
-
-
-@inlined
-def _facing(chart: Reals, row: int, axis: int, laps: int) -> int:
-    """The zone bit that an atom needs along an axis to be a partner's ghost."""
-    above = laps < 0 or (laps == 0 and chart[row, axis] >= chart[_PARTNERS, _HIGH + axis])
-    below = laps > 0 or (laps == 0 and chart[row, _HIGH + axis] <= chart[_PARTNERS, axis])
-    return (int(below) | int(above) << 1) << 2 * axis
-
-
-@inlined
-def _frame(chart: Reals, row: int, a: int, b: int, c: int) -> Any:
-    shift = (a * chart[_LENGTHS, 0], b * chart[_LENGTHS, 1], c * chart[_LENGTHS, 2])
-    low = (chart[row, 0], chart[row, 1], chart[row, 2])
-    return shift, low, (chart[row, 3], chart[row, 4], chart[row, 5]), chart[_LENGTHS, _REACH]
-
-
-@inlined
-def _put(out: Reals, at: int, atoms: Reals, i: int, frame: Any, width: int) -> bool:
-    """Writes a ghost, and says whether it is within reach. Not branching on that is faster."""
-    shift, low, high, reach = frame
-    square = 0.0
-    for axis in range(3):
-        out[unsigned(at + axis)] = x = atoms[unsigned(i), axis] + shift[axis]
-        gap = x - min(max(x, low[axis]), high[axis])
-        square += gap * gap
-    if width > 3:
-        out[unsigned(at + 3)] = atoms[unsigned(i), POINT]
-    is_near: bool = square < reach * reach
-    return is_near
+    load_all(_pack, arrivals, index, add_up)
 
 
 @Kernel
 def _pack(
     atoms: In2,
-    order: IndicesIn,
+    parts: In2,
     starts: IndicesIn,
-    homes: IndicesIn,
-    chart: In2,
-    width: int,
-    labelled: bool,
+    rows: IndicesIn,
+    leaving_starts: IndicesIn,
+    leaving: IndicesIn,
     out: Out1,
     ends: IndicesOut,
-) -> bool:
-    """False if `out` is too short. `homes` are the partners of the atoms that have left."""
-    own, staying, labels = chart[_PARTNERS], len(order), np.empty(len(out) // 3 + 1, np.int32)
-    mine = int(own[_PARTITION]) << _TYPE_BITS
+) -> None:
+    width = parts.shape[1]
     for partner in range(len(ends) - 1):
-        row, first, count = _PARTNERS + partner, ends[partner] + _HEADER, 0
-        room = (len(out) - first - len(homes) * ATOM - 1) // (width + 1)
-        if room < 0:
-            return False
-        for a in _laps(chart, row, 0, own[0], own[3]):
-            for b in _laps(chart, row, 1, own[1], own[4]):
-                for c in _laps(chart, row, 2, own[2], own[5]):
-                    facing = _facing(chart, row, 0, a) | _facing(chart, row, 1, b)
-                    facing |= _facing(chart, row, 2, c)
-                    frame = _frame(chart, row, a, b, c)
-                    for zone in range(_ZONES if facing else 0):
-                        if zone & facing != facing:
-                            continue
-                        if count + starts[zone + 1] - starts[zone] > room:
-                            return False
-                        for i in order[starts[zone] : starts[zone + 1]]:
-                            labels[unsigned(count)] = mine + int(atoms[unsigned(i), TYPE])
-                            count += _put(out, first + count * width, atoms, i, frame, width)
-        # From their wrapped positions, so that the new owner and all others agree on them.
-        for i in range(staying, len(atoms)):
-            owner = int(chart[_PARTNERS + homes[i - staying], _PARTITION]) << _TYPE_BITS
-            for a in _laps(chart, row, 0, atoms[i, 0], atoms[i, 0]):
-                for b in _laps(chart, row, 1, atoms[i, 1], atoms[i, 1]):
-                    for c in _laps(chart, row, 2, atoms[i, 2], atoms[i, 2]):
-                        if count >= room:
-                            return False
-                        if not (homes[i - staying] == partner and a == b == c == 0):
-                            labels[count] = owner + int(atoms[i, TYPE])
-                            frame = _frame(chart, row, a, b, c)
-                            count += _put(out, first + count * width, atoms, i, frame, width)
-        at, arrivals = first + count * width, 0
-        for i in range(staying, len(atoms)):
-            if homes[i - staying] == partner:
+        head = signed(ends[partner])
+        at = head + _HEADER
+        if len(starts):
+            for i in rows[starts[partner] : starts[partner + 1]]:
+                out[unsigned(at)], matters = atoms[unsigned(i), ID], False
+                for column in range(width):
+                    out[unsigned(at + 1 + column)] = part = parts[unsigned(i), column]
+                    matters |= part != 0
+                at += (1 + width) * matters
+        out[head + _PARTS], out[head + _ARRIVALS] = (at - head - _HEADER) // (1 + width), 0
+        if len(leaving_starts):
+            for i in leaving[leaving_starts[partner] : leaving_starts[partner + 1]]:
                 for column in range(ATOM):
-                    out[at + column] = atoms[i, column]
-                at, arrivals = at + ATOM, arrivals + 1
-        if labelled:
-            labels[count], tail = 0, out[at : at + (count + 1) // 2].view(np.int32)
-            for i in range(len(tail)):
-                tail[i] = labels[i]
-            at += len(tail) // 2
-        out[ends[partner] + _GHOSTS], out[ends[partner] + _ARRIVALS] = count, arrivals
+                    out[unsigned(at + column)] = atoms[unsigned(i), column]
+                at += ATOM
+            out[head + _ARRIVALS] = leaving_starts[partner + 1] - leaving_starts[partner]
         ends[partner + 1] = at
-    return True
 
 
 @Kernel
-def _unpack(packed: In1, width: int, labelled: bool, columns: int) -> tuple[Reals, Reals, Indices]:
-    arrived = np.empty((len(packed) // ATOM, ATOM))
-    ghosts = np.zeros((len(packed) // width, columns))
-    owners = np.empty(len(ghosts), np.int32)
-    at = count = arrivals = 0
+def arrivals(packed: In1, width: int) -> Reals:
+    """The atoms in some joined messages, whose parts are `width` wide."""
+    at = count = 0
     while at < len(packed):
-        more, atoms, at = int(packed[at + _GHOSTS]), int(packed[at + _ARRIVALS]), at + _HEADER
-        for i in range(count, count + more):
-            for axis in range(3):
-                ghosts[unsigned(i), axis] = packed[unsigned(at + axis)]
-            if width > 3:
-                ghosts[unsigned(i), POINT] = packed[unsigned(at + 3)]
-            at += width
-        for i in range(arrivals, arrivals + atoms):
-            for column in range(ATOM):
-                arrived[i, column] = packed[at + column]
-            at += ATOM
-        if labelled:
-            labels = packed[at : at + (more + 1) // 2].view(np.int32)
-            for i in range(more):
-                ghosts[unsigned(count + i), TYPE] = labels[i] & (1 << _TYPE_BITS) - 1
-                owners[unsigned(count + i)] = labels[i] >> _TYPE_BITS
-            at += len(labels) // 2
-        count, arrivals = count + more, arrivals + atoms
-    return arrived[:arrivals], ghosts[:count], owners[: count if labelled else 0]
+        more = int(packed[at + _ARRIVALS])
+        at += _HEADER + int(packed[at + _PARTS]) * (1 + width) + more * ATOM
+        count += more
+    atoms, at, count = np.empty(count * ATOM), 0, 0
+    while count < len(atoms):
+        more = int(packed[at + _ARRIVALS]) * ATOM
+        at += _HEADER + int(packed[at + _PARTS]) * (1 + width)
+        for each in range(more):
+            atoms[unsigned(count + each)] = packed[unsigned(at + each)]
+        at, count = at + more, count + more
+    return atoms.reshape(-1, ATOM)
+
+
+@inlined
+def _slot_of(table: Indices, atoms: Reals, key: float) -> int:
+    """Where the table has the atom with this id, or else a gap."""
+    slot = unsigned(signed(key)) * _SCRAMBLE >> unsigned(32) & unsigned(len(table) - 1)
+    while table[slot] >= 0 and atoms[unsigned(table[slot]), ID] != key:
+        slot = slot + unsigned(1) & unsigned(len(table) - 1)
+    return slot
+
+
+@Kernel
+def index(atoms: In2) -> Indices:
+    """A hash table from ids to rows."""
+    size = 1
+    while size <= 2 * len(atoms):
+        size *= 2
+    table = np.full(size, -1, np.int32)
+    for i in range(len(atoms)):
+        table[_slot_of(table, atoms, atoms[i, ID])] = i
+    return table
+
+
+@Kernel
+def add_up(packed: In1, width: int, own: In2, place: int, atoms: In2, table: IndicesIn) -> Reals:
+    """Each atom's total. The `own` parts, for the first rows, come before message `place`."""
+    totals, at, message = np.zeros((len(atoms), width)), 0, 0
+    while True:
+        if message == place:
+            flat, mine = totals.reshape(-1), own.reshape(-1)
+            for each in range(len(mine)):
+                flat[each] += mine[each]
+        if at == len(packed):
+            return totals
+        count, skipped = int(packed[at + _PARTS]), int(packed[at + _ARRIVALS]) * ATOM
+        at += _HEADER
+        for _ in range(count):
+            row = table[_slot_of(table, atoms, packed[unsigned(at)])]
+            assert row >= 0, "a force on an atom that this domain does not hold"
+            for column in range(width):
+                totals[unsigned(row), column] += packed[unsigned(at + 1 + column)]
+            at += 1 + width
+        at, message = at + skipped, message + 1

@@ -20,11 +20,11 @@ _FAN_IN = 32
 
 
 def share_out(
-    step: lockstep.Step, name: int, histogram: Any, keys: tuple[int, int], work: Callable[..., Any]
+    step: lockstep.Step, name: int, histogram: Any, size: Any, work: Callable[..., Any], *more: Any
 ) -> Any:
-    """Gives every partition the rows of the task `work(histogram, name, parts)`, for all parts.
+    """Gives every partition the rows of the task `work(histogram, parts, name, *more)`.
 
-    `keys` is the number of parts, and how many keys each has.
+    The block `size` has the number of parts, and how many keys each has.
     """
     up, across, pooled, down = ((verb, name) for verb in ("up", "across", "pooled", "down"))
     leader, rank = step.partition - step.partition % _TEAM, step.partition % _TEAM
@@ -37,20 +37,23 @@ def share_out(
         step.send(up, histogram, parent)
         answers = step.receive(down, parent)
     else:
-        leaders, (parts, keys_each) = range(0, step.partitions, _TEAM), keys
-        firsts = [parts * team // len(leaders) for team in range(len(leaders) + 1)]
-        split = split_histogram.options(outputs=len(leaders))
-        shares = split(histogram, [keys_each * first for first in firsts])
+        leaders = range(0, step.partitions, _TEAM)
+        split = split_histogram.options(outputs=1 + len(leaders))
+        parts, *shares = split(histogram, size, leader // _TEAM, len(leaders))
         for other, share in zip(leaders, shares, strict=True):
             step.send(across, share, other)
-        whole = add_histograms([step.receive(across, other) for other in leaders])
-        answer = work(whole, name, range(firsts[leader // _TEAM], firsts[leader // _TEAM + 1]))
+        whole = _all_of(add_histograms, [step.receive(across, other) for other in leaders])
+        answer = work(whole, parts, name, *more)
         for other in leaders:
             step.send(pooled, answer, other)
-        answers = pool([step.receive(pooled, other) for other in leaders])
+        answers = _all_of(pool, [step.receive(pooled, other) for other in leaders])
     for child in children:
         step.send(down, answers, child)
     return answers
+
+
+def _all_of(join: Callable[..., Any], blocks: list[Any]) -> Any:
+    return join(blocks) if len(blocks) > 1 else blocks[0]
 
 
 def merged(histogram: Reals) -> Reals:
@@ -67,9 +70,12 @@ def add_histograms(histograms: list[Reals]) -> Reals:
 
 
 @lockstep.task
-def split_histogram(histogram: Reals, edges: list[int]) -> list[Reals]:
-    ordered = histogram[np.argsort(histogram[:, 0])]
-    return [ordered[a:b] for a, b in itertools.pairwise(np.searchsorted(ordered[:, 0], edges))]
+def split_histogram(histogram: Reals, size: tuple[int, int], team: int, teams: int) -> list[Any]:
+    """The parts of this team, and then each team's share of the histogram."""
+    (parts, keys_each), ordered = size, histogram[np.argsort(histogram[:, 0])]
+    firsts = [parts * each // teams for each in range(teams + 1)]
+    ends = np.searchsorted(ordered[:, 0], np.multiply(firsts, keys_each))
+    return [range(*firsts[team : team + 2]), *(ordered[a:b] for a, b in itertools.pairwise(ends))]
 
 
 @lockstep.task

@@ -10,18 +10,39 @@ import math
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import elementary, halo, noise
-from lockstep.apps.md.kernel import In1, In2, Kernel, Out2, Reals, signed, unsigned
+from lockstep.apps.md import elementary, noise
+from lockstep.apps.md.kernel import (
+    In1,
+    In2,
+    Indices,
+    IndicesIn,
+    Kernel,
+    Out2,
+    Reals,
+    load_all,
+    signed,
+    unsigned,
+)
 from lockstep.apps.md.layout import ID, TYPE, VELOCITY
 from lockstep.apps.md.settings import Thermostat
 from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.units import UNITS
+
+MOVE_MAX = 0.49
+"""The longest move in one timestep, in cutoffs. It bounds who needs to hear of an atom."""
 
 _NOISE_BITS = 21  # Three components come from one draw.
 
 
 class BlowUp(lockstep.LockstepError):
     """The simulation has become unstable."""
+
+    @classmethod
+    def at(cls, timestep: int, atom: float, what: str) -> "BlowUp":
+        return cls(
+            f"the simulation blew up at timestep {timestep}: atom {int(atom)} {what}; "
+            "use a smaller dt, and check that no atoms overlap"
+        )
 
 
 def freedoms(system: System) -> int:
@@ -32,19 +53,19 @@ class Integrator:
     def __init__(self, system: System, thermostat: Thermostat | None, seed: int) -> None:
         self._system, self._seed, self._units = system, seed, UNITS[system.units]
         self._inertia = np.array(system.masses) * self._units.kinetic
-        self._thermostat = thermostat
+        self._thermostat, self.dt = thermostat, system.dt
         self._memory = float(elementary.exp(-system.dt / thermostat.damping)) if thermostat else 1.0
         self._langevin = thermostat is not None and thermostat.kind == "langevin"
         self.rescales = thermostat is not None and thermostat.kind == "csvr"
 
     def load(self) -> None:
-        _move.load()
+        load_all(_move, _kinetic)
         noise.load()
 
-    def advance(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> float:
-        """Moves the atoms from `timestep` to the next one, and gives their kinetic energy.
+    def advance(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> None:
+        """Moves the atoms from `timestep` to the next one.
 
-        `kinetic` is the sum of the last such energies, where the thermostat needs it. A step starts
+        `kinetic` is the whole system's before the move, if the thermostat needs it. A step starts
         with velocities that are level with the positions, so its first kick is a half.
         """
         memory, heat, key = 1.0, 0.0, 0
@@ -53,12 +74,15 @@ class Integrator:
             heat = (1 - memory * memory) * self._thermal_energy(timestep)
         kick = self._system.dt * (1 if timestep % self._system.timesteps_per_step else 0.5)
         scale, dt = self._scale(timestep, kinetic), self._system.dt
-        return self._move(atoms, forces, timestep, (scale, kick, dt, memory, heat, key))
+        self._move(atoms, forces, timestep, (scale, kick, dt, memory, heat, key))
 
-    def finish(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> float:
+    def finish(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> None:
         """Brings the velocities level with the positions."""
         scale, kick = self._scale(timestep, kinetic), self._system.dt / 2
-        return self._move(atoms, forces, timestep, (scale, kick, 0.0, 1.0, 0.0, 0))
+        self._move(atoms, forces, timestep, (scale, kick, 0.0, 1.0, 0.0, 0))
+
+    def kinetic(self, atoms: Reals, rows: Indices) -> float:
+        return _kinetic(atoms, rows, self._inertia)
 
     def _move(
         self,
@@ -66,9 +90,9 @@ class Integrator:
         forces: Reals,
         timestep: int,
         terms: tuple[float, float, float, float, float, int],
-    ) -> float:
-        longest = halo.MOVE_MAX * self._system.cutoff
-        kinetic, runaway = _move(atoms, forces, self._inertia, *terms, longest / self._system.dt)
+    ) -> None:
+        longest = MOVE_MAX * self._system.cutoff
+        runaway = _move(atoms, forces, self._inertia, *terms, longest / self._system.dt)
         if runaway >= 0:
             speed = math.hypot(*atoms[runaway, VELOCITY : VELOCITY + 3])
             what = (
@@ -76,11 +100,7 @@ class Integrator:
                 if math.isfinite(speed)
                 else "feels a force that is not finite"
             )
-            raise BlowUp(
-                f"the simulation blew up at timestep {timestep}: atom {int(atoms[runaway, ID])} "
-                f"{what}; use a smaller dt, and check that no atoms overlap"
-            )
-        return kinetic
+            raise BlowUp.at(timestep, atoms[runaway, ID], what)
 
     def _thermal_energy(self, timestep: int) -> float:
         assert self._thermostat is not None
@@ -109,9 +129,9 @@ def _move(
     heat: float,
     key: int,
     speed_max: float,
-) -> tuple[float, int]:
-    """Returns the kinetic energy, and the first atom that is too fast, or -1."""
-    kinetic, kind, mass, push, jolt = 0.0, -1.0, 0.0, 0.0, 0.0
+) -> int:
+    """Returns the first atom that is too fast, or -1."""
+    kind, push, jolt = -1.0, 0.0, 0.0
     for i in range(len(atoms)):
         if atoms[i, TYPE] != kind:
             kind = atoms[i, TYPE]
@@ -128,7 +148,17 @@ def _move(
             atoms[i, axis] += mean * dt
             atoms[i, VELOCITY + axis] = after
             square, travel = square + after * after, travel + mean * mean
-        kinetic += mass * square
-        if not travel < speed_max * speed_max:
-            return 0.0, i
-    return kinetic / 2, -1
+        if not (travel < speed_max * speed_max) & (square < speed_max * speed_max):
+            return i
+    return -1
+
+
+@Kernel
+def _kinetic(atoms: In2, rows: IndicesIn, inertia: In1) -> float:
+    twice = 0.0
+    for i in rows:
+        square = 0.0
+        for axis in range(3):
+            square += atoms[unsigned(i), VELOCITY + axis] ** 2
+        twice += inertia[unsigned(atoms[unsigned(i), TYPE])] * square
+    return twice / 2

@@ -4,22 +4,17 @@
 TYPE = 3
 POINT = 4
 
-# Embedded atoms add the slope of their embedding energy, and that energy.
-SLOPE = 4
-EMBEDDING = 5
-EMBEDDED_POINT = 6
-
 # An atom is a point with more columns.
 ID = 4
 VELOCITY = 5
 IMAGE = 8
-ATOM = 11
+ANCHOR = 11  # Where neighbour lists take it to be: see `anchors`.
+ATOM = 14
 
 # A force has its components in columns 0 to 2. When tallying, the atom's shares of totals follow.
 FORCE = 3
 ENERGY = 3
 VIRIAL = 4
-PAIRS = 5
-TALLY = 6
+TALLY = 5
 
 ID_MAX = 2**53 - 1

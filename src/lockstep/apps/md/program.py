@@ -13,7 +13,7 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import elements, potentials, snapshot
 from lockstep.apps.md.analysis import Analysis
-from lockstep.apps.md.decomposition import choose_grid
+from lockstep.apps.md.decomposition import choose_grid, divide
 from lockstep.apps.md.inputs import kept, read_configuration
 from lockstep.apps.md.inputs.lattice import Lattice
 from lockstep.apps.md.inputs.source import Source
@@ -56,7 +56,8 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     if temperature is None and settings.thermostat and not source.has_velocities:
         temperature = settings.thermostat.temperature_at(0)
     integrator = Integrator(system, settings.thermostat, settings.seed)
-    simulation = Simulation(system, choice.potential, integrator)
+    division = divide(system, choice.potential, settings)
+    simulation = Simulation(system, choice.potential, integrator, division)
     analysis = Analysis(system, settings.analysis)
 
     def simulate(step: lockstep.SimulationStep) -> None:
@@ -85,7 +86,7 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         neighbours=system.grid,
         warm_up=warm_up,
         identity=_identity(settings, system, source, choice),
-        description=_describe(system, source, choice.description),
+        description=_describe(system, source, choice.description, division.count),
         snapshot_bytes=system.atoms * snapshot.BYTES_PER_ATOM,
     )
 
@@ -117,7 +118,7 @@ def _units(settings: Settings, source: Source) -> str:
     return units
 
 
-def _describe(system: System, source: Source, potential: str) -> str:
+def _describe(system: System, source: Source, potential: str, domains: int) -> str:
     length, time = (" Å", " ps") if system.units == "metal" else ("", "")
     box = " x ".join(f"{side:g}" for side in system.lengths)
     lines = [f"{system.atoms:,} atoms in a box of {box}{length}, in {system.units} units"]
@@ -128,7 +129,8 @@ def _describe(system: System, source: Source, potential: str) -> str:
         lines.append(line)
     lines.append(f"Potential: {potential}, cutoff {system.cutoff:g}{length}")
     lines.append(f"Timestep: {system.dt:g}{time}, {system.timesteps_per_step:,} to a step")
-    lines.append(f"Grid: {' x '.join(map(str, system.grid.shape))} partitions")
+    grid, domains = " x ".join(map(str, system.grid.shape)), domains * system.grid.size
+    lines.append(f"Grid: {grid} partitions, {domains:,} {'domains' if domains > 1 else 'domain'}")
     return "\n".join(lines)
 
 

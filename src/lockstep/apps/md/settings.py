@@ -80,6 +80,7 @@ class Settings(_Table, frozen=True, kw_only=True):
     cutoff: Positive | None = None
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 1
     grid: Triple | None = None
+    domains: Annotated[int, Meta(ge=1, le=2**22)] | None = None
 
     input: str | None = None
     frame: int = -1

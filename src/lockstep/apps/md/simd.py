@@ -12,7 +12,7 @@ delete the `__pycache__` folders.
 import functools
 import inspect
 import operator
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from llvmlite import ir  # type: ignore[import-untyped, unused-ignore]
@@ -26,6 +26,8 @@ DOUBLES, FLOATS = 8, 16
 
 _INT8, _INT32, _INT64 = map(ir.IntType, (8, 32, 64))
 _INTEGERS = ir.VectorType(_INT32, DOUBLES)
+_ROW = ir.VectorType(ir.DoubleType(), 4)
+_EVENS = (0, 8, 2, 10, 4, 12, 6, 14)
 _SET_BITS = b"".join(
     bytes(bit for bit in range(8) if byte >> bit & 1).ljust(8, b"\0") for byte in range(256)
 )
@@ -96,6 +98,7 @@ _comparing = _operation(types.int64, _lanes_among)
 _to_scalar = _operation(lambda lanes, *_: lanes.scalar)
 _loading = _operation(lambda array, *_: _Lanes(array.dtype))
 _storing = _operation(types.none)
+_four_columns = _operation(types.UniTuple(_Lanes(types.float64), 4))
 
 
 def _define_operator(symbol: Any, emit: Callable[..., Any]) -> None:
@@ -209,35 +212,81 @@ def store_at(array: Any, row: int, column: int, lanes: Any) -> None:
     store(array, signed(row) * array.shape[1] + signed(column), lanes)
 
 
-def _scattered(builder: Any, array: Any, first: Any, indices: Any) -> Iterator[tuple[Any, Any]]:
-    """Each lane and its address. Single accesses beat the gathers of many processors."""
-    whole, start = builder.fptosi(indices, _INTEGERS), builder.gep(array, [first])
-    for each in map(_INT32, range(DOUBLES)):
-        yield each, builder.gep(start, [builder.zext(builder.extract_element(whole, each), _INT64)])
+def _shuffle(builder: Any, one: Any, other: Any, places: Sequence[int]) -> Any:
+    return builder.shuffle_vector(one, other, ir.VectorType(_INT32, len(places))([*places]))
 
 
-@_loading
-def look_up(builder: Any, array: Any, first: Any, indices: Any) -> Any:
-    """`array.flat[first + indices]`, where the indices are doubles that hold whole numbers."""
-    lanes = indices.type(ir.Undefined)
-    for each, address in _scattered(builder, array, first, indices):
-        lanes = builder.insert_element(lanes, builder.load(address), each)
-    return lanes
+def _interleave(builder: Any, one: Any, other: Any) -> list[Any]:
+    return [_shuffle(builder, one, other, [n + odd for n in _EVENS]) for odd in (0, 1)]
+
+
+def _columns(builder: Any, addresses: list[Any]) -> Any:
+    """Loads eight rows of four doubles, and turns them. Whole rows beat any processor's gather."""
+    rows = [builder.load(builder.bitcast(at, _ROW.as_pointer()), align=8) for at in addresses]
+    a, b, c, d = (_shuffle(builder, rows[n], rows[n + 2], range(8)) for n in (0, 1, 4, 5))
+    early, late = _interleave(builder, a, b), _interleave(builder, c, d)
+    places = [[n + half for n in (0, 1, 4, 5, 8, 9, 12, 13)] for half in (0, 2)]
+    columns = [_shuffle(builder, early[n % 2], late[n % 2], places[n // 2]) for n in range(4)]
+    return cgutils.pack_array(builder, columns)
+
+
+def _listed(builder: Any, indices: Any, at: Any) -> list[Any]:
+    places = (builder.gep(indices, [builder.add(at, _INT64(each))]) for each in range(DOUBLES))
+    return [builder.zext(builder.load(place), _INT64) for place in places]
+
+
+def _add_to(builder: Any, address: Any, value: Any) -> None:
+    address = builder.bitcast(address, value.type.as_pointer())
+    builder.store(builder.fadd(builder.load(address, align=8), value), address, align=8)
+
+
+@_four_columns
+def load_rows(builder: Any, array: Any, indices: Any, at: Any) -> Any:
+    """The four columns of the rows `indices[at : at + 8]`."""
+    places = [builder.shl(each, _INT64(2)) for each in _listed(builder, indices, at)]
+    return _columns(builder, [builder.gep(array, [place]) for place in places])
+
+
+@_four_columns
+def look_up_rows(builder: Any, array: Any, first: Any, places: Any) -> Any:
+    """`array.flat[first + places + n]` for n from 0 to 3. `places` hold whole numbers."""
+    whole, start = builder.fptosi(places, _INTEGERS), builder.gep(array, [first])
+    each = [builder.zext(builder.extract_element(whole, _INT32(n)), _INT64) for n in range(DOUBLES)]
+    return _columns(builder, [builder.gep(start, [place]) for place in each])
 
 
 @_storing
-def add_at(builder: Any, array: Any, first: Any, indices: Any, lanes: Any) -> None:
-    """Adds the lanes to `array.flat[first + indices]`, one after another."""
-    for each, address in _scattered(builder, array, first, indices):
-        added = builder.fadd(builder.load(address), builder.extract_element(lanes, each))
-        builder.store(added, address)
+def add_to_rows(
+    builder: Any, array: Any, first: Any, width: Any, indices: Any, at: Any, centre: Any, sign: Any,
+    a: Any, b: Any, c: Any, d: Any,
+) -> None:  # fmt: skip
+    """Adds four columns, from `first` on, to the rows `indices[at : at + 8]` of that `width`.
+
+    The row `centre` gets their totals, times `sign`.
+    """
+
+    def row(index: Any) -> Any:
+        return builder.gep(array, [builder.add(first, builder.mul(index, width))])
+
+    halves = [[n + half for n in (0, 1, 8, 9, 2, 3, 10, 11)] for half in (0, 4)]
+    both = zip(_interleave(builder, a, b), _interleave(builder, c, d), strict=True)
+    twins = [_shuffle(builder, one, other, places) for one, other in both for places in halves]
+    listed = _listed(builder, indices, at)
+    for twin, lane in zip(twins, (0, 4, 1, 5), strict=True):
+        for half in (0, 1):
+            values = _shuffle(builder, twin, twin, range(4 * half, 4 * half + 4))
+            _add_to(builder, row(listed[lane + 2 * half]), values)
+    total = builder.fadd(builder.fadd(*twins[:2]), builder.fadd(*twins[2:]))
+    total = builder.fadd(*(_shuffle(builder, total, total, range(n, n + 4)) for n in (0, 4)))
+    factor = _spread(builder, builder.sitofp(sign, ir.DoubleType()), 4)
+    _add_to(builder, row(centre), builder.fmul(total, factor))
 
 
-@_operation(_Lanes(types.float64))
-def load_whole(builder: Any, array: Any, index: Any) -> Any:
-    """Doubles from an array of int32."""
-    whole = builder.load(_address(builder, array, index, _INTEGERS), align=4)
-    return builder.sitofp(whole, _VECTORS[types.float64])
+@_storing
+def add_at(builder: Any, array: Any, indices: Any, at: Any, lanes: Any) -> None:
+    """Adds the lanes to `array.flat[indices[at : at + 8]]`, one after another."""
+    for lane, index in enumerate(_listed(builder, indices, at)):
+        _add_to(builder, builder.gep(array, [index]), builder.extract_element(lanes, _INT32(lane)))
 
 
 @_storing

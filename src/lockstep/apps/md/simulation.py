@@ -1,178 +1,225 @@
-"""The tasks of one step: take up the piece, repeat the timestep, and pack the next piece.
+"""The graph of one step: cells deal their atoms out to domains, these repeat the timestep, and the
+cells collect the next piece.
 
 The piece keeps the forces at its positions, so a step evaluates them once for each timestep.
 """
 
+import itertools
 import operator
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import domains, grouping, halo, layout, redistribution, snapshot
+from lockstep.apps.md import anchors, charts, grouping, halo, layout, neighbour_lists, snapshot
 from lockstep.apps.md.balance import Balancer
-from lockstep.apps.md.forces import ManyBody, Potential, columns
+from lockstep.apps.md.domains import Division, Links
+from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import Integrator
 from lockstep.apps.md.kernel import Reals
-from lockstep.apps.md.layout import ATOM, ENERGY, FORCE
-from lockstep.apps.md.many_body import ManyBodyStage
-from lockstep.apps.md.snapshot import Sum, System
-from lockstep.apps.md.stage import FieldStage
+from lockstep.apps.md.layout import ANCHOR, ATOM, ENERGY, FORCE, ID, TALLY, VIRIAL
+from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.timestep import Carried, Midway, Timestep
 
 STATE = (snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.IMAGES)
-"""The blocks that a step needs to start from, besides the sums."""
+"""The blocks that a step needs to start from."""
 
 _PIECE = (*STATE, snapshot.FORCES, snapshot.ENERGIES, snapshot.SUMS)
-_PLAIN_BYTES_MAX = 4096  # Every task of the step holds its own copy of a plain argument.
-_TIMESTEPS_A_SORT = 16  # In between, blocks such as the ids may stay the same from step to step.
+_CARRIED, _MIDWAY = len(Carried._fields), len(Midway._fields)
+
+Blocks = Sequence[Any]
 
 
 class Simulation:
-    def __init__(self, system: System, potential: Potential, integrator: Integrator) -> None:
+    def __init__(
+        self, system: System, potential: Potential, integrator: Integrator, division: Division
+    ) -> None:
         self._system, self._potential, self._integrator = system, potential, integrator
-        self.balancer = Balancer(system, potential.cost)
-        stage: Any = ManyBodyStage if isinstance(potential, ManyBody) else FieldStage
-        self._advance = stage("advance", system, potential, self.advance, tally=False)
-        self._finish = stage("finish", system, potential, self.finish, tally=True)
-        self._halo: halo.Halo = self._advance.halo
-        self._unpack, self._take_up = lockstep.task(self.unpack), lockstep.task(self.take_up)
+        self.balancer = Balancer(division, potential.cost)
+        timestep = Timestep(potential, integrator, division.skin)
+        self._advance, self._go_on = lockstep.task(timestep.advance), lockstep.task(timestep.go_on)
+        self._deal = lockstep.task(self.deal)
+        self._collect = lockstep.task(outputs=len(_PIECE))(self.collect)
 
     def warm_up(self) -> None:
-        parts = (self._advance, self.balancer, self._potential, self._integrator)
-        for part in (redistribution, grouping, halo, *parts):
+        parts = (self.balancer, self._potential, self._integrator)
+        for part in (anchors, charts, grouping, halo, neighbour_lists, *parts):
             part.load()
-        columns.load(listing=False)
 
     def declare(self, step: lockstep.SimulationStep) -> None:
-        system, rescales = self._system, self._integrator.rescales
-        timesteps = system.timesteps_per_step
-        first, has_forces = step.number * timesteps, snapshot.FORCES in step.names
-        previous = [*map(step.previous, _PIECE[: len(STATE) + has_forces])]
-        plan = self.balancer.planned(step)
+        timesteps = self._system.timesteps_per_step
+        post, first = _Post(step, self.balancer.links(step)), step.number * timesteps
         self.balancer.declare(step, step.previous(snapshot.POSITIONS))
-        if plan is None:
-            sums = step.previous(snapshot.SUMS).value
-            cost_s = self._potential.cost.of(sums[Sum.ATOMS], sums[Sum.PAIRS])
-            partners, begin = domains.cells(system).partners(step.partition), self._unpack
+        piece = [*map(step.previous, STATE)]
+        if snapshot.FORCES in step.names:
+            piece.append(step.previous(snapshot.FORCES))
         else:
-            dealt = deal_out.options(outputs=len(plan.domains))(plan.domains, previous)
-            previous = redistribution.exchange(step, "out", dealt, plan.domains, plan.cells)
-            cost_s, partners, begin = plan.cost_s, plan.partners, self._take_up
-        chart: Any = halo.chart_of(system.origin, system.lengths, system.cutoff, partners)
-        # A small block that lasts the whole step would keep the memory around it from reuse.
-        chart = chart if chart.nbytes <= _PLAIN_BYTES_MAX else share(chart)
-        place, sent = halo.Place(chart, domains.numbers_of(partners)[1:], cost_s), 1 + len(partners)
-
-        def summed(state: list[Any]) -> list[Any]:
-            return state[:sent] + [step.allreduce(operator.add, each) for each in state[sent:]]
-
-        def timestep(state: list[Any], turn: Any) -> list[Any]:
-            more, outputs = (first + has_forces, turn, *state[sent:]), sent + rescales
-            return summed(self._advance.declare(step, place, state[:sent], *more, outputs=outputs))
-
-        def finish(cells: Reals | None, outputs: int) -> Any:
-            more = (first + timesteps, cells, *state[sent:])
-            return self._finish.declare(step, place, state[:sent], *more, outputs=outputs)
-
-        state = summed(begin.options(outputs=sent + rescales)(chart, previous, first))
-        state = step.repeat(timesteps - has_forces, timestep, state)
-        if plan is None:
-            piece = finish(None, len(_PIECE))
-        else:
-            *dealt, sums = finish(plan.cells, len(plan.cells) + 1)
-            piece = [
-                *pack(redistribution.exchange(step, "back", dealt, plan.cells, plan.domains)),
-                sums,
-            ]
+            piece = self._declare_timesteps(post, piece, first, 0)[: len(STATE) + 1]
+        piece = self._declare_timesteps(post, piece, first, timesteps)
         for name, block in zip(_PIECE, piece, strict=True):
             step.save(name, block)
 
-    def unpack(self, chart: Reals, piece: list[Any], timestep: int) -> tuple[Any, ...]:
-        return self.take_up(chart, [_rows_of(*piece)], timestep)
+    def _declare_timesteps(self, post: "_Post", piece: Blocks, first: int, count: int) -> list[Any]:
+        """With a `count` of 0, the forces are evaluated where the atoms are."""
+        links, step = post.links, post.step
+        dealt = self._deal.options(outputs=len(links.nearby))(links.cell, piece, first)
+        fresh = [Carried()] * len(links.domains)
+        state = self._declare_timestep(post, fresh, post.to_domains(dealt), first, 0, count <= 1)
 
-    def take_up(self, chart: Reals, dealt: list[Reals], timestep: int) -> tuple[Any, ...]:
-        """Makes the step's first move, unless the piece has no forces, as an initial one."""
-        rows = _joined(dealt)
-        if timestep % _TIMESTEPS_A_SORT < self._system.timesteps_per_step:
-            # Atoms that are close in space then stay close in memory for a while.
-            slots = columns.sort(rows, np.empty((0, 3)), self._system.cutoff).slots
-            rows = rows.take(np.argsort(slots, kind="stable"), axis=0)
-        atoms = lockstep.empty((len(rows), ATOM))
-        atoms[:] = rows[:, :ATOM]
-        if rows.shape[1] > ATOM:
-            return self.advance(chart, atoms, rows[:, ATOM:].copy(), timestep, 0)
-        return *self._halo.send(chart, atoms), *[0.0] * self._integrator.rescales
+        def timestep(state: list[Blocks], first: int, turn: Any, is_last: bool) -> list[Blocks]:
+            carried = [Carried(*each[:_CARRIED]) for each in state]
+            inboxes = post.between_domains([each[_CARRIED:] for each in state])
+            kinetic = self._kinetic(step, state)
+            carried = [each._replace(kinetic=kinetic) for each in carried]
+            return self._declare_timestep(post, carried, inboxes, first, turn, is_last)
 
-    def advance(
+        if count > 1:
+            ends = [*itertools.accumulate(map(len, state), initial=0)]
+
+            def by_domain(blocks: Blocks) -> list[Blocks]:
+                return [blocks[begin:end] for begin, end in itertools.pairwise(ends)]
+
+            def body(blocks: Blocks, turn: Any) -> Blocks:
+                return _flat(timestep(by_domain(blocks), first + 1, turn, False))
+
+            state = by_domain(step.repeat(count - 2, body, _flat(state)))
+            state = timestep(state, first, count - 1, True)
+        returned = post.to_cells([each[_CARRIED:] for each in state])
+        kinetic = self._kinetic(step, state) if count else None
+        return [*self._collect(returned, first + count if count else None, kinetic)]
+
+    def _declare_timestep(
         self,
-        chart: Reals,
-        atoms: Reals,
-        forces: Reals,
+        post: "_Post",
+        carried: list[Carried],
+        inboxes: list[Blocks],
         first: int,
-        turn: int,
-        kinetic: float | None = None,
-    ) -> tuple[Any, ...]:
-        kinetic = self._integrator.advance(atoms, forces, first + turn, kinetic)
-        state = self._halo.send(chart, atoms)
-        return (*state, kinetic) if self._integrator.rescales else state
+        turn: Any,
+        is_last: bool,
+    ) -> list[Blocks]:
+        """For each domain, a `Carried` and then its messages."""
+        domains, rounds = post.links.domains, self._potential.rounds
+        cells = [each.cells_chart if is_last else None for each in domains]
+        name = "tally" if is_last else "begin" if carried[0].atoms is None else "advance"
 
-    def finish(
-        self,
-        chart: Reals,
-        atoms: Reals,
-        forces: Reals,
-        timestep: int,
-        cells: Reals | None,
-        kinetic: float | None = None,
+        def outputs(at: int, done: int) -> int:
+            if done < rounds:
+                return _MIDWAY + len(domains[at].partners)
+            return _CARRIED - 2 + len(domains[at].cells if is_last else domains[at].partners)
+
+        state = [
+            self._advance.options(name=name, outputs=2 + outputs(at, 0))(
+                each.chart, cells[at], first, turn, (*carried[at],), inboxes[at]
+            )
+            for at, each in enumerate(domains)
+        ]
+        for done in range(1, rounds + 1):
+            inboxes = post.between_domains([each[2 + _MIDWAY :] for each in state])
+            for at, (atoms, kinetic, *midway) in enumerate(state):
+                go_on = self._go_on.options(name=f"{name}, round {done}", outputs=outputs(at, done))
+                given = (domains[at].chart, cells[at], done, atoms, midway[:_MIDWAY], inboxes[at])
+                state[at] = [atoms, kinetic, *go_on(*given)]
+        return state
+
+    def _kinetic(self, step: lockstep.Step, state: list[Blocks]) -> Any:
+        if not self._integrator.rescales:
+            return None
+        own = [Carried(*each[:_CARRIED]).kinetic for each in state]
+        return step.allreduce(operator.add, add(own) if len(own) > 1 else own[0])
+
+    def deal(self, where: bytes, piece: list[Any], timestep: int) -> list[Reals]:
+        """Makes the step's first move, if the piece has forces."""
+        ids, types, positions, velocities, images, *forces = piece
+        atoms, chart = np.empty((len(ids), ATOM)), charts.read(where)
+        columns = [positions, types[:, None] - 1, ids[:, None], velocities, images, positions]
+        np.concatenate(columns, axis=1, out=atoms)
+        if forces:
+            self._integrator.advance(atoms, forces[0], timestep, None)
+        anchors.drop(atoms, chart)
+        leaving = charts.routes(atoms, ANCHOR, chart, overlapping=True)
+        return halo.send(atoms, halo.NO_PARTS, halo.NO_ROUTES, leaving)
+
+    def collect(
+        self, messages: list[Reals], timestep: int | None, kinetic: float | None
     ) -> tuple[Any, ...]:
-        """The piece, or the atoms for each of several cells, and then the sums."""
-        kinetic = self._integrator.finish(atoms, forces, timestep, kinetic)
-        potential, virial, pairs = (
-            forces[:, column].sum() for column in (ENERGY, layout.VIRIAL, layout.PAIRS)
+        """The piece. Its atoms are in the order of their ids, so few of its blocks change."""
+        packed = halo.joined(messages)
+        atoms = halo.arrivals(packed, TALLY)
+        atoms = atoms.take(np.argsort(atoms[:, ID]), axis=0)
+        totals = halo.add_up(packed, TALLY, halo.NO_PARTS, 0, atoms, halo.index(atoms))
+        if timestep is not None:
+            self._integrator.finish(atoms, totals, timestep, kinetic)
+        kinetic = self._integrator.kinetic(atoms, np.arange(len(atoms), dtype=np.int32))
+        return (
+            atoms[:, ID].astype(np.int64),
+            atoms[:, layout.TYPE].astype(np.int32) + 1,
+            atoms[:, :3],
+            atoms[:, layout.VELOCITY : layout.VELOCITY + 3],
+            atoms[:, layout.IMAGE : layout.IMAGE + 3].astype(np.int32),
+            totals[:, :FORCE],
+            totals[:, ENERGY],
+            np.array([len(atoms), totals[:, ENERGY].sum(), kinetic, totals[:, VIRIAL].sum()]),
         )
-        sums = np.array([len(atoms), potential, kinetic, virial, pairs])
-        if cells is None:
-            return *_piece_of(atoms, forces), sums
-        return *redistribution.deal(np.hstack([atoms, forces[:, : ENERGY + 1]]), cells), sums
+
+
+class _Post:
+    """Carries messages along one partition's links. Each call is one hop."""
+
+    def __init__(self, step: lockstep.Step, links: Links) -> None:
+        self.step, self.links, self._hops = step, links, 0
+
+    def to_domains(self, dealt: Blocks) -> list[Blocks]:
+        cell, domains = self.step.partition, self.links.domains
+        sent = [(cell, self.links.nearby, dealt)]
+        return self._hop(sent, 1, [(each.cells, each.number) for each in domains], len(domains))
+
+    def between_domains(self, outboxes: list[Blocks]) -> list[Blocks]:
+        domains = self.links.domains
+        sent = [(d.number, d.partners, out) for d, out in zip(domains, outboxes, strict=True)]
+        wanted = [(each.partners, each.number) for each in domains]
+        return self._hop(sent, len(domains), wanted, len(domains))
+
+    def to_cells(self, outboxes: list[Blocks]) -> Blocks:
+        domains = self.links.domains
+        sent = [(d.number, d.cells, out) for d, out in zip(domains, outboxes, strict=True)]
+        return self._hop(sent, len(domains), [(self.links.nearby, self.step.partition)], 1)[0]
+
+    def _hop(
+        self,
+        sent: list[tuple[int, list[int], Blocks]],
+        senders: int,
+        wanted: list[tuple[list[int], int]],
+        receivers: int,
+    ) -> list[Blocks]:
+        """A partition has so many `senders` and `receivers`, numbered one after another."""
+        step, here, own = self.step, self.step.partition, {}
+        self._hops += 1
+
+        def key(source: int, target: int) -> str:
+            return f"hop {self._hops} from {source} to {target}"
+
+        for source, targets, blocks in sent:
+            for target, block in zip(targets, blocks, strict=True):
+                if target // receivers == here:
+                    own[source, target] = block
+                else:
+                    step.send(key(source, target), block, target // receivers)
+        return [
+            [
+                own[source, target]
+                if source // senders == here
+                else step.receive(key(source, target), source // senders)
+                for source in sources
+            ]
+            for sources, target in wanted
+        ]
 
 
 @lockstep.task
-def share(chart: Reals) -> Reals:
-    return chart
+def add(values: list[float]) -> float:
+    return sum(values)
 
 
-@lockstep.task
-def deal_out(boxes: Reals, piece: list[Any]) -> list[Reals]:
-    return redistribution.deal(_rows_of(*piece), boxes)
-
-
-@lockstep.task(outputs=len(_PIECE) - 1)
-def pack(dealt: list[Reals]) -> tuple[Any, ...]:
-    rows = _joined(dealt)
-    return _piece_of(rows, rows[:, ATOM:])
-
-
-def _piece_of(atoms: Reals, forces: Reals) -> tuple[Any, ...]:
-    return (
-        atoms[:, layout.ID].astype(np.int64),
-        atoms[:, layout.TYPE].astype(np.int32) + 1,
-        atoms[:, :3],
-        atoms[:, _vector(layout.VELOCITY)],
-        atoms[:, _vector(layout.IMAGE)].astype(np.int32),
-        forces[:, :FORCE],
-        forces[:, ENERGY],
-    )
-
-
-def _rows_of(ids: Any, types: Any, positions: Reals, *vectors: Any) -> Reals:
-    """Atoms, each followed by its force if the piece has them."""
-    columns = [positions, types[:, None] - 1, ids[:, None], *vectors]
-    return np.concatenate(columns, 1, out=np.empty((len(ids), 5 + 3 * len(vectors))))
-
-
-def _joined(dealt: list[Reals]) -> Reals:
-    return np.concatenate(dealt) if len(dealt) > 1 else dealt[0]
-
-
-def _vector(first: int) -> slice:
-    return slice(first, first + 3)
+def _flat(lists: Iterable[Blocks]) -> list[Any]:
+    return [*itertools.chain.from_iterable(lists)]

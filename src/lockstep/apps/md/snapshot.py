@@ -11,10 +11,11 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 | `images`     | int32   | (n, 3) | Unwrapped position = position + image * `System.lengths`      |
 | `forces`     | float64 | (n, 3) | At these positions; absent in the initial state and in 0.2.0  |
 | `energies`   | float64 | (n,)   | Each atom's share of the potential energy                     |
-| `sums`       | float64 | (5,)   | Totals over the partition's domain, indexed by `Sum`          |
-| `domain`     | float64 | (m, 7) | The next step's plan (see `balance`); may be empty or absent  |
+| `sums`       | float64 | (4,)   | Totals over these atoms, indexed by `Sum`                     |
+| `domains`    | float64 | (m, 7) | The next step's boxes (see `balance`); may be empty or absent |
 
-Pieces of 0.2.0 have a block `plan` instead of `domain`, which is not read.
+Pieces of earlier releases have a block `plan` or `domain` instead of `domains`, and a fifth sum.
+Those are not read.
 
 The box is periodic along all three axes. Along an axis with more than one partition, a cell is
 wider than the cutoff. An axis with one partition may be shorter than the cutoff.
@@ -36,7 +37,7 @@ IMAGES = "images"
 FORCES = "forces"
 ENERGIES = "energies"
 SUMS = "sums"
-DOMAIN = "domain"
+DOMAINS = "domains"
 
 BYTES_PER_ATOM = 104
 
@@ -48,7 +49,6 @@ class Sum(IntEnum):
     POTENTIAL = 1
     KINETIC = 2
     VIRIAL = 3  # The sum of r . f over pairs, in energy units.
-    PAIRS = 4  # Pairs within the cutoff, or an estimate: the measure of the partition's work.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -76,9 +76,9 @@ class System:
         """How many timesteps lie between the input and the snapshot of a step."""
         return (step + 1) * self.timesteps_per_step
 
-    def edges(self, axis: int) -> NDArray[np.float64]:
-        """Where the partitions' cells begin along an axis, and where the last one ends."""
-        count = self.grid.shape[axis]
+    def edges(self, axis: int, count: int = 0) -> NDArray[np.float64]:
+        """Where the cells, or `count` equal parts, begin along an axis, and where the last ends."""
+        count = count or self.grid.shape[axis]
         return self.origin[axis] + self.lengths[axis] * (np.arange(count + 1) / count)
 
     def bounds(self, partition: int) -> NDArray[np.float64]:

@@ -4,15 +4,18 @@ A potential that looks further than its cutoff would otherwise be wrong in silen
 porous and disordered, because a dense crystal hides such faults.
 """
 
+import itertools
 from typing import Any
 
 import numpy as np
 
 from lockstep import LockstepError, ProgramError
-from lockstep.apps.md import halo, noise, reverse_halo
+from lockstep.apps.md import charts, noise
+from lockstep.apps.md.decomposition import margins_for
 from lockstep.apps.md.forces import Forces, ManyBody
 from lockstep.apps.md.forces.atoms import Sample
-from lockstep.apps.md.layout import ATOM, ENERGY, FORCE, ID, TYPE, VIRIAL
+from lockstep.apps.md.layout import ANCHOR, ATOM, ENERGY, FORCE, ID, TYPE, VIRIAL
+from lockstep.apps.md.neighbour_lists import Lists
 from lockstep.apps.md.units import UNITS
 
 _SITES = 7
@@ -20,7 +23,7 @@ _FILLED = 0.55
 _SHAKE = 0.2  # In spacings.
 # Spacings in cutoffs, and their shakes. The later ones are for tables that start far out.
 _SPARSE = ((0.7, _SHAKE), (0.85, 0.08), (0.95, 0.02), (0.995, 0.002))
-_CHUNKS = 12
+_WHOLE, _SPLIT = (1, 1, 1), (3, 2, 2)
 _TOLERANCE = 1e-6  # Some potentials compute in single precision.
 
 
@@ -34,14 +37,14 @@ def check(potential: ManyBody, types: int, units: str) -> None:
             return
         sample = _sample(spacing, shake, types)
         try:
-            whole = potential.whole(sample) or _split(potential, sample, 2 * potential.cutoff, 1)
+            whole = potential.whole(sample) or _split(potential, sample, 2, _WHOLE)
         except LockstepError as error:  # A table, for one, may start at a greater distance.
             failures.append(str(error))
             continue
         if not np.isfinite(whole.forces).all():
             failures.append("its forces are not finite")
             continue
-        split = _split(potential, sample, potential.cutoff, _CHUNKS)
+        split = _split(potential, sample, 1, _SPLIT)
         force = np.abs(whole.forces).max()
         energy = max(abs(whole.energies.sum()), np.abs(whole.forces).sum() * spacing)
         compared: tuple[tuple[str, Any, Any, float], ...] = (
@@ -68,19 +71,25 @@ def _sample(spacing: float, shake: float, types: int) -> Sample:
     return Sample(positions[chosen], (kinds[chosen] * types).astype(np.int32) + 1, _SITES * spacing)
 
 
-def _split(potential: ManyBody, sample: Sample, reach: float, chunks: int) -> Forces:
-    """What the tasks of one partition would find, with ghosts as far as `reach`."""
-    box = np.array([[0.0] * 3, [sample.side] * 3])
-    chart = halo.chart_of(box[0], box[1], reach, [[*box.ravel(), 0]])
+def _split(potential: ManyBody, sample: Sample, cutoffs: int, shape: tuple[int, ...]) -> Forces:
+    """What a grid of domains would find, with ghosts as far as so many `cutoffs`."""
     atoms = np.zeros((len(sample.types), ATOM))
-    atoms[:, :3], atoms[:, TYPE] = sample.positions, sample.types - 1
-    atoms[:, ID] = np.arange(1, len(atoms) + 1)
-    atoms, *messages = reverse_halo.HALO.send(chart, atoms)
-    _, points = reverse_halo.gather(chart, atoms, messages)
-    for turn in range(potential.rounds + 1):
-        last, (places, parts) = turn == potential.rounds, points.cut(reach, chunks)
-        values = [reverse_halo.evaluate(potential, box, part, last, True) for part in parts]
-        returned = points.send_home(points.join(places, values))
-        points = points.with_totals(reverse_halo.reply(returned))
-    totals, _ = reverse_halo.add_up(returned)
+    atoms[:, :3] = atoms[:, ANCHOR:] = sample.positions
+    atoms[:, TYPE], atoms[:, ID] = sample.types - 1, np.arange(1, len(atoms) + 1)
+    margins, domains = margins_for(potential, cutoffs * potential.cutoff), []
+    for place in itertools.product(*map(range, shape)):
+        corners = np.add(place, [[0], [1]]) / shape * sample.side
+        own, others = np.append(corners, 0), np.empty((0, charts.BOX))
+        chart = charts.read(charts.chart_of((0, 0, 0), [sample.side] * 3, margins, own, others))
+        lists = Lists.build(atoms, chart)
+        domains.append((lists, lists.points(lists.place(atoms, chart), atoms, chart)))
+
+    def total(values: list[Any]) -> Any:
+        pairs = zip(domains, values, strict=True)
+        return sum(lists.by_atom(each, each.shape[1], len(atoms)) for (lists, _), each in pairs)
+
+    sums = np.empty((len(atoms), 0))
+    for _ in range(potential.rounds):
+        sums = np.hstack([sums, total([potential.partial_sums(at, sums) for _, at in domains])])
+    totals = total([potential.forces(points, sums, True) for _, points in domains])
     return Forces(totals[:, ENERGY], totals[:, :FORCE], totals[:, VIRIAL].sum())

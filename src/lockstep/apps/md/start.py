@@ -13,7 +13,7 @@ from lockstep.apps.md.inputs.source import Source
 from lockstep.apps.md.integrator import freedoms
 from lockstep.apps.md.kernel import Reals
 from lockstep.apps.md.simulation import STATE
-from lockstep.apps.md.snapshot import Sum, System
+from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.units import UNITS
 
 
@@ -28,12 +28,12 @@ class Start:
     ) -> None:
         self._system, self._source, self._balancer = system, source, balancer
         self._temperature, self._seed = temperature, seed
-        self._place = lockstep.task(outputs=len(STATE) + 1)(self.place)
+        self._place = lockstep.task(outputs=len(STATE))(self.place)
         self._draw = lockstep.task(outputs=2)(self.draw)
         self._settle = lockstep.task(self.settle)
 
     def declare(self, step: lockstep.SimulationStep) -> None:
-        piece = dict(zip((*STATE, snapshot.SUMS), self._place(step.partition), strict=True))
+        piece = dict(zip(STATE, self._place(step.partition), strict=True))
         if self._temperature is not None:
             drawn, moments = self._draw(piece[snapshot.IDS], piece[snapshot.TYPES])
             piece[snapshot.VELOCITIES] = self._settle(drawn, step.allreduce(operator.add, moments))
@@ -42,13 +42,7 @@ class Start:
         self._balancer.declare(step, piece[snapshot.POSITIONS])
 
     def place(self, partition: int) -> tuple[Any, ...]:
-        atoms, system = self._source.atoms_of(self._system, partition), self._system
-        count, sums = len(atoms.ids), np.zeros(len(Sum))
-        sphere = 4 / 3 * math.pi * system.cutoff**3
-        # The first step's width rests on the pairs that an even spread would have.
-        sums[Sum.ATOMS] = count
-        sums[Sum.PAIRS] = count * count / 2 * sphere * system.grid.size / system.volume
-        return (*atoms, sums)
+        return self._source.atoms_of(self._system, partition)
 
     def draw(self, ids: Any, types: Any) -> tuple[Reals, Reals]:
         """Gaussian velocities, with their momentum, mass and twice their kinetic energy."""

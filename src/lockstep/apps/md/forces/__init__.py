@@ -1,14 +1,18 @@
-"""Potentials: pure functions of some atoms and the ghosts within one cutoff of them.
+"""Potentials: pure functions of the points in and around one domain.
 
-A `Field` gives the whole force on each of its atoms, so a pair across a border is computed on both
-sides. A `ManyBody` computes each term of the energy once, and its forces on ghosts are sent home.
+Each term of the energy is computed in one domain only, which gives the forces of that term on all
+its points. `halo` adds up what the domains have found for an atom.
 """
 
 from abc import ABC, abstractmethod
-from typing import Any, NamedTuple, Protocol
+from typing import Any, ClassVar, NamedTuple
 
+import numpy as np
+
+from lockstep.apps.md.forces import atoms, columns
 from lockstep.apps.md.forces.atoms import Atoms, Sample
-from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.kernel import Indices, Reals
+from lockstep.apps.md.layout import ENERGY, FORCE, TALLY, VIRIAL
 
 
 class Cost(NamedTuple):
@@ -21,6 +25,43 @@ class Cost(NamedTuple):
         return atoms * self.atom_s + pairs * self.pair_s
 
 
+class Points(NamedTuple):
+    rows: Reals
+    """The last one is far from all others, and stands for no atom."""
+    owned: Indices
+    firsts: Indices
+    others: Indices
+    """As from `columns.pairs` or `columns.neighbours`. They include pairs beyond the cutoff."""
+    atoms: Reals
+    sources: Indices
+    """The row of `atoms` for each point."""
+    box: Reals
+
+
+class Potential(ABC):
+    cutoff: float
+    cost: Cost
+    is_pairwise: ClassVar[bool] = True
+    """Its terms are those of pairs, and not of whole neighbourhoods."""
+    rounds = 0
+    """How many times it needs `partial_sums` added up before it can give forces."""
+
+    @abstractmethod
+    def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
+        """A row for each point, of at least `FORCE` columns, or `TALLY` when tallying.
+
+        `sums` has a row for each atom, with the totals of the rounds.
+        """
+
+    def partial_sums(self, points: Points, sums: Reals) -> Reals:
+        """A row for each point."""
+        raise NotImplementedError
+
+    def load(self) -> None:
+        """Compiles its kernels."""
+        columns.load(self.is_pairwise)
+
+
 class Forces(NamedTuple):
     energies: Reals
     """Of the owned atoms, or of the ghosts too. Only tallies read them."""
@@ -29,30 +70,18 @@ class Forces(NamedTuple):
     """The sum of r . f, which by default is taken from the forces."""
 
 
-class Field(Protocol):
-    cutoff: float
-    cost: Cost
+class ManyBody(Potential):
+    """It is given owned atoms and ghosts, as docs/potentials.md describes."""
 
-    def load(self) -> None:
-        """Compiles its kernels."""
-
-    def forces(self, points: Reals, ghosts: Reals, tally: bool) -> Reals:
-        """A row for each point: `FORCE` columns, or `TALLY` columns when tallying."""
-
-
-class ManyBody(ABC):
     name: str
-    cutoff: float
-    cost: Cost
-    rounds = 0
-    """How many times it needs `partial_sums` added up before it can give forces."""
-    works_on_ghosts = False
-    """Then small chunks, which have many ghosts for each atom, waste much."""
+    is_pairwise = False
+    ghost_work = 0.0
+    """The depth of ghosts, in cutoffs, that cost it as much as owned atoms."""
 
     @abstractmethod
-    def forces(self, atoms: Atoms) -> Forces: ...
+    def forces_on(self, atoms: Atoms) -> Forces: ...
 
-    def partial_sums(self, atoms: Atoms) -> Reals:
+    def sums_of(self, atoms: Atoms) -> Reals:
         """A row for each atom and ghost. The totals over all copies of an atom join its `sums`."""
         raise NotImplementedError
 
@@ -60,8 +89,28 @@ class ManyBody(ABC):
         """The answer for an undivided periodic system, if it has a way of its own to find it."""
         return None
 
-    def load(self) -> None:  # noqa: B027
-        """Compiles its kernels."""
+    def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
+        if not len(points.owned):
+            return np.zeros((len(points.sources), TALLY))
+        given = self._atoms(points, sums, tally)
+        energies, forces, virial = self.forces_on(given)
+        if not tally:
+            return np.ascontiguousarray(forces, float)
+        values = np.zeros((len(forces), TALLY))
+        values[:, :FORCE], values[: len(energies), ENERGY] = forces, energies
+        arms = given.positions - given.positions[0]  # Short arms lose fewer digits.
+        values[0, VIRIAL] = (arms * values[:, :FORCE]).sum() if virial is None else virial
+        return values
 
+    def partial_sums(self, points: Points, sums: Reals) -> Reals:
+        return np.ascontiguousarray(self.sums_of(self._atoms(points, sums, False)))
 
-Potential = Field | ManyBody
+    def load(self) -> None:
+        super().load()
+        atoms.load()
+
+    def _atoms(self, points: Points, sums: Reals, tally: bool) -> Atoms:
+        columns = atoms.take_apart(points.rows, points.atoms, points.sources)
+        listed = (points.rows, points.firsts, points.others)
+        sums = sums.take(points.sources, axis=0) if sums.shape[1] else columns[0][:, :0]
+        return Atoms(*columns, len(points.owned), tally, self.cutoff, points.box, sums, listed)

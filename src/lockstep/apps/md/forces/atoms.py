@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lockstep.apps.md.forces import columns
-from lockstep.apps.md.kernel import Indices, IndicesIn, Kernel, Reals, unsigned
+from lockstep.apps.md.kernel import In2, Indices, IndicesIn, Kernel, Reals, load_all, unsigned
 from lockstep.apps.md.layout import ID, TYPE
 
 
@@ -27,19 +27,20 @@ class Atoms:
     box: Reals
     """The low and the high corner of the whole system."""
     sums: Reals
+    listed: tuple[Reals, Indices, Indices] | None = None
+    """The positions again, and candidates for `neighbours`."""
 
     @classmethod
     def of(cls, points: Reals, owned: int, tally: bool, cutoff: float, box: Reals) -> "Atoms":
-        """The arrays are always of one kind, so that Numba compiles a potential once."""
-        types, ids = points[:, TYPE].astype(np.int32) + 1, points[:, ID].astype(np.int64)
-        return cls(points[:, :3].copy(), types, ids, owned, tally, cutoff, box, points[:, ID + 1 :])
+        """From rows of a point and an id."""
+        parts = take_apart(points, points, np.arange(len(points), dtype=np.int32))
+        return cls(*parts, owned, tally, cutoff, box, points[:, :0])
 
     def neighbours(self) -> tuple[Indices, Indices]:
         """Owned atom `i` has `others[firsts[i] : firsts[i + 1]]` within the cutoff."""
-        found = columns.sort(
-            self.positions[: self.owned], self.positions[self.owned :], self.cutoff
-        )
-        return _both_ways(*found.neighbours(self.cutoff), found.slots, found.first_ghost)
+        if self.listed is None:
+            return columns.neighbours(self.positions, self.owned, self.cutoff)
+        return _within(*self.listed, self.cutoff)
 
 
 class Sample(NamedTuple):
@@ -51,34 +52,35 @@ class Sample(NamedTuple):
 
 
 def load() -> None:
-    columns.load(listing=True)
-    _both_ways.load()
+    load_all(take_apart, _within)
 
 
 @Kernel
-def _both_ways(
-    starts: IndicesIn, paired: IndicesIn, slots: IndicesIn, first_ghost: int
+def take_apart(
+    points: In2, atoms: In2, sources: IndicesIn
+) -> tuple[Reals, Indices, NDArray[np.int64]]:
+    """Positions, types and ids. They are always of one kind, so Numba compiles a potential once."""
+    positions, types = np.empty((len(sources), 3)), np.empty(len(sources), np.int32)
+    ids = np.empty(len(sources), np.int64)
+    for i in range(len(sources)):
+        for axis in range(3):
+            positions[i, axis] = points[i, axis]
+        types[i], ids[i] = points[i, TYPE] + 1, atoms[unsigned(sources[i]), ID]
+    return positions, types, ids
+
+
+@Kernel
+def _within(
+    points: In2, starts: IndicesIn, listed: IndicesIn, cutoff: float
 ) -> tuple[Indices, Indices]:
-    """From each pair once, by slots, to every neighbour of each owned atom, by rows."""
-    owned, size = len(slots), len(starts) - 1
-    rows = np.arange(owned - first_ghost, owned - first_ghost + size).astype(np.int32)
-    for i in range(owned):
-        rows[unsigned(slots[i])] = i
-    # Only the first of a pair can be a ghost.
-    counts = np.zeros(size, np.int32)
-    for pair in range(starts[size]):
-        counts[unsigned(paired[pair])] += 1
-    firsts, places = np.zeros(owned + 1, np.int32), np.empty(size, np.int32)
-    for i in range(owned):
-        slot = unsigned(slots[i])
-        places[slot] = firsts[i]
-        firsts[i + 1] = firsts[i] + counts[slot] + starts[slots[i] + 1] - starts[slot]
-    others = np.empty(firsts[owned], np.int32)
-    for one in range(size):
-        for other in paired[starts[one] : starts[one + 1]]:
-            others[unsigned(places[unsigned(other)])] = rows[one]
-            places[unsigned(other)] += 1
-            if one < first_ghost:
-                others[unsigned(places[one])] = rows[unsigned(other)]
-                places[one] += 1
-    return firsts, others
+    firsts, others = np.zeros(len(starts), np.int32), np.empty(len(listed) + 1, np.int32)
+    count = 0
+    for i in range(len(starts) - 1):
+        x, y, z = points[i, 0], points[i, 1], points[i, 2]
+        for at in range(starts[i], starts[i + 1]):
+            others[unsigned(count)] = j = listed[unsigned(at)]
+            dx, dy = points[unsigned(j), 0] - x, points[unsigned(j), 1] - y
+            dz = points[unsigned(j), 2] - z
+            count += dx * dx + dy * dy + dz * dz < cutoff * cutoff
+        firsts[i + 1] = count
+    return firsts, others[:count]

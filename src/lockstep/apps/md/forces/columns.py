@@ -1,12 +1,13 @@
-"""Sorts points into columns, so that an atom's neighbours lie in a few contiguous runs.
+"""Finds the pairs within a distance.
+
+Points are sorted into columns, so that an atom's neighbours lie in a few contiguous runs.
 
 Columns are one cutoff wide and stand along z, in which they are finely binned. A run is read in
 chunks of `WIDTH` slots. Every column ends in padding that is far from everything, so a chunk
-may overshoot its run. Sorting anew on every timestep costs less than following a neighbour list,
-and leaves no skin for a fast atom to cross.
+may overshoot its run.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -21,6 +22,7 @@ from lockstep.apps.md.kernel import (
     Out1,
     Out2,
     Reals,
+    inlined,
     load_all,
     signed,
     unsigned,
@@ -51,15 +53,6 @@ class Columns(NamedTuple):
     def first_ghost(self) -> int:
         return int(self.starts[-1])
 
-    def zeros(self, rows: int) -> Reals:
-        return np.zeros((rows, self.table.shape[1]))
-
-    def unsorted(self, values: Reals) -> Reals:
-        """From a column per slot to a row per point."""
-        out = np.empty((len(self.slots), len(values)))
-        _unsort(values, self.slots, out)
-        return out
-
     def chunks(self) -> tuple[Indices, Indices]:
         """Slot `i` meets each pair once in the chunks at `chunks[firsts[i] : firsts[i + 1]]`."""
         size = self.table.shape[1]
@@ -70,32 +63,41 @@ class Columns(NamedTuple):
             chunks = np.concatenate([chunks, np.empty_like(chunks)])
         return firsts, chunks
 
-    def neighbours(self, cutoff: float) -> tuple[Indices, Indices]:
-        """Lists each pair once: slot `i` has `others[firsts[i] : firsts[i + 1]]`.
 
-        `WIDTH` more entries follow the last pair, so that kernels may read whole lanes.
-        """
-        firsts, chunks = self.chunks()
-        others = np.empty((int(firsts[-1]) + 1) * WIDTH, np.int32)
-        _list(self.table, chunks, cutoff, firsts, others)
-        others[firsts[-1] :][:WIDTH] = 0
-        return firsts, others[: firsts[-1] + WIDTH]
+def pairs(points: Reals, cutoff: float, corner: Reals) -> tuple[Indices, Indices, Indices]:
+    """Lists each pair once, unless both its points lie beyond one coordinate of `corner`.
+
+    The points get new numbers, which are the first result. Point `firsts[n]` then pairs with
+    `others[n * WIDTH : (n + 1) * WIDTH]`, where the number after the last point fills the gaps.
+    """
+    found = _sort(points, points[:0], cutoff)
+    starts, chunks = found.chunks()
+    return _list_pairs(found.table, found.slots, starts, chunks, cutoff, corner)
 
 
-def sort(points: Reals, ghosts: Reals, cutoff: float) -> Columns:
-    """Takes as many columns of `points` as `ghosts` has."""
+def neighbours(points: Reals, owned: int, cutoff: float) -> tuple[Indices, Indices]:
+    """Each of the first `owned` points, `i`, has `others[firsts[i] : firsts[i + 1]]` around it."""
+    found = _sort(points[:owned], points[owned:], cutoff)
+    starts, chunks = found.chunks()
+    paired = np.empty((int(starts[-1]) + 1) * WIDTH, np.int32)
+    _list(found.table, chunks, cutoff, starts, paired)
+    return _both_ways(starts, paired, found.slots, found.first_ghost)
+
+
+def _sort(points: Reals, ghosts: Reals, cutoff: float) -> Columns:
     frame = np.empty(_REACH + 1)
     columns, bins = _lay_out(points, cutoff, frame)
     starts = np.zeros(bins + 1, np.int32)
     slots = np.empty(len(points), np.int32)
     batches = -(-len(points) // WIDTH) + columns + -(-len(ghosts) // WIDTH)
-    table = np.empty((ghosts.shape[1], batches * WIDTH))
+    table = np.empty((3, batches * WIDTH))
     _fill(points, ghosts, frame, starts, slots, table)
     return Columns(table, slots, starts, frame)
 
 
-def load(listing: bool) -> None:
-    load_all(_lay_out, _fill, _unsort, _find_chunks, *([_list] if listing else []))
+def load(is_pairwise: bool) -> None:
+    listing: list[Any] = [_list_pairs] if is_pairwise else [_list, _both_ways]
+    load_all(_lay_out, _fill, _find_chunks, *listing)
 
 
 @Kernel
@@ -138,7 +140,7 @@ def _fill(
         starts[unsigned(slots[i])] += 1
     for row in range(len(table)):
         for slot in range(table.shape[1]):
-            table[row, slot] = FAR if row < 3 else 0.0
+            table[row, slot] = FAR
     end = 0
     for first in range(0, len(starts) - 1, stride):
         for key in range(first, first + stride):
@@ -155,13 +157,6 @@ def _fill(
     for row in range(len(table)):
         for i in range(len(ghosts)):
             table[row, unsigned(end + i)] = ghosts[i, row]
-
-
-@Kernel
-def _unsort(values: In2, slots: IndicesIn, out: Out2) -> None:
-    for row in range(len(values)):
-        for i in range(len(slots)):
-            out[i, row] = values[row, unsigned(slots[i])]
 
 
 @Kernel
@@ -221,18 +216,80 @@ def _find_chunks(
     return size
 
 
+@inlined
+def _near(table: Reals, i: int, j: int, cutoff: float) -> int:
+    """A bit for each of the slots from `j` on that is within the cutoff of slot `i`."""
+    dx, dy = simd.load_at(table, 0, j) - table[0, i], simd.load_at(table, 1, j) - table[1, i]
+    dz = simd.load_at(table, 2, j) - table[2, i]
+    bits: int = simd.less_bits(simd.fma(dx, dx, simd.fma(dy, dy, dz * dz)), cutoff * cutoff)
+    return bits
+
+
+@Kernel
+def _list_pairs(
+    table: In2, slots: IndicesIn, starts: IndicesIn, chunks: IndicesIn, cutoff: float, corner: In1
+) -> tuple[Indices, Indices, Indices]:
+    size = table.shape[1]
+    numbers, count = np.empty(size, np.int32), 0
+    for slot in range(size):
+        numbers[slot] = count
+        count += table[0, slot] != FAR
+    firsts = np.empty(starts[size] + 1, np.int32)
+    others, done = np.empty(len(firsts) * WIDTH + WIDTH, np.int32), 0
+    for i in range(size):
+        x = corner[0] if table[0, i] >= corner[0] else FAR
+        y = corner[1] if table[1, i] >= corner[1] else FAR
+        z = corner[2] if table[2, i] >= corner[2] else FAR
+        end = done * WIDTH
+        for chunk in range(starts[i], starts[i + 1]):
+            j = signed(chunks[unsigned(chunk)])
+            bits = _near(table, i, j, cutoff) & simd.less_bits(simd.load_at(table, 0, j), x)
+            bits &= simd.less_bits(simd.load_at(table, 1, j), y)
+            bits &= simd.less_bits(simd.load_at(table, 2, j), z)
+            end = simd.append_bits(others, end, bits, numbers[unsigned(j)])
+        simd.store_whole(others, end, simd.doubles(count))
+        while done * WIDTH < end:
+            firsts[unsigned(done)], done = numbers[i], done + 1
+    return numbers[slots], firsts[:done], others[: done * WIDTH]
+
+
 @Kernel
 def _list(
     table: In2, chunks: IndicesIn, cutoff: float, firsts: IndicesOut, others: IndicesOut
 ) -> None:
     """Replaces the places in `firsts`, which are in `chunks`, with places in `others`."""
-    size, limit, begin, count = table.shape[1], simd.doubles(cutoff * cutoff), 0, 0
-    for i in range(size):
-        x, y, z = simd.doubles(table[0, i]), simd.doubles(table[1, i]), simd.doubles(table[2, i])
+    begin = count = 0
+    for i in range(table.shape[1]):
         for chunk in range(begin, firsts[i + 1]):
             j = signed(chunks[unsigned(chunk)])
-            dx, dy = x - simd.load(table, j), y - simd.load(table, size + j)
-            dz = z - simd.load(table, 2 * size + j)
-            near = simd.less_bits(simd.fma(dx, dx, simd.fma(dy, dy, dz * dz)), limit)
-            count = simd.append_bits(others, count, near, j)
+            count = simd.append_bits(others, count, _near(table, i, j, cutoff), j)
         begin, firsts[i + 1] = firsts[i + 1], count
+
+
+@Kernel
+def _both_ways(
+    starts: IndicesIn, paired: IndicesIn, slots: IndicesIn, first_ghost: int
+) -> tuple[Indices, Indices]:
+    """From each pair once, by slots, to every neighbour of each owned atom, by rows."""
+    owned, size = len(slots), len(starts) - 1
+    rows = np.arange(owned - first_ghost, owned - first_ghost + size).astype(np.int32)
+    for i in range(owned):
+        rows[unsigned(slots[i])] = i
+    # Only the first of a pair can be a ghost.
+    counts = np.zeros(size, np.int32)
+    for pair in range(starts[size]):
+        counts[unsigned(paired[pair])] += 1
+    firsts, places = np.zeros(owned + 1, np.int32), np.empty(size, np.int32)
+    for i in range(owned):
+        slot = unsigned(slots[i])
+        places[slot] = firsts[i]
+        firsts[i + 1] = firsts[i] + counts[slot] + starts[slots[i] + 1] - starts[slot]
+    others = np.empty(firsts[owned], np.int32)
+    for one in range(size):
+        for other in paired[starts[one] : starts[one + 1]]:
+            others[unsigned(places[unsigned(other)])] = rows[one]
+            places[unsigned(other)] += 1
+            if one < first_ghost:
+                others[unsigned(places[one])] = rows[unsigned(other)]
+                places[one] += 1
+    return firsts, others

@@ -9,12 +9,13 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md.exact_numpy import exact_numpy
-from lockstep.apps.md.forces import Cost, columns
+from lockstep.apps.md.forces import Cost, Points, Potential
+from lockstep.apps.md.forces.pairwise import WIDTH
 from lockstep.apps.md.kernel import Reals
 from lockstep.apps.md.layout import TYPE
 
 
-class CustomPair:
+class CustomPair(Potential):
     """The function takes distances, and both types if it wants. It returns U and -dU/dr."""
 
     cost = Cost(1e-7, 6e-8)
@@ -27,16 +28,13 @@ class CustomPair:
             raise lockstep.ProgramError("a force function takes (r) or (r, type_a, type_b)")
         self.is_typed = required == 3
 
-    def load(self) -> None:
-        columns.load(listing=True)
-
-    def forces(self, points: Reals, ghosts: Reals, tally: bool) -> Reals:
-        found = columns.sort(points, ghosts, self.cutoff)
-        table, (firsts, others) = found.table, found.neighbours(self.cutoff)
-        size = table.shape[1]
-        i, j = np.repeat(np.arange(size), np.diff(firsts)), others[: firsts[-1]].astype(np.intp)
+    def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
+        table, size = points.rows.T.copy(), len(points.rows)
+        i, j = points.firsts.astype(np.intp).repeat(WIDTH), points.others.astype(np.intp)
         apart = [axis[j] - axis[i] for axis in table[:3]]
         r = np.sqrt(apart[0] ** 2 + apart[1] ** 2 + apart[2] ** 2)
+        near = np.flatnonzero(r < self.cutoff)
+        i, j, r, *apart = (each[near] for each in (i, j, r, *apart))
         kinds = table[TYPE].astype(np.int32) + 1
         # In sorted order, so that a pair gets the same answer from whichever side it is seen.
         types = [f(kinds[i], kinds[j]) for f in (np.minimum, np.maximum)] if self.is_typed else []
@@ -46,11 +44,11 @@ class CustomPair:
             np.bincount(j, f, size) - np.bincount(i, f, size) for f in (push * d for d in apart)
         ]
         if tally:
-            shared = (energy, force * r, None)
+            shared = (energy, force * r)
             rows += [
                 (np.bincount(i, each, size) + np.bincount(j, each, size)) / 2 for each in shared
             ]
-        return found.unsorted(np.array(rows, float))
+        return np.column_stack(rows).astype(float, copy=False)
 
     def _evaluate(self, r: Reals, types: list[Any]) -> tuple[Reals, Reals]:
         if len(r) == 0:

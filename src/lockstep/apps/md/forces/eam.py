@@ -7,32 +7,32 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.md import simd
-from lockstep.apps.md.forces import Cost, columns
-from lockstep.apps.md.forces.columns import WIDTH
+from lockstep.apps.md.forces import Cost, Points, Potential, pairwise
+from lockstep.apps.md.forces.pairwise import WIDTH
 from lockstep.apps.md.inputs.eam_files import Tables
 from lockstep.apps.md.kernel import (
-    In1,
     In2,
     In4,
     IndicesIn,
     Kernel,
-    Out1,
     Out2,
     Reals,
     inlined,
     load_all,
+    unsigned,
 )
-from lockstep.apps.md.layout import EMBEDDING, ENERGY, FORCE, PAIRS, SLOPE, TALLY, TYPE, VIRIAL
+from lockstep.apps.md.layout import ENERGY, POINT, TYPE
 
 # Each interval of a pair of types holds three cubics side by side, to share cache lines.
 _FELT, _GIVEN, _PAIR = 0, 4, 8
-_LANE_NUMBERS = np.arange(WIDTH, dtype=float)
+_DENSITY_BITS = 47
 
 
-class EmbeddedAtom:
-    """Forces need every ghost's embedding slope, so a timestep has two rounds."""
+class EmbeddedAtom(Potential):
+    """Forces need every point's embedding slope, so the densities are added up first."""
 
-    cost = Cost(1e-7, 2e-8)
+    cost = Cost(6e-8, 1e-8)
+    rounds = 1
 
     def __init__(self, tables: Tables, elements: Sequence[int]) -> None:
         """`elements` gives each type's place in the tables."""
@@ -41,33 +41,31 @@ class EmbeddedAtom:
         density, pair = _splines(tables.density[both]), _splines(tables.pair[both])
         self._pairs = np.concatenate([density.swapaxes(0, 1), density, pair], axis=-1).copy()
         self._embedding = _splines(tables.embedding[list(elements)][None]).copy()
+        self._grid = (1 / tables.dr, tables.cutoff * tables.cutoff)
+        self._rounders = pairwise.rounders(1.0, 1.0)
+        self._density_rounder = pairwise.rounder(tables.rho_max, _DENSITY_BITS)
 
     def load(self) -> None:
-        columns.load(listing=True)
+        super().load()
         load_all(_densities, _embed, _forces)
 
-    def embed(self, points: Reals, ghosts: Reals) -> Reals:
-        """Each point's `SLOPE` and `EMBEDDING`."""
-        found, tables = columns.sort(points, ghosts, self.cutoff), self._tables
-        density, out = found.zeros(1)[0], found.zeros(2)
-        _densities(found.table, *found.neighbours(self.cutoff), self._pairs, tables.dr, density)
-        _embed(
-            found.table,
-            density[: found.first_ghost],
-            self._embedding,
-            tables.drho,
-            tables.rho_max,
-            out,
-        )
-        return found.unsorted(out)
+    def partial_sums(self, points: Points, sums: Reals) -> Reals:
+        out = np.zeros((len(points.rows), 1))
+        listed = (points.rows, points.firsts, points.others)
+        _densities(*listed, self._pairs, *self._grid, self._density_rounder, out)
+        return out
 
-    def forces(self, points: Reals, ghosts: Reals, tally: bool) -> Reals:
-        found = columns.sort(points, ghosts, self.cutoff)
-        out = found.zeros(TALLY if tally else FORCE)
-        _forces(found.table, *found.neighbours(self.cutoff), self._pairs, self._tables.dr, out)
+    def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
+        tables, out = self._tables, pairwise.no_forces(len(points.rows), tally)
+        sloped, energies = _embed(
+            points.rows, sums, points.sources, self._embedding, tables.drho, tables.rho_max
+        )
+        listed = (sloped, points.firsts, points.others)
+        _forces(points.rows, *listed, self._pairs, *self._grid, *self._rounders, out)
         if tally:
-            out[ENERGY] += found.table[EMBEDDING]
-        return found.unsorted(out)
+            rounder = self._rounders[1]
+            out[points.owned, ENERGY] += energies[points.owned] + rounder - rounder
+        return out
 
 
 def _splines(values: Reals) -> Reals:
@@ -83,98 +81,98 @@ def _splines(values: Reals) -> Reals:
 @inlined
 def _locate(place: Any, intervals: int) -> tuple[Any, Any]:
     """The interval, and how far into it. Beyond the table, the last sample holds."""
-    zero = simd.doubles(0.0)
-    interval = simd.floor(simd.clamp(place, zero, simd.doubles(intervals - 1.0)))
-    return interval, simd.clamp(place - interval, simd.doubles(-math.inf), simd.doubles(1.0))
+    interval = simd.floor(simd.clamp(place, 0.0, intervals - 1.0))
+    return interval, simd.minimum(place - interval, 1.0)
 
 
 @inlined
 def _cubic(cubics: Reals, first: int, rows: Any, t: Any) -> tuple[Any, Any]:
     """The value, and the slope per interval."""
-    cube = simd.look_up(cubics, first + 3, rows)
-    high = simd.fma(cube, t, simd.look_up(cubics, first + 2, rows))
-    low = simd.fma(high, t, simd.look_up(cubics, first + 1, rows))
-    value = simd.fma(low, t, simd.look_up(cubics, first, rows))
-    return value, simd.fma(simd.fma(cube, t, high), t, low)
+    constant, linear, square, cube = simd.look_up_rows(cubics, first, rows)
+    high = simd.fma(cube, t, square)
+    low = simd.fma(high, t, linear)
+    return simd.fma(low, t, constant), simd.fma(simd.fma(cube, t, high), t, low)
 
 
 @inlined
-def _reach(table: Reals, i: int, j: Any, cubics: Reals, per_dr: float) -> tuple[Any, ...]:
-    """From slot `i` to slots `j`: the vector, the distance, and where that lies in `cubics`."""
-    size, (kinds, _, intervals, width) = table.shape[1], cubics.shape
-    dx = simd.look_up(table, 0, j) - simd.doubles(table[0, i])
-    dy = simd.look_up(table, size, j) - simd.doubles(table[1, i])
-    dz = simd.look_up(table, 2 * size, j) - simd.doubles(table[2, i])
-    r = simd.sqrt(simd.fma(dx, dx, simd.fma(dy, dy, dz * dz)))
-    rows, t = _locate(r * simd.doubles(per_dr), intervals)
+def _rows_for(cubics: Reals, place: Any, kind: float, types: Any) -> tuple[Any, Any]:
+    """Where pairs lie in `cubics`, and how far into their intervals."""
+    kinds, _, intervals, width = cubics.shape
+    rows, t = _locate(place, intervals)
     if kinds > 1:
-        pair = simd.doubles(table[TYPE, i] * kinds) + simd.look_up(table, TYPE * size, j)
-        rows = simd.fma(pair, simd.doubles(float(intervals)), rows)
-    return dx, dy, dz, r, rows * simd.doubles(float(width)), t
+        rows = simd.fma(types + kind * kinds, float(intervals), rows)
+    return rows * float(width), t
 
 
 @Kernel
 def _densities(
-    table: In2, firsts: IndicesIn, others: IndicesIn, cubics: In4, dr: float, out: Out1
+    points: In2,
+    firsts: IndicesIn,
+    others: IndicesIn,
+    cubics: In4,
+    per_dr: float,
+    limit: float,
+    rounder: float,
+    out: Out2,
 ) -> None:
-    lane = simd.load(_LANE_NUMBERS, 0)
-    for i in range(table.shape[1]):
-        total = simd.doubles(0.0)
-        for pair in range(firsts[i], firsts[i + 1], WIDTH):
-            j, left = simd.load_whole(others, pair), simd.doubles(float(firsts[i + 1] - pair))
-            _, _, _, _, rows, t = _reach(table, i, j, cubics, 1 / dr)
-            felt = _cubic(cubics, _FELT, rows, t)[0]
-            given = _cubic(cubics, _GIVEN, rows, t)[0] if len(cubics) > 1 else felt
-            total = total + simd.where_less(lane, left, felt)
-            simd.add_at(out, 0, j, simd.where_less(lane, left, given))
-        out[i] += simd.total(total)
+    for chunk in range(len(firsts)):
+        i, at = unsigned(firsts[chunk]), chunk * WIDTH
+        _, _, _, r2, types = pairwise.reach(points, i, others, at)
+        rows, t = _rows_for(cubics, simd.sqrt(r2) * per_dr, points[i, TYPE], types)
+        felt = simd.where_less(r2, limit, _cubic(cubics, _FELT, rows, t)[0] + rounder - rounder)
+        given = felt
+        if len(cubics) > 1:
+            given = _cubic(cubics, _GIVEN, rows, t)[0] + rounder - rounder
+            given = simd.where_less(r2, limit, given)
+        simd.add_at(out, others, at, given)
+        out[i, 0] += simd.total(felt)
 
 
 @Kernel
-def _embed(table: In2, density: In1, cubics: In4, drho: float, rho_max: float, out: Out2) -> None:
-    size, intervals, per_drho = table.shape[1], cubics.shape[2], simd.doubles(1 / drho)
-    for i in range(0, len(density), WIDTH):
-        rho, kind = simd.load(density, i), simd.load(table, TYPE * size + i)
-        interval, t = _locate(rho * per_drho, intervals)
-        rows = simd.fma(kind, simd.doubles(float(intervals)), interval) * simd.doubles(4.0)
-        value, slope = _cubic(cubics, 0, rows, t)
-        beyond = simd.where_less(simd.doubles(rho_max), rho, rho - simd.doubles(rho_max))
-        simd.store(out, i, slope * per_drho)
-        simd.store(out, size + i, simd.fma(slope * per_drho, beyond, value))
+def _embed(
+    points: In2, densities: In2, sources: IndicesIn, cubics: In4, drho: float, rho_max: float
+) -> tuple[Reals, Reals]:
+    """The points with their embedding slopes in place of their types, and their energies."""
+    sloped, energies, intervals = points.copy(), np.empty(len(sources)), cubics.shape[2]
+    for i in range(len(sources)):
+        rho = densities[unsigned(sources[i]), 0]
+        place = rho * (1 / drho)
+        interval = math.floor(min(place, intervals - 1.0)) if place > 0 else 0
+        t = min(place - interval, 1.0)
+        constant, linear, square, cube = cubics[0, unsigned(points[i, TYPE]), unsigned(interval)]
+        sloped[i, POINT - 1] = slope = ((3 * cube * t + 2 * square) * t + linear) * (1 / drho)
+        value = ((cube * t + square) * t + linear) * t + constant
+        energies[i] = value + slope * max(rho - rho_max, 0.0)
+    return sloped, energies
 
 
 @Kernel
 def _forces(
-    table: In2, firsts: IndicesIn, others: IndicesIn, cubics: In4, dr: float, out: Out2
+    points: In2,
+    sloped: In2,
+    firsts: IndicesIn,
+    others: IndicesIn,
+    cubics: In4,
+    per_dr: float,
+    limit: float,
+    force_rounder: float,
+    energy_rounder: float,
+    out: Out2,
 ) -> None:
-    size, lane, half = table.shape[1], simd.load(_LANE_NUMBERS, 0), simd.doubles(0.5)
-    for i in range(size):
-        fx = fy = fz = simd.doubles(0.0)
-        for pair in range(firsts[i], firsts[i + 1], WIDTH):
-            j, left = simd.load_whole(others, pair), simd.doubles(float(firsts[i + 1] - pair))
-            dx, dy, dz, r, rows, t = _reach(table, i, j, cubics, 1 / dr)
-            felt = _cubic(cubics, _FELT, rows, t)[1]
-            given = _cubic(cubics, _GIVEN, rows, t)[1] if len(cubics) > 1 else felt
-            product, rise = _cubic(cubics, _PAIR, rows, t)
-            per_r = simd.doubles(1.0) / r
-            rise = simd.fma(simd.doubles(table[SLOPE, i]), felt, rise * per_r)
-            rise = simd.fma(simd.look_up(table, SLOPE * size, j), given, rise)
-            force = product * per_r * per_r - rise * simd.doubles(1 / dr)
-            push = simd.where_less(lane, left, force * per_r)
-            dx, dy, dz = dx * push, dy * push, dz * push
-            fx, fy, fz = fx + dx, fy + dy, fz + dz
-            simd.add_at(out, 0, j, dx)
-            simd.add_at(out, size, j, dy)
-            simd.add_at(out, 2 * size, j, dz)
-            if len(out) == TALLY:
-                for row, value in (
-                    (ENERGY, product * per_r * half),
-                    (VIRIAL, force * r * half),
-                    (PAIRS, half),
-                ):
-                    share = simd.where_less(lane, left, value)
-                    simd.add_at(out, row * size, j, share)
-                    out[row, i] += simd.total(share)
-        out[0, i] -= simd.total(fx)
-        out[1, i] -= simd.total(fy)
-        out[2, i] -= simd.total(fz)
+    tally = pairwise.is_tallying(out)
+    for chunk in range(len(firsts)):
+        i, at = unsigned(firsts[chunk]), chunk * WIDTH
+        dx, dy, dz, r2, slopes = pairwise.reach(sloped, i, others, at)
+        types = simd.load_rows(points, others, at)[TYPE] if len(cubics) > 1 else slopes
+        r = simd.sqrt(r2)
+        rows, t = _rows_for(cubics, r * per_dr, points[i, TYPE], types)
+        felt = _cubic(cubics, _FELT, rows, t)[1]
+        given = _cubic(cubics, _GIVEN, rows, t)[1] if len(cubics) > 1 else felt
+        product, rise = _cubic(cubics, _PAIR, rows, t)
+        per_r = simd.where_less(r2, limit, 1.0 / r)
+        # Not fused, so that it is the same from either end.
+        rise = simd.fma(rise, per_r, felt * sloped[i, POINT - 1] + given * slopes)
+        push = (product * per_r * per_r - rise * per_dr) * per_r
+        pairwise.add_forces(out, i, others, at, (dx, dy, dz), push, force_rounder)
+        if tally:
+            pairwise.add_tallies(out, i, others, at, product * per_r, push * r2, energy_rounder)

@@ -39,10 +39,7 @@ class UserPotential(ManyBody):
         self.cutoff = self._positive("cutoff", None)
         self.cost = Cost(*(self._positive(*each) for each in _COST._asdict().items()))
 
-    def load(self) -> None:
-        atoms.load()
-
-    def forces(self, atoms: atoms.Atoms) -> Forces:
+    def forces_on(self, atoms: atoms.Atoms) -> Forces:
         with self._exact():
             result = self._potential.forces(atoms)
         shapes = [np.shape(each) for each in result] if isinstance(result, tuple) else None

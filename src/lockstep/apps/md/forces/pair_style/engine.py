@@ -15,7 +15,7 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.md.forces import Forces, ManyBody
-from lockstep.apps.md.forces.atoms import Atoms, Sample, load
+from lockstep.apps.md.forces.atoms import Atoms, Sample
 from lockstep.apps.md.forces.pair_style import library, styles
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.room import Room
@@ -63,19 +63,16 @@ class PairStyle(ManyBody):
         embedding = 2 * styles.count_embedding(names)
         self._is_local = self._shim.lends_lists and 0 < len(exchanges) == embedding
         self._exchanges = [] if self._is_local else exchanges
-        self.works_on_ghosts = not self._shim.lends_lists
+        self.ghost_work = float(not self._shim.lends_lists)
         self.rounds = sum(not each.is_derived for each in self._exchanges)
 
-    def load(self) -> None:
-        load()
-
-    def forces(self, atoms: Atoms) -> Forces:
+    def forces_on(self, atoms: Atoms) -> Forces:
         if self._room and (larger := self._room.to_make_for(atoms)):
             answers = [np.zeros((larger.owned, each.width)) for each in self._exchanges]
             self._shim.forces(larger, answers, self._is_local)
         return self._shim.forces(atoms, self._answers(atoms), self._is_local)
 
-    def partial_sums(self, atoms: Atoms) -> Reals:
+    def sums_of(self, atoms: Atoms) -> Reals:
         answers = self._answers(atoms)
         if not atoms.owned:
             return np.zeros((len(atoms.positions), self._exchanges[len(answers)].width))
@@ -126,7 +123,7 @@ class PairStyle(ManyBody):
         places: Any = np.column_stack(np.unravel_index(np.arange(count), (side,) * 3))
         box = np.array([[0.0] * 3, [side * spacing] * 3])
         apart = dataclasses.replace(atoms, positions=places * spacing, owned=count, box=box)
-        return dataclasses.replace(apart, types=atoms.types[rows], ids=atoms.ids[rows])
+        return dataclasses.replace(apart, types=atoms.types[rows], ids=atoms.ids[rows], listed=None)
 
     def _crowd(self, count: int) -> Atoms:
         """Atoms of each type in turn, all but in one place."""

@@ -1,0 +1,72 @@
+"""What the kernels of the bundled pair potentials share. Each takes `WIDTH` pairs at a time.
+
+Every term is rounded to a multiple of a fixed power of two, about 1e-12 of the potential's own
+scale. Sums of such terms are exact, so neither the order of a list nor the domains change a digit.
+Adding a *rounder* and taking it away again does that rounding.
+"""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from lockstep.apps.md import simd
+from lockstep.apps.md.kernel import Indices, Reals, inlined
+from lockstep.apps.md.layout import ENERGY
+
+WIDTH = simd.DOUBLES
+
+_FORCE_BITS, _ENERGY_BITS = 40, 42
+
+
+def rounder(scale: float, bits: int) -> float:
+    """For sums of up to 2^(53 - bits) times `scale`."""
+    return math.ldexp(1.5, math.frexp(scale or 1.0)[1] + 51 - bits)
+
+
+def rounders(energy: float, length: float) -> tuple[float, float]:
+    """For forces, and for energies and virials."""
+    return rounder(energy / (length or 1.0), _FORCE_BITS), rounder(energy, _ENERGY_BITS)
+
+
+def no_forces(count: int, tally: bool) -> Reals:
+    return np.zeros((count, 8 if tally else 4))
+
+
+@inlined
+def is_tallying(out: Reals) -> bool:
+    return bool(out.shape[1] > 4)
+
+
+@inlined
+def rounded(a: Any, b: Any, rounder: float) -> Any:
+    """Their product."""
+    return simd.fma(a, b, rounder) - rounder
+
+
+@inlined
+def reach(points: Reals, i: int, others: Indices, at: int) -> tuple[Any, ...]:
+    """From point `i` to the listed ones: the vector, its square, and their fourth column."""
+    x, y, z, fourth = simd.load_rows(points, others, at)
+    dx, dy, dz = x - points[i, 0], y - points[i, 1], z - points[i, 2]
+    return dx, dy, dz, simd.fma(dx, dx, simd.fma(dy, dy, dz * dz)), fourth
+
+
+@inlined
+def add_forces(
+    out: Reals, i: int, others: Indices, at: int, apart: Any, push: Any, rounder: float
+) -> None:
+    """`push` is the repulsion for each unit of distance."""
+    fx, fy = rounded(apart[0], push, rounder), rounded(apart[1], push, rounder)
+    fz, nothing = rounded(apart[2], push, rounder), simd.doubles(0.0)
+    simd.add_to_rows(out, 0, out.shape[1], others, at, i, -1, fx, fy, fz, nothing)
+
+
+@inlined
+def add_tallies(
+    out: Reals, i: int, others: Indices, at: int, energy: Any, virial: Any, rounder: float
+) -> None:
+    """Each end gets half."""
+    energy, virial = rounded(energy, 0.5, rounder), rounded(virial, 0.5, rounder)
+    nothing = simd.doubles(0.0)
+    simd.add_to_rows(out, ENERGY, out.shape[1], others, at, i, 1, energy, virial, nothing, nothing)
