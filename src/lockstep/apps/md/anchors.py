@@ -20,6 +20,8 @@ from lockstep.apps.md.kernel import In2, Kernel, Out2, Reals
 from lockstep.apps.md.layout import ANCHOR, ID, IMAGE, VELOCITY
 
 _HORIZON_MAX = 64
+# An anchor ahead of its atom lasts up to twice as long.
+_LEAD_MAX, _LEAD_SHARE = 10, 0.95  # In timesteps, and of the limit.
 # In half skins. The rest is for the acceleration within one timestep.
 _STRAY_MAX = 0.75
 _STRAY_STEP = 0.07  # Less for each doubling of the horizon, over which a path is less straight.
@@ -59,11 +61,11 @@ def _renew(
     """The limits are squares. The last result is the first atom beyond `allowed`, or -1."""
     renewed, owned, count = np.empty((len(atoms) + 1, 4)), 0, 0
     for i in range(len(atoms)):
-        now = soon = later = 0.0
+        now = soon = later = pace = 0.0
         for axis in range(3):
             off, move = atoms[i, axis] - atoms[i, ANCHOR + axis], atoms[i, VELOCITY + axis] * dt
             now, soon = now + off * off, soon + (off + move) ** 2
-            later += (off + move * horizon) ** 2
+            later, pace = later + (off + move * horizon) ** 2, pace + move * move
         if now > allowed:
             return renewed[:0], count, i
         if max(soon, later) <= limit:
@@ -72,8 +74,11 @@ def _renew(
             renewed[owned, axis] = atoms[i, ANCHOR + axis]
         renewed[owned, 3] = i
         owned, count = owned + owns(chart, atoms, i, ANCHOR), count + 1
+        lead = (
+            dt * (1 + min(_LEAD_MAX, _LEAD_SHARE * math.sqrt(limit / pace))) if dt * pace else 0.0
+        )
         for axis in range(3):
-            x = atoms[i, axis] + atoms[i, VELOCITY + axis] * dt
+            x = atoms[i, axis] + atoms[i, VELOCITY + axis] * lead
             origin, end = chart[ORIGIN, axis], chart[ORIGIN, HIGH + axis]
             if not origin <= x < end:
                 length = chart[LENGTHS, axis]

@@ -114,7 +114,7 @@ class Division:
     @property
     def _jump(self) -> float:
         """How far an anchor can get in one timestep."""
-        return (self.skin / 2 + MOVE_MAX * self.system.cutoff) * (1 + 1e-6)
+        return (self.skin + MOVE_MAX * self.system.cutoff) * (1 + 1e-6)
 
     def _held(self, boxes: Reals) -> Reals:
         below, above = self.margins

@@ -4,7 +4,9 @@ Every domain that holds an atom has a copy of it, and moves that copy itself. So
 one hop: each domain tells the others its part of the force on the atoms that they hold, and all add
 the parts up in the same order. The same message brings the atoms that the receiver begins to hold.
 
-A message is a flat array: two counts, rows of an id and its parts, and rows of arriving atoms.
+A message is a flat array: a header, rows of parts, and rows of arriving atoms. Domains keep their
+atoms in the order of their ids, so until an anchor changes, both ends know whose each row is.
+Otherwise the message is *labelled*: each row begins with an id.
 """
 
 from collections.abc import Sequence
@@ -12,6 +14,7 @@ from collections.abc import Sequence
 import numpy as np
 
 import lockstep
+from lockstep.apps.md import simd
 from lockstep.apps.md.charts import Routes
 from lockstep.apps.md.kernel import (
     In1,
@@ -28,21 +31,29 @@ from lockstep.apps.md.kernel import (
     unsigned,
 )
 from lockstep.apps.md.layout import ATOM, ID
+from lockstep.apps.md.rows import gather, scatter
 
 NO_ROUTES = Routes(np.empty(0, np.int32), np.empty(0, np.int32))
 NO_PARTS = np.empty((0, 0))
 
-_PARTS, _ARRIVALS, _HEADER = 0, 1, 2
-_SCRAMBLE = np.uint64(0x9E3779B97F4A7C15)
+_PARTS, _LABELLED, _ARRIVALS, _HEADER = range(4)
+_SKIP = 64
 
 
-def send(atoms: Reals, parts: Reals, shared: Routes, leaving: Routes) -> list[Reals]:
-    """For each partner, the `parts` of the `shared` rows, and the `leaving` atoms."""
+def send(atoms: Reals, parts: Reals, shared: Routes, leaving: Routes = NO_ROUTES) -> list[Reals]:
+    """For each partner, the `parts` of the `shared` rows. With `leaving` atoms it is labelled."""
     ends = np.zeros(max(len(shared.starts), len(leaving.starts)), np.int32)
-    room = _HEADER * len(ends) + len(shared.rows) * (1 + parts.shape[1]) + len(leaving.rows) * ATOM
+    width = parts.shape[1] + (leaving is not NO_ROUTES)
+    room = _HEADER * len(ends) + len(shared.rows) * width + len(leaving.rows) * ATOM
     _pack(atoms, parts, *shared, *leaving, packed := lockstep.empty(room), ends)
     edges = ends.tolist()
     return [*map(packed.__getitem__, map(slice, edges, edges[1:]))]
+
+
+def arrivals(packed: Reals) -> Reals:
+    """The atoms in some joined messages, in the order of ids."""
+    atoms = _arrivals(packed)
+    return atoms.take(np.argsort(atoms[:, ID]), axis=0) if len(atoms) > 1 else atoms
 
 
 def joined(messages: Sequence[Reals]) -> Reals:
@@ -50,7 +61,7 @@ def joined(messages: Sequence[Reals]) -> Reals:
 
 
 def load() -> None:
-    load_all(_pack, arrivals, index, add_up)
+    load_all(_pack, _arrivals, add_up)
 
 
 @Kernel
@@ -64,39 +75,39 @@ def _pack(
     out: Out1,
     ends: IndicesOut,
 ) -> None:
-    width = parts.shape[1]
+    width, is_labelled = parts.shape[1], len(leaving_starts) > 0
     for partner in range(len(ends) - 1):
         head = signed(ends[partner])
         at = head + _HEADER
-        if len(starts):
-            for i in rows[starts[partner] : starts[partner + 1]]:
-                out[unsigned(at)], matters = atoms[unsigned(i), ID], False
+        begin, end = (starts[partner], starts[partner + 1]) if len(starts) else (0, 0)
+        if is_labelled:
+            for each in range(begin, end):
+                i = unsigned(rows[unsigned(each)])
+                out[unsigned(at)], matters = atoms[i, ID], False
                 for column in range(width):
-                    out[unsigned(at + 1 + column)] = part = parts[unsigned(i), column]
+                    out[unsigned(at + 1 + column)] = part = parts[i, column]
                     matters |= part != 0
                 at += (1 + width) * matters
-        out[head + _PARTS], out[head + _ARRIVALS] = (at - head - _HEADER) // (1 + width), 0
-        if len(leaving_starts):
-            for i in leaving[leaving_starts[partner] : leaving_starts[partner + 1]]:
-                for column in range(ATOM):
-                    out[unsigned(at + column)] = atoms[unsigned(i), column]
-                at += ATOM
-            out[head + _ARRIVALS] = leaving_starts[partner + 1] - leaving_starts[partner]
-        ends[partner + 1] = at
+        else:
+            at = gather(out, at, parts, rows[begin:end])
+        out[head + _PARTS], out[head + _LABELLED], last = at - head - _HEADER, is_labelled, at
+        if is_labelled:
+            last = gather(
+                out, at, atoms, leaving[leaving_starts[partner] : leaving_starts[partner + 1]]
+            )
+        out[head + _ARRIVALS], ends[partner + 1] = last - at, last
 
 
 @Kernel
-def arrivals(packed: In1, width: int) -> Reals:
-    """The atoms in some joined messages, whose parts are `width` wide."""
+def _arrivals(packed: In1) -> Reals:
     at = count = 0
     while at < len(packed):
         more = int(packed[at + _ARRIVALS])
-        at += _HEADER + int(packed[at + _PARTS]) * (1 + width) + more * ATOM
-        count += more
-    atoms, at, count = np.empty(count * ATOM), 0, 0
+        at, count = at + _HEADER + int(packed[at + _PARTS]) + more, count + more
+    atoms, at, count = np.empty(count), 0, 0
     while count < len(atoms):
-        more = int(packed[at + _ARRIVALS]) * ATOM
-        at += _HEADER + int(packed[at + _PARTS]) * (1 + width)
+        more = int(packed[at + _ARRIVALS])
+        at += _HEADER + int(packed[at + _PARTS])
         for each in range(more):
             atoms[unsigned(count + each)] = packed[unsigned(at + each)]
         at, count = at + more, count + more
@@ -104,30 +115,32 @@ def arrivals(packed: In1, width: int) -> Reals:
 
 
 @inlined
-def _slot_of(table: Indices, atoms: Reals, key: float) -> int:
-    """Where the table has the atom with this id, or else a gap."""
-    slot = unsigned(signed(key)) * _SCRAMBLE >> unsigned(32) & unsigned(len(table) - 1)
-    while table[slot] >= 0 and atoms[unsigned(table[slot]), ID] != key:
-        slot = slot + unsigned(1) & unsigned(len(table) - 1)
-    return slot
+def _find(ids: Reals, packed: Reals, at: int, stride: int, rows: Indices) -> bool:
+    """Finds the row of each label in the sorted `ids`. Labels rise too, mostly in small steps."""
+    row = 0
+    for each in range(len(rows)):
+        label = packed[unsigned(at + each * stride)]
+        while ids[unsigned(row + _SKIP)] <= label:
+            row += _SKIP
+        ahead = simd.DOUBLES
+        while ahead == simd.DOUBLES:
+            ahead = simd.count_less(simd.load(ids, row), label)
+            row += ahead
+        rows[each] = row
+        if ids[unsigned(row)] != label:
+            return False
+    return True
 
 
 @Kernel
-def index(atoms: In2) -> Indices:
-    """A hash table from ids to rows."""
-    size = 1
-    while size <= 2 * len(atoms):
-        size *= 2
-    table = np.full(size, -1, np.int32)
-    for i in range(len(atoms)):
-        table[_slot_of(table, atoms, atoms[i, ID])] = i
-    return table
+def add_up(
+    packed: In1, width: int, own: In2, place: int, atoms: In2, starts: IndicesIn, rows: IndicesIn
+) -> Reals:
+    """Each atom's total. The `own` parts come before message `place`.
 
-
-@Kernel
-def add_up(packed: In1, width: int, own: In2, place: int, atoms: In2, table: IndicesIn) -> Reals:
-    """Each atom's total. The `own` parts, for the first rows, come before message `place`."""
-    totals, at, message = np.zeros((len(atoms), width)), 0, 0
+    `starts` and `rows` are the routes to those who have sent the messages.
+    """
+    totals, ids, at, message = np.zeros((len(atoms), width)), np.empty(0), 0, 0
     while True:
         if message == place:
             flat, mine = totals.reshape(-1), own.reshape(-1)
@@ -135,12 +148,16 @@ def add_up(packed: In1, width: int, own: In2, place: int, atoms: In2, table: Ind
                 flat[each] += mine[each]
         if at == len(packed):
             return totals
-        count, skipped = int(packed[at + _PARTS]), int(packed[at + _ARRIVALS]) * ATOM
-        at += _HEADER
-        for _ in range(count):
-            row = table[_slot_of(table, atoms, packed[unsigned(at)])]
-            assert row >= 0, "a force on an atom that this domain does not hold"
-            for column in range(width):
-                totals[unsigned(row), column] += packed[unsigned(at + 1 + column)]
-            at += 1 + width
-        at, message = at + skipped, message + 1
+        size, skipped = int(packed[at + _PARTS]), int(packed[at + _ARRIVALS])
+        is_labelled, at = packed[at + _LABELLED], at + _HEADER
+        if is_labelled and size:
+            if not len(ids):
+                ids = np.append(atoms[:, ID], np.full(_SKIP, np.inf))
+            found = np.empty(size // (1 + width), np.int32)
+            assert _find(ids, packed, at, 1 + width, found), "a force on an atom that is not held"
+            scatter(totals, found, packed, at + 1, 1 + width)
+        elif not is_labelled:
+            shared = rows[starts[message] : starts[message + 1]]
+            assert size == len(shared) * width, "two domains disagree on the atoms that both hold"
+            scatter(totals, shared, packed, at, width)
+        at, message = at + size + skipped, message + 1

@@ -138,13 +138,14 @@ def _move(
             mass = inertia[int(kind)]
             # Uniform noise of the right variance does as well as Gaussian, at far less cost.
             push, jolt = kick / mass, math.sqrt(12 * heat / mass) / 2**_NOISE_BITS
-        drawn = signed(noise.bits(unsigned(key), unsigned(atoms[i, ID])))
+        drawn = signed(noise.bits(unsigned(key), unsigned(atoms[i, ID]))) if heat else 0
         square = travel = 0.0
         for axis in range(3):
-            before = atoms[i, VELOCITY + axis] * scale + forces[i, axis] * push
-            draw = (drawn >> axis * _NOISE_BITS & 2**_NOISE_BITS - 1) - (2**_NOISE_BITS - 1) / 2
-            after = before * memory + draw * jolt
-            mean = (before + after) * 0.5
+            after = mean = before = atoms[i, VELOCITY + axis] * scale + forces[i, axis] * push
+            if memory != 1:
+                draw = (drawn >> axis * _NOISE_BITS & 2**_NOISE_BITS - 1) - (2**_NOISE_BITS - 1) / 2
+                after = before * memory + draw * jolt
+                mean = (before + after) * 0.5
             atoms[i, axis] += mean * dt
             atoms[i, VELOCITY + axis] = after
             square, travel = square + after * after, travel + mean * mean

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import charts, halo
+from lockstep.apps.md import charts
 from lockstep.apps.md.charts import ABOVE, BELOW, HIGH, LENGTHS, OWN, owns
 from lockstep.apps.md.forces import Points, columns
 from lockstep.apps.md.kernel import (
@@ -26,6 +26,7 @@ from lockstep.apps.md.kernel import (
     unsigned,
 )
 from lockstep.apps.md.layout import ANCHOR, POINT, TYPE
+from lockstep.apps.md.rows import scatter
 
 # The three shifts of an image, in box lengths, share one integer.
 _LAP_BITS, _NO_LAP = 8, 128
@@ -33,8 +34,6 @@ _UNSHIFTED = _NO_LAP * (1 + (1 << _LAP_BITS) + (1 << 2 * _LAP_BITS))
 
 
 class Lists(NamedTuple):
-    index: Indices  # type: ignore[assignment]
-    """From ids to the rows of the atoms."""
     route_starts: Indices
     route_rows: Indices
     sources: Indices
@@ -59,7 +58,7 @@ class Lists(NamedTuple):
             firsts, others = columns.neighbours(anchors, count, reach)
             owned = np.arange(count, dtype=np.int32)
         routes = charts.routes(atoms, ANCHOR, chart)
-        return cls(halo.index(atoms), *routes, sources, laps, owned, firsts, others)
+        return cls(*routes, sources, laps, owned, firsts, others)
 
     def block(self) -> Indices:
         """As one array, which a task hands on without a copy."""
@@ -74,6 +73,10 @@ class Lists(NamedTuple):
     @property
     def routes(self) -> charts.Routes:
         return charts.Routes(self.route_starts, self.route_rows)
+
+    @property
+    def owned_atoms(self) -> Indices:
+        return self.sources[self.owned]
 
     def place(self, atoms: Reals, chart: Reals) -> Reals:
         return _place(atoms, 0, self.sources, self.laps, chart)
@@ -154,7 +157,5 @@ def _place(atoms: In2, column: int, sources: IndicesIn, laps: IndicesIn, chart: 
 @Kernel
 def _fold(values: In2, width: int, sources: IndicesIn, count: int) -> Reals:
     totals = np.zeros((count, width))
-    for i in range(len(sources)):
-        for column in range(width):
-            totals[unsigned(sources[i]), column] += values[i, column]
+    scatter(totals, sources, values.reshape(-1), 0, values.shape[1])
     return totals

@@ -172,6 +172,11 @@ less_bits, equal_bits = (_comparing(functools.partial(_bits, each)) for each in 
 """A bit for each lane where the comparison holds."""
 
 
+@_comparing
+def count_less(builder: Any, a: Any, b: Any) -> Any:
+    return builder.ctpop(_bits("<", builder, a, b))
+
+
 def _fold(combine: Callable[..., Any], builder: Any, lanes: Any) -> Any:
     count = distance = lanes.type.count
     while distance := distance // 2:

@@ -20,13 +20,13 @@ from lockstep.apps.md.integrator import Integrator
 from lockstep.apps.md.kernel import Reals
 from lockstep.apps.md.layout import ANCHOR, ATOM, ENERGY, FORCE, ID, TALLY, VIRIAL
 from lockstep.apps.md.snapshot import System
-from lockstep.apps.md.timestep import Carried, Midway, Timestep
+from lockstep.apps.md.timestep import State, Timestep
 
 STATE = (snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.IMAGES)
 """The blocks that a step needs to start from."""
 
 _PIECE = (*STATE, snapshot.FORCES, snapshot.ENERGIES, snapshot.SUMS)
-_CARRIED, _MIDWAY = len(Carried._fields), len(Midway._fields)
+_STATE = len(State._fields)
 
 Blocks = Sequence[Any]
 
@@ -37,13 +37,13 @@ class Simulation:
     ) -> None:
         self._system, self._potential, self._integrator = system, potential, integrator
         self.balancer = Balancer(division, potential.cost)
-        timestep = Timestep(potential, integrator, division.skin)
+        self._timestep = timestep = Timestep(potential, integrator, division.skin)
         self._advance, self._go_on = lockstep.task(timestep.advance), lockstep.task(timestep.go_on)
         self._deal = lockstep.task(self.deal)
         self._collect = lockstep.task(outputs=len(_PIECE))(self.collect)
 
     def warm_up(self) -> None:
-        parts = (self.balancer, self._potential, self._integrator)
+        parts = (self._timestep, self.balancer, self._potential, self._integrator)
         for part in (anchors, charts, grouping, halo, neighbour_lists, *parts):
             part.load()
 
@@ -64,15 +64,14 @@ class Simulation:
         """With a `count` of 0, the forces are evaluated where the atoms are."""
         links, step = post.links, post.step
         dealt = self._deal.options(outputs=len(links.nearby))(links.cell, piece, first)
-        fresh = [Carried()] * len(links.domains)
+        fresh = [State()] * len(links.domains)
         state = self._declare_timestep(post, fresh, post.to_domains(dealt), first, 0, count <= 1)
 
         def timestep(state: list[Blocks], first: int, turn: Any, is_last: bool) -> list[Blocks]:
-            carried = [Carried(*each[:_CARRIED]) for each in state]
-            inboxes = post.between_domains([each[_CARRIED:] for each in state])
-            kinetic = self._kinetic(step, state)
-            carried = [each._replace(kinetic=kinetic) for each in carried]
-            return self._declare_timestep(post, carried, inboxes, first, turn, is_last)
+            inboxes = post.between_domains([each[_STATE:] for each in state])
+            given = {"kinetic": self._kinetic(step, state), "points": None, "sums": None}
+            before = [State(*each[:_STATE])._replace(**given) for each in state]
+            return self._declare_timestep(post, before, inboxes, first, turn, is_last)
 
         if count > 1:
             ends = [*itertools.accumulate(map(len, state), initial=0)]
@@ -85,47 +84,43 @@ class Simulation:
 
             state = by_domain(step.repeat(count - 2, body, _flat(state)))
             state = timestep(state, first, count - 1, True)
-        returned = post.to_cells([each[_CARRIED:] for each in state])
+        returned = post.to_cells([each[_STATE:] for each in state])
         kinetic = self._kinetic(step, state) if count else None
         return [*self._collect(returned, first + count if count else None, kinetic)]
 
     def _declare_timestep(
         self,
         post: "_Post",
-        carried: list[Carried],
+        before: list[State],
         inboxes: list[Blocks],
         first: int,
         turn: Any,
         is_last: bool,
     ) -> list[Blocks]:
-        """For each domain, a `Carried` and then its messages."""
+        """For each domain, a `State` and then its messages."""
         domains, rounds = post.links.domains, self._potential.rounds
         cells = [each.cells_chart if is_last else None for each in domains]
-        name = "tally" if is_last else "begin" if carried[0].atoms is None else "advance"
+        name = "tally" if is_last else "begin" if before[0].atoms is None else "advance"
 
-        def outputs(at: int, done: int) -> int:
-            if done < rounds:
-                return _MIDWAY + len(domains[at].partners)
-            return _CARRIED - 2 + len(domains[at].cells if is_last else domains[at].partners)
+        def messages(at: int, done: int) -> int:
+            return len(domains[at].cells if is_last and done == rounds else domains[at].partners)
 
-        state = [
-            self._advance.options(name=name, outputs=2 + outputs(at, 0))(
-                each.chart, cells[at], first, turn, (*carried[at],), inboxes[at]
-            )
-            for at, each in enumerate(domains)
-        ]
+        state = []
+        for at, domain in enumerate(domains):
+            advance = self._advance.options(name=name, outputs=_STATE + messages(at, 0))
+            state.append(advance(domain.chart, cells[at], first, turn, (*before[at],), inboxes[at]))
         for done in range(1, rounds + 1):
-            inboxes = post.between_domains([each[2 + _MIDWAY :] for each in state])
-            for at, (atoms, kinetic, *midway) in enumerate(state):
-                go_on = self._go_on.options(name=f"{name}, round {done}", outputs=outputs(at, done))
-                given = (domains[at].chart, cells[at], done, atoms, midway[:_MIDWAY], inboxes[at])
-                state[at] = [atoms, kinetic, *go_on(*given)]
+            inboxes = post.between_domains([each[_STATE:] for each in state])
+            for at, domain in enumerate(domains):
+                outputs, given = 2 + messages(at, done), (*state[at][:_STATE],)
+                go_on = self._go_on.options(name=f"{name}, round {done}", outputs=outputs)
+                state[at][_STATE - 2 :] = go_on(domain.chart, cells[at], done, given, inboxes[at])
         return state
 
     def _kinetic(self, step: lockstep.Step, state: list[Blocks]) -> Any:
         if not self._integrator.rescales:
             return None
-        own = [Carried(*each[:_CARRIED]).kinetic for each in state]
+        own = [State(*each[:_STATE]).kinetic for each in state]
         return step.allreduce(operator.add, add(own) if len(own) > 1 else own[0])
 
     def deal(self, where: bytes, piece: list[Any], timestep: int) -> list[Reals]:
@@ -145,9 +140,8 @@ class Simulation:
     ) -> tuple[Any, ...]:
         """The piece. Its atoms are in the order of their ids, so few of its blocks change."""
         packed = halo.joined(messages)
-        atoms = halo.arrivals(packed, TALLY)
-        atoms = atoms.take(np.argsort(atoms[:, ID]), axis=0)
-        totals = halo.add_up(packed, TALLY, halo.NO_PARTS, 0, atoms, halo.index(atoms))
+        atoms = halo.arrivals(packed)
+        totals = halo.add_up(packed, TALLY, halo.NO_PARTS, 0, atoms, *halo.NO_ROUTES)
         if timestep is not None:
             self._integrator.finish(atoms, totals, timestep, kinetic)
         kinetic = self._integrator.kinetic(atoms, np.arange(len(atoms), dtype=np.int32))

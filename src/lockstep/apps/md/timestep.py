@@ -14,32 +14,29 @@ from lockstep.apps.md import anchors, charts, halo
 from lockstep.apps.md.charts import LENGTHS, PLACE, Routes
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import Integrator
-from lockstep.apps.md.kernel import Indices, Reals
-from lockstep.apps.md.layout import ANCHOR, ATOM, FORCE, TALLY
+from lockstep.apps.md.kernel import In2, Indices, IndicesIn, Kernel, Out2, Reals, signed
+from lockstep.apps.md.layout import ANCHOR, ATOM, FORCE, ID, TALLY
 from lockstep.apps.md.neighbour_lists import Lists
+from lockstep.apps.md.rows import copy
+
+_NO_SUMS = np.empty((0, 0))
 
 
-class Carried(NamedTuple):
-    """What a domain's next timestep starts from, besides messages."""
+class State(NamedTuple):
+    """What a domain's task leaves for its next one, besides messages."""
 
     atoms: Any = None
-    """Its copies of all that it holds. None in a step's first timestep."""
+    """Its copies of all that it holds, in the order of their ids."""
+    lists: Any = None
+    renewed: Any = None
+    """From `anchors.renew`. Unless it is None, the lists are stale after this timestep."""
     kinetic: Any = None
     """Of the owned atoms, if a thermostat needs it."""
-    lists: Any = None
-    """None once they are stale."""
+    points: Any = None
+    """This and the next are for the timestep's later rounds."""
+    sums: Any = None
     parts: Any = None
-    """Its own parts of the forces."""
-
-
-class Midway(NamedTuple):
-    """What the later rounds of a timestep need."""
-
-    lists: Any
-    points: Any
-    renewed: Any
-    sums: Any
-    parts: Any
+    """Its own parts of what it has sent."""
 
 
 class Timestep:
@@ -52,54 +49,59 @@ class Timestep:
         cells: bytes | None,
         first: int,
         turn: int,
-        carried: tuple[Any, ...],
+        given: tuple[Any, ...],
         messages: list[Reals],
     ) -> tuple[Any, ...]:
         """Moves on from timestep `first + turn`, unless the atoms have just come from the cells.
 
-        Its `carried.kinetic` is that of all domains. A step's last timestep sends to the `cells`.
-        The result is the atoms and their kinetic energy, and then what `go_on` gives.
+        The kinetic energy that it is given is that of all domains. The result is a `State`, and a
+        message for each partner, or in a step's last timestep for each of the `cells`.
         """
-        atoms, kinetic, block, parts = carried
+        before, block, renewed, kinetic, _, _, parts = given
         chart, packed, timestep = charts.read(where), halo.joined(messages), first + turn
-        arrived, moves = halo.arrivals(packed, FORCE), atoms is not None
-        if block is None or len(arrived):
-            atoms, parts = _regroup(atoms, parts, arrived, chart)
-            block = Lists.build(atoms, chart).block()
+        arrived = halo.arrivals(packed)
+        if before is None:
+            atoms, lists = _shared_copy(arrived), None
         else:
-            atoms = _shared_copy(atoms)
-        lists = Lists.read(block)
-        if moves:
-            forces = halo.add_up(packed, FORCE, parts, _place_in(chart), atoms, lists.index)
+            lists = Lists.read(block)
+            starts, rows = lists.routes
+            if renewed is None and not len(arrived):
+                atoms = _shared_copy(before)
+            else:
+                kept, lists = charts.held_here(before, ANCHOR, chart), None
+                atoms = lockstep.empty((len(kept) + len(arrived), ATOM))
+                parts, rows = _merge(before, parts, rows, kept, arrived, atoms)
+            forces = halo.add_up(packed, FORCE, parts, _place_in(chart), atoms, starts, rows)
             self._integrator.advance(atoms, forces, timestep, kinetic)
+        if lists is None:
+            lists = Lists.read(block := Lists.build(atoms, chart).block())
         if self._integrator.rescales:
-            kinetic = self._integrator.kinetic(atoms, lists.sources[lists.owned])
+            kinetic = self._integrator.kinetic(atoms, lists.owned_atoms)
         points, renewed = lists.place(atoms, chart), None
         if cells is None:
             renewed = anchors.renew(atoms, chart, self._skin, timestep + 1, self._integrator.dt)
         else:
             anchors.drop(atoms, chart, self._skin, timestep + 1)
-        state = Midway(block, points, renewed, np.empty((len(atoms), 0)), None)
-        return atoms, kinetic, *self._evaluate(chart, cells, 0, atoms, lists, state)
+        rest = self._evaluate(chart, cells, 0, atoms, lists, renewed, points, _NO_SUMS)
+        return atoms, block, renewed, kinetic, points if self._potential.rounds else None, *rest
 
     def go_on(
         self,
         where: bytes,
         cells: bytes | None,
         done: int,
-        atoms: Reals,
-        midway: tuple[Any, ...],
+        given: tuple[Any, ...],
         messages: list[Reals],
     ) -> tuple[Any, ...]:
-        """After `done` rounds. The result is a `Midway`, or after the last round the rest of a
-        `Carried`, and then a message for each partner."""
-        state, chart = Midway(*midway), charts.read(where)
-        lists, width = Lists.read(state.lists), state.parts.shape[1]
-        totals = halo.add_up(
-            halo.joined(messages), width, state.parts, _place_in(chart), atoms, lists.index
-        )
-        sums = np.hstack([state.sums, totals]) if state.sums.size else totals
-        return self._evaluate(chart, cells, done, atoms, lists, state._replace(sums=sums))
+        """After `done` rounds. The result is the state's new `sums` and `parts`, and messages."""
+        atoms, block, renewed, _, points, sums, parts = given
+        chart, lists, packed = charts.read(where), Lists.read(block), halo.joined(messages)
+        totals = halo.add_up(packed, parts.shape[1], parts, _place_in(chart), atoms, *lists.routes)
+        sums = totals if sums is None else np.hstack([sums, totals])
+        return self._evaluate(chart, cells, done, atoms, lists, renewed, points, sums)
+
+    def load(self) -> None:
+        _merge.load()
 
     def _evaluate(
         self,
@@ -108,24 +110,25 @@ class Timestep:
         done: int,
         atoms: Reals,
         lists: Lists,
-        state: Midway,
+        renewed: Reals | None,
+        rows: Reals,
+        sums: Reals,
     ) -> tuple[Any, ...]:
-        points = lists.points(state.points, atoms, chart)
+        points = lists.points(rows, atoms, chart)
         if done < self._potential.rounds:
-            values = self._potential.partial_sums(points, state.sums)
+            values = self._potential.partial_sums(points, sums)
             parts = lists.by_atom(values, values.shape[1], len(atoms))
-            messages = halo.send(atoms, parts, lists.routes, halo.NO_ROUTES)
-            return *state._replace(parts=parts), *messages
-        values = self._potential.forces(points, state.sums, tally=cells is not None)
+            return sums if done else None, parts, *halo.send(atoms, parts, lists.routes)
+        values = self._potential.forces(points, sums, tally=cells is not None)
         parts = lists.by_atom(values, FORCE if cells is None else TALLY, len(atoms))
         if cells is not None:
-            return None, None, *_send_home(atoms, parts, lists.sources[lists.owned], cells)
-        if state.renewed is None:
-            return state.lists, parts, *halo.send(atoms, parts, lists.routes, halo.NO_ROUTES)
-        rows = state.renewed[:, 3].astype(np.int32)
-        starts, leaving = charts.new_routes(atoms[rows, ANCHOR:], state.renewed, chart)
+            return None, None, *_send_home(atoms, parts, lists.owned_atoms, cells)
+        if renewed is None:
+            return None, parts, *halo.send(atoms, parts, lists.routes)
+        moved = renewed[:, 3].astype(np.int32)
+        starts, leaving = charts.new_routes(atoms[moved, ANCHOR:], renewed, chart)
         shared = charts.routes(atoms, ANCHOR, chart)
-        return None, parts, *halo.send(atoms, parts, shared, Routes(starts, rows[leaving]))
+        return None, parts, *halo.send(atoms, parts, shared, Routes(starts, moved[leaving]))
 
 
 def _place_in(chart: Reals) -> int:
@@ -133,20 +136,9 @@ def _place_in(chart: Reals) -> int:
 
 
 def _shared_copy(atoms: Reals) -> Reals:
-    copy = lockstep.empty(atoms.shape)
-    copy[:] = atoms
-    return copy
-
-
-def _regroup(atoms: Reals | None, parts: Any, arrived: Reals, chart: Reals) -> tuple[Reals, Reals]:
-    """The atoms that are still held and those that have arrived, and the parts of the former."""
-    if atoms is None:
-        return _shared_copy(arrived), halo.NO_PARTS
-    kept = charts.held_here(atoms, ANCHOR, chart)
-    joined = lockstep.empty((len(kept) + len(arrived), ATOM))
-    atoms.take(kept, axis=0, out=joined[: len(kept)], mode="clip")
-    joined[len(kept) :] = arrived
-    return joined, parts.take(kept, axis=0)
+    shared = lockstep.empty(atoms.shape)
+    shared[:] = atoms
+    return shared
 
 
 def _send_home(atoms: Reals, parts: Reals, owned: Indices, cells: bytes) -> list[Reals]:
@@ -156,3 +148,21 @@ def _send_home(atoms: Reals, parts: Reals, owned: Indices, cells: bytes) -> list
     places = np.flatnonzero(is_owned[shared.rows])
     leaving = Routes(np.searchsorted(places, shared.starts).astype(np.int32), shared.rows[places])
     return halo.send(atoms, parts, shared, leaving)
+
+
+@Kernel
+def _merge(
+    before: In2, parts: In2, rows: IndicesIn, kept: IndicesIn, arrived: In2, out: Out2
+) -> tuple[Reals, Indices]:
+    """Fills `out` with the kept and the arrived atoms, and renumbers `parts` and some `rows`."""
+    places, moved, old = np.zeros(len(before), np.int32), np.zeros((len(out), FORCE)), 0
+    for place in range(len(out)):
+        new = place - old
+        if new == len(arrived) or (old < len(kept) and before[kept[old], ID] < arrived[new, ID]):
+            row, old = signed(kept[old]), old + 1
+            copy(out, place, before, row, ATOM)
+            copy(moved, place, parts, row, FORCE)
+            places[row] = place
+        else:
+            copy(out, place, arrived, new, ATOM)
+    return moved, places[rows]
