@@ -59,7 +59,7 @@ def _piece(rows: np.ndarray) -> dict[str, np.ndarray]:
         snapshot.IDS: rows[:, 9].astype(np.int64),
         snapshot.TYPES: rows[:, 10].astype(np.int32),
         snapshot.ENERGIES: rows[:, 11].copy(),
-        snapshot.SUMS: np.array([len(rows), rows[:, 11].sum(), kinetic, 0, 0]),  # No pressure.
+        snapshot.SUMS: np.array([len(rows), rows[:, 11].sum(), kinetic, 0]),  # No pressure.
     }
 
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md import balance, domains, histogram_tree, simulation, stage
+from lockstep.apps.md import balance, charts, histogram_tree, simulation
 from lockstep.model.unfold import unfold
 from lockstep.protocol.graph import Side
 from tests.md.harness import (
@@ -14,6 +14,7 @@ from tests.md.harness import (
     brute_force,
     droplet_in_gas,
     error,
+    jostled,
     load,
     potential_file,
     run,
@@ -26,18 +27,20 @@ TIMESTEPS = 10
 
 @pytest.fixture
 def plans(monkeypatch):
-    """For each step, the partitions' plans, or `None` if it was simulated in cells."""
-    seen, planned = [], balance.Balancer.planned
+    """For each step, each partition's planned boxes, or `None` if the domains were regular."""
+    seen, links = [], balance.Balancer.links
 
     def spy(self, step):
-        plan = planned(self, step)
+        is_planned = "domains" in step.names and len(step.previous("domains").value) > 0
         if step.number == len(seen):
-            seen.append(plan and {})
-        if plan:
-            seen[step.number][step.partition] = plan
-        return plan
+            seen.append({} if is_planned else None)
+        found = links(self, step)
+        if is_planned:
+            own = [charts.read(each.chart)[charts.OWN] for each in found.domains]
+            seen[step.number][step.partition] = np.array(own)
+        return found
 
-    monkeypatch.setattr(balance.Balancer, "planned", spy)
+    monkeypatch.setattr(balance.Balancer, "links", spy)
     return seen
 
 
@@ -58,16 +61,15 @@ def test_domains_find_every_pair(tmp_path, monkeypatch, plans, grid):
 
 
 @pytest.mark.parametrize("kind", ["langevin", "csvr", "eam"])
-def test_the_trajectory_is_that_of_one_partition(tmp_path, monkeypatch, plans, kind):
+def test_the_trajectory_is_that_of_one_partition(tmp_path, plans, kind):
     if kind == "eam":
         keys = droplet(tmp_path, spacing=3.615) | {"eam": potential_file("Cu_u3.eam")}
         keys |= {"initial_temperature": 3000, "dt": 0.004}
     else:
         keys = droplet(tmp_path) | {"thermostat": {"kind": kind, "temperature": 3, "damping": 1}}
-    *_, whole = run(tmp_path, **keys, steps=4, grid=[1, 1, 1])
+    *_, whole = run(tmp_path, **keys, steps=4, grid=[1, 1, 1], domains=1)
     plans.clear()
-    monkeypatch.setattr(stage, "_SLAB_S", 1.2e-5)
-    *_, divided = run(tmp_path, **keys, steps=4, grid=[3, 2, 2])
+    *_, divided = run(tmp_path, **keys, steps=4, grid=[3, 2, 2], domains=24)
     assert all(plans)
     assert np.array_equal(whole.images, divided.images)
     assert error(whole.positions, divided.positions) < 1e-11
@@ -88,7 +90,7 @@ def test_a_cloud_that_flies_and_spreads_is_followed_and_stays_in_its_cells(tmp_p
     for step in run(tmp_path, **keys):
         unwrapped = step.positions + step.images * lengths
         assert np.array_equal(unwrapped, positions + velocities * step.timestep)
-    assert plans[0][6].partners[0, 3] < plans[4][6].partners[0, 3]
+    assert plans[0][6][0, 3] < plans[4][6][0, 3]
 
     def analyse(step):
         low, high = system_of(lengths, keys["grid"]).bounds(step.partition)
@@ -122,7 +124,7 @@ def test_a_cloud_is_shared_evenly(tmp_path, monkeypatch, plans, team):
     density = 0.02 + 0.6 * np.exp(-((sites[:, :2] - [20, 45]) ** 2).sum(axis=1) / 200)
     positions = sites[random.random(len(sites)) < density] * 1.2
     name = write_data(tmp_path / "cloud.data", positions, [84.0, 84, 36])
-    [step] = run(tmp_path, input=name, timesteps_per_step=8, dt=INSTANT, grid=[4, 4, 1])
+    [step] = run(tmp_path, input=name, timesteps_per_step=8, dt=INSTANT, grid=[4, 2, 1], domains=16)
 
     def busiest(table):
         boxes = np.array(table)[:, :6].reshape(16, 2, 3)
@@ -131,32 +133,39 @@ def test_a_cloud_is_shared_evenly(tmp_path, monkeypatch, plans, team):
         return max(counts) / np.mean(counts)
 
     [plan] = plans
-    assert busiest(domains.cells(system_of([84.0, 84, 36], (4, 4, 1))).boxes(range(16))) > 4
-    assert busiest([each.partners[0] for each in plan.values()]) < 1.4
-    costs = [each.cost_s for each in plan.values()]
-    assert max(costs) < 1.15 * np.mean(costs)
+    regular = system_of([84.0, 84, 36], (4, 4, 1))
+    assert busiest([regular.bounds(each).ravel() for each in range(16)]) > 4
+    assert busiest(np.concatenate([*plan.values()])) < 1.4
+
+
+def test_a_film_is_cut_across_and_not_into_layers(tmp_path, plans):
+    positions, lengths = jostled((16, 16, 4), 1.68)
+    name = write_data(tmp_path / "film.data", np.add(positions, [0, 0, 9]), [*lengths[:2], 80.0])
+    run(tmp_path, input=name, timesteps_per_step=8, dt=INSTANT, grid=[1, 1, 1], domains=16)
+    [[boxes]] = (plan.values() for plan in plans)
+    assert (boxes[:, 5] - boxes[:, 2] == 80).all()
 
 
 def test_a_costly_potential_is_balanced_with_one_timestep_a_step(tmp_path, monkeypatch, plans):
     keys = droplet(tmp_path) | {"potential": {"name": "stillinger_weber"}, "steps": 34}
     keys |= {"timesteps_per_step": 1, "initial_temperature": 0.3}
-    *_, whole = run(tmp_path, **keys, grid=[1, 1, 1])
+    *_, whole = run(tmp_path, **keys, grid=[1, 1, 1], domains=1)
     plans.clear()
     monkeypatch.setattr(histogram_tree, "_TEAM", 5)
     monkeypatch.setattr(histogram_tree, "_FAN_IN", 2)
     *_, divided = run(tmp_path, **keys, grid=[3, 2, 2])
     assert all(plans)
-    assert plans[0][0].cost_s == plans[29][0].cost_s != plans[30][0].cost_s
+    assert plans[0][0].tolist() == plans[29][0].tolist() != plans[30][0].tolist()
     assert error(whole.positions, divided.positions) < 1e-11
 
 
 def test_no_partition_of_65536_declares_work_for_all(tmp_path):
     lattice = {"kind": "sc", "cells": [320, 160, 160], "density": 0.8}
     program = load(tmp_path, lattice=lattice, grid=[64, 32, 32])
-    piece = dict.fromkeys(simulation.STATE) | {"sums": lambda: np.array([125.0, 0, 0, 0, 3000])}
+    piece = dict.fromkeys(simulation.STATE)
     for partition in (0, 1, 1024, 65_535):
         graph = unfold(program, Side.SIMULATION, 29, partition, piece, b"")
-        assert "domain" in graph.kept
+        assert "domains" in graph.kept
         assert len(graph.tasks) < 40
         assert max(len(task.inputs) for task in graph.tasks) <= 64
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from lockstep.client.inline import inline_results
 from tests.md.harness import droplet_in_gas, run_file, write_data
 
-# Both partitions are dense enough to split into slabs, and the thermostat sums over them.
+# Both partitions have several domains, and the thermostat sums over them.
 KEYS = {
     "lattice": {"cells": [38, 19, 19], "density": 1.0},
     "grid": [2, 1, 1],
@@ -50,3 +50,14 @@ def test_a_blow_up_reaches_the_user(tmp_path):
     )
     assert code != 0
     assert "the simulation blew up at timestep" in log
+
+
+def test_a_run_keeps_the_grid_that_another_rule_has_chosen(tmp_path):
+    keys = {"lattice": {"cells": 9, "density": 0.8}, "initial_temperature": 1}
+    expected = [
+        each.line for each in inline_results(run_file(tmp_path, **keys, grid=[3, 3, 1], steps=2))
+    ]
+    for more in ({"grid": [3, 3, 1]}, {"steps": 2}):
+        code, log = on_cluster(run_file(tmp_path, **keys, **more), tmp_path / "out", 2, 1)
+        assert code == 0, log
+    assert (tmp_path / "out/results.jsonl").read_bytes().splitlines() == expected

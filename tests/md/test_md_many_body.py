@@ -125,13 +125,6 @@ def test_pieces_without_forces_go_on_as_those_with_them(tmp_path):
     assert without == pytest.approx(usual, rel=1e-10)
 
 
-@pytest.mark.parametrize(
-    ("keys", "partitions"),
-    [
-        ({"lattice": {"cells": 20, "density": 0.8442}}, 8),
-        ({"lattice": {"cells": 63, "density": 0.8442}}, 64),
-        ({"lattice": {"cells": 168, "density": 0.8442}}, 900),
-    ],
-)
-def test_default_grids_are_those_of_the_last_release(tmp_path, keys, partitions):
-    assert load(tmp_path, **keys).partitions == partitions
+@pytest.mark.parametrize(("cells", "partitions"), [(5, 2), (20, 8), (63, 64), (168, 1024)])
+def test_default_grids_are_powers_of_two(tmp_path, cells, partitions):
+    assert load(tmp_path, lattice={"cells": cells, "density": 0.8442}).partitions == partitions

@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import msgspec
 
 from lockstep.errors import LockstepError, ProgramError
-from lockstep.model.manifest import MANIFEST_NAME, TOPOLOGY_NAME, Input, Manifest, read_manifest
+from lockstep.model.manifest import MANIFEST_NAME, TOPOLOGY_NAME, Manifest, read_manifest
 from lockstep.net.checked_files import file_digest
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.layout import Topology
@@ -126,7 +126,7 @@ def packing(source: Source, earlier: Manifest | None = None) -> Iterator[Callabl
     command = [sys.executable, "-P", "-m", __name__, str(path)]
     packed = Packed(path.stem, OpenFile())
     with tempfile.TemporaryFile() as given, Path(packed.file).open("wb") as output:
-        given.write(msgspec.json.encode(earlier.inputs if earlier else {}))
+        given.write(msgspec.json.encode(earlier))
         given.seek(0)
         child = subprocess.Popen(command, stdin=given, stdout=output)
     with child:
@@ -149,7 +149,7 @@ def _child(path: Path) -> int:
         os.dup2(2, 1)  # What the program prints must not mix with the bundle.
         from lockstep.model.bundle import pack_file
 
-        earlier = msgspec.json.decode(sys.stdin.buffer.read(), type=dict[str, Input])
+        earlier = msgspec.json.decode(sys.stdin.buffer.read(), type=Manifest | None)
         try:
             pack_file(path, output, earlier)
         except LockstepError as error:

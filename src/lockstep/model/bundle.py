@@ -62,7 +62,7 @@ def load(folder: Path) -> Program:
     parallel.processes_max = 1
     with users_errors():
         inputs = {name: (folder / each.path).resolve() for name, each in manifest.inputs.items()}
-        program = loading.load(folder / manifest.entry, inputs, manifest.inputs)
+        program = loading.load(folder / manifest.entry, inputs, manifest)
     if is_older:
         _require_same_meaning(program, manifest)
     return program
@@ -86,7 +86,7 @@ def _identity(program: Program) -> dict[str, str]:
     return {str(name): str(value) for name, value in sorted(program.identity.items())}
 
 
-def pack_file(path: Path, output: IO[bytes], earlier: Mapping[str, Input]) -> None:
+def pack_file(path: Path, output: IO[bytes], earlier: Manifest | None) -> None:
     """Runs the file in this process, which should not have loaded another program."""
     before = set(sys.modules)
     with users_errors():

@@ -15,7 +15,7 @@ from types import ModuleType
 from lockstep.errors import ProgramError
 from lockstep.model import builder, context
 from lockstep.model.imports import Imports
-from lockstep.model.manifest import Input
+from lockstep.model.manifest import Input, Manifest
 from lockstep.model.program import Program
 from lockstep.model.settings import read_toml
 from lockstep.model.task import registering
@@ -30,7 +30,7 @@ class _Origin:
     folder: Path = field(default_factory=Path)
     inputs: dict[str, Path] = field(default_factory=dict)
     fixed: set[Path] = field(default_factory=set)
-    earlier: Mapping[str, Input] = field(default_factory=dict)
+    earlier: Manifest | None = None
     prepared: dict[str, tuple[Input, OpenFile | None]] = field(default_factory=dict)
     has_travelled: bool = False
 
@@ -88,6 +88,14 @@ def _input_file(name: str, may_change: bool) -> Path:
     return found
 
 
+def earlier_identity() -> dict[str, str]:
+    """The `identity` of the run that the loading program is to go on with. Empty for a new run.
+
+    A program can keep a choice from it that it would now make otherwise.
+    """
+    return dict(origin.earlier.identity) if under_way and origin.earlier else {}
+
+
 def find(folder: Path, name: str) -> Path:
     found = (folder / Path(name).expanduser()).resolve()
     if not found.is_file():
@@ -107,11 +115,11 @@ def fixed_inputs() -> set[Path]:
 
 
 def load(
-    path: Path, inputs: Mapping[str, Path] | None = None, earlier: Mapping[str, Input] = {}
+    path: Path, inputs: Mapping[str, Path] | None = None, earlier: Manifest | None = None
 ) -> Program:
     """Runs user code. On a node, `inputs` says where the travelling copies of input files are.
 
-    There and on a resume, `earlier` has the inputs that the run was submitted with.
+    There and on a resume, `earlier` is what the run was submitted with.
     """
     global origin
     if not path.is_file():

@@ -34,7 +34,8 @@ def prepared_input(
     name, origin, options = os.fspath(path), loading.origin, _through_json(options)
     if not loading.under_way or name in origin.prepared:
         raise ProgramError(f"call prepared_input({name!r}) once, while the program's file loads")
-    known, copy = origin.earlier.get(name), origin.inputs.get(name)
+    known = origin.earlier.inputs.get(name) if origin.earlier else None
+    copy = origin.inputs.get(name)
     if known and known.prepared and known.prepared.options == options:
         source = origin.folder / Path(name).expanduser()
         if copy or not source.exists() or digest_of(source) == known.xxh3_128:

@@ -4,13 +4,13 @@ In reading order:
 
     From a run file to a program  program, settings, units, inputs, potentials, split_check,
                                   elements, periodic_table, decomposition
-    A step                        snapshot, start, simulation, layout
-    Following the density         domains, balance, histogram_tree, redistribution
-    A timestep                    halo, forces, integrator, noise
-    Evaluating a pair potential   stage
-    And a many-body potential     many_body, reverse_halo, chunks
+    A step                        snapshot, start, simulation
+    Who computes what             domains, charts, balance, histogram_tree
+    A timestep                    timestep, layout, halo, anchors, neighbour_lists, forces,
+                                  integrator, noise
     What is published             thermo, analysis
-    Kernels and exact digits      kernel, kernel_cache, simd, grouping, elementary, exact_numpy
+    Kernels and exact digits      kernel, kernel_cache, simd, rows, grouping, elementary,
+                                  exact_numpy
 """
 
 from lockstep.apps.md import kernel_cache

@@ -39,7 +39,7 @@ def chart_of(origin: Any, lengths: Any, margins: Margins, own: Reals, partners: 
     """`partners` are in the order of their numbers. Bytes make a task's cheapest argument."""
     place = np.searchsorted(partners[:, NUMBER], own[NUMBER])
     head = [[*origin, *np.add(origin, lengths), 0], [*lengths, *margins, place, 0], own]
-    return np.concatenate([head, partners], dtype=float).tobytes()
+    return np.array(head, float).tobytes() + partners.tobytes()
 
 
 def read(chart: bytes) -> Reals:

@@ -4,6 +4,7 @@ Partitions are what nodes hold, save and analyse. Each costs some milliseconds a
 just enough to share among the nodes that the system can use. Domains are what cores compute.
 """
 
+import json
 import math
 
 import lockstep
@@ -26,7 +27,7 @@ _PARTITION_STEP_S = 0.3
 _PARTITION_ATOMS = (250, 2_400, 20_000)  # The least among few, the least among more, the most.
 
 # Small systems buy parallelism with overhead: up to so many domains, of this cost and size or more.
-_SIZES = ((32, 0.0002, 150), (64, 0.0015, 150), (math.inf, 0.002, 1_200), (math.inf, 0.02, 60))
+_SIZES = ((32, 0.0002, 150), (64, 0.0015, 60), (math.inf, 0.002, 1_200), (math.inf, 0.02, 60))
 _PAIR_DOMAIN_ATOMS = 8_000
 _DOMAINS_A_PARTITION_MAX = 128
 
@@ -47,6 +48,8 @@ def choose_grid(
                 f"which allows at most {most}"
             )
         return lockstep.Grid(given)
+    if earlier := lockstep.earlier_identity().get("grid"):  # Perhaps by another release's rule.
+        return lockstep.Grid(tuple(json.loads(earlier)))
     timestep_s = _timestep_s(atoms, lengths, potential, units)
     tiny, small, large = (atoms / each for each in _PARTITION_ATOMS)
     by_cost = min(timestep_s * settings.timesteps_per_step / _PARTITION_STEP_S, small)

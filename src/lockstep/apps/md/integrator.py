@@ -62,8 +62,8 @@ class Integrator:
         load_all(_move, _kinetic)
         noise.load()
 
-    def advance(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> None:
-        """Moves the atoms from `timestep` to the next one.
+    def advance(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> Reals:
+        """Moves the atoms on from `timestep`, and tells how far a whole kick takes each off course.
 
         `kinetic` is the whole system's before the move, if the thermostat needs it. A step starts
         with velocities that are level with the positions, so its first kick is a half.
@@ -74,7 +74,7 @@ class Integrator:
             heat = (1 - memory * memory) * self._thermal_energy(timestep)
         kick = self._system.dt * (1 if timestep % self._system.timesteps_per_step else 0.5)
         scale, dt = self._scale(timestep, kinetic), self._system.dt
-        self._move(atoms, forces, timestep, (scale, kick, dt, memory, heat, key))
+        return self._move(atoms, forces, timestep, (scale, kick, dt, memory, heat, key))
 
     def finish(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> None:
         """Brings the velocities level with the positions."""
@@ -90,9 +90,9 @@ class Integrator:
         forces: Reals,
         timestep: int,
         terms: tuple[float, float, float, float, float, int],
-    ) -> None:
+    ) -> Reals:
         longest = MOVE_MAX * self._system.cutoff
-        runaway = _move(atoms, forces, self._inertia, *terms, longest / self._system.dt)
+        swerves, runaway = _move(atoms, forces, self._inertia, *terms, longest / self._system.dt)
         if runaway >= 0:
             speed = math.hypot(*atoms[runaway, VELOCITY : VELOCITY + 3])
             what = (
@@ -101,6 +101,7 @@ class Integrator:
                 else "feels a force that is not finite"
             )
             raise BlowUp.at(timestep, atoms[runaway, ID], what)
+        return swerves
 
     def _thermal_energy(self, timestep: int) -> float:
         assert self._thermostat is not None
@@ -129,13 +130,14 @@ def _move(
     heat: float,
     key: int,
     speed_max: float,
-) -> int:
-    """Returns the first atom that is too fast, or -1."""
-    kind, push, jolt = -1.0, 0.0, 0.0
+) -> tuple[Reals, int]:
+    """The second result is the first atom that is too fast, or -1."""
+    swerves, kind, bend, push, jolt = np.empty(len(atoms)), -1.0, 0.0, 0.0, 0.0
     for i in range(len(atoms)):
         if atoms[i, TYPE] != kind:
             kind = atoms[i, TYPE]
             mass = inertia[int(kind)]
+            bend = dt * dt / mass
             # Uniform noise of the right variance does as well as Gaussian, at far less cost.
             push, jolt = kick / mass, math.sqrt(12 * heat / mass) / 2**_NOISE_BITS
         drawn = signed(noise.bits(unsigned(key), unsigned(atoms[i, ID]))) if heat else 0
@@ -150,8 +152,10 @@ def _move(
             atoms[i, VELOCITY + axis] = after
             square, travel = square + after * after, travel + mean * mean
         if not (travel < speed_max * speed_max) & (square < speed_max * speed_max):
-            return i
-    return -1
+            return swerves, i
+        force = math.sqrt(forces[i, 0] ** 2 + forces[i, 1] ** 2 + forces[i, 2] ** 2)
+        swerves[i] = force * bend
+    return swerves, -1
 
 
 @Kernel

@@ -61,7 +61,7 @@ class Timestep:
         chart, packed, timestep = charts.read(where), halo.joined(messages), first + turn
         arrived = halo.arrivals(packed)
         if before is None:
-            atoms, lists = _shared_copy(arrived), None
+            atoms, lists, swerves = _shared_copy(arrived), None, np.empty(0)
         else:
             lists = Lists.read(block)
             starts, rows = lists.routes
@@ -72,14 +72,15 @@ class Timestep:
                 atoms = lockstep.empty((len(kept) + len(arrived), ATOM))
                 parts, rows = _merge(before, parts, rows, kept, arrived, atoms)
             forces = halo.add_up(packed, FORCE, parts, _place_in(chart), atoms, starts, rows)
-            self._integrator.advance(atoms, forces, timestep, kinetic)
+            swerves = self._integrator.advance(atoms, forces, timestep, kinetic)
         if lists is None:
             lists = Lists.read(block := Lists.build(atoms, chart).block())
         if self._integrator.rescales:
             kinetic = self._integrator.kinetic(atoms, lists.owned_atoms)
         points, renewed = lists.place(atoms, chart), None
         if cells is None:
-            renewed = anchors.renew(atoms, chart, self._skin, timestep + 1, self._integrator.dt)
+            dt = self._integrator.dt
+            renewed = anchors.renew(atoms, swerves, chart, self._skin, timestep + 1, dt)
         else:
             anchors.drop(atoms, chart, self._skin, timestep + 1)
         rest = self._evaluate(chart, cells, 0, atoms, lists, renewed, points, _NO_SUMS)

@@ -34,7 +34,7 @@ class CustomPair(Potential):
         apart = [axis[j] - axis[i] for axis in table[:3]]
         r = np.sqrt(apart[0] ** 2 + apart[1] ** 2 + apart[2] ** 2)
         near = np.flatnonzero(r < self.cutoff)
-        i, j, r, *apart = (each[near] for each in (i, j, r, *apart))
+        i, j, r, apart = i[near], j[near], r[near], [each[near] for each in apart]
         kinds = table[TYPE].astype(np.int32) + 1
         # In sorted order, so that a pair gets the same answer from whichever side it is seen.
         types = [f(kinds[i], kinds[j]) for f in (np.minimum, np.maximum)] if self.is_typed else []
