@@ -1,4 +1,4 @@
-"""Compiled functions with one signature each, so that a run never compiles in a task."""
+"""Compiled functions, which a program loads while it warms up, so that no task compiles."""
 
 import typing
 from collections.abc import Callable
@@ -8,12 +8,15 @@ import numba
 import numpy as np
 from numba import types
 from numba.extending import register_jitable
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
+
+from lockstep.apps.md import kernel_cache
 
 P = ParamSpec("P")
 R = TypeVar("R")
 F = TypeVar("F", bound=Callable[..., Any])
 
+Array = NDArray[Any]
 Reals = NDArray[np.float64]
 Indices = NDArray[np.int32]
 
@@ -37,6 +40,10 @@ signed: Callable[[Any], int] = np.int64  # type: ignore[assignment]
 class Kernel(Generic[P, R]):
     """A function that numba compiles for its annotations, on `load` or on the first call.
 
+    If a parameter's annotation leaves its type open, as `Array` and named tuples do, the first
+    call compiles it for the arguments instead. Such a kernel only fills in arrays that it is given:
+    it allocates none, and so counts no references to the many that a tuple may hold.
+
     Without fast-math, the digits do not depend on the processor that a task runs on.
     """
 
@@ -48,13 +55,21 @@ class Kernel(Generic[P, R]):
         if self._compiled is None:
             hints = typing.get_type_hints(self._function, include_extras=True)
             del hints["return"]
-            signature = tuple(_SCALARS.get(each) or each.__metadata__[0] for each in hints.values())
-            compile_now = numba.njit(signature, cache=True, error_model="numpy")
-            self._compiled = compile_now(self._function)
+            signature = tuple(map(_numba_type, hints.values()))
+            options = {"cache": True, "error_model": "numpy", "no_cfunc_wrapper": True}
+            if any(each is None for each in signature):
+                compiler = numba.njit(_nrt=False, **options)
+            else:
+                compiler = numba.njit(signature, **options)
+            self._compiled = compiler(kernel_cache.named_for_its_sources(self._function))
         return self._compiled
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         return (self._compiled or self.load())(*args, **kwargs)
+
+
+def _numba_type(hint: Any) -> Any:
+    return hint.__metadata__[0] if typing.get_origin(hint) is Annotated else _SCALARS.get(hint)
 
 
 def load_all(*kernels: Kernel[..., Any]) -> None:
@@ -73,3 +88,10 @@ def also_compiled(function: F) -> F:
     """A plain function that kernels may call too."""
     register_jitable(error_model="numpy", forceinline=True)(function)
     return function
+
+
+def frozen(array: Any, dtype: DTypeLike) -> Array:
+    """A read-only view. A kernel with open types would compile again for each kind of array."""
+    view = np.ascontiguousarray(array, dtype).view()
+    view.flags.writeable = False
+    return view

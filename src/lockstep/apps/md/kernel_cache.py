@@ -1,15 +1,87 @@
-"""Finds Numba a place for compiled kernels where the installation and the home are read-only."""
+"""Where Numba keeps compiled kernels, and when it must compile them again."""
 
+import enum
+import functools
+import hashlib
+import inspect
 import os
 import stat
 import tempfile
+import typing
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, TypeVar
 
 import numba
+import numpy as np
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+
+def named_for_its_sources(function: F) -> F:
+    """Numba looks a kernel up by its name, and watches only its own file for changes.
+
+    So the name gets a digest of all else that is compiled into it: the files of the helpers that
+    it calls, the constants that they read, and the fields of the tuples that it takes.
+    """
+    found = {_digest_of(str(Path(__file__).with_name("kernel.py")))}  # The compiler's options.
+    found.update(_ingredients(function, function.__module__.partition(".")[0], {}))
+    digest = hashlib.sha256("\n".join(sorted(found)).encode()).hexdigest()
+    function.__qualname__ = f"{function.__name__}_{digest[:12]}"
+    return function
+
+
+def _ingredients(value: Any, package: str, seen: dict[int, Any]) -> Iterator[str]:
+    if id(value) in seen:
+        return
+    seen[id(value)] = value
+    if isinstance(value, type) and hasattr(value, "_fields"):
+        yield repr(value._fields)
+        for hint in typing.get_type_hints(value).values():
+            yield from _ingredients(hint, package, seen)
+    elif isinstance(value, enum.EnumType):
+        yield repr(value.__members__)
+    elif callable(value):
+        function = inspect.unwrap(value)  # Numba's decorators wrap it.
+        if isinstance(function, FunctionType) and _is_in(package, function.__module__):
+            yield _digest_of(function.__code__.co_filename)
+            for name, used in _used_by(function, package):
+                if isinstance(used, np.ndarray):
+                    yield f"{name} {used.dtype} {used.tolist()}"
+                elif isinstance(used, int | float | tuple | np.number):
+                    yield f"{name} {used!r}"
+                else:
+                    yield from _ingredients(used, package, seen)
+
+
+def _used_by(function: FunctionType, package: str) -> list[tuple[str, Any]]:
+    """Its parameters' types and its globals, those that it reads from modules included."""
+    names = _names(function.__code__)
+    scopes = [function.__globals__]
+    for each in map(function.__globals__.get, names):
+        if isinstance(each, ModuleType) and _is_in(package, each.__name__):
+            scopes.append(vars(each))
+    used = [(name, scope[name]) for scope in scopes for name in names if name in scope]
+    return [*used, *function.__annotations__.items()]
+
+
+def _names(code: CodeType) -> set[str]:
+    nested = (_names(each) for each in code.co_consts if isinstance(each, CodeType))
+    return set(code.co_names).union(*nested)
+
+
+def _is_in(package: str, module: str) -> bool:
+    return module.partition(".")[0] == package
+
+
+@functools.cache
+def _digest_of(file: str) -> str:
+    return hashlib.sha256(Path(file).read_bytes()).hexdigest()
 
 
 def ensure_writable() -> None:
-    """Call this before any kernel is defined, which is when Numba chooses its folder."""
+    """Finds a folder where the installation and the home are read-only. Call it before `load`."""
     home = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")  # noqa: PTH111
     usual = (numba.config.CACHE_DIR, Path(__file__).with_name("__pycache__"), Path(home, "numba"))
     if not any(_is_writable(Path(folder)) for folder in usual if folder):

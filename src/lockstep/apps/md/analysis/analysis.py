@@ -10,12 +10,12 @@ from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis import clusters, custom, dump, far_pairs, halo, pairs
 from lockstep.apps.md.analysis.custom import UserFunction
 from lockstep.apps.md.analysis.displacement import declare_displacement
-from lockstep.apps.md.analysis.kernels import Array
 from lockstep.apps.md.analysis.render.colours import Colouring
 from lockstep.apps.md.analysis.render.frame import Renderer
 from lockstep.apps.md.analysis.settings import AnalysisSettings, Distances, is_due
 from lockstep.apps.md.analysis.surroundings import Region
 from lockstep.apps.md.exact_numpy import exact_numpy
+from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System, Vector
 
 _CLUSTER_ARRAYS = ("cluster", "cluster_size")

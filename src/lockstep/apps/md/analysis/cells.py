@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lockstep.apps.md import simd
-from lockstep.apps.md.analysis.kernels import Array, frozen, inner, kernel
+from lockstep.apps.md.kernel import Array, Kernel, frozen, inlined
 
 
 class Cells(NamedTuple):
@@ -50,7 +50,7 @@ def room_for_near(points: int) -> Array:
     return np.empty(points + simd.FLOATS, np.uint32)
 
 
-@inner
+@inlined
 def find_near(cells: Cells, point: int, later_only: bool, found: Array) -> int:
     """Lists the other points within reach, or those with higher numbers. Returns their count."""
     at = cells.coordinates
@@ -73,7 +73,7 @@ def find_near(cells: Cells, point: int, later_only: bool, found: Array) -> int:
     return count
 
 
-@kernel
+@Kernel
 def _measure(points: Array, bounds: Array) -> None:
     for index in range(len(points)):
         for axis in range(3):
@@ -84,7 +84,7 @@ def _measure(points: Array, bounds: Array) -> None:
                 bounds[1, axis] = value
 
 
-@kernel
+@Kernel
 def _locate(points: Array, low: Array, scale: float, row: int, plane: int, keys: Array) -> None:
     for index in range(len(points)):
         x = int((points[index, 0] - low[0]) * scale) + 1
@@ -93,7 +93,7 @@ def _locate(points: Array, low: Array, scale: float, row: int, plane: int, keys:
         keys[index] = x * plane + y * row + z
 
 
-@kernel
+@Kernel
 def _counting_sort(keys: Array, order: Array, starts: Array) -> None:
     for index in range(len(keys)):
         starts[keys[index] + 2] += 1

@@ -11,7 +11,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md.analysis.halo import Halo, swap
-from lockstep.apps.md.analysis.kernels import Array, inner, kernel
+from lockstep.apps.md.kernel import Array, Kernel, inlined
 
 
 class Components(NamedTuple):
@@ -104,7 +104,7 @@ def clusters_of_atoms(components: Components, joined: Array, ids: Array) -> tupl
     return labels[of_atom], sizes[of_atom]
 
 
-@inner
+@inlined
 def find_root(parents: Array, node: int) -> int:
     while parents[node] != node:
         parents[node] = parents[parents[node]]
@@ -112,7 +112,7 @@ def find_root(parents: Array, node: int) -> int:
     return node
 
 
-@inner
+@inlined
 def join(parents: Array, root: int, node: int) -> int:
     """Unites two sets under the lower root, and returns it."""
     other = find_root(parents, node)
@@ -120,14 +120,14 @@ def join(parents: Array, root: int, node: int) -> int:
     return min(root, other)
 
 
-@kernel
+@Kernel
 def flatten(parents: Array) -> None:
     """Points every node at its root. One pass will do, because parents come before children."""
     for node in range(len(parents)):
         parents[node] = parents[parents[node]]
 
 
-@kernel
+@Kernel
 def _join_all(parents: Array, links: Array) -> None:
     for index in range(len(links)):
         join(parents, find_root(parents, links[index, 0]), links[index, 1])

@@ -12,9 +12,9 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis import surroundings
-from lockstep.apps.md.analysis.kernels import Array
 from lockstep.apps.md.analysis.surroundings import Region
 from lockstep.apps.md.exact_numpy import exact_numpy
+from lockstep.apps.md.kernel import Array
 
 PER_ATOM = (
     *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.IMAGES),

@@ -15,7 +15,7 @@ import numpy as np
 import lockstep
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.halo import join_records, swap
-from lockstep.apps.md.analysis.kernels import Array
+from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import Vector
 
 ORIGINS = "msd origins"

@@ -7,7 +7,7 @@ import lockstep
 from lockstep import RESULT_BYTES_MAX
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.halo import Periodic
-from lockstep.apps.md.analysis.kernels import Array
+from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System, Vector
 
 ROW_BYTES_MAX = 200

@@ -11,8 +11,8 @@ import lockstep
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis import halo
 from lockstep.apps.md.analysis.cells import Cells, find_near, room_for_near
-from lockstep.apps.md.analysis.kernels import Array, frozen, kernel
 from lockstep.apps.md.analysis.pairs import PairRule, sort_points, squared_gap
+from lockstep.apps.md.kernel import Array, Kernel, frozen, unsigned
 from lockstep.apps.md.snapshot import System, Vector
 
 TASK_S = 0.025
@@ -82,7 +82,7 @@ def add_shares(histograms: list[Array]) -> Array:
     return total
 
 
-@kernel
+@Kernel
 def _count(
     cells: Cells,
     rows: Array,
@@ -97,8 +97,8 @@ def _count(
     for first in range(share * _RUN, len(rows), shares * _RUN):
         for i in range(first, min(first + _RUN, len(rows))):
             is_owned = cells.order[i] < owned
-            for index in range(find_near(cells, i, np.bool_(True), found)):
-                j = found[np.uint64(index)]
+            for index in range(find_near(cells, i, True, found)):
+                j = found[unsigned(index)]
                 if is_owned or cells.order[j] < owned:
-                    gap = np.sqrt(squared_gap(rows, np.uint64(i), j))
+                    gap = np.sqrt(squared_gap(rows, unsigned(i), j))
                     histogram[np.uint32(min(gap * bins_per_length, beyond))] += 2

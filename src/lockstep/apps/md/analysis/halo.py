@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.md.analysis.kernels import Array, frozen, kernel
+from lockstep.apps.md.kernel import Array, Kernel, frozen
 
 Periodic = tuple[bool, bool, bool]
 
@@ -75,7 +75,7 @@ def _directions(grid: lockstep.Grid, partition: int, periodic: Periodic) -> tupl
     return sources, facing, wraps.astype(np.int8)
 
 
-@kernel
+@Kernel
 def _choose(
     faces: Array, begins: Array, ends: Array, facing: Array, rows: Array, counts: Array
 ) -> None:

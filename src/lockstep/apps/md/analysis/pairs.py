@@ -8,7 +8,7 @@ import lockstep
 from lockstep.apps.md.analysis.cells import Cells, find_near, room_for_near, sort_into_cells
 from lockstep.apps.md.analysis.clusters import find_root, flatten, join
 from lockstep.apps.md.analysis.halo import Halo
-from lockstep.apps.md.analysis.kernels import Array, inner, kernel
+from lockstep.apps.md.kernel import Array, Kernel, inlined, signed, unsigned
 from lockstep.apps.md.snapshot import Vector
 
 _ATOMS, _BONDS, _BINS = 0, 1, 2
@@ -79,7 +79,7 @@ def summarise_pairs(
     return values
 
 
-@inner
+@inlined
 def squared_gap(points: Array, i: int, j: int) -> float:
     """In this order, both owners of a pair compute the very same distance."""
     a = (points[j, 0] - points[i, 0]) + (points[j, 3] - points[i, 3])
@@ -88,14 +88,14 @@ def squared_gap(points: Array, i: int, j: int) -> float:
     return a * a + b * b + c * c  # type: ignore[no-any-return]
 
 
-@kernel
+@Kernel
 def _shift(points: Array, rough: Array) -> None:
     for index in range(len(points)):
         for axis in range(3):
             rough[index, axis] = points[index, axis] + points[index, 3 + axis] - points[0, axis]
 
 
-@kernel
+@Kernel
 def _count(
     cells: Cells,
     points: Array,
@@ -111,18 +111,18 @@ def _count(
     beyond = len(histogram) - 1.0
     for i in range(len(points)):
         atom = np.uint32(cells.order[i])
-        bonds = np.uint64(0)
-        for index in range(find_near(cells, i, np.bool_(True), found)):
-            j = found[np.uint64(index)]
-            squared = squared_gap(points, np.uint64(i), j)
+        bonds = unsigned(0)
+        for index in range(find_near(cells, i, True, found)):
+            j = found[unsigned(index)]
+            squared = squared_gap(points, unsigned(i), j)
             other = cells.order[j]
-            ends = np.int64(atom < owned) + np.int64(other < owned)
+            ends = signed(atom < owned) + signed(other < owned)
             histogram[np.uint32(min(np.sqrt(squared) * bins_per_length, beyond))] += ends
             found[bonds] = other
-            bonds += np.uint64((squared < bond_squared) & (ends > 0))
+            bonds += unsigned((squared < bond_squared) & (ends > 0))
         coordination[atom] += bonds
-        root = find_root(parents, np.int64(atom))
+        root = find_root(parents, signed(atom))
         for bond in range(bonds):
             coordination[found[bond]] += 1
             if parents[found[bond]] != root:
-                root = join(parents, root, np.int64(found[bond]))
+                root = join(parents, root, signed(found[bond]))

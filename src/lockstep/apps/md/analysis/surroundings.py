@@ -17,7 +17,7 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.halo import swap
-from lockstep.apps.md.analysis.kernels import Array
+from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System, Vector
 
 Function = Callable[..., Any]

@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lockstep.apps.md.analysis.kernels import Array
 from lockstep.apps.md.analysis.settings import AnalysisSettings, value_at
+from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System, Vector
 
 CORNERS = np.array(list(itertools.product((0.0, 1.0), repeat=3)))

@@ -11,8 +11,8 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.custom import UserFunction
-from lockstep.apps.md.analysis.kernels import Array
 from lockstep.apps.md.analysis.settings import AnalysisSettings
+from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System
 
 _DISTINCT = (

@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lockstep.apps.md.analysis.kernels import Array, frozen, inner, kernel
 from lockstep.apps.md.analysis.render.camera import CORNERS, Camera
+from lockstep.apps.md.kernel import Array, Kernel, frozen, inlined
 from lockstep.apps.md.snapshot import Vector
 
 SAMPLE_OFFSETS = {
@@ -55,12 +55,12 @@ def _nearest(tiles: list[Array], band: Band) -> Array:
     return nearest
 
 
-@inner
+@inlined
 def _rank(fragments: Array, index: int) -> np.uint64:
     return np.uint64(np.int64(fragments[index, 1]) << 24 | np.int64(fragments[index, 2]) >> 8)
 
 
-@kernel
+@Kernel
 def _draw(fragments: Array, first: int, nearest: Array) -> None:
     for index in range(len(fragments)):
         pixel, rank = fragments[index, 0] - first, _rank(fragments, index)
@@ -69,7 +69,7 @@ def _draw(fragments: Array, first: int, nearest: Array) -> None:
             nearest[pixel, sample] = min(nearest[pixel, sample], covering)
 
 
-@kernel
+@Kernel
 def _mark(fragments: Array, first: int, nearest: Array, visible: Array) -> None:
     for index in range(len(fragments)):
         for sample in range(nearest.shape[1]):
@@ -77,7 +77,7 @@ def _mark(fragments: Array, first: int, nearest: Array, visible: Array) -> None:
                 visible[index] = True
 
 
-@kernel
+@Kernel
 def _average(nearest: Array, background: int, image: Array) -> None:
     share = np.float32(1 / nearest.shape[1])
     for pixel in range(len(nearest)):

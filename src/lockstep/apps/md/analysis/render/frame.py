@@ -16,13 +16,13 @@ import numpy as np
 import lockstep
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.halo import Halo
-from lockstep.apps.md.analysis.kernels import Array
 from lockstep.apps.md.analysis.render import fragments, png, tracer
 from lockstep.apps.md.analysis.render.camera import CORNERS, Camera, aim
 from lockstep.apps.md.analysis.render.colours import parse_colour
 from lockstep.apps.md.analysis.render.fragments import Band
 from lockstep.apps.md.analysis.render.tracer import SQUARE, Look
 from lockstep.apps.md.analysis.settings import AnalysisSettings, Distances
+from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System, Vector
 
 FAN_IN = 32

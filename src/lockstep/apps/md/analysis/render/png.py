@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lockstep.apps.md.analysis.kernels import Array
+from lockstep.apps.md.kernel import Array
 
 _ADLER_MODULUS = 65521
 _FILTER_LEFT, _FILTER_ABOVE = 1, 2

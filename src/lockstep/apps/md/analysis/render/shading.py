@@ -11,7 +11,7 @@ import numpy as np
 
 from lockstep.apps.md import simd
 from lockstep.apps.md.analysis.cells import Cells, find_near, room_for_near
-from lockstep.apps.md.analysis.kernels import Array, inner
+from lockstep.apps.md.kernel import Array, inlined, unsigned
 
 F = np.float32
 
@@ -58,9 +58,9 @@ def make_lighting(distance: float, spheres: int) -> Lighting:
     )
 
 
-@inner
+@inlined
 def gather_blockers(lighting: Lighting, cells: Cells, spheres: Array, sphere: int) -> int:
-    count = find_near(cells, sphere, np.bool_(False), lighting.found)
+    count = find_near(cells, sphere, False, lighting.found)
     blockers = lighting.blockers
     for index in range(count):
         other = lighting.found[index]
@@ -74,10 +74,10 @@ def gather_blockers(lighting: Lighting, cells: Cells, spheres: Array, sphere: in
         # Opacity reaches zero just short of the halo's edge, so nothing pops in or out.
         left = 0.99 - simd.sqrt(x * x + y * y + z * z) / lighting.distance
         simd.store_at(blockers, 4, start, simd.minimum(left * 5, 1))
-    return count  # type: ignore[no-any-return]
+    return count
 
 
-@inner
+@inlined
 def illuminate(
     lighting: Lighting, count: int, radius: F, nx: F, ny: F, nz: F
 ) -> tuple[np.float32, np.float32]:
@@ -109,7 +109,7 @@ def illuminate(
         simd.store_at(cones, 3, 0, 0.6 - simd.sqrt(1 - sine * sine) * sharpness)
         simd.store_at(cones, 4, 0, simd.load_at(blockers, 4, start))
         while above:
-            at = np.uint64(simd.lowest_bit(above))
+            at = unsigned(simd.lowest_bit(above))
             above &= above - 1
             covered = rx * cones[0, at] + ry * cones[1, at] + rz * cones[2, at] + cones[3, at]
             blocked = simd.maximum(blocked, simd.minimum(covered, cones[4, at]))

@@ -16,7 +16,6 @@ import numpy as np
 import lockstep
 from lockstep.apps.md import simd
 from lockstep.apps.md.analysis.cells import Cells, counting_sort, sort_into_cells
-from lockstep.apps.md.analysis.kernels import Array, frozen, inner, kernel
 from lockstep.apps.md.analysis.render.camera import Camera
 from lockstep.apps.md.analysis.render.fragments import SAMPLE_OFFSETS
 from lockstep.apps.md.analysis.render.shading import (
@@ -26,6 +25,7 @@ from lockstep.apps.md.analysis.render.shading import (
     illuminate,
     make_lighting,
 )
+from lockstep.apps.md.kernel import Array, Kernel, frozen, inlined, signed
 
 X, Y, Z, RADIUS, COLOUR = range(5)
 """The float32 columns of a sphere, in camera space. The colour is 0xRRGGBB, or `UNDRAWN`."""
@@ -74,8 +74,8 @@ def place(
     camera: Camera, positions: Array, types: Array, radii: tuple[float, ...], spheres: Array
 ) -> None:
     """Fills in the spheres' centres and radii."""
-    constants = (frozen(each, np.float64) for each in (camera.axes, camera.eye, radii))
-    _place(frozen(positions, np.float64), frozen(types, np.int32), *constants, spheres)
+    axes, eye, sizes = (frozen(each, np.float64) for each in (camera.axes, camera.eye, radii))
+    _place(frozen(positions, np.float64), frozen(types, np.int32), axes, eye, sizes, spheres)
 
 
 def trace(spheres: Array, camera: Camera, look: Look, cuts: list[int]) -> list[Array]:
@@ -118,7 +118,7 @@ def trace(spheres: Array, camera: Camera, look: Look, cuts: list[int]) -> list[A
     return tiles
 
 
-@kernel
+@Kernel
 def _place(
     positions: Array, types: Array, axes: Array, eye: Array, radii: Array, spheres: Array
 ) -> None:
@@ -131,7 +131,7 @@ def _place(
         spheres[index, RADIUS] = radii[types[index] - 1]
 
 
-@kernel
+@Kernel
 def _bound(spheres: Array, lens: _Lens, scale: float, boxes: Array, buckets: Array) -> int:
     """Finds the packets that each sphere may cover. Returns the total of the squares covered."""
     entries = 0
@@ -155,7 +155,7 @@ def _bound(spheres: Array, lens: _Lens, scale: float, boxes: Array, buckets: Arr
     return entries
 
 
-@kernel
+@Kernel
 def _list(
     boxes: Array, order: Array, columns: int, first_row: int, members: Array, squares: Array
 ) -> None:
@@ -170,7 +170,7 @@ def _list(
                 entry += 1
 
 
-@kernel
+@Kernel
 def _trace_row(
     spheres: Array,
     boxes: Array,
@@ -182,8 +182,8 @@ def _trace_row(
     starts: Array,
     top: int,
     fragments: Array,
-) -> np.int64:
-    count = np.int64(0)
+) -> int:
+    count = signed(0)
     rays = len(lens.offsets) * simd.FLOATS
     for column in range((lens.width + SQUARE - 1) // SQUARE):
         first, listed = starts[column], starts[column + 1] - starts[column]
@@ -197,13 +197,13 @@ def _trace_row(
         x0, y0 = column * _ACROSS, top // _PACKET
         for lighting_pass in range(2):
             for place in range(listed):
-                sphere = np.int64(members[first + place])
+                sphere = signed(members[first + place])
                 if not lighting_pass:
                     square.seen[place] = False
                 elif not square.seen[place] or spheres[sphere, COLOUR] == UNDRAWN:
                     continue
                 front = spheres[sphere, Z] - F(1.01) * spheres[sphere, RADIUS]
-                blockers = np.int64(-1)
+                blockers = signed(-1)
                 for y in range(max(boxes[sphere, 2], y0), min(boxes[sphere, 3] + 1, y0 + _ACROSS)):
                     last = min(boxes[sphere, 1] + 1, x0 + _ACROSS)
                     for x in range(max(boxes[sphere, 0], x0), last):
@@ -222,7 +222,7 @@ def _trace_row(
     return count
 
 
-@inner
+@inlined
 def _cast(spheres: Array, sphere: int, lens: _Lens, x: Array, y: Array) -> tuple[Array, ...]:
     """Casts rays through points of the screen. Gives the hits relative to the sphere's centre.
 
@@ -240,7 +240,7 @@ def _cast(spheres: Array, sphere: int, lens: _Lens, x: Array, y: Array) -> tuple
     return a + z * u, b + z * v, z, inside
 
 
-@inner
+@inlined
 def _intersect(
     spheres: Array,
     members: Array,
@@ -252,7 +252,7 @@ def _intersect(
     x: int,
     y: int,
 ) -> None:
-    sphere = np.int64(members[first + place])
+    sphere = signed(members[first + place])
     xs = simd.load_at(lens.lane_pixels, 0, 0) + x * _PACKET
     ys = simd.load_at(lens.lane_pixels, 1, 0) + y * _PACKET
     furthest = simd.floats(0)
@@ -287,7 +287,7 @@ def _intersect(
         square.furthest[packet] = simd.largest(furthest)
 
 
-@inner
+@inlined
 def _find_pixels(square: _Square, packet: int, place: int) -> int:
     """Bits for the pixels in which a sphere shows. `masks` gets those bits for each sample."""
     pixels = 0
@@ -298,7 +298,7 @@ def _find_pixels(square: _Square, packet: int, place: int) -> int:
     return pixels
 
 
-@inner
+@inlined
 def _light(
     spheres: Array,
     sphere: int,
