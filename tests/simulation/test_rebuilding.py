@@ -179,9 +179,11 @@ def test_a_step_that_an_emptied_disk_helped_to_save_outlasts_a_second_recovery()
     unheard = max(each.step for each in saved_snapshots(story.history))
     assert unheard > story.record.saved and unheard in steps_on(emptied)
     story.begin(faults.empty_disk, 0, emptied)
+    story.begin(faults.cut_from_controllers, 4, survivor, "out")  # Its news must come too late.
     for host in story.hosts:
         host.drive.room = Urgency.ESSENTIAL
     story.recover()
+    assert story.record.saved < unheard
     assert story.record.reach == unheard and emptied.name not in story.record.plan.holders
     break_attempt(story, survivor)
     story.recover()

@@ -99,6 +99,9 @@ def arrange(
     else:
         # The simulation keeps some cores, or its neighbours would run out of halos.
         simulation.loan = -((owned[simulation.tenant] + 1) // 2)
+    if _has_guest(analysis) and owned[simulation.tenant] + owned[analysis.tenant]:
+        # A node without partitions is never behind, and would keep it waiting for good.
+        simulation.loan = min(simulation.loan, owned[analysis.tenant] - 1)
     analysis.loan = -simulation.loan
 
 
