@@ -223,7 +223,11 @@ class Vault(Process):
 
     def _check(self, request):
         yield from self._hang()
-        self._answer(request, _DAMAGED if self._host.drive.failing else Done())
+        agent, reply = self._agent, _DAMAGED if self._host.drive.failing else Done()
+        if request.failure:
+            self._answer(request, reply)
+        else:  # The real agent is not woken for it either.
+            agent.after(0.0001, lambda: agent.node.on_answer(request, reply, agent.now))
 
     def _keep_term(self, request):
         if not (yield from self._persist()):

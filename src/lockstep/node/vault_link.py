@@ -70,7 +70,8 @@ class VaultLink:
                 for blob in message.reply.blobs.values():
                     blob.hold = blobs[0].hold
             self._node.on_answer(request, message.reply, time.monotonic())
-            self._wake()
+            if request != vault.Check():  # A routine check sets nothing off.
+                self._wake()
         else:
             self._node.on_vault(message)
             self._wake()
