@@ -101,7 +101,7 @@ def test_runs_at_rest_keep_two_copies_through_random_faults(first):
 
 
 def test_the_seeds_catch_holders_that_fetch_nothing():
-    with mock.patch.object(replicas, "lacking", lambda *_: ()):
+    with mock.patch.object(replicas, "is_at_rest", lambda record: False):
         assert any("only one copy" in "".join(resting.rest(seed)[1]) for seed in range(10))
 
 
