@@ -1,5 +1,7 @@
 # One path for every recovery
 
+The rules of two pairs and of one dead machine that this page arrives at were later replaced: see [Only a witness proves that something never happened](witnesses.md).
+
 ## The problem
 
 Nodes die, restart, lose disks and lose links, and a run must also start and resume. Each special

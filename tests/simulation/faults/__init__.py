@@ -6,6 +6,7 @@ from tests.simulation.faults.compound import (
     lose_all_power,
     lose_last_machine,
     lose_pair,
+    stop_cluster,
     take_turns,
 )
 from tests.simulation.faults.control import (

@@ -1,5 +1,6 @@
 """Faults of several parts at once, which would seldom meet by chance."""
 
+from lockstep.protocol import client
 from tests.simulation.disk import Disk
 from tests.simulation.faults.control import (
     kill_controllers,
@@ -20,6 +21,14 @@ def lose_all_power(world, lasts_s):
         world.spawn(lose_power(world, lasts_s + 6 * world.random.random() ** 3, host))
     world.spawn(stop_ledger(world, lasts_s))
     yield from kill_these_controllers(world, lasts_s, list(world.controllers.values()))
+
+
+@fault
+def stop_cluster(world, lasts_s):
+    """As by an operator, who may be too impatient to let every run come to rest."""
+    yield from world.request(client.Suspend())
+    yield world.random.choice([0.005, 0.05, 1])
+    yield from lose_all_power(world, lasts_s)
 
 
 @fault

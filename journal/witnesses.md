@@ -1,0 +1,72 @@
+# Only a witness proves that something never happened
+
+## The problem
+
+The promise that a saved step survives had two exceptions that no operator had asked for. [Recovery](recovery.md) tells how each arose.
+
+- Four restarted disks that lacked a piece were taken as proof that its step was unsaved. Five bad disks and a silent machine then lost a step.
+- A restored ledger that looked like one dead machine was believed. We had argued that no rule on the answers could close this.
+
+Directed tests found two more. A lone machine published a step that had never been on two, and a reader saw it replaced when that disk was lost.
+And a `drain` for maintenance gave up saved steps without a word, if the node happened to be rebooting.
+
+## One rule
+
+A restarted node's "I do not have it" now proves nothing, about a piece or about a later attempt. That deleted both rules of two pairs, and the guess about one dead machine.
+
+The argument that the backup could not be told from a dead machine was right, and it pointed the wrong way. The answers cannot differ, so the *history* behind them has to be impossible.
+An attempt now begins only with word from two of the run's machines. A new leader that hears witnesses on all of them but one has therefore heard one that would know.
+
+| Option for a run whose pairs all share one machine | Outcome |
+|---|---|
+| Wait whenever that machine dies with the leader | On three hosts, a script with one partition would need an operator after two of three such deaths. |
+| Pair three machines in a ring | Helps only runs on three machines, and makes every double failure among them fatal. |
+| Let a standby vouch that it has watched the ledger | Rests on a timeout, and says nothing after a stop. |
+| **Two of at least three voters, with an arbiter for a run on two machines** | Chosen. It alone was built. |
+
+The arbiter is part of a layout, because a layout takes effect only after the old holders have heard of it. A list of voters that a leader could change alone would not overlap with a backup's.
+The prices are that the arbiter's death costs a recovery, and that a run which loses all but one of three machines at once no longer publishes its last three results meanwhile.
+
+## What a power cut costs
+
+After a power cut there is no witness. These are simulated cuts at random moments after which one machine stays off, and how many needed an operator:
+
+| Machines | Restarted nodes may rule out a later attempt | Only witnesses may |
+|---|---|---|
+| 2 | 20 of 40 | 20 of 20 |
+| 3 | 8 of 40 | 20 of 20 |
+| 4 | 1 of 40 | 20 of 20 |
+| 16 | 2 of 40 | 20 of 20 |
+| 64 | 0 of 20 | 20 of 20 |
+
+The first column is the present code with `freshness.may_know_more` returning nothing. So the wait is nearly all for a later attempt, and seldom for a piece.
+That design loses a step if the ledger is restored, the disks that knew better are put back too, and the silent machine has the only copies.
+We chose the second column, because a wait costs one command from an operator who has just restored the power, and a lost step cannot be mended.
+
+## A clean stop
+
+No protocol can tell a clean stop from a whole cluster that was put back to that stop, since any token that the stop leaves is put back with it.
+So a run at rest believes restarted nodes, and the manual calls such a restore an order to go back.
+
+Pausing every run would have needed no new code, but takes up to four steps, and someone must resume them. The stop is instead one recovery that withholds the credit for second copies.
+The record says so, and a standby that takes over in the middle of the stop leaves it alone. Otherwise the hosts that go first would start recoveries, and the run would not be at rest when the last one goes.
+
+## A run that recovers for ever
+
+A task with 60,000 outputs held the board's lock for over a second, so the agent took its worker for lost, in every attempt. Any cause that repeats did the same, with no error.
+
+One small limit for all causes would end healthy runs: with steps of 15 s, a burst of faults leaves no step finished for minutes, and the run must go on after it.
+So a cause inside the run ends it after 5 repeats and 2 minutes, and any other after 30 recoveries and 15 minutes. The status shows the count from the third on.
+
+## The search at 65,536 partitions
+
+The search took 2 s on 512 nodes, as long as the leader's lease. Bit sets for every rule would have been a rewrite of the code that is hardest to get right.
+Partitions with the same holders and the same copies share their fate, so the unchanged search now looks at one of each such group. A property test compares it with the search of all.
+
+We had guessed that the search was all of it. With a real controller and TLS, other turns were nearly as long:
+
+| Turn, in seconds of CPU | With groups alone | Now |
+|---|---|---|
+| The search | 0.24 | 0.06: nodes send the sum of their digests, and sources are filled in by group |
+| The new layout, after the loss of 1 node and of 100 | 0.16 and 0.40 | 0.08 and 0.13: the search for neighbours is bounded, and the geometry is built earlier |
+| Sending the plan to every node | 0.15 | 0.02 at a time |
