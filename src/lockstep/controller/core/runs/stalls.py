@@ -18,7 +18,8 @@ class StallWatch:
 
     def check(self, record: RunRecord, meters: Mapping[str, Meter], now: float) -> str:
         """What waits for what, once nothing has changed for `STALL_S`."""
-        if now < self._check_at:
+        # The analysis of a step that is not saved may wait for a second machine, which is no stall.
+        if now < self._check_at or (record.degraded and record.published >= record.saved):
             return ""
         self._check_at = now + _CHECK_EVERY_S
         stories, in_flight, busy_s = [], 0, 0.0
