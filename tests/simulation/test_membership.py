@@ -1,6 +1,8 @@
 """A dead node stays on the list, whoever leads, until an administrator forgets it."""
 
+from lockstep.controller.core.api.requests import User
 from lockstep.protocol import client
+from lockstep.protocol.record import RunSpec
 from tests.simulation import faults
 from tests.simulation.world import World
 
@@ -32,3 +34,15 @@ def test_a_dead_node_is_listed_through_failovers_until_it_is_forgotten():
     assert ask(world, client.Unlist(["node-1", "node-2"])) == up
     fail_over(world)
     assert ask(world, client.Survey()) == up
+
+
+def test_a_run_has_keepers_although_every_node_is_evicted_in_the_turn_of_its_submission():
+    world = World(0, cores=[2, 2, 2])
+    world.clock.run_for(5)
+    shell, spec = world.leader, RunSpec(name="run", bundle=bytes(16), partitions=1, steps=1)
+    shell.core.on_request(-1, User("ann", "0A", False), client.Submit("run", spec), shell.now)
+    for node in shell.core.leader.roster.nodes.values():
+        shell.core.leader.roster._evict(node)
+    shell.settle()
+    world.clock.run_for(1)
+    assert len(world.audit.records["run"].keepers) == 2

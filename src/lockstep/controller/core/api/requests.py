@@ -144,7 +144,9 @@ class ClientApi:
             record = edits.new_record(request, user.name, submitted_at)
             record = structs.replace(record, admitted_as=self._docket.next_serial())
             run = self._docket.add(record, None, now)
-            self._edit(link, run, functools.partial(self._with_live_keepers, run))
+            # Now, since the nodes that were just counted may be evicted before the edit's turn.
+            kept = self._with_live_keepers(run, run.record)
+            self._edit(link, run, lambda _: kept)
 
     def _can_keep(self, record: RunRecord, now: float) -> bool:
         up = self._roster.up
