@@ -55,14 +55,16 @@ def render(renderer: frame.Renderer, positions: np.ndarray) -> bytes:
         for band, tile in zip(bands, frame.render(scene, camera, look, rows), strict=True):
             tiles[band].append(tile)
     done = [frame.finish_band(tiles[band], band, camera, look, None) for band in tiles]
-    return frame.join_bands(done, camera).data
+    return frame.join_bands(done, camera.width, camera.height).data
 
 
 def set_scene(name: str) -> tuple[frame.Renderer, np.ndarray]:
     make, length, options = SCENES[name]
     positions, system = make(length, **options), system_of(length)
     view = CameraSettings(zoom=0.9, look_at=(length / 2,) * 3)
-    settings = AnalysisSettings(width=1920, height=1080, camera=view, background="black")
+    settings = AnalysisSettings(
+        width=1920, height=1080, camera=view, background="black", legend=False
+    )
     return frame.Renderer(system, settings, Distances(system, settings)), positions
 
 

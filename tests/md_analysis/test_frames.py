@@ -46,10 +46,10 @@ def test_the_frame_equals_that_of_one_partition_and_one_task(scene, grid, settin
 def test_a_moving_camera_shows_what_a_fixed_one_would_from_each_place():
     system, positions = system_of(22, (3, 2, 2)), droplets(22)
     path = {"azimuth": [[0, 10], [2, 50]], "elevation": [[1, 0], [2, 40]], "zoom": [[0, 1], [2, 3]]}
-    moving = analyse(system, *[positions] * 4, camera=path)
+    moving = analyse(system, *[positions] * 4, camera=path, legend=False)
     places = [(10, 0, 1), (30, 0, 2), (50, 40, 3), (50, 40, 3)]
     for result, place in zip(moving, places, strict=True):
-        fixed = analyse(system, positions, camera=dict(zip(path, place, strict=True)))
+        fixed = analyse(system, positions, camera=dict(zip(path, place, strict=True)), legend=False)
         assert result["frame"] == fixed["frame"]
 
 
@@ -112,8 +112,8 @@ def test_own_function_colours_atoms(tmp_path):
         "def height(positions):\n return positions[:, 2]\ndef one(ids):\n return 1"
     )
     system, positions = system_of(12, (2, 2, 2)), liquid(12)
-    own = analyse(system, positions, colour=f"{tmp_path}/paint.py:height")
-    assert own["frame"] == analyse(system, positions, colour="z")["frame"]
+    own = analyse(system, positions, colour=f"{tmp_path}/paint.py:height", legend=False)
+    assert own["frame"] == analyse(system, positions, colour="z", legend=False)["frame"]
     assert own["colour_range"] == [positions[:, 2].min(), positions[:, 2].max()]
     with pytest.raises(lockstep.ProgramError, match="one number for each"):
         analyse(system, positions, colour=f"{tmp_path}/paint.py:one")

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md.analysis import dump, far_pairs, settings
+from lockstep.apps.md.analysis import clusters, dump, far_pairs, settings
 from tests.md_analysis.scenes import analyse, atoms_of, droplets, liquid, program_of, system_of
 
 GRIDS = [(1, 1, 1), (2, 1, 2), (3, 5, 5)]
@@ -86,6 +86,22 @@ def test_a_chain_through_every_partition_is_one_cluster():
     assert result["cluster_sizes"] == [[1, 1], [50, 1]]
 
 
+def test_no_level_of_the_tree_hears_of_all_clusters(monkeypatch):
+    positions = np.random.default_rng(0).random((12_000, 3)) * 48
+    whole = analyse(system_of(48), positions, frame_every=0)
+    heard, merge = [], clusters.merge_censuses.function
+
+    def listen(parts, per_atom):
+        heard.append(sum(len(each.links) for each in parts))
+        return merge(parts, per_atom)
+
+    monkeypatch.setattr(clusters.merge_censuses, "function", listen)
+    parts = analyse(system_of(48, (8, 8, 8)), positions, frame_every=0, msd=False)
+    assert parts["cluster_sizes"] == whole["cluster_sizes"]
+    at_leaves = sum(sorted(heard)[:-9])
+    assert max(heard) < 0.35 * at_leaves
+
+
 @pytest.mark.parametrize("grid", [(1, 1, 1), (2, 2, 1), (7, 2, 2)])
 def test_msd_matches_freud_when_atoms_jump_over_partitions(grid):
     random = np.random.default_rng(1)
@@ -144,7 +160,7 @@ def test_own_functions_see_all_atoms_or_add_up(own_code):
         ({"radius": [1, 2]}, "2 radii for 1 types"),
         ({"radius": 6}, "radius is 6, .* allows 5;"),
         ({"rdf_distance": 12}, "rdf_distance is 12, .* allows 11;"),
-        ({"colour": "charge"}, "it can be type, cluster"),
+        ({"colour": "charge"}, "it can be type, structure"),
         ({"colour_map": "viridiss"}, "did you mean 'viridis'"),
         ({"colour_range": [1, 1]}, "two different numbers"),
         ({"background": "blurple"}, "no colour"),
@@ -164,9 +180,7 @@ def test_bad_settings_are_refused_at_the_start(settings, message, own_code):
 
 
 def test_the_dump_limit_holds_for_the_longest_row():
-    worst = np.full((1, 3), -1.2345678901234567e-100)
-    images = np.full((1, 3), -99_999)
-    _, row = dump.format_rows(
-        np.array([2**63 - 1]), np.array([999]), worst, worst, images, ("Cu",) * 999
-    )
+    numbers = [2**63 - 1, 999, *[-1.2345678901234567e-100] * 6, *[-99_999] * 3]
+    row = dump.format_columns(*(np.array([each]) for each in [*numbers, "Cu"]))
     assert len(row) <= dump.ROW_BYTES_MAX
+    assert len(dump.format_columns(np.array(numbers[2:3]))) <= dump.row_bytes(["x"])

@@ -1,5 +1,6 @@
 """Declares one step's analysis: which measurements run, and what each hands to the next."""
 
+from collections.abc import Container
 from typing import Any
 
 import numpy as np
@@ -7,13 +8,19 @@ import numpy as np
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis import clusters, custom, dump, far_pairs, halo, pairs
-from lockstep.apps.md.analysis.custom import UserFunction
+from lockstep.apps.md.analysis import clusters, custom, dump, far_pairs, halo, pairs, structure
+from lockstep.apps.md.analysis.centrosymmetry import centrosymmetry_of
+from lockstep.apps.md.analysis.custom import UserFunction, Workshop
 from lockstep.apps.md.analysis.displacement import declare_displacement
-from lockstep.apps.md.analysis.render.colours import Colouring
-from lockstep.apps.md.analysis.render.frame import Renderer
-from lockstep.apps.md.analysis.settings import AnalysisSettings, Distances, is_due
+from lockstep.apps.md.analysis.quantities import Values
+from lockstep.apps.md.analysis.settings import (
+    AnalysisSettings,
+    Distances,
+    in_view,
+    settings_of_views,
+)
 from lockstep.apps.md.analysis.surroundings import Region
+from lockstep.apps.md.analysis.view import Moment, View
 from lockstep.apps.md.exact_numpy import exact_numpy
 from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System, Vector
@@ -24,57 +31,85 @@ _CLUSTER_ARRAYS = ("cluster", "cluster_size")
 class Analysis:
     """Make it while the program loads: it checks the settings and reads the user's files.
 
-    `replicas` is how many copies of the system share one result.
+    `replicas` is how many copies of the system share one result. `arrays` are the names of further
+    blocks in the snapshot, with a row for each atom. `needs` then says which of them are used.
     """
 
-    def __init__(self, system: System, settings: AnalysisSettings, replicas: int = 1) -> None:
+    def __init__(
+        self,
+        system: System,
+        settings: AnalysisSettings,
+        replicas: int = 1,
+        *,
+        arrays: Container[str] = (),
+    ) -> None:
         self.system = system
         self._settings = settings
-        self._distances = distances = Distances(system, settings)
+        views = settings_of_views(settings)
+        self._distances = distances = Distances(system, views[""])
         self._rule = pairs.PairRule(distances.rdf, settings.rdf_bins, distances.neighbour)
         self._near = self._rule._replace(rdf_bins=0) if distances.rdf_is_far else self._rule
 
-        files: dict[str, dict[str, Any]] = {}
-        self._measures = [UserFunction("measure", each, files) for each in _list(settings.measure)]
-        self._totals = [UserFunction("total", each, files) for each in _list(settings.total)]
-        self._needs = {name for each in self._measures + self._totals for name in each.parameters}
-        if settings.frame_every:
-            self._colouring = Colouring(system, settings, files)
-            self._renderer = Renderer(system, settings, distances)
-            self._needs.update(self._colouring.needs)
+        own = Workshop(arrays)
+        self._measures = [UserFunction("measure", each, own) for each in _list(settings.measure)]
+        self._totals = [UserFunction("total", each, own) for each in _list(settings.total)]
+        self._views = []
+        for name, chosen in views.items():
+            try:
+                self._views.append(View(name, system, chosen, own))
+            except ProgramError as error:
+                raise in_view(name, error) from None
+        self._has_own_code = bool(own.files)
 
-        self._has_own_code = bool(files)
+        self.needs = {name for each in self._measures + self._totals for name in each.parameters}
+        self.needs.update(
+            *(each.needs for each in self._views), ["structure"] * settings.structures
+        )
+        self._depth = max(distances.halo, *(each.depth for each in self._views))
+        if "centrosymmetry" in self.needs:
+            self._depth = max(self._depth, distances.centrosymmetry)
 
         if self._measures and system.atoms > custom.GATHERED_ATOMS_MAX:
             raise ProgramError(
                 f"analysis.measure gathers all atoms on one core, at most "
                 f"{custom.GATHERED_ATOMS_MAX:,}, not {system.atoms:,}; use analysis.total"
             )
-        if settings.dump_every:
-            frame_bytes = 4 * settings.width * settings.height * bool(settings.frame_every)
-            dump.check_fits(replicas * system.atoms, replicas * frame_bytes + (4 << 20))
+        if whole := [v for v in views.values() if v.dump_every and not (v.show or v.hide)]:
+            frames = sum(4 * v.width * v.height for v in views.values() if v.frame_every)
+            row_bytes = sum(dump.row_bytes(each.dump_columns) for each in whole)
+            dump.check_fits(replicas * system.atoms, row_bytes, replicas * frames + (4 << 20))
 
     def declare(self, step: lockstep.AnalysisStep) -> None:
         self.declare_in(step, self.system, (True, True, True), self.system.timestep(step.number))
 
     def declare_in(
-        self, step: lockstep.AnalysisStep, system: System, periodic: halo.Periodic, timestep: int
+        self,
+        step: lockstep.AnalysisStep,
+        system: System,
+        periodic: halo.Periodic,
+        timestep: int,
+        time: float | None = None,
+        number: int | None = None,
     ) -> None:
-        """Like `declare`, for a box that changes during the run. The camera stays where it was."""
-        settings = self._settings
-        values: dict[str, Any] = {name: step.snapshot(name) for name in step.names}
+        """Like `declare`, for a box that changes during the run. The camera stays where it was.
+
+        `time` is for a timestep that varies, and `number` for the snapshot of another run's step.
+        """
+        settings, values = self._settings, Values(step)
+        time = timestep * system.dt if time is None else time
+        now = Moment(step.number if number is None else number, timestep, time, system, periodic)
         values |= {"origin": np.array(system.origin), "lengths": np.array(system.lengths)}
-        values |= {"step": step.number, "timestep": timestep}
+        values |= {"step": now.number, "timestep": timestep}
         values[custom.REGION] = Region.of(system, step.partition, self._distances.reach)
-        if "masses" in self._needs:
+        if "masses" in self.needs:
             values["masses"] = masses_of(values[snapshot.TYPES], system.masses)
 
         ids, positions = values[snapshot.IDS], values[snapshot.POSITIONS]
         bounds = system.bounds(step.partition).tolist()
-        border, rows = halo.find_border(
-            positions, values[snapshot.TYPES], bounds, self._distances.halo
-        )
-        per_atom = not self._needs.isdisjoint(_CLUSTER_ARRAYS)
+        shells = self._distances.structure(system) if "structure" in self.needs else 0.0
+        depth = max(self._depth, shells)
+        border, rows = halo.find_border(positions, values[snapshot.TYPES], bounds, depth)
+        per_atom = not self.needs.isdisjoint(_CLUSTER_ARRAYS)
         to_label = (ids, rows) if settings.clusters or per_atom else None
         examine = find_neighbours.options(outputs=5 if to_label else 3)
         where = (system.grid, step.partition, periodic)
@@ -86,20 +121,27 @@ class Analysis:
             far = far_pairs.declare_histogram(step, system, periodic, self._rule)
         step.publish_all(pairs.summarise_pairs(counts, system.volume, self._rule, far))
         if labelled:
-            arrays = clusters.declare_clusters(step, ids, labelled, ghosts, per_atom)
+            arrays = clusters.declare_clusters(step, system.grid, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))
-        if (moved := "displacement" in self._needs) or settings.msd:
+        if (moved := "displacement" in self.needs) or settings.msd:
             values["displacement"] = declare_displacement(step, system.lengths, moved)
+        near = (positions, ghosts, system.lengths)
+        if shells:
+            values["structure"], counts = structure.identify(*near, shells)
+            values["structures"] = structure.name_counts(step.reduce(np.add, counts))
+            step.publish("structures", values["structures"])
+        values.makers["centrosymmetry"] = lambda: self._centrosymmetry(*near)
 
         for function in self._measures:
             function.declare_measure(step, values)
         for function in self._totals:
             function.declare_total(step, values)
-        if is_due(settings.frame_every, step.number):
-            colours = self._colouring.declare(step, values)
-            self._renderer.at(step.number).declare(step, system, ghosts, colours)
-        if is_due(settings.dump_every, step.number):
-            dump.declare_dump(step, system, periodic, timestep)
+        for view in self._views:
+            view.declare(step, now, values, ghosts, rows)
+
+    def _centrosymmetry(self, *near: Any) -> Any:
+        neighbours = self._settings.centrosymmetry_neighbours
+        return centrosymmetry_of(*near, self._distances.centrosymmetry, neighbours)
 
     def warm_up(self) -> None:
         """Compiles or loads the kernels, by analysing one atom."""
@@ -110,15 +152,19 @@ class Analysis:
         ghosts, _, _, components, labels = find_neighbours(
             positions, [border], where, self.system.lengths, self._rule, (ids, rows)
         )
-        clusters.resolve_clusters(clusters.take_census(components, ghosts, [labels]))
+        clusters.merge_censuses([clusters.take_census(components, ghosts, [labels])], False)
         if self._distances.rdf_is_far:
             found = far_pairs.gather(positions, [border], where, self.system.lengths, self._rule)
             far_pairs.count_share(found, self._rule, 0, 1)
+        if "structure" in self.needs:
+            structure.identify(positions, ghosts, self.system.lengths, 1.0)
+        if "centrosymmetry" in self.needs:
+            self._centrosymmetry(positions, ghosts, self.system.lengths)
         if self._has_own_code:
             with exact_numpy():
                 pass
-        if self._settings.frame_every:
-            self._renderer.warm_up(self.system, positions, types, ghosts)
+        for renderer in filter(None, (each.renderer for each in self._views)):
+            renderer.warm_up(self.system, positions, types, ghosts)
 
 
 @lockstep.task

@@ -3,7 +3,7 @@
 import functools
 import inspect
 import runpy
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from typing import Any
 
 import numpy as np
@@ -19,27 +19,39 @@ from lockstep.apps.md.kernel import Array
 PER_ATOM = (
     *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.IMAGES),
     *(snapshot.ENERGIES, "masses", "coordination", "cluster", "cluster_size", "displacement"),
+    *(snapshot.FORCES, "structure", "centrosymmetry"),
 )
 CONSTANTS = ("origin", "lengths", "step", "timestep")
 REGION = "region"
 GATHERED_ATOMS_MAX = 10_000_000
 
 
+class Workshop:
+    """What is the user's own: the files of functions, and the simulation's further arrays."""
+
+    def __init__(self, arrays: Container[str]) -> None:
+        self.arrays = arrays
+        self.files: dict[str, dict[str, Any]] = {}
+
+    def find(self, file: str, name: str) -> Any:
+        if file not in self.files:
+            self.files[file] = runpy.run_path(str(lockstep.input_file(file, may_change=True)))
+        return self.files[file].get(name)
+
+
 class UserFunction:
     """Its parameters' names say which arrays it is given."""
 
-    def __init__(self, key: str, reference: str, files: dict[str, dict[str, Any]]) -> None:
+    def __init__(self, key: str, reference: str, workshop: Workshop) -> None:
         file, _, self.name = reference.rpartition(":")
         if not file:
             raise ProgramError(f'analysis.{key} looks like "file.py:function", not {reference!r}')
-        if file not in files:
-            files[file] = runpy.run_path(str(lockstep.input_file(file, may_change=True)))
-        function = files[file].get(self.name)
+        function = workshop.find(file, self.name)
         if not callable(function):
             raise ProgramError(f"analysis.{key}: {file} has no function {self.name!r}")
         self.parameters = []
         for name, parameter in inspect.signature(function).parameters.items():
-            if name in PER_ATOM + CONSTANTS:
+            if name in PER_ATOM + CONSTANTS or name in workshop.arrays:
                 self.parameters.append(name)
             elif parameter.default is parameter.empty:
                 raise ProgramError(
@@ -52,7 +64,7 @@ class UserFunction:
         self._paint = _task_around(surroundings.per_atom, function, reference)
         self._add = _task_around(surroundings.share_of_total, function, reference)
 
-    def declare_colour(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
+    def declare_per_atom(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
         """Its result for one partition's atoms."""
         return self._declare(self._paint, step, values)
 
@@ -75,7 +87,7 @@ class UserFunction:
         return task(surroundings.declare(step, region, arrays), region, constants, check)
 
     def _arguments(self, values: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
-        arrays = {name: values[name] for name in PER_ATOM if name in self.parameters}
+        arrays = {name: values[name] for name in self.parameters if name not in CONSTANTS}
         return arrays, {name: values[name] for name in CONSTANTS if name in self.parameters}
 
 

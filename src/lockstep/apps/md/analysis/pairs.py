@@ -80,12 +80,17 @@ def summarise_pairs(
 
 
 @inlined
-def squared_gap(points: Array, i: int, j: int) -> float:
+def gap_along(points: Array, i: int, j: int, axis: int) -> float:
     """In this order, both owners of a pair compute the very same distance."""
-    a = (points[j, 0] - points[i, 0]) + (points[j, 3] - points[i, 3])
-    b = (points[j, 1] - points[i, 1]) + (points[j, 4] - points[i, 4])
-    c = (points[j, 2] - points[i, 2]) + (points[j, 5] - points[i, 5])
-    return a * a + b * b + c * c  # type: ignore[no-any-return]
+    gap: float = points[j, axis] - points[i, axis]
+    shift: float = points[j, 3 + axis] - points[i, 3 + axis]
+    return gap + shift
+
+
+@inlined
+def squared_gap(points: Array, i: int, j: int) -> float:
+    a, b, c = gap_along(points, i, j, 0), gap_along(points, i, j, 1), gap_along(points, i, j, 2)
+    return a * a + b * b + c * c
 
 
 @Kernel

@@ -2,11 +2,14 @@
 
 import itertools
 import math
-from typing import Annotated, Literal, TypeVar
+import re
+from typing import Annotated, Any, Literal, TypeVar
 
+import msgspec
 import numpy as np
 from msgspec import Meta, Struct, field
 
+import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md.snapshot import System
 
@@ -18,6 +21,7 @@ Pixels = Annotated[int, Meta(ge=1, le=8192)]
 Elevation = Annotated[float, Meta(ge=-90, le=90)]
 Zoom = Annotated[float, Meta(ge=0.01, le=1000)]
 Step = Annotated[int, Meta(ge=0, le=2**40)]
+Conditions = str | dict[str, Any]
 
 _Value = TypeVar("_Value")
 Schedule = Annotated[tuple[tuple[Step, _Value], ...], Meta(min_length=1)]
@@ -27,6 +31,19 @@ TOUCHING = 2.2
 
 FAR = 2.5
 """A g(r) that ends beyond this many neighbour distances has its own halo and tasks."""
+
+_STRUCTURE_SPACINGS, _STRUCTURE_NEIGHBOURS = 1.65, 1.45
+"""Either reaches past the second shell of diamond. The mean spacing is too long beside a vacuum."""
+
+
+class Slice(Struct, forbid_unknown_fields=True, frozen=True):
+    normal: Point
+    through: Point | None = None
+    thickness: Length | None = None
+
+    def __post_init__(self) -> None:
+        if not 1e-100 < max(map(abs, self.normal)) < 1e100:
+            raise ValueError("The normal has no direction")
 
 
 class CameraSettings(Struct, forbid_unknown_fields=True, frozen=True):
@@ -58,7 +75,7 @@ def value_at(step: int, value: float | Schedule[float]) -> float:
     return float(np.interp(step, steps, values))
 
 
-class AnalysisSettings(Struct, forbid_unknown_fields=True, frozen=True):
+class ViewSettings(Struct, forbid_unknown_fields=True, frozen=True):
     frame_every: Every = 1
     width: Pixels = 640
     height: Pixels = 480
@@ -73,17 +90,52 @@ class AnalysisSettings(Struct, forbid_unknown_fields=True, frozen=True):
     background: str = "white"
     outline: bool = True
     fog: Annotated[float, Meta(ge=0, le=1)] = 0.15
+    legend: bool = True
+
+    show: Conditions = field(default_factory=dict)
+    hide: Conditions = field(default_factory=dict)
+    dump_every: Every = 0
+    dump_columns: Annotated[list[str], Meta(min_length=1, max_length=256)] | None = None
+
+
+class AnalysisSettings(ViewSettings, forbid_unknown_fields=True, frozen=True):
+    views: Annotated[dict[str, dict[str, Any]], Meta(max_length=64)] = field(default_factory=dict)
 
     rdf_bins: Annotated[int, Meta(ge=0, le=100_000)] = 100
     rdf_distance: Length | None = None
     clusters: bool = True
     neighbour_distance: Length | None = None
     msd: bool = True
+    structures: bool = False
+    structure_distance: Length | None = None
+    centrosymmetry_neighbours: Annotated[int, Meta(ge=2, le=32, multiple_of=2)] = 12
 
     measure: str | list[str] = field(default_factory=list)
     total: str | list[str] = field(default_factory=list)
     reach: Annotated[float, Meta(ge=0, le=1e9)] | None = None
-    dump_every: Every = 0
+
+
+def settings_of_views(settings: AnalysisSettings) -> dict[str, AnalysisSettings]:
+    """By name. The table's own view, which has none, leaves the frames to any others."""
+    replace = msgspec.structs.replace
+    views = {"": replace(settings, frame_every=0) if settings.views else settings}
+    for name, table in settings.views.items():
+        if not re.fullmatch(r"\w[\w-]{0,63}", name):
+            raise ProgramError(f"a view's name has letters, digits, '_' and '-', not {name!r}")
+        try:
+            given = lockstep.read_settings(table, ViewSettings)
+        except ProgramError as error:
+            raise in_view(name, error) from None
+        own: dict[str, Any] = {"dump_every": 0}
+        own |= {"colour_range": None} if "colour" in table else {}
+        own |= {key: getattr(given, key) for key in table}
+        camera = {key: getattr(given.camera, key) for key in table.get("camera", ())}
+        views[name] = replace(settings, **own | {"camera": replace(settings.camera, **camera)})
+    return views
+
+
+def in_view(name: str, error: ProgramError) -> ProgramError:
+    return ProgramError(f"in [analysis.views.{name}]: {error}") if name else error
 
 
 def is_due(every: int, step: int) -> bool:
@@ -99,6 +151,10 @@ class Distances:
         widths = [length / count for length, count in axes]
         divided = [length / count for length, count in axes if count > 1]
         widest = min(system.cutoff, min(system.lengths) / 2)
+
+        self.centrosymmetry = min(settings.structure_distance or system.cutoff, *widths)
+        self._structure = settings.structure_distance
+        _check("structure_distance", self._structure or 0, min(widths))
 
         self.rdf = settings.rdf_distance or widest
         self.neighbour = settings.neighbour_distance or min(1.5 if reduced else 3.2, widest)
@@ -118,11 +174,18 @@ class Distances:
         self.halo = max(self.rdf if is_near else 0, self.neighbour)
         _check("rdf_distance", self.rdf if settings.rdf_bins else 0, min(widths))
         _check("neighbour_distance", self.neighbour, min(widths))
+        self.picture = max(self.occlusion, TOUCHING * max(self.radii))
         if settings.frame_every:
             narrowest = min(divided, default=math.inf)  # Pictures show no periodic images.
             _check("occlusion_distance", self.occlusion, narrowest)
             _check("radius", max(self.radii), narrowest / TOUCHING)
-            self.halo = max(self.halo, self.occlusion, TOUCHING * max(self.radii))
+
+    def structure(self, system: System) -> float:
+        """How far to look for an atom's nearest neighbours, in the box of one step."""
+        spacing = round((system.volume / max(system.atoms, 1)) ** (1 / 3), 6)
+        usual = min(_STRUCTURE_SPACINGS * spacing, _STRUCTURE_NEIGHBOURS * self.neighbour)
+        widths = np.divide(system.lengths, system.grid.shape).tolist()
+        return float(min(self._structure or usual, *widths))
 
 
 def _check(key: str, value: float, limit: float) -> None:

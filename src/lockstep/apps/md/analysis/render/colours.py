@@ -1,7 +1,7 @@
-"""Gives each atom a colour: by its type, its cluster, or any number."""
+"""Gives each atom a colour: by its type, its structure, its cluster, or any number."""
 
 import difflib
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -9,31 +9,33 @@ from PIL import ImageColor
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis.custom import UserFunction
+from lockstep.apps.md.analysis import structure
+from lockstep.apps.md.analysis.custom import Workshop
+from lockstep.apps.md.analysis.quantities import Column, Quantity, Values
+from lockstep.apps.md.analysis.render.legend import Bar, Swatches
 from lockstep.apps.md.analysis.settings import AnalysisSettings
 from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System
 
+_BLUE, _ORANGE, _GREEN, _RED = "#0072b2", "#e69f00", "#009e73", "#d55e00"
+_SKY, _YELLOW, _PINK = "#56b4e9", "#f0e442", "#cc79a7"
 _DISTINCT = (
-    *("#4f8fdb", "#f2913d", "#55b86a", "#e2565a", "#a07fd6", "#f0cf45"),
-    *("#45c2c9", "#ec8cc0", "#a9784f", "#a6c94a", "#5a63c4", "#d9a0ff"),
+    *(_SKY, _ORANGE, _GREEN, _PINK, _BLUE, _YELLOW, _RED),
+    *("#332288", "#882255", "#99ddcc", "#666633", "#555555"),
 )
+"""Okabe and Ito's seven, which colour-blind readers can tell apart, and five more."""
 _PALE_TO_DEEP = ("#bcd4ee", "#7db6e6", "#ffd98a", "#fb9a3c", "#e8552d", "#b3203f")
 """Vapour recedes into a white page, and what is dense stands out."""
 _LONE = "#c4c8d0"
 _CLUSTER_ATOMS_MIN = 5
 
-_SOURCES = {
-    "type": snapshot.TYPES,
-    "cluster": "cluster",
-    "cluster_size": "cluster_size",
-    "coordination": "coordination",
-    "energy": snapshot.ENERGIES,
-    "speed": snapshot.VELOCITIES,
-    "displacement": "displacement",
-    **dict.fromkeys("xyz", snapshot.POSITIONS),
-}
+_OF_STRUCTURES = ("#d5d8de", _GREEN, _RED, _BLUE, _YELLOW, _SKY, _ORANGE)
+_NAMED_TYPES_MAX = len(_DISTINCT)
+
+_LENGTHS = ("x", "y", "z", "displacement")
+_METAL_UNITS = {"energy": "eV", "centrosymmetry": "Å²"} | dict.fromkeys(_LENGTHS, "Å")
+_METAL_UNITS |= dict.fromkeys(("speed", "vx", "vy", "vz"), "Å/ps")
+_METAL_UNITS |= dict.fromkeys(("force", "fx", "fy", "fz"), "eV/Å")
 
 
 def parse_colour(key: str, name: str) -> int:
@@ -47,17 +49,14 @@ def parse_colour(key: str, name: str) -> int:
 
 
 class Colouring:
-    def __init__(
-        self, system: System, settings: AnalysisSettings, files: dict[str, dict[str, Any]]
-    ) -> None:
+    def __init__(self, system: System, settings: AnalysisSettings, workshop: Workshop) -> None:
         self._by = settings.colour or ("type" if len(system.masses) > 1 else "coordination")
-        self._function = UserFunction("colour", self._by, files) if ":" in self._by else None
-        if not self._function and self._by not in _SOURCES:
-            raise ProgramError(
-                f"analysis.colour is {self._by!r}; it can be {', '.join(_SOURCES)}, "
-                'or "file.py:function"'
-            )
-        self.needs = self._function.parameters if self._function else [_SOURCES[self._by]]
+        self._quantity = Quantity("colour", self._by, workshop)
+        self.needs = self._quantity.needs
+        self._type_names = system.type_names
+        unit = _METAL_UNITS.get(self._by) if system.units == "metal" else None
+        title = "log10 of cluster size" if self._by == "cluster_size" else self._quantity.title
+        self._title = f"{title} ({unit})" if unit else title
         self._range = settings.colour_range or ((0, 14) if self._by == "coordination" else None)
         if self._range and self._range[0] == self._range[1]:
             raise ProgramError("analysis.colour_range needs two different numbers")
@@ -66,28 +65,33 @@ class Colouring:
             raise ProgramError(
                 f"analysis.type_colours lists {len(names)} colours for {len(system.masses)} types"
             )
-        if self._by in ("type", "cluster"):
-            names = names if self._by == "type" else _DISTINCT
-            self._palette = np.array([parse_colour("type_colours", name) for name in names])
+        kinds = {"type": names, "cluster": _DISTINCT, "structure": _OF_STRUCTURES}
+        if self._by in kinds:
+            self._palette = np.array([parse_colour("type_colours", n) for n in kinds[self._by]])
         else:
             self._palette = _colour_map(settings.colour_map or _PALE_TO_DEEP)
 
-    def declare(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
+    def declare(
+        self, step: lockstep.AnalysisStep, values: Values, shown: Any, prefix: str
+    ) -> tuple[Any, Any]:
+        """Each atom's colour, and the legend's key to them, which only partition 0 may use."""
+        column, palette = self._quantity.declare(step, values), self._palette
         if self._by == "type":
-            return paint_types(values[snapshot.TYPES], self._palette)
+            names = self._type_names[:_NAMED_TYPES_MAX]
+            labels = tuple(f"type {name}" if name.isdigit() else name for name in names)
+            key = Swatches(labels, tuple(palette[: len(names)].tolist()))
+            return paint_kinds(column.array, 1, palette), key
+        if self._by == "structure":
+            found = key_to_structures(values["structures"], palette)
+            return paint_kinds(column.array, 0, palette), found
         if self._by == "cluster":
-            return paint_clusters(values["cluster"], values["cluster_size"], self._palette)
-        source = (
-            self._function.declare_colour(step, values) if self._function else values[self.needs[0]]
-        )
-        if self._range:
-            return paint_in_range(
-                source, self._by, values[snapshot.IDS], self._range, self._palette
-            )
-        numbers, extremes = numbers_of(source, self._by, values[snapshot.IDS])
-        limits = step.allreduce(widen, extremes)
-        step.publish("colour_range", limits)
-        return paint_numbers(numbers, limits, self._palette)
+            colours = paint_clusters(column.array, values["cluster_size"], palette)
+            return colours, "one colour for each cluster"
+        limits: Any = self._range
+        if not limits:
+            limits = step.allreduce(widen, extremes_of(column, shown))
+            step.publish(f"{prefix}colour_range", limits)
+        return paint_numbers(column, limits, palette), Bar(self._title, palette, limits)
 
 
 def _colour_map(choice: str | Sequence[str]) -> Array:
@@ -115,8 +119,14 @@ def _matplotlib_map(name: str) -> Array:
 
 
 @lockstep.task
-def paint_types(types: Array, palette: Array) -> Array:
-    return palette.take(types - 1, mode="wrap")
+def paint_kinds(kinds: Array, first: int, palette: Array) -> Array:
+    return palette.take(kinds - first, mode="wrap")
+
+
+@lockstep.task
+def key_to_structures(counts: dict[str, int], palette: Array) -> Swatches:
+    colours = tuple(int(palette[structure.NAMES.index(name)]) for name in counts)
+    return Swatches(tuple(name.replace("_", " ") for name in counts), colours)
 
 
 @lockstep.task
@@ -125,22 +135,16 @@ def paint_clusters(labels: Array, sizes: Array, palette: Array) -> Array:
     return np.where(sizes < _CLUSTER_ATOMS_MIN, parse_colour("colour", _LONE), colours)
 
 
-@lockstep.task(outputs=2)
-def numbers_of(source: Any, by: str, ids: Array) -> tuple[Array, tuple[float, float]]:
-    """One number for each atom, and the least and the greatest."""
-    numbers = np.asarray(source, np.float64)
-    if by == "speed":
-        numbers = np.sqrt(np.square(numbers).sum(axis=1))
-    elif by == "cluster_size":
-        numbers = np.log10(numbers).round(9)
-    elif by in ("x", "y", "z"):
-        numbers = numbers[:, "xyz".index(by)]
-    if numbers.shape != ids.shape:
-        raise ProgramError(
-            f"{by} must return one number for each of {len(ids)} atoms, not shape {numbers.shape}"
-        )
-    finite = numbers[np.isfinite(numbers)]
-    return numbers, (float(finite.min(initial=np.inf)), float(finite.max(initial=-np.inf)))
+def _numbers_of(column: Column) -> Array:
+    numbers = np.asarray(column.numbers(), np.float64)
+    return np.log10(numbers).round(9) if column.name == "cluster_size" else numbers
+
+
+@lockstep.task
+def extremes_of(column: Column, shown: Array | None) -> tuple[float, float]:
+    numbers = _numbers_of(column)
+    finite = numbers[np.isfinite(numbers) & (True if shown is None else shown)]
+    return float(finite.min(initial=np.inf)), float(finite.max(initial=-np.inf))
 
 
 def widen(a: tuple[float, float], b: tuple[float, float]) -> tuple[float, float]:
@@ -148,15 +152,8 @@ def widen(a: tuple[float, float], b: tuple[float, float]) -> tuple[float, float]
 
 
 @lockstep.task
-def paint_in_range(
-    source: Any, by: str, ids: Array, limits: tuple[float, float], palette: Array
-) -> Any:
-    return paint_numbers(numbers_of(source, by, ids)[0], limits, palette)
-
-
-@lockstep.task
-def paint_numbers(numbers: Array, limits: tuple[float, float], palette: Array) -> Array:
-    low, high = limits
+def paint_numbers(column: Column, limits: tuple[float, float], palette: Array) -> Array:
+    numbers, (low, high) = _numbers_of(column), limits
     with np.errstate(all="ignore"):  # All numbers may be equal, and some may be NaN.
         fractions = np.nan_to_num((numbers - low) / (high - low), nan=0.5).clip(0, 1)
     colours = palette[(fractions * (len(palette) - 1)).round().astype(np.intp)]

@@ -11,12 +11,13 @@ import itertools
 import math
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 
 import lockstep
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.halo import Halo
-from lockstep.apps.md.analysis.render import fragments, png, tracer
+from lockstep.apps.md.analysis.render import fragments, legend, png, tracer
 from lockstep.apps.md.analysis.render.camera import CORNERS, Camera, aim
 from lockstep.apps.md.analysis.render.colours import parse_colour
 from lockstep.apps.md.analysis.render.fragments import Band
@@ -56,7 +57,12 @@ class _Teams(NamedTuple):
 
 
 class Renderer:
-    def __init__(self, system: System, settings: AnalysisSettings, distances: Distances) -> None:
+    def __init__(
+        self, system: System, settings: AnalysisSettings, distances: Distances, name: str = ""
+    ) -> None:
+        self._name = name
+        self._legend_rows = legend.rows_for(settings.width, settings.height) * settings.legend
+        settings = msgspec.structs.replace(settings, height=settings.height - self._legend_rows)
         self._system, self._settings = system, settings
         self._radii = tuple(distances.radii)
         self._outline = settings.outline
@@ -77,23 +83,34 @@ class Renderer:
         moved.camera = aim(self._system, self._settings, max(self._radii), step)
         return moved
 
-    def declare(self, step: lockstep.AnalysisStep, system: System, halo: Any, colours: Any) -> None:
+    def declare(
+        self,
+        step: lockstep.AnalysisStep,
+        system: System,
+        atoms: list[Any],
+        halo: Any,
+        caption: legend.Caption,
+    ) -> Any:
+        """`atoms` are blocks of positions, types and colours. Partition 0 gets the frame."""
         areas = _screen_areas(self.camera, system, max(self._radii))
-        tiles = self._declare_tiles(step, areas[step.partition], halo, colours)
+        tiles = self._declare_tiles(step, areas[step.partition], atoms, halo)
         box = (system.origin, system.lengths) if self._outline else None
         teams = _teams(self.camera, system, max(self._radii), self._band_rows)
         top, bottom = areas[step.partition, :, 1].tolist()
         crossed = range(top // self._band_rows, math.ceil(bottom / self._band_rows))
         for number in [*crossed, *teams.empty_bands.get(step.partition, ())]:
             band, team = self.bands[number], teams.of_band[number]
-            merged = _composite(step, band, team, tiles.get(band, []))
+            merged = _composite(step, self._name, band, team, tiles.get(band, []))
             if step.partition == team.root:
                 done = finish_band(merged, band, self.camera, self.look, box)
-                step.send(("finished", band.top), done, 0)
-        if step.partition == 0:
-            pairs = zip(self.bands, teams.of_band, strict=True)
-            finished = [step.receive(("finished", band.top), team.root) for band, team in pairs]
-            step.publish("frame", join_bands(finished, self.camera))
+                step.send(("finished", self._name, band.top), done, 0)
+        if step.partition:
+            return None
+        pairs = zip(self.bands, teams.of_band, strict=True)
+        finished = [step.receive(("finished", self._name, b.top), team.root) for b, team in pairs]
+        if rows := self._legend_rows:
+            finished.append(draw_legend(caption, self.camera.width, rows, self.look.background))
+        return join_bands(finished, self.camera.width, self.camera.height + rows)
 
     def cut(self, positions: Array, area: Array) -> list[int]:
         """The rows at which to cut a partition's tile into tasks. Dense rows make thin strips."""
@@ -121,14 +138,13 @@ class Renderer:
         return bands, [top, *(band.top for band in bands[1:]), bottom]
 
     def _declare_tiles(
-        self, step: lockstep.AnalysisStep, area: Array, halo: Any, colours: Any
+        self, step: lockstep.AnalysisStep, area: Array, atoms: list[Any], halo: Any
     ) -> dict[Band, list[Any]]:
-        positions, types = step.snapshot(snapshot.POSITIONS), step.snapshot(snapshot.TYPES)
-        strips = list(itertools.pairwise(self.cut(positions.value, area)))
+        strips = list(itertools.pairwise(self.cut(step.snapshot(snapshot.POSITIONS).value, area)))
         if not strips:
             return {}
         scenes = stage.options(outputs=len(strips))(
-            positions, types, colours, halo, self._radii, self.camera, self.look, strips
+            *atoms, halo, self._radii, self.camera, self.look, strips
         )
         tiles: dict[Band, list[Any]] = {}
         for scene, (top, bottom) in zip(scenes, strips, strict=True):
@@ -145,6 +161,8 @@ class Renderer:
         tiles = render(scene, self.camera, self.look, rows)
         box = (system.origin, system.lengths) if self._outline else None
         finish_band([fragments.merge(tiles, band)], band, self.camera, self.look, box)
+        if self._legend_rows:
+            draw_legend(legend.Caption("t", ""), self.camera.width, self._legend_rows, 0)
 
 
 @functools.lru_cache(maxsize=4)
@@ -176,9 +194,11 @@ def _teams(camera: Camera, system: System, radius: float, rows: int) -> _Teams:
     return teams
 
 
-def _composite(step: lockstep.AnalysisStep, band: Band, team: _Team, tiles: list[Any]) -> list[Any]:
+def _composite(
+    step: lockstep.AnalysisStep, view: str, band: Band, team: _Team, tiles: list[Any]
+) -> list[Any]:
     """Declares this partition's node of a band's tree. Returns the tiles that meet in it."""
-    key, rank = ("band", band.top), team.rank_of(step.partition)
+    key, rank = ("band", view, band.top), team.rank_of(step.partition)
     children = range(len(team.members))[rank * FAN_IN + 1 : (rank + 1) * FAN_IN + 1]
     parent = team.member((rank - 1) // FAN_IN)
     if rank and not children and len(tiles) == 1:
@@ -244,7 +264,7 @@ def finish_band(
     tiles: list[Array], band: Band, camera: Camera, look: Look, box: Box | None
 ) -> png.Compressed:
     if box:
-        is_light = look.background >> 8 & 255 > 127
+        is_light = legend.is_light(look.background)
         edges = fragments.outline(camera, *box, band.samples, 0x505560 if is_light else 0x9095A0)
         first, last = np.searchsorted(edges[:, 0], np.multiply(band[:2], band.width))
         tiles = [*tiles, edges[first:last]]
@@ -252,5 +272,10 @@ def finish_band(
 
 
 @lockstep.task
-def join_bands(bands: list[png.Compressed], camera: Camera) -> lockstep.File:
-    return lockstep.File(png.assemble(bands, camera.width, camera.height), ".png")
+def draw_legend(caption: legend.Caption, width: int, rows: int, background: int) -> png.Compressed:
+    return png.compress(legend.draw(caption, width, rows, background))
+
+
+@lockstep.task
+def join_bands(bands: list[png.Compressed], width: int, height: int) -> lockstep.File:
+    return lockstep.File(png.assemble(bands, width, height), ".png")
