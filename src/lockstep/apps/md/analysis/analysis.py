@@ -16,6 +16,7 @@ from lockstep.apps.md.analysis.quantities import Values
 from lockstep.apps.md.analysis.settings import (
     AnalysisSettings,
     Distances,
+    check_still_sees,
     in_view,
     settings_of_views,
 )
@@ -66,6 +67,9 @@ class Analysis:
             *(each.needs for each in self._views), ["structure"] * settings.structures
         )
         self._depth = max(distances.halo, *(each.depth for each in self._views))
+        self._furthest = max(
+            distances.rdf * distances.rdf_is_far, distances.reach * bool(own.files)
+        )
         if "centrosymmetry" in self.needs:
             self._depth = max(self._depth, distances.centrosymmetry)
 
@@ -108,6 +112,7 @@ class Analysis:
         bounds = system.bounds(step.partition).tolist()
         shells = self._distances.structure(system) if "structure" in self.needs else 0.0
         depth = max(self._depth, shells)
+        check_still_sees(system, max(depth, self._furthest))
         border, rows = halo.find_border(positions, values[snapshot.TYPES], bounds, depth)
         per_atom = not self.needs.isdisjoint(_CLUSTER_ARRAYS)
         to_label = (ids, rows) if settings.clusters or per_atom else None

@@ -1,5 +1,6 @@
 """The run file's `[analysis]` table."""
 
+import functools
 import itertools
 import math
 import re
@@ -184,8 +185,23 @@ class Distances:
         """How far to look for an atom's nearest neighbours, in the box of one step."""
         spacing = round((system.volume / max(system.atoms, 1)) ** (1 / 3), 6)
         usual = min(_STRUCTURE_SPACINGS * spacing, _STRUCTURE_NEIGHBOURS * self.neighbour)
-        widths = np.divide(system.lengths, system.grid.shape).tolist()
-        return float(min(self._structure or usual, *widths))
+        return float(min(self._structure or usual, *cell_widths(system)[0]))
+
+
+@functools.lru_cache(maxsize=4)
+def cell_widths(system: System) -> tuple[list[float], list[float]]:
+    """Along each axis, the narrowest and the widest. Those at an open boundary grow."""
+    widths = [np.diff(system.edges(axis)).tolist() for axis in range(3)]
+    return [*map(min, widths)], [*map(max, widths)]
+
+
+def check_still_sees(system: System, distance: float) -> None:
+    for width, count in zip(cell_widths(system)[0], system.grid.shape, strict=True):
+        if count > 1 and distance > width * (1 + 1e-9):
+            raise ProgramError(
+                f"the box has shrunk until a partition is {width:.6g} wide, but the analysis must "
+                f"see {distance:g} into the next one; lower its longest distance, and resume"
+            )
 
 
 def _check(key: str, value: float, limit: float) -> None:

@@ -17,6 +17,7 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.halo import swap
+from lockstep.apps.md.analysis.settings import cell_widths
 from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System, Vector
 
@@ -33,19 +34,17 @@ class Region(NamedTuple):
     bounds: list[list[float]]
     lengths: Vector
     reach: float
+    widest: list[float]  # Of all cells, along each axis.
 
     @classmethod
     def of(cls, system: System, partition: int, reach: float) -> "Region":
-        return cls(system.grid, partition, system.bounds(partition).tolist(), system.lengths, reach)
+        bounds, widest = system.bounds(partition).tolist(), cell_widths(system)[1]
+        return cls(system.grid, partition, bounds, system.lengths, reach, widest)
 
     @property
     def cut_axes(self) -> list[int]:
         """Along the others a widened cell would meet its own periodic image, so it takes all."""
-        return [
-            axis
-            for axis, count in enumerate(self.grid.shape)
-            if self.lengths[axis] * (count - 1) / count >= 3 * self.depth
-        ]
+        return [at for at in range(3) if self.lengths[at] - self.widest[at] >= 3 * self.depth]
 
     @property
     def depth(self) -> float:

@@ -168,9 +168,9 @@ class Renderer:
 @functools.lru_cache(maxsize=4)
 def _screen_areas(camera: Camera, system: System, radius: float) -> Array:
     """For each partition, the pixels that its spheres can reach: [[left, top], [right, bottom]]."""
-    size = np.divide(system.lengths, system.grid.shape)
-    lows = np.indices(system.grid.shape).reshape(3, -1).T * size + system.origin - radius
-    corners = camera.transform(lows[:, None] + CORNERS * (size + 2 * radius))
+    cells = np.indices(system.grid.shape).reshape(3, -1, 1) + CORNERS.T[:, None].astype(int)
+    corners = np.stack([system.edges(axis)[cells[axis]] for axis in range(3)], axis=-1)
+    corners = camera.transform(corners + (2 * CORNERS - 1) * radius)
     corners[..., 2] = corners[..., 2].clip(radius)  # A box that grows may reach the eye.
     pixels = camera.project(corners)
     areas = np.stack([pixels.min(axis=1) - 1, pixels.max(axis=1) + 2], axis=1)
