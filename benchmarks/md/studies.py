@@ -1,0 +1,167 @@
+"""Studies of any size, each as a run file and as the same job for LAMMPS."""
+
+import importlib.util
+import json
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+
+POTENTIALS = Path(importlib.util.find_spec("lammps").origin).parent / "share/lammps/potentials"
+GRAIN = 1_200
+"""Atoms a core, for which `Study.timesteps` is given."""
+
+_FCC = np.array([[0, 0, 0], [2, 2, 0], [2, 0, 2], [0, 2, 2]]) / 4
+_BASES = {"fcc": _FCC, "bcc": np.array([[0, 0, 0], [0.5] * 3]), "diamond": [*_FCC, *_FCC + 0.25]}
+
+
+@dataclass(frozen=True)
+class Material:
+    lattice: str
+    constant: float
+    masses: tuple[float, ...]
+    style: str
+    coefficients: tuple[str, ...]
+
+    def block(self, cells) -> np.ndarray:
+        corners = np.indices(np.maximum(np.rint(cells), 1).astype(int)).reshape(3, -1).T
+        return ((corners[:, None] + _BASES[self.lattice]) * self.constant).reshape(-1, 3)
+
+    def cells(self, atoms: float) -> int:
+        """Along the side of a cube."""
+        return round((atoms / len(_BASES[self.lattice])) ** (1 / 3))
+
+    def ball(self, atoms: float) -> np.ndarray:
+        sites = self.block([self.cells(2.2 * atoms) + 1] * 3)
+        sites -= sites.mean(axis=0)
+        return sites[np.argsort((sites**2).sum(axis=1), kind="stable")[: round(atoms)]]
+
+
+_SNAP = ("1 1 zbl 73 73", "* * snap Ta06A.snapcoeff Ta06A.snapparam Ta")
+TANTALUM = Material("bcc", 3.316, (180.88,), "hybrid/overlay zbl 4.0 4.8 snap", _SNAP)
+NICKEL = Material("fcc", 3.52, (58.69,), "meam", ("* * library.meam Ni4 Ni.meam Ni4",))
+SILICON = Material("diamond", 5.432, (28.085,), "tersoff", ("* * Si.tersoff Si",))
+SW_SILICON = Material("diamond", 5.432, (28.085,), "sw", ("* * Si.sw Si",))
+COPPER = Material("fcc", 3.615, (63.55,), "eam", ("1 1 Cu_u3.eam",))
+ARGON = Material("fcc", 5.6, (39.95,), "lj/cut 8.5", ("1 1 0.0104 3.4",))
+_TWO = ("* * meam library.meam Ni4 Ni.meam Ni4 NULL", "* 2 morse 0.42 1.42 2.5 3.2")
+COATED_NICKEL = Material("fcc", 3.52, (58.69, 58.69), "hybrid meam morse 3.2", _TWO)
+
+Shape = Callable[[Material, int], tuple[np.ndarray, np.ndarray]]
+"""Gives positions and the box's lengths."""
+
+
+def crystal(material: Material, atoms: int):
+    cells = np.array([material.cells(atoms)] * 3)
+    return material.block(cells), cells * material.constant
+
+
+def particle(material: Material, atoms: int):
+    """Off the centre of a box that is a hundred times as large."""
+    ball = material.ball(atoms)
+    lengths = np.ptp(ball, axis=0) * 3.8
+    return ball + lengths * [0.4, 0.55, 0.3], lengths
+
+
+def particles(material: Material, atoms: int):
+    side = np.ptp(material.ball(atoms / 2), axis=0) * 2.6
+    places = {0.5: (0.25, 0.25, 0.3), 0.3: (0.7, 0.35, 0.7), 0.15: (0.3, 0.75, 0.75)}
+    places[0.05] = (0.8, 0.8, 0.2)
+    balls = [material.ball(atoms * share) + side * at for share, at in places.items()]
+    return np.concatenate(balls), side
+
+
+def film(material: Material, atoms: int):
+    cells = np.rint(np.multiply(material.cells(atoms), [1.7, 1.7, 1 / 1.7**2]))
+    lengths = cells * material.constant * [1, 1, 5]
+    return material.block(cells) + lengths * [0, 0, 0.1], lengths
+
+
+def front(material: Material, atoms: int):
+    """A crystal that thins out into vapour along x."""
+    cells = np.rint(np.multiply(material.cells(2.5 * atoms), [2.2, 0.675, 0.675]))
+    sites, lengths = material.block(cells), cells * material.constant
+    filled = np.interp(sites[:, 0] / lengths[0], [0.33, 0.4], [1, 0.05])
+    return sites[np.random.default_rng(0).random(len(sites)) < filled], lengths
+
+
+@dataclass(frozen=True)
+class Study:
+    material: Material
+    shape: Shape
+    timesteps: int
+    """Of a step."""
+    steps: int
+    temperature: float = 900
+    dt: float = 0.001
+    damping: float | None = None
+    """Of a global thermostat."""
+    analysis: dict = field(default_factory=lambda: {"width": 640, "height": 360})
+
+    def write(self, folder: Path, atoms: int, cores: int, more: list[str]) -> int:
+        """Makes `run.toml` and `in.peer`, and returns the number of atoms."""
+        material, (positions, lengths) = self.material, self.shape(self.material, atoms)
+        types = 1 + (positions[:, 0] > 0.3 * lengths[0]) * (len(material.masses) - 1)
+        head = f"study\n\n{len(positions)} atoms\n{len(material.masses)} atom types\n"
+        head += "".join(f"0 {x} {a}lo {a}hi\n" for x, a in zip(lengths, "xyz", strict=True))
+        head += "\nMasses\n\n" + "".join(f"{n} {x}\n" for n, x in enumerate(material.masses, 1))
+        rows = np.column_stack([np.arange(len(types)) + 1, types, positions])
+        header = head + "\nAtoms # atomic\n"
+        np.savetxt(folder / "start.data", rows, "%d %d %.8f %.8f %.8f", header=header, comments="")
+
+        scale = GRAIN * cores / atoms
+        each = max(round(self.timesteps * scale), min(self.timesteps, 10))
+        steps = max(min(self.steps, round(self.steps * self.timesteps * scale / each)), 5)
+        keys = {"app": "md", "input": "start.data", "units": "metal", "steps": steps}
+        keys |= {"timesteps_per_step": each, "dt": self.dt, "initial_temperature": self.temperature}
+        keys |= {"analysis": self.analysis} | self._potential()
+        lines = ["units metal", "read_data start.data", "suffix opt"]
+        lines += [
+            f"pair_style {material.style}",
+            *(f"pair_coeff {x}" for x in material.coefficients),
+        ]
+        lines += [f"velocity all create {self.temperature} 1 dist gaussian", "fix nve all nve"]
+        if self.damping:
+            bath = {"kind": "csvr", "temperature": self.temperature, "damping": self.damping}
+            keys["thermostat"] = bath
+            lines += [
+                f"fix bath all temp/csvr {self.temperature} {self.temperature} {self.damping} 1"
+            ]
+        lines += [f"timestep {self.dt}", "thermo_style custom step etotal", f"thermo {each}"]
+        lines += ["include tuning", f"run {each * steps}"]
+        (folder / "in.peer").write_text("".join(f"{line}\n" for line in lines))
+        lines = [*(f"{key} = {_toml(value)}" for key, value in keys.items()), *more]
+        (folder / "run.toml").write_text("".join(f"{line}\n" for line in lines))
+        return len(positions)
+
+    def _potential(self) -> dict:
+        """The bundled one, where there is one."""
+        if self.material is COPPER:
+            return {"eam": str(POTENTIALS / "Cu_u3.eam")}
+        if self.material is ARGON:
+            return {"lj": {"epsilon": 0.0104, "sigma": 3.4}, "cutoff": 8.5}
+        return {"pair_style": self.material.style, "pair_coeff": self.material.coefficients}
+
+
+def _toml(value) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {_toml(each)}" for key, each in value.items()) + "}"
+    return json.dumps(value)
+
+
+_BURSTS = {"width": 3840, "height": 2160, "frame_every": 3}
+STUDIES = {
+    "snap": Study(TANTALUM, crystal, 1, 40),
+    "meam": Study(NICKEL, crystal, 50, 8),
+    "tersoff": Study(SILICON, crystal, 200, 8),
+    "sw": Study(SW_SILICON, crystal, 200, 10),
+    "eam": Study(COPPER, crystal, 200, 10),
+    "lj": Study(ARGON, crystal, 400, 10, temperature=300, dt=0.01),
+    "particle": Study(SILICON, particle, 150, 8, damping=0.1),
+    "front": Study(COPPER, front, 400, 8, temperature=1500, dt=0.002),
+    "film": Study(SILICON, film, 150, 8),
+    "coating": Study(COATED_NICKEL, crystal, 100, 8),
+    "particles": Study(TANTALUM, particles, 3, 10),
+    "bursts": Study(COPPER, particles, 300, 9, analysis=_BURSTS),
+}
