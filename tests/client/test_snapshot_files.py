@@ -24,10 +24,10 @@ def values(partition):
 def piece(step, partition, run="run", generation=1):
     board, given = shared_board(1), values(partition)
     (heap := Heap(board.source)).begin(WorkerHandle(board.seat(0)))
-    blobs = dict(zip(given, heap.write(given.values()), strict=True))
+    blobs = dict(zip(given, heap.write(given.values()).blobs(), strict=True))
     assert board.claim(0, list(blobs.values()))
     for blob in blobs.values():
-        heap.add_checksum(blob)
+        blob.digest = heap.checksum(blob)
     chunks = [bytes(bytes_of(blob)) for blob in blobs.values()]
     key = Key(run, step, Kind.KEPT, partition, generation)
     return Manifest.of(key, blobs), [chunk for chunk in chunks if chunk]

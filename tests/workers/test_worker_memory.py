@@ -27,7 +27,7 @@ class Bench:
 
     def run(self, function, *inputs):
         self.heap.begin(WorkerHandle(self.board.seat(0)))
-        [blob] = self.heap.write([function(*map(self.heap.read, inputs))])
+        [blob] = self.heap.write([function(*map(self.heap.read, inputs))]).blobs()
         self.heap.end()
         assert self.board.claim(0, [blob])
         return blob

@@ -8,7 +8,7 @@ It is Cython. `native.pyi` says what each call does, and `native.pyx` joins thes
 
     In shared memory  layout, memory, arena, ready, futures, mailboxes, graph_reader, idle_time
     For the agent     board, posting, queue
-    For a worker      packing, worker
+    For a worker      packing, worker, values, calls
     Between nodes     links
     For all           window
 """
@@ -18,16 +18,21 @@ from lockstep.board.native import (
     Attachment,
     Board,
     Broken,
+    Hole,
     Job,
+    Outputs,
     PostedGraph,
     Queue,
     Receiver,
     Sender,
     Stopwatch,
+    TaskClock,
+    Values,
     Window,
     WorkerHandle,
     board_of,
     bytes_of,
+    fill_holes,
     pack,
 )
 
@@ -36,15 +41,20 @@ __all__ = [
     "Attachment",
     "Board",
     "Broken",
+    "Hole",
     "Job",
+    "Outputs",
     "PostedGraph",
     "Queue",
     "Receiver",
     "Sender",
     "Stopwatch",
+    "TaskClock",
+    "Values",
     "Window",
     "WorkerHandle",
     "board_of",
     "bytes_of",
+    "fill_holes",
     "pack",
 ]

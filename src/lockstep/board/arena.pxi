@@ -2,7 +2,7 @@
 # the extent freed last, whose pages are mapped and likely still in a cache.
 
 cdef int64_t ALIGNMENT = PROTOCOL_ALIGNMENT
-cdef int64_t SMALL_BYTES = 256 << 10, SMALL_ZONE_BYTES = 64 << 20
+cdef int64_t SMALL_BYTES = 256 << 10, SMALL_ZONE_BYTES = 64 << 20, SPARE_BYTES_MAX = 1 << 20
 
 
 cdef inline int64_t aligned(int64_t nbytes) noexcept nogil:
@@ -144,23 +144,72 @@ cdef inline void join(Zone *zone, Extent *below, Extent *above) noexcept nogil:
         zone.highest = below
 
 
-cdef dict extents_of(Place *place):
-    """What a row's task has taken, by where it starts. Its outputs may come in any order."""
-    cdef dict extents = {}
-    cdef Node *node = place.extents.first
-    while node:
-        extents[(<Extent *>node).start] = <size_t>node
-        node = node.next
-    return extents
+@cython.final
+cdef class Extents:
+    """Those in which a task's outputs may lie, in the order of their places."""
 
+    cdef Extent **items
+    cdef Py_ssize_t count
+    cdef bint own  # The task has taken them, and has not been given them.
 
-cdef Extent *returned(dict extents, int64_t offset, int64_t nbytes) except? NULL:
-    """The extent in which a row's task has put an output, or NULL."""
-    cdef Extent *extent = <Extent *><size_t>extents.get(offset, 0)
-    if not extent or not 0 < nbytes <= extent.nbytes:
+    def __cinit__(self, Py_ssize_t room, bint own):
+        self.items, self.own = <Extent **>PyMem_Calloc(room + 1, sizeof(Extent *)), own
+        if not self.items:
+            raise MemoryError
+
+    def __dealloc__(self):
+        PyMem_Free(self.items)
+
+    cdef inline void add(self, Extent *extent) noexcept:
+        self.items[self.count] = extent
+        self.count += extent != NULL
+
+    cdef Extents sorted(self):
+        qsort(self.items, self.count, sizeof(Extent *), compare_starts)
+        return self
+
+    cdef Extent *find(self, int64_t offset, int64_t nbytes) noexcept:
+        """The one that has these bytes, or NULL."""
+        cdef Py_ssize_t low = 0, high = self.count, middle
+        while high - low > 1:
+            middle = (low + high) // 2
+            low, high = (middle, high) if self.items[middle].start <= offset else (low, middle)
+        cdef Extent *extent = self.items[low]
+        if extent and extent.start <= offset and 0 < nbytes <= extent.start + extent.nbytes - offset:
+            return extent
         return NULL
-    extent.filled = max(extent.filled, aligned(nbytes))
-    return extent
+
+    cdef Extent *returned(self, int64_t offset, int64_t nbytes) noexcept:
+        """Like `find`, for bytes that are to outlast the task."""
+        cdef Extent *extent = self.find(offset, nbytes)
+        if extent and self.own:
+            extent.filled = max(extent.filled, aligned(offset + nbytes) - extent.start)
+        return extent
+
+
+cdef int compare_starts(const void *one, const void *other) noexcept nogil:
+    cdef int64_t ahead = (<Extent **>one)[0].start - (<Extent **>other)[0].start
+    return (ahead > 0) - (ahead < 0)
+
+
+cdef Extents extents_taken(Place *place):
+    cdef Node *node = place.extents.first
+    cdef Py_ssize_t count = 0
+    while node:
+        node, count = node.next, count + 1
+    cdef Extents extents = Extents(count, True)
+    node = place.extents.first
+    while node:
+        extents.add(<Extent *>node)
+        node = node.next
+    return extents.sorted()
+
+
+cdef Extents extents_given(Task *task):
+    cdef Extents extents = Extents(task.input_count, False)
+    for at in range(task.input_count):
+        extents.add(task.edges[at].cell.block.extent)
+    return extents.sorted()
 
 
 cdef int clear_place(Place *place) except -1 nogil:
@@ -168,7 +217,36 @@ cdef int clear_place(Place *place) except -1 nogil:
     cdef Extent *extent
     while place.extents.first:
         extent = <Extent *>shift(&place.extents)
-        if extent.filled:
+        if extent.filled and extent.nbytes > spare_bytes(extent.filled):
             shrink(place.state, extent, extent.filled)
         drop_extent(place.state, extent)
     return 0
+
+
+cdef inline int64_t spare_bytes(int64_t nbytes) noexcept nogil:
+    """A spare comes in one of few sizes. Those that are too large to be spares keep their own."""
+    cdef int64_t step = max(ALIGNMENT, <int64_t>1 << 63 - leading_zeros(nbytes) >> 2)
+    return (nbytes + step - 1) // step * step if nbytes <= SPARE_BYTES_MAX else nbytes
+
+
+cdef int set_aside(Place *place, int64_t nbytes) except -1 nogil:
+    """Gives a row a spare extent, which its next tasks can take without the lock."""
+    cdef Arena *arena = &place.state.arena
+    cdef int at = 0
+    if arena.used + nbytes > arena.limit // 4 or zone_for(arena, nbytes) == NULL:
+        return 0
+    while at < SPARES and place.spares[at]:
+        at += 1
+    if at == SPARES:
+        at = place.serial % SPARES
+        drop_extent(place.state, place.spares[at])
+    place.spares[at] = take_extent(place.state, nbytes)
+    place.spare_bytes[at] = nbytes
+    return 0
+
+
+cdef void drop_spares(Place *place) noexcept nogil:
+    for at in range(SPARES):
+        if place.spares[at]:
+            drop_extent(place.state, place.spares[at])
+            place.spares[at] = NULL

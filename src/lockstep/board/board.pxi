@@ -234,9 +234,9 @@ cdef class Board:
         if not self.lock():
             return True
         try:
-            extents = extents_of(place)
+            extents = extents_taken(place)
             for blob in blobs:
-                extent = returned(extents, blob.offset, blob.nbytes)
+                extent = extents.returned(blob.offset, blob.nbytes)
                 blob.hold = self.hold(extent) if extent else None
                 honest = honest and (extent != NULL or not (blob.nbytes or blob.offset))
             clear_place(place)
@@ -251,6 +251,7 @@ cdef class Board:
         if not self.lock():
             return None
         leave(place)
+        drop_spares(place)
         cdef Task *task = place.task
         place.task, place.serial = NULL, place.serial + 1
         unlock(self.state)
@@ -370,7 +371,7 @@ cdef class Job:
     def finish(self, list outputs):
         cdef Task *task = self.unfinished()
         cdef int index
-        check_outputs(task, outputs)
+        check_outputs(task, len(outputs))
         if self.board.lock():
             self.held = NULL
             try:

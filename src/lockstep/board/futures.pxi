@@ -16,19 +16,27 @@ cdef inline char *form_of(Block *block) noexcept nogil:
     return <char *>(block + 1)
 
 
-cdef Block *block_of(State *state, blob, Extent *extent) except NULL:
-    cdef bytes form = blob.form, digest = blob.digest
-    cdef Block *block = new_block(state, extent, len(form), len(digest))
-    memcpy(form_of(block), <char *>form, len(form))
-    memcpy(form_of(block) + len(form), <char *>digest, len(digest))
-    block.rows, block.offset, block.nbytes = blob.rows, blob.offset, blob.nbytes
+cdef Block *block_from(State *state, Block *like, char *form, char *digest) except NULL nogil:
+    cdef Block *block = new_block(state, like.extent, like.form_bytes, like.digest_bytes)
+    memcpy(form_of(block), form, like.form_bytes)
+    memcpy(form_of(block) + like.form_bytes, digest, like.digest_bytes)
+    block.rows, block.offset, block.nbytes = like.rows, like.offset, like.nbytes
     return block
 
 
+cdef Block *block_of(State *state, blob, Extent *extent) except NULL:
+    cdef bytes form = blob.form, digest = blob.digest
+    cdef Block like = Block(extent, 0, blob.rows, blob.offset, blob.nbytes, len(form), len(digest))
+    return block_from(state, &like, form, digest)
+
+
+cdef object blob_from(Block *block, char *form, char *digest, hold):
+    where = block.rows, block.offset, block.nbytes
+    return Blob(form[: block.form_bytes], *where, digest[: block.digest_bytes], hold)
+
+
 cdef object blob_of(Block *block, hold):
-    cdef char *form = form_of(block)
-    digest = (form + block.form_bytes)[: block.digest_bytes]
-    return Blob(form[: block.form_bytes], block.rows, block.offset, block.nbytes, digest, hold)
+    return blob_from(block, form_of(block), form_of(block) + block.form_bytes, hold)
 
 
 cdef Block *view_of(State *state, Block *whole, int64_t index, int64_t count) except NULL nogil:
@@ -181,9 +189,9 @@ cdef void count_down(State *state, Part *part) noexcept nogil:
         state.readied |= part.side == state.watched
 
 
-cdef int check_outputs(Task *task, list outputs) except -1:
-    if len(outputs) != task.output_count:
-        raise ValueError(f"a task with {task.output_count} outputs gave {len(outputs)}")
+cdef int check_outputs(Task *task, Py_ssize_t count) except -1:
+    if count != task.output_count:
+        raise ValueError(f"a task with {task.output_count} outputs gave {count}")
     return 0
 
 

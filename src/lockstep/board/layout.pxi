@@ -4,6 +4,8 @@ cdef enum:
     SIDES = 2
     SIZE_CLASSES = 48
     BINS = 192  # Four for each power of two.
+    SPARES = 16  # Extents that a row keeps ready.
+    SPARES_A_TASK = 8
     TURNS_POSTED = 4  # Of one loop. Tasks that need nothing would else fill the memory ahead of it.
     ACKNOWLEDGED_BYTES = 1 << 20  # Of one address. Less than this is not worth a message.
 
@@ -205,6 +207,8 @@ cdef struct Place:  # A row of the core table.
     Task *task
     int64_t serial  # Changes with its task.
     List extents  # What its task may write to.
+    Extent *spares[SPARES]  # Only its worker touches them, for as long as it has the row.
+    int64_t spare_bytes[SPARES]
     Ready *known  # Where the agent thinks it is.
     Bell bell
     bint idle

@@ -195,25 +195,63 @@ class WorkerHandle:
 
     idle: bool
     """It has no task yet, and `next` would wait a moment for one."""
+    clock: TaskClock
     def __init__(self, address: int) -> None: ...
-    def next(self, wait: bool = True, spin_s: float = 0) -> Call | None:
+    def next(self, wait: bool = True, spin_s: float = 0, with_inputs: bool = True) -> Call | None:
         """The task to run, or None when the row goes back to the agent. A wait begins with
         `spin_s` in which the core stays awake."""
 
     def allocate(self, sizes: list[int]) -> list[int]:
         """Offsets of fresh bytes in the arena. What the task does not return is freed after it."""
 
-    def store(self, window: Window, blobs: list[Blob], contents: list[list[Any]]) -> None:
-        """Copies each blob's contiguous parts into the arena, each aligned, and sets its offset."""
-
-    def waits(self) -> int:
-        """How often `allocate` has slept since the last call."""
-
     def where(self) -> tuple[int, int, int, str]:
         """The running task's program, step, partition and name."""
 
-    def finish(self, outputs: list[Blob], usage: Usage) -> bool:
+    def finish(self, made: Outputs | list[Blob], usage: Usage) -> bool:
         """Returns whether to nudge the agent."""
+
+class TaskClock:
+    waits: int
+    """As of the last reading: how often the thread has slept, other than on the board's lock."""
+    def cpu_s(self) -> float:
+        """The process's CPU time, to within 0.1 ms."""
+
+class Outputs:
+    """Where a task's outputs lie in the arena."""
+
+    def blobs(self) -> list[Blob]: ...
+    def blob(self, at: int) -> Blob: ...
+    def set_digest(self, at: int, digest: bytes) -> None: ...
+
+class Values:
+    """Reads and writes blocks. A subclass has the `decode`, `parse` and `encode` that it calls for
+    what is not a plain array of a recent form."""
+
+    inputs: Window
+    outputs: Window
+    seat: WorkerHandle | None
+    """Of the running task."""
+    copied_below: int
+    """Arrays of fewer bytes do not lie in the arena."""
+    def __init__(self, path: bytes, numpy_capsule: object) -> None: ...
+    def read(self, blob: Blob) -> Any: ...
+    def read_given(self) -> list[Any]:
+        """The inputs of the seat's task from the board, if it has one."""
+
+    def shared_array(self, sizes: tuple[int, ...], dtype: Any) -> Any:
+        """An unfilled array in the arena, or None if it belongs elsewhere."""
+
+    def overrun(self) -> tuple[int, ...] | None:
+        """The shape of a shared array since the last call whose end has been written past."""
+
+    def write(self, values: Iterable[Any]) -> Outputs:
+        """Arrays that lie in the task's own memory, or in its inputs, mostly stay there."""
+
+class Hole:
+    def __init__(self, index: int) -> None: ...
+
+def fill_holes(template: Any, values: list[Any]) -> Any:
+    """A copy of nested lists, tuples and dicts, with each `Hole`'s value in its place."""
 
 class Sender:
     def __init__(self, stream: Any, board: Board) -> None: ...

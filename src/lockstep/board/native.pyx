@@ -10,13 +10,15 @@ from cpython.buffer cimport (
     PyObject_GetBuffer,
 )
 from cpython.exc cimport PyErr_SetFromErrno
+from cpython.mem cimport PyMem_Calloc, PyMem_Free
 from cpython.memoryview cimport PyMemoryView_FromMemory
 from libc.errno cimport EINTR, errno
 from libc.limits cimport INT_MAX, INT_MIN
-from libc.math cimport INFINITY
+from libc.math cimport INFINITY, fabs
 from libc.stdint cimport INT64_MAX, int64_t, uint32_t, uint64_t
 from libc.stdio cimport snprintf
-from libc.string cimport memcpy, memset
+from libc.stdlib cimport qsort
+from libc.string cimport memcmp, memcpy, memset
 from posix.fcntl cimport O_CLOEXEC, O_RDONLY, O_RDWR, open as open_file
 from posix.mman cimport (
     MADV_DONTDUMP,
@@ -38,6 +40,8 @@ from posix.unistd cimport _SC_PAGESIZE, close, getpid, sysconf, write
 
 from array import array
 
+from xxhash import xxh3_128_digest
+
 cdef object Blob, Call, Packed, order_of
 from lockstep.protocol.arena import ALIGNMENT as PROTOCOL_ALIGNMENT
 from lockstep.protocol.graph import RANK_SHIFT, Blob, Hold, Packed, order_of
@@ -57,12 +61,15 @@ cdef extern from "sync.h" nogil:
     void bell_count(uint32_t *)
     void bell_ring(uint32_t *)
     double seconds_now()
+    double process_seconds()
+    int64_t thread_sleeps()
     void set_errno(int)
 
 
 cdef extern from "pages.h" nogil:
     int leading_zeros(uint64_t)
     int trailing_zeros(uint64_t)
+    void prefetch(void *)
     bint move_pages(void *, size_t nbytes, void *to)
     void punch(int fd, int64_t start, int64_t nbytes)
 
@@ -76,6 +83,18 @@ cdef extern from "guard.h" nogil:
 
     void guard_add(Guard *)
     void guard_remove(Guard *)
+
+
+cdef extern from "arrays.h":
+    ctypedef struct Array:
+        char *data
+        int ndim
+        Py_ssize_t *shape
+        void *dtype
+
+    int use_numpy(capsule) except -1
+    Array *contiguous_array(value)
+    object array_over(char *data, base, dtype, int ndim, Py_ssize_t *shape, bint writable)
 
 
 include "layout.pxi"
@@ -92,4 +111,6 @@ include "board.pxi"
 include "posting.pxi"
 include "queue.pxi"
 include "worker.pxi"
+include "values.pxi"
+include "calls.pxi"
 include "links.pxi"

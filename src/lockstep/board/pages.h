@@ -5,6 +5,7 @@
 
 #define leading_zeros __builtin_clzll
 #define trailing_zeros __builtin_ctzll
+#define prefetch __builtin_prefetch
 
 /* Replaces the pages at `to` in one step. Not 0 on failure. */
 static int move_pages(void *from, size_t nbytes, void *to) {

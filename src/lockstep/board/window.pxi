@@ -114,7 +114,7 @@ cdef class Window:
         head.older = &span.loan
         return span
 
-    def fresh(self, size_t offset, size_t nbytes):
+    cpdef Span fresh(self, size_t offset, size_t nbytes):
         span = self.span(offset, nbytes)
         prefault(span.mapping.guard.start, offset, nbytes)
         return span
@@ -135,6 +135,13 @@ cdef class Window:
         cdef Mapping mapping
         for mapping in filter(None, [self.mapping, *self.outgrown]):
             mprotect(mapping.guard.start, mapping.guard.nbytes, PROT_READ)
+
+    cdef inline int64_t offset_of(self, char *address) noexcept:
+        """Below 0 for an address outside the present mapping."""
+        if self.mapping is None:
+            return -1
+        cdef size_t offset = address - self.mapping.guard.start
+        return offset if offset < self.mapping.guard.nbytes else -1
 
     cdef inline Mapping reach(self, size_t end):
         if self.mapping is None or end > self.mapping.guard.nbytes:

@@ -1,5 +1,8 @@
 # A worker's handles. It ends one task and takes the next under one lock.
 
+cdef double BRIEF_SPAN_S = 100e-6
+
+
 @cython.final
 cdef class Attachment:
     cdef char *start
@@ -29,17 +32,19 @@ cdef class WorkerHandle:
     cdef Task *task
     cdef double linger_s
     cdef uint32_t bell
-    cdef int slept
+    cdef int64_t wanted[SPARES_A_TASK]  # The sizes of spares that its task could have used.
+    cdef int wanted_count
+    cdef readonly TaskClock clock
 
     def __init__(self, size_t address):
         self.place = <Place *>address
-        self.task = self.place.task
+        self.task, self.clock = self.place.task, TaskClock()
 
     @property
     def idle(self):
         return self.linger_s > 0
 
-    def next(self, bint wait=True, double spin_s=0):
+    def next(self, bint wait=True, double spin_s=0, bint with_inputs=True):
         cdef Place *place = self.place
         cdef double began, linger_s = self.linger_s
         cdef bint rung
@@ -49,7 +54,7 @@ cdef class WorkerHandle:
                 rung = bell_watch(&place.bell.rung, self.bell, began + spin_s)
                 rung = rung or bell_wait(&place.bell.rung, self.bell, linger_s * wait)
                 place.idle_s += (seconds_now() - began) * wait
-            self.linger_s = 0
+            self.linger_s = self.clock.read_at = 0
             if rung:
                 self.task = place.task
             elif lock(place.state, WORKER_WAIT_TENTHS):
@@ -60,59 +65,52 @@ cdef class WorkerHandle:
         cdef Task *task = self.task
         if not task:
             return None
-        # The task is this worker's alone and its inputs never change, so this needs no lock.
-        inputs = [blob_of(task.edges[at].cell.block, None) for at in range(task.input_count)]
-        return call_of(task, inputs)
+        cdef int count = task.input_count * with_inputs
+        return call_of(task, [blob_of(task.edges[at].cell.block, None) for at in range(count)])
 
     def allocate(self, list sizes):
-        cdef State *state = self.place.state
-        cdef Arena *arena = &state.arena
-        cdef Extent *extent
-        offsets = []
-        cdef int64_t sleeps = lock_sleeps
-        insist(state)
-        self.slept += lock_sleeps - sleeps
-        try:
-            for nbytes in sizes:
-                extent = NULL
-                if nbytes and arena.used + nbytes <= arena.limit and zone_for(arena, nbytes) != NULL:
-                    extent = take_extent(state, nbytes)
-                    append(&self.place.extents, extent)
-                elif nbytes:
+        return [self.take(nbytes).start for nbytes in sizes]
+
+    cdef Extent *take(self, nbytes) except NULL:
+        cdef Place *place = self.place
+        cdef Arena *arena = &place.state.arena
+        cdef Extent *extent = NULL
+        cdef int64_t size
+        if nbytes <= SPARE_BYTES_MAX and self.wanted_count < SPARES_A_TASK:
+            size = self.wanted[self.wanted_count] = spare_bytes(nbytes)
+            self.wanted_count += 1
+            for at in range(SPARES):
+                if place.spares[at] and place.spare_bytes[at] == size:
+                    extent, place.spares[at] = place.spares[at], NULL
+                    break
+        if not extent:
+            insist(place.state)
+            try:
+                if arena.used + nbytes > arena.limit or zone_for(arena, nbytes) == NULL:
                     raise MemoryError(refusal(arena, nbytes))
-                offsets.append(extent.start if extent else 0)
-        finally:
-            unlock(state)
-        return offsets
-
-    def store(self, Window window not None, list blobs, list contents):
-        own = extents_of(self.place)
-        copies = [at for at in range(len(blobs)) if not is_in(own, window, blobs[at], contents[at])]
-        offsets = self.allocate([blobs[at].nbytes for at in copies]) if copies else []
-        for at, offset in zip(copies, offsets):
-            blobs[at].offset = offset
-            copy_in(window, offset, blobs[at].nbytes, contents[at])
-
-    def waits(self):
-        slept, self.slept = self.slept, 0
-        return slept
+                extent = take_extent(place.state, nbytes)
+            finally:
+                unlock(place.state)
+        append(&place.extents, extent)
+        return extent
 
     def where(self):
         cdef Task *task = self.running()
         return task.part.side, task.part.step, task.part.partition, name_of(task)
 
-    def finish(self, list outputs, usage):
+    def finish(self, made, usage):
         cdef Place *place = self.place
         cdef State *state = place.state
         cdef Task *task = self.running()
         cdef double wall_s = usage.wall_s, cost_s = usage.cost_s, useful_s = usage.useful_s
         cdef double blocked_s = usage.blocked_s
-        check_outputs(task, outputs)
+        cdef Outputs outputs
+        check_outputs(task, len(made))
         self.task = NULL
         if not lock(state, WORKER_WAIT_TENTHS):
             return False
         cdef Kind *kind = task.kind
-        cdef Block *block
+        cdef Output *output
         cdef int index
         try:
             if place.task != task:  # The agent has taken the row back.
@@ -123,13 +121,20 @@ cdef class WorkerHandle:
             useful_s *= not task.builtin
             kind.useful_s += useful_s
             count_task(place, useful_s, wall_s - cost_s, blocked_s)
-            extents = extents_of(place)
-            for index, blob in enumerate(outputs):
-                block = block_of(state, blob, returned(extents, blob.offset, blob.nbytes))
-                kind.output_bytes += block.nbytes
-                fill(state, task.outputs[index], block)
+            outputs = made if type(made) is Outputs else self.outputs_of(made)
+            for index in range(task.output_count):
+                output = &outputs.items[index]
+                kind.output_bytes += output.block.nbytes
+                fill(
+                    state,
+                    task.outputs[index],
+                    block_from(state, &output.block, output.form, output.digest),
+                )
             clear_place(place)
             retire(state, task)
+            while self.wanted_count:
+                self.wanted_count -= 1
+                set_aside(place, self.wanted[self.wanted_count])
             place.task, place.serial = NULL, place.serial + 1
             go_on(place)
             self.task, self.bell = place.task, place.bell.rung
@@ -141,42 +146,38 @@ cdef class WorkerHandle:
         finally:
             unlock(state)
 
+    cdef Outputs outputs_of(self, list blobs):
+        cdef Outputs outputs = Outputs(len(blobs))
+        cdef Extents own = extents_taken(self.place)
+        for at, blob in enumerate(blobs):
+            outputs.item(at).block.offset = blob.offset
+            outputs.describe(at, blob.form, blob.rows, blob.nbytes)
+            outputs.set_digest(at, blob.digest)
+            outputs.item(at).block.extent = own.returned(blob.offset, blob.nbytes)
+        return outputs
+
     cdef Task *running(self) except NULL:
         if not self.task:
             raise ValueError("no task is running on this seat")
         return self.task
 
 
-cdef bint is_in(dict extents, Window window, blob, list parts) except -1:
-    """Whether it is in place already, at the start of memory that this task has taken."""
-    cdef Py_buffer part
-    if not blob.nbytes:
-        return True
-    if len(parts) != 1 or window.mapping is None or not extents:
-        return False
-    PyObject_GetBuffer(parts[0], &part, PyBUF_SIMPLE)
-    cdef size_t offset = <char *>part.buf - window.mapping.guard.start
-    PyBuffer_Release(&part)
-    if offset >= window.mapping.guard.nbytes or not returned(extents, offset, blob.nbytes):
-        return False
-    blob.offset = offset
-    return True
+@cython.final
+cdef class TaskClock:
+    """The process's CPU time. Reading that is a system call, so brief spans count as they pass."""
 
+    cdef double read_at, read_s
+    cdef int64_t sleeps
+    cdef readonly int64_t waits
 
-cdef int copy_in(Window window, size_t offset, size_t nbytes, list parts) except -1:
-    cdef char *start = window.reach(offset + nbytes).guard.start
-    cdef size_t count, at = offset, end = offset + nbytes
-    cdef Py_buffer part
-    prefault(start, offset, nbytes)
-    for each in parts:
-        PyObject_GetBuffer(each, &part, PyBUF_SIMPLE)
-        count = min(<size_t>part.len, end - at)
-        memcpy(start + at, part.buf, count)
-        PyBuffer_Release(&part)
-        at, count = at + count, min(aligned(count) - count, end - at - count)
-        memset(start + at, 0, count)  # The gap is part of the checksum.
-        at += count
-    return 0
+    def cpu_s(self):
+        cdef double now = seconds_now(), elapsed_s = now - self.read_at, before_s = self.read_s
+        if elapsed_s < BRIEF_SPAN_S and self.sleeps == lock_sleeps:
+            return self.read_s + elapsed_s
+        self.read_at, self.read_s, self.sleeps = now, process_seconds(), lock_sleeps
+        if fabs(self.read_s - before_s - elapsed_s) > BRIEF_SPAN_S / 10:  # It has left its core.
+            self.waits = thread_sleeps() - lock_sleeps
+        return self.read_s
 
 
 cdef str refusal(Arena *arena, nbytes):

@@ -145,7 +145,7 @@ class _Runner(context.Context):
         flow = job.part.flow
         outer, context.current = context.current, self
         try:
-            blobs = execute.run_task(self._heap, self._seat, job.call()).outputs
+            blobs = execute.run_task(self._heap, self._seat, job.call())[0].blobs()
         except Exception as error:
             where = f"{flow.side} step {flow.step}, partition {job.part.partition}"
             error.add_note(f"in task {job.name} of {where}")

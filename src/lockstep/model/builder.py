@@ -114,20 +114,23 @@ class _Inputs(list[Any]):
     """The values of the call that is being unpickled. It is called for each, at C's speed."""
 
     __call__ = list.__getitem__
-    turn = 0
+    turn: Any = 0
 
-    def __reduce_ex__(self, protocol: object) -> str:
+    def __reduce__(self) -> str:
         return "_input"
 
 
 _input = _Inputs()
 
+references: set[type] = {Block, Turn, _Inputs}
+"""What a call names, and does not hold a copy of."""
 
-def _turn() -> int:
+
+def _turn() -> Any:
     return _input.turn
 
 
-def open_call(call: bytes, inputs: Sequence[Any], turn: int) -> Any:
+def open_call(call: bytes, inputs: Sequence[Any], turn: Any) -> Any:
     """The function, arguments and output count of a call, with values in place of blocks."""
     _input[:], _input.turn = inputs, turn
     try:
@@ -195,7 +198,7 @@ class Builder:
     ) -> list[Block]:
         """Declares a task. With `outputs`, it returns a sequence of that many values."""
         self._used = []
-        call = pickling.dumps((function, args, kwargs or {}, outputs), Block)
+        call = pickling.dumps((function, args, kwargs or {}, outputs), references)
         inputs = [block.slot for block in self._used]
         waits = [self.own(block) for block in after]
         controls = [block.slot for block in waits]

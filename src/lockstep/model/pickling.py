@@ -2,12 +2,13 @@
 
 import io
 from collections import ChainMap
-from collections.abc import Callable
-from types import CodeType
+from collections.abc import Callable, Container
+from types import CodeType, FunctionType
 from typing import Any
 
 import cloudpickle
 
+_PLAIN = b"!"
 _OWN, *_OTHERS = cloudpickle.Pickler.dispatch_table.maps
 
 
@@ -27,15 +28,29 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 
 class _CallPickler(Pickler):
-    common: type
+    references: Container[type]
+    is_plain = True
 
     def reducer_override(self, value: Any) -> Any:
-        return value.__reduce__() if type(value) is self.common else super().reducer_override(value)
+        if type(value) in self.references:
+            reduced = value.__reduce__()
+            # A task that cannot be found by its name is made anew from its function.
+            self.is_plain &= isinstance(reduced, str) or reduced[0] is not type(value)
+            return reduced
+        reduced = super().reducer_override(value)
+        self.is_plain &= reduced is NotImplemented and type(value) is FunctionType
+        return reduced
 
 
-def dumps(value: Any, common: type) -> bytes:
-    """Objects of the `common` type, which has a `__reduce__`, skip the search for their reducer."""
+def dumps(value: Any, references: Container[type]) -> bytes:
+    """Objects of the types in `references` have a `__reduce__` that finds them again."""
     pickler = _CallPickler(file := io.BytesIO())
-    pickler.common = common
+    pickler.references = references
     pickler.dump(value)
+    file.write(_PLAIN * pickler.is_plain)  # Behind the pickle's end, where no reader looks.
     return file.getvalue()
+
+
+def is_plain(call: bytes) -> bool:
+    """Whether it holds only built-in values, references and functions that have a name."""
+    return call.endswith(_PLAIN)

@@ -88,6 +88,9 @@ class Task:
         return Task, (self.function, self.outputs, self.wide)
 
 
+builder.references.add(Task)
+
+
 @overload
 def task(function: Callable[..., Any], /) -> Task: ...
 @overload

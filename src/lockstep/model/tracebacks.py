@@ -6,6 +6,7 @@ from pathlib import Path
 
 _RUNTIME = (
     "<frozen",
+    "src/lockstep/board/",
     *(f"{Path(__file__).parents[1] / name}/" for name in ("cli", "client", "model", "worker")),
 )
 _UNZIPPED = re.compile(r'(?<=File ")[^"\n]*/[0-9a-f]{32}/files/')

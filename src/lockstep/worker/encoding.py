@@ -41,6 +41,9 @@ def parts_of(value: Any) -> tuple[bytes, list[memoryview]]:
         return FORM_NONE, []
     if type(value) is bytes:
         return FORM_BYTES, [memoryview(value)]
+    if type(value) in (float, int):  # Making a pickler costs far more than these do.
+        data = pickle.dumps(value, protocol=5)
+        return _PICKLE + b"%d" % len(data), [memoryview(data)]
     stream, buffers = io.BytesIO(), list[pickle.PickleBuffer]()
     _Pickler(stream, protocol=5, buffer_callback=buffers.append).dump(value)
     parts = [stream.getbuffer(), *(buffer.raw() for buffer in buffers)]
@@ -50,7 +53,7 @@ def parts_of(value: Any) -> tuple[bytes, list[memoryview]]:
 def read(form: bytes, rows: int, data: Any) -> Any:
     """`data` is a buffer. Arrays are not copied out of it."""
     if rows >= 0:
-        dtype, tail = _parse_array_form(form)
+        dtype, tail = parse_array_form(form)
         return np.ndarray((rows, *tail), dtype, data)
     if form == FORM_NONE:
         return None
@@ -90,7 +93,7 @@ def _array_form(dtype: np.dtype[Any], tail: tuple[int, ...]) -> tuple[bytes | No
     try:
         with warnings.catch_warnings(action="error"):
             form = _ARRAY + repr((dtype_to_descr(dtype), tail)).encode()
-        if dtype.hasobject or _parse_array_form(form)[0] != dtype:
+        if dtype.hasobject or parse_array_form(form)[0] != dtype:
             return _NO_FORM
     except (ValueError, TypeError, Warning):  # Its fields overlap, or are out of order.
         return _NO_FORM
@@ -98,6 +101,6 @@ def _array_form(dtype: np.dtype[Any], tail: tuple[int, ...]) -> tuple[bytes | No
 
 
 @functools.lru_cache(maxsize=4096)
-def _parse_array_form(form: bytes) -> tuple[np.dtype[Any], tuple[int, ...]]:
+def parse_array_form(form: bytes) -> tuple[np.dtype[Any], tuple[int, ...]]:
     description, tail = ast.literal_eval(form[1:].decode())
     return descr_to_dtype(description), tail

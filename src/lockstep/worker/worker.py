@@ -2,7 +2,6 @@
 
 import math
 import os
-import resource
 import socket
 import threading
 import time
@@ -11,11 +10,12 @@ from typing import Any
 
 from numpy.typing import DTypeLike, NDArray
 
-from lockstep.board import Attachment, WorkerHandle, pack
+from lockstep.board import Attachment, Outputs, WorkerHandle, pack
 from lockstep.model import context, tracebacks
 from lockstep.model.program import Program
 from lockstep.protocol import work
 from lockstep.protocol.graph import Side
+from lockstep.protocol.result import Receipt
 from lockstep.worker import execute, prints, threads
 from lockstep.worker.agent_link import Line
 from lockstep.worker.values import Heap
@@ -96,30 +96,35 @@ class Worker(context.Context):
             return work.Unfolded(pack(graph))
         seat = WorkerHandle(request.seat)
         if request.cpus is None:
-            return self._call(request, seat)
+            return self._reply_to(request, seat)
         self.cores = len(request.cpus)
         try:
             with threads.widened(request.cpus, self._cpu):
-                return self._call(request, seat)
+                return self._reply_to(request, seat)
         finally:
             self.cores = 1
 
     def _serve(self, request: work.Serve) -> work.Served:
         seat = self._seat = WorkerHandle(request.seat)
         spans, spin_s = [], 0.0 if self._cpu is None else _SPIN_S
-        while (call := seat.next(True, spin_s)) is not None:
-            called = self._call(call, seat)
+        while (call := seat.next(True, spin_s, False)) is not None:
+            outputs, usage, _ = self._call(call, seat)
             if request.traced:
-                spans.append(work.Span(*seat.where(), time.monotonic(), called.usage.wall_s))
-            if seat.finish(called.outputs, called.usage):
+                spans.append(work.Span(*seat.where(), time.monotonic(), usage.wall_s))
+            if seat.finish(outputs, usage):
                 self._agent.tell(work.Nudge())
         return work.Served(spans)
 
-    def _call(self, request: work.Call, seat: WorkerHandle) -> work.Called:
-        self._slept_s = 0.0
-        waits = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+    def _reply_to(self, request: work.Call, seat: WorkerHandle) -> work.Called:
+        outputs, usage, receipt = self._call(request, seat)
+        return work.Called(outputs.blobs(), usage, receipt)
+
+    def _call(
+        self, request: work.Call, seat: WorkerHandle
+    ) -> tuple[Outputs, work.Usage, Receipt | None]:
+        self._slept_s, clock = 0.0, seat.clock
+        cpu_began, waits = clock.cpu_s(), clock.waits
         began = self._marked_at = time.monotonic()
-        cpu_began = time.process_time()
         self._in_task = True
         try:
             outputs, cpu_s, receipt = execute.run_task(self._heap, seat, request)
@@ -127,16 +132,14 @@ class Worker(context.Context):
             with self._turn:
                 self._in_task = False
         useful_s = cpu_s + self._slept_s
-        cost_s = time.process_time() - cpu_began + self._slept_s
+        cost_s = max(cpu_s, clock.cpu_s() - cpu_began) + self._slept_s
         owed_s = self._slept_s * self._timers
         wall_s = cost_s if self._timers else (time.monotonic() - began) * self.cores
-        waits = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - waits
         blocked_s = 0.0
-        if waits > seat.waits() and not self._slept_s:
+        if clock.waits > waits and not self._slept_s:
             # It waited for something of its own, so the core is not to blame.
             cost_s, blocked_s = wall_s, max(0.0, wall_s - cost_s)
-        usage = work.Usage(wall_s, cost_s, useful_s, owed_s, blocked_s)
-        return work.Called(outputs, usage, receipt)
+        return outputs, work.Usage(wall_s, cost_s, useful_s, owed_s, blocked_s), receipt
 
 
 def _describe(error: BaseException) -> str:
