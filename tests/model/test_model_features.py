@@ -8,6 +8,7 @@ import threadpoolctl
 from PIL import Image
 
 import lockstep
+from lockstep.model import context
 from tests.model.small import add, everywhere, results, same
 
 
@@ -336,3 +337,13 @@ def test_every_step_may_read_what_only_some_steps_carry(reduced):
 
     got = [each["before"][0] for each in results(analyse, steps=8)]
     assert got == [None, 0, None, None, None, 4, None, None]
+
+
+@pytest.mark.parametrize("seconds", [np.float64(0.5), np.int32(1)])
+def test_a_worker_is_told_of_a_sleep_as_a_plain_number(seconds, monkeypatch):
+    told = []
+    monkeypatch.setattr(context.current, "sleep", told.append)
+    lockstep.sleep(seconds)
+    assert told == [seconds] and type(told[0]) is float
+    with pytest.raises(ValueError, match="cannot sleep"):
+        lockstep.sleep(-seconds)

@@ -1,5 +1,6 @@
 """What a running task may ask of the runtime. Outside a worker, each call does the plain thing."""
 
+import math
 import time
 from collections.abc import Sequence
 from typing import Any
@@ -36,7 +37,9 @@ def cores() -> int:
 
 def sleep(seconds: float) -> None:
     """Holds the task's core without using it. On virtual cores, a timer does the waiting."""
-    current.sleep(seconds)
+    if not 0 <= seconds < math.inf:
+        raise ValueError(f"a task cannot sleep for {seconds} seconds")
+    current.sleep(float(seconds))  # The agent is told, and knows no NumPy numbers.
 
 
 def progress(fraction: float) -> None:
