@@ -88,7 +88,7 @@ def _call(command: list[object], out: Path, environment: Table = scenes.ENVIRONM
             raise click.ClickException(log.read()[-1500:])
 
 
-def _digest(out: Path) -> str:
+def digest_of_folder(out: Path) -> str:
     digest = hashlib.sha256((out / "results.jsonl").read_bytes())
     for frame in sorted((out / "frames").iterdir()):
         digest.update(frame.read_bytes())
@@ -171,10 +171,12 @@ def main(
                 _check_peer(out, first)
             else:
                 summary = bench.lockstep(contender, out)
-                if _digest(out) != _digest(first):
+                if digest_of_folder(out) != digest_of_folder(first):
                     raise click.ClickException(f"{contender} gave other results or frames")
             if work is None:
-                click.echo(f"{scene}: {summary['wall_s']:.2f} s, digest {_digest(out)}", err=True)
+                click.echo(
+                    f"{scene}: {summary['wall_s']:.2f} s, digest {digest_of_folder(out)}", err=True
+                )
                 work = serial.measure(table, out, cpus)
                 busy = serial.slowdown(table, folder, cpus)
                 table.pop("keep_every", None)
