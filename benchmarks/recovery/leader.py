@@ -17,7 +17,7 @@ import msgspec
 
 from lockstep import service
 from lockstep.cluster.local import LOOPBACK, reserve_port
-from lockstep.controller.core.runs.coordinator import RUNS_PREFIX
+from lockstep.controller.core.runs.stored import RUNS_PREFIX
 from lockstep.controller.server import ControllerConfig, _Server
 from lockstep.ledger.sqlite import SqliteLedger
 from lockstep.net import dial

@@ -5,13 +5,16 @@ import contextlib
 import logging
 import os
 import signal
-from collections.abc import Callable, Coroutine
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any
 
 import uvloop
 
 from lockstep import linux
 from lockstep.errors import LockstepError
+
+_LONG_TURN_S = 0.2
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +44,17 @@ def waker(work: Callable[[], None]) -> Callable[[], None]:
         work()
 
     return wake
+
+
+async def ticks(every_s: float) -> AsyncIterator[float]:
+    """Gives the time, again and again. The log tells when the loop's own work has held one up."""
+    while True:
+        began, cpu_began = time.monotonic(), time.thread_time()
+        yield began
+        await asyncio.sleep(every_s)
+        if (cpu_s := time.thread_time() - cpu_began) > _LONG_TURN_S:
+            took_s = time.monotonic() - began
+            log.info("a long turn: %.2f s of CPU time in %.2f s", cpu_s, took_s)
 
 
 async def _until_signalled(main: Callable[[], Coroutine[Any, Any, None]]) -> None:

@@ -11,10 +11,11 @@ import msgspec
 import psutil
 import xxhash
 
+from lockstep.controller.core.runs.stored import RUNS_PREFIX, read_record
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.ledger.interface import Unavailable
 from lockstep.ledger.opening import open_ledger
-from lockstep.protocol.record import RunRecord, Term
+from lockstep.protocol.record import Term
 from tests.faults import disks
 from tests.promises import history as h
 
@@ -155,9 +156,9 @@ class LedgerWatch:
             return None
         if "lead/term" in keys:
             self.epoch = msgspec.msgpack.decode(keys["lead/term"], type=Term).epoch
-        if (value := keys.get(f"runs/{self._run}")) is None:
+        if RUNS_PREFIX + self._run not in keys:
             return None
-        self.record = record = msgspec.msgpack.decode(value, type=RunRecord)
+        self.record = record = read_record(keys, self._run)
         kept = [disks.published(disk, self._run) for disk in self.witnesses]
         # A result that was lost with a lone machine stays pledged, by its hash, until it is back.
         promised = max([record.published, *record.pledged]) if self.ruined else record.published

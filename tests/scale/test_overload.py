@@ -70,6 +70,7 @@ class Pair:
             self.now += 0.1
             for member in (each for each in self.members if each is not without):
                 member.tick(self.now)
+                self._answer(member.renewal(self.now))
                 while self._out:
                     self._answer(self._out.pop(0))
 

@@ -10,8 +10,8 @@ from collections import Counter, defaultdict
 import msgspec
 
 from lockstep.controller.core.consensus.election import TERM_KEY
-from lockstep.controller.core.runs.coordinator import RUNS_PREFIX
-from lockstep.protocol.record import Key, Kind, Phase, RunRecord, Term
+from lockstep.controller.core.runs.stored import RUNS_PREFIX, read_record
+from lockstep.protocol.record import Key, Kind, Phase, Term
 from tests.promises.history import (
     Destroyed,
     Elected,
@@ -24,7 +24,7 @@ from tests.promises.history import (
 )
 from tests.simulation.program import value_of
 
-_RECORD, _TERM = msgspec.msgpack.Decoder(RunRecord), msgspec.msgpack.Decoder(Term)
+_TERM = msgspec.msgpack.Decoder(Term)
 _SEARCHES_MAX = 6
 
 
@@ -49,13 +49,14 @@ class Audit:
         self._written_to = {}  # By run and mark: the ledger that took that record.
         self._last_in = {}  # By run and ledger.
 
-    def on_write(self, key, before, value):
+    def on_write(self, key, before, after):
+        """With the whole ledger before and after the transaction."""
         if key == TERM_KEY:
-            self._elected(before and _TERM.decode(before), _TERM.decode(value))
+            self._elected(before.get(key) and _TERM.decode(before[key]), _TERM.decode(after[key]))
         elif key.startswith(RUNS_PREFIX):
-            record = _RECORD.decode(value)
-            if before:
-                self._check_write(_RECORD.decode(before), record)
+            record = read_record(after, key.removeprefix(RUNS_PREFIX))
+            if key in before:
+                self._check_write(read_record(before, record.id), record)
             self._committed(record)
 
     def ledger_replaced(self, keys):
@@ -106,8 +107,8 @@ class Audit:
         world = self._world
         for run, published in self.published.items():
             records = [host.disk.records.get(run) for host in world.hosts]
-            if value := world.ledger.keys.get(RUNS_PREFIX + run):
-                records.append(_RECORD.decode(value))
+            if RUNS_PREFIX + run in world.ledger.keys:
+                records.append(read_record(world.ledger.keys, run))
             known = (max([each.published, *each.pledged]) for each in records if each)
             step = max(known, default=-1) + 1
             copies = (key for key in self._lines if (key.run, key.step) == (run, step))

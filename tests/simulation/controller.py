@@ -18,6 +18,7 @@ class ControllerProcess(Shell):
         self.core = Controller(name, VERSION, lambda: f"{self.clock.random.getrandbits(64):x}")
         self._world = world
         self._links = {}
+        self._renewals = []
         self._ids = itertools.count()
         world.network.listeners[name, PORT] = self
         self.after(self.clock.random.uniform(0, TICK_S), self._tick)
@@ -34,7 +35,8 @@ class ControllerProcess(Shell):
 
     def settle(self):
         world = self._world
-        for effect in self.core.settle(self.now):
+        renewals, self._renewals = self._renewals, []
+        for effect in renewals + self.core.settle(self.now):
             match effect:
                 case effects.Tell() if end := self._links.get(effect.link):
                     if world.scrambling and isinstance(effect.message, Grant):
@@ -57,6 +59,7 @@ class ControllerProcess(Shell):
 
     def _tick(self):
         self.core.on_tick(self.now)
+        self._renewals += filter(None, [self.core.election.renewal(self.now)])
         self.wake()
         self.after(TICK_S, self._tick)
 

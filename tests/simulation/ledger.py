@@ -33,10 +33,11 @@ class Ledger(Process):
             return {key: value for key, value in keys.items() if key.startswith(effect.prefix)}
         if any(keys.get(key) != value for key, value in effect.expect.items()):
             return False
+        before = dict(keys)
+        keys.update(effect.put)
         for key, value in effect.put.items():
             if value is None:
-                keys.pop(key, None)
-            else:
-                before, keys[key] = keys.get(key), value
-                self._on_write(key, before, value)
+                del keys[key]
+        for key in (key for key in effect.put if key in keys):
+            self._on_write(key, before, keys)
         return True

@@ -12,7 +12,7 @@ from unittest import mock
 
 from lockstep.controller.core.api.tombstones import DELETIONS_KEY
 from lockstep.controller.core.placement import home_pairs
-from lockstep.controller.core.runs.coordinator import RUNS_PREFIX
+from lockstep.controller.core.runs.stored import PLANS_PREFIX, RUNS_PREFIX
 from lockstep.protocol import client, homes
 from lockstep.protocol.graph import add_digests
 from lockstep.protocol.record import Kind, Phase, RunSpec
@@ -113,7 +113,7 @@ def misplaced(world, run):
 
 
 def traces(world, run):
-    if RUNS_PREFIX + run in world.ledger.keys:
+    if {RUNS_PREFIX + run, PLANS_PREFIX + run} & world.ledger.keys.keys():
         yield f"the ledger still has {run}"
     for host in world.hosts:
         disk, node = host.disk, host.agent and host.agent.node

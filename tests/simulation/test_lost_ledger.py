@@ -3,7 +3,7 @@
 import pytest
 from msgspec import msgpack, structs
 
-from lockstep.controller.core.runs.coordinator import RUNS_PREFIX
+from lockstep.controller.core.runs.stored import RUNS_PREFIX
 from lockstep.errors import LockstepError
 from lockstep.protocol import client
 from lockstep.protocol.record import RECORD_FORMAT, Phase

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from lockstep import service
+from lockstep.controller import lease
 from lockstep.controller.core import effects
 from lockstep.controller.core.api.requests import User
 from lockstep.controller.core.controller import TICK_S, Controller
@@ -54,7 +55,8 @@ class _Server:
     def __init__(self, config: ControllerConfig) -> None:
         self._config = config
         self._credential = Credential(config.credential)
-        self._ledger = open_ledger(config.ledger, self._credential)
+        self._connect = functools.partial(open_ledger, config.ledger, self._credential)
+        self._ledger = self._connect()
         token = functools.partial(secrets.token_hex, 8)
         self._core = Controller(config.name, release(), token, time.time() - time.monotonic())
         self._wake = service.waker(self._settle)
@@ -73,11 +75,11 @@ class _Server:
                 gc.freeze()
                 gc.set_threshold(100_000)
                 tasks.create_task(self._maintain())
+                tasks.create_task(lease.keep(self._core.election, self._connect, self._wake))
                 try:
-                    while True:
-                        self._core.on_tick(time.monotonic())
+                    async for now in service.ticks(TICK_S):
+                        self._core.on_tick(now)
                         self._wake()
-                        await asyncio.sleep(TICK_S)
                 finally:
                     self._stopping = True
         finally:
@@ -143,7 +145,7 @@ class _Server:
         self._send()
 
     def _send(self) -> None:
-        """A large plan for hundreds of nodes takes several turns, so that the lease is kept."""
+        """A large plan for hundreds of nodes takes several turns, so that grants go on."""
         deadline = time.monotonic() + _SENDING_S
         while self._unsent and time.monotonic() < deadline:
             effect = self._unsent.popleft()

@@ -92,11 +92,10 @@ class Agent:
             for host, port in config.controllers:
                 tasks.create_task(self._stay_connected(host, port))
             tasks.create_task(self._keep_house())
-            while True:
-                await asyncio.sleep(TICK_S)
+            async for now in service.ticks(TICK_S):
                 self._node.memory_bytes = self._boards.share_out(self._node.boards().values())
                 self._node.services_cpu_s = self._services_cpu_s()
-                self._node.on_tick(time.monotonic())
+                self._node.on_tick(now)
                 self._wake()
 
     def _make_node(self, port: int, opened: vault.Opened) -> Node:

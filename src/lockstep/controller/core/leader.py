@@ -3,8 +3,6 @@
 import functools
 from collections.abc import Mapping
 
-import msgspec
-
 from lockstep.controller.core.api.requests import ClientApi, User
 from lockstep.controller.core.api.tombstones import DELETIONS_KEY, Tombstones
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
@@ -13,11 +11,9 @@ from lockstep.controller.core.grants import Split
 from lockstep.controller.core.membership.admin import SETTINGS_KEY, Settings
 from lockstep.controller.core.membership.known_nodes import CENSUS_KEY, KnownNodes
 from lockstep.controller.core.membership.nodes import Membership, NodeState
-from lockstep.controller.core.runs.coordinator import RUNS_PREFIX
 from lockstep.controller.core.runs.registry import RunRegistry
-from lockstep.errors import LockstepError
+from lockstep.controller.core.runs.stored import RUNS_PREFIX, read_record
 from lockstep.protocol import control
-from lockstep.protocol.record import RECORD_FORMAT, RunRecord
 
 
 class Leader:
@@ -42,7 +38,7 @@ class Leader:
         self._names: dict[LinkId, str] = {}
         for key, value in sorted(ledger.items()):
             if key.startswith(RUNS_PREFIX):
-                self.docket.add(_decode_record(key, value), value, now)
+                self.docket.add(read_record(ledger, key.removeprefix(RUNS_PREFIX)), value, now)
 
     def on_node(self, link: LinkId, message: control.FromNode, may_grant: bool, now: float) -> None:
         if isinstance(message, control.Hello):
@@ -138,10 +134,3 @@ class Leader:
                 control.Share(run.record.id, (split.simulation, cores - split.simulation))
             )
         self.roster.tell(name, control.Grant(self.office.term.epoch, report.nonce, shares))
-
-
-def _decode_record(key: str, value: bytes) -> RunRecord:
-    record = msgspec.msgpack.decode(value, type=RunRecord)
-    if not 1 <= record.format <= RECORD_FORMAT:
-        raise LockstepError(f"the ledger's {key} has format {record.format}: upgrade Lockstep")
-    return record

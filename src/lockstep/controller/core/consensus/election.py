@@ -6,6 +6,7 @@ So no grant can land once a successor may exist.
 """
 
 import functools
+import itertools
 import zlib
 from collections import deque
 from collections.abc import Callable
@@ -21,6 +22,8 @@ LEASE_S = 2.0
 MARGIN_S = 0.2
 RENEW_EVERY_S = 0.4
 POLL_EVERY_S = 0.2
+TURN_MAX_S = 6.0
+"""A leader whose loop has not turned for so long is stuck, and lets its lease run out."""
 EPOCH_LEAP = 1000
 """After the loss of a ledger: beyond any epoch that only a silent node has seen."""
 
@@ -60,7 +63,7 @@ class Election:
         self._token = token
         self._out = out
         self._me = token()
-        self._count = 0
+        self._counts = itertools.count(1)  # So that a standby sees every renewal as new.
         self._grants_from = self._grants_until = 0.0
         self._renew_at = self._poll_at = self._abstain_until = self._awake_at = self._read_at = 0.0
         self._reading = self._swapping = False
@@ -76,12 +79,17 @@ class Election:
         """Its lease has run out, and only the ledger can say whether it still leads."""
         return now >= self._grants_until + GRANT_VALID_S
 
+    def renewal(self, now: float) -> Swap | None:
+        """If one is due. This is the only call that another thread may make."""
+        term = self.term
+        if term is None or not self._renew_at <= now < self._awake_at + TURN_MAX_S:
+            return None
+        self._renew_at = now + RENEW_EVERY_S
+        then = functools.partial(self._on_renewed, term, now)
+        return Swap({TERM_KEY: _encode(term)}, {_LEASE_KEY: self._beat()}, then)
+
     def tick(self, now: float) -> None:
         self._mind_gaps(now)
-        if self.term is not None and now >= self._renew_at:
-            self._renew_at = now + RENEW_EVERY_S
-            then = functools.partial(self._on_renewed, self.term, now)
-            self._out.append(Swap({TERM_KEY: _encode(self.term)}, {_LEASE_KEY: self._beat()}, then))
         if now >= self._poll_at and not self._reading:
             self._reading = True
             self._poll_at = now + (POLL_EVERY_S if self.term is None else 2 * POLL_EVERY_S)
@@ -115,8 +123,7 @@ class Election:
             self._seen = {key: (value, at + gap_s) for key, (value, at) in self._seen.items()}
 
     def _beat(self, released: bool = False) -> bytes:
-        self._count += 1  # Never the same value twice, so a standby sees every renewal.
-        return _encode(_Beat(self._me, self._count, self.reach, released))
+        return _encode(_Beat(self._me, next(self._counts), self.reach, released))
 
     def _on_renewed(self, term: Term, sent_at: float, applied: bool | None, now: float) -> None:
         if applied and term == self.term:

@@ -1,7 +1,7 @@
 """One ledger key that the leader writes, one fenced compare-and-set at a time."""
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import msgspec
@@ -31,17 +31,21 @@ class Entry:
         self._key = key
         self._value = value
         self._fence = msgspec.msgpack.encode(office.term)
-        self._writing: tuple[bytes | None, Callable[[float], None]] | None = None
+        self._writing: tuple[dict[str, bytes | None], Callable[[float], None]] | None = None
         self._retry_at: float | None = None
 
     @property
     def busy(self) -> bool:
         return self._writing is not None
 
-    def write(self, value: object, landed: Callable[[float], None]) -> None:
-        """None removes the key."""
+    def write(
+        self, value: object, landed: Callable[[float], None], beside: Mapping[str, object] = {}
+    ) -> None:
+        """None removes a key. Those `beside` it must be written only together with this one."""
         assert self._writing is None
-        self._writing = (None if value is None else msgspec.msgpack.encode(value), landed)
+        values = {**beside, self._key: value}.items()
+        put = {key: None if each is None else msgspec.msgpack.encode(each) for key, each in values}
+        self._writing = (put, landed)
         self._swap(doubtful=False)
 
     def tick(self, now: float) -> None:
@@ -53,11 +57,11 @@ class Entry:
         assert self._writing is not None
         expect = {TERM_KEY: self._fence, self._key: self._value}
         then = functools.partial(self._on_swapped, doubtful)
-        self._office.out.append(Swap(expect, {self._key: self._writing[0]}, then))
+        self._office.out.append(Swap(expect, self._writing[0], then))
 
     def _on_swapped(self, doubtful: bool, applied: bool | None, now: float) -> None:
         assert self._writing is not None
-        value, landed = self._writing
+        value, landed = self._writing[0][self._key], self._writing[1]
         if applied:
             self._value, self._writing = value, None
             landed(now)

@@ -13,7 +13,7 @@ from msgspec import structs
 
 from lockstep.controller.core.commit import Mismatch, Steps, have_holders_reported
 from lockstep.controller.core.consensus.election import first_generation
-from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
+from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import Note
 from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.metrics.totals import Accounts
@@ -28,14 +28,13 @@ from lockstep.controller.core.runs import edits
 from lockstep.controller.core.runs.broadcast import Broadcaster
 from lockstep.controller.core.runs.setbacks import Setbacks
 from lockstep.controller.core.runs.stalls import StallWatch
+from lockstep.controller.core.runs.stored import RecordEntry
 from lockstep.controller.core.sharing import queue
 from lockstep.protocol import lineage
 from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
 from lockstep.words import few
-
-RUNS_PREFIX = "runs/"
 
 Edit = Callable[[RunRecord], RunRecord | str]
 """A change that a user or a node asks for. It returns the new record, or why not."""
@@ -77,7 +76,7 @@ class Coordinator:
         self.on_commit: Callable[[RunRecord, float], None] = lambda old, now: None
         self._office = office
         self._roster = roster
-        self._entry = Entry(office, RUNS_PREFIX + record.id, stored)
+        self._entry = RecordEntry(office, record.id, stored)
         self._edits: deque[tuple[Edit, Callable[[str, float], None]]] = deque()
         self._stalls = StallWatch()
         self._checked = -1  # The roster's changes, when the run's members were last found well.
@@ -109,7 +108,7 @@ class Coordinator:
     def erase(self, landed: Callable[[float], None]) -> None:
         """Takes a deleted run's record out of the ledger, unless a change of it is under way."""
         if not (self._edits or self._entry.busy):
-            self._entry.write(None, landed)
+            self._entry.erase(landed)
 
     def greet(self, node: str, theirs: Mark | None) -> None:
         """Brings a node up to date. `theirs` is the mark of the record that it has."""
@@ -427,4 +426,4 @@ class Coordinator:
             self.on_commit(old, now)
             done(now)
 
-        self._entry.write(record, landed)
+        self._entry.commit(record, landed)

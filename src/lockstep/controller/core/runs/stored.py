@@ -1,0 +1,42 @@
+"""A run's record in the ledger. Its plan has a key of its own, which few commits write."""
+
+from collections.abc import Callable, Mapping
+
+import msgspec
+from msgspec import structs
+
+from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
+from lockstep.errors import LockstepError
+from lockstep.protocol.record import RECORD_FORMAT, Plan, RunRecord
+
+RUNS_PREFIX, PLANS_PREFIX = "runs/", "plans/"
+
+
+def read_record(ledger: Mapping[str, bytes], run: str) -> RunRecord:
+    record = msgspec.msgpack.decode(ledger[RUNS_PREFIX + run], type=RunRecord)
+    if not 1 <= record.format <= RECORD_FORMAT:
+        raise LockstepError(
+            f"the ledger's {RUNS_PREFIX}{run} has format {record.format}: upgrade Lockstep"
+        )
+    plan = ledger.get(PLANS_PREFIX + run)
+    if plan is None or record.plan != Plan():  # Before format 4, the plan was inside.
+        return record
+    return structs.replace(record, plan=msgspec.msgpack.decode(plan, type=Plan))
+
+
+class RecordEntry(Entry):
+    """A plan is written in the same transaction as its record, so the record's key fences both."""
+
+    def __init__(self, office: LeaderContext, run: str, value: bytes | None) -> None:
+        super().__init__(office, RUNS_PREFIX + run, value)
+        self._plan_key = PLANS_PREFIX + run
+        self._plan: Plan | None = None  # The last that this leader wrote.
+
+    def commit(self, record: RunRecord, landed: Callable[[float], None]) -> None:
+        before, self._plan = self._plan, record.plan
+        beside = {} if record.plan == before else {self._plan_key: record.plan}
+        self.write(structs.replace(record, plan=Plan()), landed, beside)
+
+    def erase(self, landed: Callable[[float], None]) -> None:
+        self._plan = None
+        self.write(None, landed, {self._plan_key: None})
