@@ -23,8 +23,8 @@ beside one that is carried and not read, and a small task then looks at what the
 
 ## Results that are gone
 
-We considered skipping lost steps by default, and a folder with a hole in it. Both would end the rule that a folder's lines are one
-checked chain. A later folder has its own `first_step`, which folders from checkpoints had already.
+At first we refused both to skip lost steps and to leave a hole in a folder, since either would end the rule that a folder's lines are one
+checked chain. The steps after a loss went into a folder of their own, with its own `first_step`. That decision was [reversed later](fetch-with-gaps.md).
 
 The client finds the end of a gap with the vault's existing request for copies, 4,096 keys at a time. It says "gone" only when every
 node that ever kept results has twice said that it lacks them. Otherwise it names the silent ones.
