@@ -33,6 +33,7 @@ _SECTIONS = {
         "verify": ("results", "Check an output folder for gaps, repeats and damage."),
         "movie": ("results", "Make a movie from an output folder's frames."),
         "export": ("export", "Write a kept snapshot as a LAMMPS data file or dump."),
+        "render": ("render", "Draw a kept snapshot again, with other settings."),
         "trace": ("results", "Export a run's tasks for Perfetto."),
         "costs": ("results", "Export a run's measured costs as a synthetic cost table."),
     },

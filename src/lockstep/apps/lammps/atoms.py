@@ -43,6 +43,12 @@ def read_box(lammps: Any) -> Box:
     return Box(tuple(low), tuple(lengths), tuple(map(bool, periodic)))  # type: ignore[arg-type]
 
 
+def read_time(lammps: Any) -> float:
+    """As thermo's `time`, which follows changes of the timestep."""
+    then, since, now, dt = map(lammps.extract_global, ("atime", "atimestep", "ntimestep", "dt"))
+    return float(then + (now - since) * dt)
+
+
 def read_masses(lammps: Any) -> tuple[float, ...]:
     """NaN if masses belong to atoms and not to types."""
     types = range(1, lammps.extract_setting("ntypes") + 1)

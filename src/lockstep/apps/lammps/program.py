@@ -9,16 +9,18 @@ from collections.abc import Mapping
 from pathlib import Path, PurePath
 from typing import Annotated, Any, cast
 
+import msgspec
 from msgspec import Meta, Struct, field
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import outputs, renumbering, replay, stepping, upgrade
-from lockstep.apps.lammps.rehearsal import Request, Survey, survey_all
+from lockstep.apps.lammps import outputs, per_atom, renumbering, replay, stepping, upgrade
+from lockstep.apps.lammps.rehearsal import Request, Sample, Survey, survey_all
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.displacement import CHANGES, ORIGINS, carried_origins
+from lockstep.apps.md.analysis.shells import with_gap
 from lockstep.apps.md.forces.pair_style import styles
 from lockstep.apps.md.snapshot import System
 
@@ -34,6 +36,7 @@ class Settings(Struct, forbid_unknown_fields=True):
     input: str
     timesteps_per_step: Annotated[int, Meta(ge=1, lt=2**31)] = 100
     steps: Annotated[int, Meta(ge=1)] | None = None
+    keep_every: Annotated[int, Meta(ge=0, le=2**40)] = 0
     threads: Annotated[int, Meta(ge=1, le=1024)] | None = None
     variables: dict[str, Value | Annotated[list[Value], Meta(min_length=1, max_length=1024)]] = {}
     files: list[str] = []
@@ -48,10 +51,9 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     variables = _variables_of_replicas(settings)
     replicas = _replicas(settings, variables)
     surveys = [each.survey for each in replicas]
-    analyses = [
-        Analysis(_system_of(survey, settings), settings.analysis, len(surveys))
-        for survey in surveys
-    ]
+    analyses = [_analysis_of(survey, settings, len(surveys)) for survey in surveys]
+    wanted = per_atom.among(analyses[0].needs)
+    replicas = [msgspec.structs.replace(each, per_atom=wanted) for each in replicas]
 
     # Paths differ from node to node, so a task finds them in its own copy of the program.
     def run_lammps(replica: int, step: int, before: dict[str, Any]) -> list[Any]:
@@ -69,8 +71,8 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         return stepping.publish(replicas[replica], step, backlog)
 
     def simulate(step: lockstep.SimulationStep) -> None:
-        wanted = (*stepping.STATE, "report", *upgrade.BLOCKS)
-        before = {name: step.previous(name) for name in wanted if name in step.names}
+        names = (*stepping.STATE, "report", *upgrade.BLOCKS)
+        before = {name: step.previous(name) for name in names if name in step.names}
         if "state" in before and before["state"].value is None:  # The script has ended.
             last: Report = before["report"].value
             files = publish_files(step.partition, step.number, before["backlog"])
@@ -82,6 +84,11 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
             is_wide = replicas[step.partition].threads > 1
             made = tasks[is_wide](step.partition, step.number, before)
             blocks = dict(zip(stepping.BLOCKS, made, strict=True))
+            survey = surveys[step.partition]
+            blocks["sample"] = [
+                msgspec.to_builtins(survey.sample),
+                survey.atoms,
+            ]  # To render again.
         for name, block in blocks.items():
             step.save(name, block)
 
@@ -90,6 +97,7 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         analyse=lambda step: _analyse(step, analyses[step.partition]),
         partitions=len(replicas),
         steps=replicas[0].steps,
+        keep_every=settings.keep_every,
         warm_up=analyses[0].warm_up,
         identity={
             "lammps format": "1",  # Of the run. Each snapshot names its own.
@@ -112,9 +120,12 @@ def _analyse(step: lockstep.AnalysisStep, analysis: Analysis) -> None:
         solo.replace_carried(CHANGES, None)
     if box := report.box:
         system = dataclasses.replace(analysis.system, origin=box.origin, lengths=box.lengths)
-        analysis.declare_in(
-            cast(lockstep.AnalysisStep, solo), system, box.periodic, report.timestep
-        )
+        if "per_atom" in step.names:
+            found, ids = step.snapshot("per_atom"), step.snapshot("ids")
+            names = per_atom.among(analysis.needs)
+            solo.add_to_snapshot({name: per_atom.pick(found, name, ids) for name in names})
+        alone = cast(lockstep.AnalysisStep, solo)
+        analysis.declare_in(alone, system, box.periodic, report.timestep, report.time)
     else:
         step.carry(ORIGINS, carried_origins(cast(lockstep.AnalysisStep, solo)))
     solo.publish_all(step.snapshot("outputs"))
@@ -186,10 +197,12 @@ def _useful_threads(survey: Survey) -> int:
 def _check(survey: Survey, settings: Settings) -> None:
     """Refuses what the run file asks for, if this script cannot have it."""
     asked = settings.analysis
-    if survey.obstacle and (asked.measure or asked.total or asked.dump_every or asked.colour):
+    wishes = (asked.measure, asked.total, asked.dump_every, asked.colour, asked.structures)
+    if survey.obstacle and any((*wishes, asked.views, asked.show, asked.hide)):
         raise ProgramError(
             f"{survey.obstacle}, and Lockstep analyses only upright boxes in three dimensions. "
-            "Remove measure, total, colour and dump_every from [analysis]"
+            "Remove measure, total, colour, dump_every, structures, show, hide and views "
+            "from [analysis]"
         )
     if (settings.threads or 1) > 1 and (line := survey.obstacle_to_threads):
         raise ProgramError(
@@ -210,23 +223,37 @@ def _variables_of_replicas(settings: Settings) -> list[dict[str, str]]:
     ]
 
 
-def _system_of(survey: Survey, settings: Settings) -> System:
-    sample = survey.sample
-    assert sample is not None
-    spacing = (math.prod(sample.box.lengths) / max(1, survey.atoms)) ** (1 / 3)
-    given = settings.analysis.neighbour_distance
-    return System(
+def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
+    assert survey.sample is not None
+    about = analysed_as(survey.sample, survey.atoms, settings.timesteps_per_step, settings.analysis)
+    analysis = Analysis(*about, replicas, arrays=per_atom.AnyName())
+    for name in per_atom.among(analysis.needs):
+        if name in per_atom.AnyName() and name not in survey.defined and survey.has_ended:
+            raise ProgramError(
+                f"[analysis] names {name}, but no run of {settings.input} has such a compute, "
+                "fix or variable"
+            )
+    return analysis
+
+
+def analysed_as(
+    sample: Sample, atoms: int, timesteps_per_step: int, settings: AnalysisSettings
+) -> tuple[System, AnalysisSettings]:
+    spacing = (math.prod(sample.box.lengths) / max(1, atoms)) ** (1 / 3)
+    given = settings.neighbour_distance
+    system = System(
         origin=sample.box.origin,
         lengths=sample.box.lengths,
         grid=lockstep.Grid((1, 1, 1)),
-        atoms=survey.atoms,
+        atoms=atoms,
         masses=sample.masses,
         type_names=tuple(str(kind + 1) for kind in range(len(sample.masses))),
         units=sample.units,
         cutoff=_SHORT_RANGE.get(sample.units) or (5 / 3 * given if given else _SPACINGS * spacing),
         dt=sample.dt,
-        timesteps_per_step=settings.timesteps_per_step,
+        timesteps_per_step=timesteps_per_step,
     )
+    return system, with_gap(settings, system, sample.gap)
 
 
 def _digest(path: Path) -> str:

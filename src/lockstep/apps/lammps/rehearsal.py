@@ -14,12 +14,13 @@ from pathlib import PurePath
 from msgspec import Struct, field
 
 from lockstep import ProgramError
-from lockstep.apps.lammps import atoms, commands, image, interpreter
+from lockstep.apps.lammps import atoms, commands, image, interpreter, per_atom
 from lockstep.apps.lammps.file_names import FileNames
 from lockstep.apps.lammps.inputs import Inputs
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.result_dependence import Foresight
 from lockstep.apps.lammps.script import Line, commands_in, unquoted, words_of
+from lockstep.apps.md.analysis.shells import find_gap
 
 RUNS_MAX = 100_000
 _TURNS_MAX = 20
@@ -58,6 +59,7 @@ class Sample(Struct, frozen=True):
     masses: tuple[float, ...]
     units: str
     dt: float
+    gap: float | None  # Behind the first shell of neighbours.
 
 
 class Survey(Struct):
@@ -73,6 +75,7 @@ class Survey(Struct):
     features: dict[str, Line] = {}  # With the line that first uses each.
     keywords: dict[str, Line] = {}  # Likewise.
     names_omp: bool = False
+    defined: set[str] = set()  # Computes, fixes and variables, as `c_ID`, `f_ID` and `v_name`.
 
     @property
     def obstacle_to_threads(self) -> Line | None:
@@ -252,12 +255,13 @@ class _Rehearsal(Interpreter):
         if lammps.get_natoms() > survey.atoms:
             survey.atoms, survey.memory_bytes = lammps.get_natoms(), self.instance.image_bytes()
         units, dt = lammps.extract_global("units"), lammps.extract_global("dt")
-        survey.sample = survey.sample or Sample(
-            atoms.read_box(lammps), atoms.read_masses(lammps), units, dt
-        )
         masses = atoms.read_masses(lammps)
+        if survey.sample is None:
+            gap = None if units == "lj" or obstacle else find_gap(atoms.read(lammps, "x"))
+            survey.sample = Sample(atoms.read_box(lammps), masses, units, dt, gap)
+        survey.defined |= per_atom.defined_in(lammps)
         if len(masses) > len(survey.sample.masses):  # After a `clear`.
-            survey.sample = Sample(survey.sample.box, masses, units, dt)
+            survey.sample = Sample(survey.sample.box, masses, units, dt, survey.sample.gap)
 
     def _attempt(self, act: Callable[[], None], depends: bool, undo: bool) -> bool:
         """What fails on atoms that never moved, or on results that `depends` on them, may work."""

@@ -18,7 +18,15 @@ class Solo:
         self._sent: dict[Hashable, Any] = {}
         self.number, self.names = step.number, step.names
         self._carried: dict[str, Any] = {}
-        self.snapshot, self.carry = step.snapshot, step.carry
+        self._added: dict[str, Any] = {}
+        self.carry = step.carry
+
+    def snapshot(self, name: str) -> Any:
+        return self._added[name] if name in self._added else self._step.snapshot(name)
+
+    def add_to_snapshot(self, blocks: Mapping[str, Any]) -> None:
+        self._added |= blocks
+        self.names += tuple(blocks)
 
     def carried(self, name: str) -> Any:
         return self._carried[name] if name in self._carried else self._step.carried(name)

@@ -14,14 +14,23 @@ from msgspec import Struct
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import atoms, image, interpreter, outputs, renumbering, replay, upgrade
+from lockstep.apps.lammps import (
+    atoms,
+    image,
+    interpreter,
+    outputs,
+    per_atom,
+    renumbering,
+    replay,
+    upgrade,
+)
 from lockstep.apps.lammps.image import Image, Instance, Piece
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter
 from lockstep.apps.lammps.rehearsal import Survey
 
 FORMAT = 3
 STATE = ("pages", "state", "backlog")
-BLOCKS = (*STATE, "outputs", "renumbered", "report", *atoms.BLOCKS)
+BLOCKS = (*STATE, "outputs", "renumbered", "report", *atoms.BLOCKS, "per_atom")
 
 _THREADS_GROWTH = 4
 _AHEAD = 2
@@ -43,12 +52,14 @@ class Replica(Struct, frozen=True):
     may_stop_early: bool
     steps: int  # Any further ones only publish its files.
     output_bytes: int
+    per_atom: tuple[str, ...] = ()  # The script's own values that the analysis uses.
 
 
 class Report(Struct, frozen=True):
     box: atoms.Box | None  # None if there is nothing to analyse.
     timestep: int
     values: dict[str, Any]
+    time: float | None = None
 
 
 class _Head(Struct):
@@ -65,6 +76,7 @@ class _Live(Interpreter):
     seen: list[Any]  # The blocks from `renumbered` on, as of the last run or minimisation.
     renumbered: renumbering.Pairs | None = None
     follows_atoms = False
+    wanted: tuple[str, ...] = ()
 
     def execute(self, words: list[str]) -> None:
         if self.follows_atoms and words[0] in renumbering.COMMANDS:
@@ -88,8 +100,9 @@ class _Live(Interpreter):
             box = atoms.read_box(lammps)
             self.seen = [
                 self.renumbered,
-                Report(box, timestep, values),
+                Report(box, timestep, values, atoms.read_time(lammps)),
                 *atoms.read_atoms(lammps, box),
+                per_atom.read(lammps, self.wanted),
             ]
 
     def thermo(self) -> dict[str, Any]:
@@ -105,7 +118,7 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
             saved, before = before, {**before, **_replay(instance, replica, step)}
             remarks = replay.judge(replica.script, saved, before, replica.replay_may_differ)
         live, ahead = _resume(instance, replica, step, before)
-        live.follows_atoms = step > 0
+        live.follows_atoms, live.wanted = step > 0, replica.per_atom
         live.seen = _without_atoms(before.get("report") or Report(None, 0, {}), None)
         _run_one_step(live, replica, ahead)
         is_last = step >= replica.last_step
@@ -209,7 +222,12 @@ def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> N
 
 
 def _without_atoms(report: Report, renumbered: renumbering.Pairs | None) -> list[Any]:
-    return [renumbered, Report(None, report.timestep, report.values), *[None] * len(atoms.BLOCKS)]
+    return [
+        renumbered,
+        Report(None, report.timestep, report.values),
+        *[None] * len(atoms.BLOCKS),
+        {},
+    ]
 
 
 def _save(live: _Live, replica: Replica) -> list[Any]:

@@ -22,7 +22,7 @@ class Halo(NamedTuple):
     rows: Array  # Their places in all neighbours' borders, joined.
 
 
-def swap(step: lockstep.AnalysisStep, block: Any) -> list[lockstep.Block]:
+def swap(step: lockstep.Step, block: Any) -> list[lockstep.Block]:
     """The neighbours' blocks, each one once: a flat grid fills 26 places with 9 partitions."""
     around = sorted(set(step.neighbours))
     return step.exchange(block, to=around, sources=around)

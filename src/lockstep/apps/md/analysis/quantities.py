@@ -65,7 +65,7 @@ class Values(dict[str, Any]):
 
     def __missing__(self, name: str) -> Any:
         make = self.makers.get(name)
-        self[name] = make() if make else unknown(self[snapshot.IDS], name == snapshot.FORCES)
+        self[name] = make() if make else unknown(self[snapshot.IDS], name)
         return self[name]
 
 
@@ -114,5 +114,7 @@ def one_each(name: str, result: Any, ids: Array) -> Array:
 
 
 @lockstep.task
-def unknown(ids: Array, is_vector: bool) -> Array:
+def unknown(ids: Array, name: str) -> Array:
+    """In place of an array that the snapshot lacks."""
+    is_vector = name in (snapshot.FORCES, snapshot.VELOCITIES)
     return np.full((len(ids), 3) if is_vector else len(ids), np.nan)

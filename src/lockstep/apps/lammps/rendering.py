@@ -1,0 +1,37 @@
+"""What `lockstep render` needs to know of this program's snapshots."""
+
+import dataclasses
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+
+import lockstep
+from lockstep.apps.lammps import atoms
+from lockstep.apps.lammps.program import analysed_as
+from lockstep.apps.lammps.rehearsal import Sample
+from lockstep.apps.lammps.stepping import Report
+from lockstep.apps.md.analysis.again import read_table, render_again
+from lockstep.apps.md.analysis.view import Moment
+
+
+def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, Any]:
+    values: dict[str, Any] = {}
+    for replica, piece in enumerate(stored):
+        prefix = f"replica{replica}." * (stored.partitions > 1)
+        made = _render(stored.step, piece, run_file)
+        values |= {prefix + name: value for name, value in made.items()}
+    return values
+
+
+def _render(step: int, piece: Mapping[str, Any], run_file: Mapping[str, Any]) -> dict[str, Any]:
+    report: Report = piece["report"]
+    if not (box := report.box) or "sample" not in piece:
+        why = report.values.get("not_analysed", "the script did not run in it")
+        raise lockstep.LockstepError(f"step {step} has nothing to render: {why}")
+    sample, count = msgspec.convert(piece["sample"], tuple[Sample, int])
+    first, settings = analysed_as(sample, count, 1, read_table(run_file))
+    system = dataclasses.replace(first, origin=box.origin, lengths=box.lengths)
+    now = Moment(step, report.timestep, report.time or 0.0, system, box.periodic)
+    blocks = {name: piece[name] for name in atoms.BLOCKS} | piece["per_atom"]
+    return render_again(now, lambda _: blocks, settings, piece["per_atom"])

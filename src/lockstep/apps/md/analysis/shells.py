@@ -1,0 +1,51 @@
+"""Chooses the default neighbour distance: the gap behind the first shell of neighbours."""
+
+import msgspec
+import numpy as np
+
+from lockstep.apps.md.analysis.settings import AnalysisSettings
+from lockstep.apps.md.kernel import Array
+from lockstep.apps.md.snapshot import System
+
+SAMPLE_ATOMS = 1500
+_CENTRES = 150
+_BLUR = 0.08  # Enough to make one shell of the eight and the six in bcc.
+_SHELL_ATOMS_MIN = 2.5  # Fewer are a molecule's bonds.
+_CUTOFFS_MAX = 1.5  # No partition is narrower.
+
+
+def find_gap(positions: Array) -> float | None:
+    """From some atoms that lie together. `None` for a gas, which has no shells."""
+    if len(positions) < 8:
+        return None
+    middle = positions[_nearest_to(np.median(positions, axis=0), positions)[0]]
+    sample = positions[_nearest_to(middle, positions)[:SAMPLE_ATOMS]]
+    x, y, z = (np.square(each[:_CENTRES, None] - each) for each in sample.T)
+    distances = np.sqrt(x + y + z)
+    np.fill_diagonal(distances, np.inf)
+    if not 0 < (nearest := np.median(distances.min(axis=1))) < np.inf:
+        return None
+    radii = np.arange(160, 500) / 200 * nearest
+    near = np.sort(distances[distances < 3 * nearest])
+    counts = near.searchsorted(radii * (1 + _BLUR)) - near.searchsorted(radii * (1 - _BLUR))
+    density = counts / (radii * radii * radii)
+
+    peak = density[radii < 1.4 * nearest].argmax()
+    behind = (radii > 1.1 * radii[peak]) & (radii < 1.6 * radii[peak])
+    least = density[behind].min()
+    gap = np.median(radii[behind & (density == least)])
+    is_shell = near.searchsorted(gap) >= _SHELL_ATOMS_MIN * len(distances)
+    return float(f"{gap:.3g}") if is_shell and least < density[peak] / 2 else None
+
+
+def _nearest_to(point: Array, positions: Array) -> Array:
+    x, y, z = np.square(positions - point).T
+    return np.argsort(x + y + z, kind="stable")
+
+
+def with_gap(settings: AnalysisSettings, system: System, gap: float | None) -> AnalysisSettings:
+    """In reduced units the potential sets the scale, even where the atoms start as a lattice."""
+    limit = min(_CUTOFFS_MAX * system.cutoff, min(system.lengths) / 2)
+    if settings.neighbour_distance or system.units == "lj" or gap is None or gap > limit:
+        return settings
+    return msgspec.structs.replace(settings, neighbour_distance=gap)

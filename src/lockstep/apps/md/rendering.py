@@ -1,0 +1,34 @@
+"""What `lockstep render` needs to know of this program's snapshots."""
+
+import json
+from collections.abc import Mapping
+from typing import Any
+
+import lockstep
+from lockstep.apps.md import first_shell
+from lockstep.apps.md.analysis.again import read_table, render_again
+from lockstep.apps.md.analysis.shells import with_gap
+from lockstep.apps.md.analysis.view import Moment
+from lockstep.apps.md.inputs.kept import Kept
+from lockstep.apps.md.snapshot import System
+
+
+def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, Any]:
+    kept, identity = Kept(stored, stored.path.name), stored.identity
+    header, dt = kept.header, float(identity["dt"])
+    kinds = range(1, len(header.masses) + 1)
+    system = System(
+        origin=header.origin,
+        lengths=header.lengths,
+        grid=lockstep.Grid(tuple(json.loads(identity["grid"]))),
+        atoms=kept.count,
+        masses=header.masses,
+        type_names=tuple(header.type_names.get(kind, str(kind)) for kind in kinds),
+        units=header.units,
+        cutoff=float(identity["cutoff"]),
+        dt=dt,
+        timesteps_per_step=1,
+    )
+    now = Moment(stored.step, header.timestep, header.timestep * dt, system, (True, True, True))
+    settings = with_gap(read_table(run_file), system, first_shell.recall(identity))
+    return render_again(now, stored.piece, settings)

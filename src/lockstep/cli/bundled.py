@@ -1,0 +1,20 @@
+"""Finds the bundled program that kept a snapshot, which the runtime never imports by name."""
+
+import importlib
+import importlib.util
+from types import ModuleType
+
+from lockstep.client.snapshots import Snapshot
+from lockstep.errors import LockstepError
+
+
+def module_for(snapshot: Snapshot, name: str) -> ModuleType:
+    from lockstep.model.loading import APPS  # It imports NumPy.
+
+    apps = (f"lockstep.apps.{app}.{name}" for app in APPS if f"{app} format" in snapshot.identity)
+    if (module := next(filter(importlib.util.find_spec, apps), None)) is None:
+        raise LockstepError(
+            f"only the program {snapshot.name} knows what its snapshots hold: "
+            "read them in Python, with lockstep.read_snapshot"
+        )
+    return importlib.import_module(module)

@@ -1,0 +1,49 @@
+"""`lockstep render`. The bundled program that kept a snapshot knows what its blocks mean."""
+
+import contextlib
+import json
+from pathlib import Path
+
+import click
+
+from lockstep import durable
+from lockstep.cli.bundled import module_for
+from lockstep.client.snapshots import read_snapshot
+from lockstep.errors import LockstepError
+from lockstep.model.settings import read_toml
+
+_SUFFIXES = {"frame": ".png", "dump": ".lammpstrj"}
+
+
+@click.command()
+@click.argument("out", metavar="DIR", type=click.Path(exists=True, path_type=Path))
+@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.option("--step", type=int, help="One that the run kept.  [default: the last]")
+@click.option(
+    "--output",
+    "-o",
+    type=click.Path(file_okay=False, path_type=Path),
+    default=Path(),
+    help="The folder to write to.  [default: this one]",
+)
+def render(out: Path, file: Path, step: int | None, output: Path) -> None:
+    """Make a kept snapshot's frames and dumps again, with the [analysis] table of FILE.
+
+    Nothing is simulated. DIR is an output folder, or a snapshot's own file.
+    """
+    snapshot, run_file = read_snapshot(out, step), read_toml(file)
+    renderer = module_for(snapshot, "rendering")
+    if out.is_dir() and output.resolve() in [
+        (out / each).resolve() for each in ("frames", "files")
+    ]:
+        raise LockstepError(f"{output} holds the run's own results: choose another folder")
+    output.mkdir(parents=True, exist_ok=True)
+    with contextlib.chdir(file.parent):  # Where the paths of the user's functions start.
+        values = renderer.render(snapshot, run_file)
+    for name, value in values.items():
+        if isinstance(value, bytes):
+            path = output / f"{name}-{snapshot.step:06d}{_SUFFIXES[name.rpartition('.')[2]]}"
+            durable.replace_file(path, value)
+            click.echo(f"Wrote {path}")
+        elif name.rpartition(".")[2] in ("structures", "shown", "colour_range"):
+            click.echo(f"{name}: {json.dumps(value)}")

@@ -1,0 +1,88 @@
+"""A script's own per-atom values as colours, conditions and columns."""
+
+import io
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+import lockstep
+from lockstep.apps.lammps import build
+from lockstep.cli import main
+
+pytest.importorskip("lammps")
+
+SCRIPT = """
+units metal
+lattice bcc 3.3
+region box block 0 6 0 6 0 6
+create_box 1 box
+create_atoms 1 box
+group gone id 1 200
+delete_atoms group gone
+mass 1 180.9
+pair_style morse 5.0
+pair_coeff * * 0.75 1.13 3.35
+velocity all create 50 1
+compute cna all cna/atom 3.98
+compute stress all stress/atom NULL
+compute heat all temp
+variable up atom z*2
+fix start all store/state 0 x y
+fix nve all nve
+dump d all custom 10 theirs.txt id fx c_stress[2] v_up f_start[1] c_cna
+dump_modify d format float %.17g
+run 20
+"""
+COLUMNS = ["id", "fx", "c_stress[2]", "v_up", "f_start[1]", "c_cna", "structure"]
+
+
+@pytest.fixture
+def script(tmp_path):
+    (tmp_path / "in.ta").write_text(SCRIPT)
+    return tmp_path / "in.ta"
+
+
+def run(script, **analysis):
+    table = {"input": str(script), "timesteps_per_step": 10, "analysis": analysis}
+    return list(lockstep.run_inline(build(table)))
+
+
+def test_the_columns_are_those_of_the_scripts_own_dump(script):
+    *_, last = run(script, dump_every=1, dump_columns=COLUMNS, colour="c_stress[1]")
+    ours = np.loadtxt(io.BytesIO(last["dump"]), skiprows=9)
+    [written] = (value for name, value in last.items() if "theirs" in name)
+    theirs = np.loadtxt(written.splitlines()[-len(ours) :])
+    np.testing.assert_allclose(ours[:, :-1], theirs, rtol=1e-12)
+    assert (ours[:, -1] == ours[:, -2] % 5).all()
+    assert last["structures"] == {"fcc": 0, "hcp": 0, "bcc": 402, "ico": 0, "other": 28}
+    assert last["colour_range"][0] < last["colour_range"][1]
+    assert last["mean_coordination"] == (430 * 14 - 28) / 430  # 3.2 would cut through the 14.
+
+
+@pytest.mark.parametrize(
+    ("colour", "message"),
+    [
+        ("c_cnaa", "no run of .* has such a compute"),
+        ("c_heat", "c_heat, which gives no values for each atom"),
+        ("f_nve", "f_nve, which gives no values for each atom"),
+        ("c_stress", r"only c_stress\[1\] to c_stress\[6\]"),
+        ("c_cna[2]", "only c_cna"),
+    ],
+)
+def test_a_wrong_name_is_an_error_and_no_grey_picture(script, colour, message):
+    with pytest.raises(lockstep.ProgramError, match=message):
+        run(script, colour=colour)
+
+
+def test_a_kept_snapshot_renders_again_as_it_did(script, tmp_path):
+    run_file, out = tmp_path / "run.toml", tmp_path / "out"
+    run_file.write_text(
+        'app = "lammps"\ninput = "in.ta"\ntimesteps_per_step = 10\nkeep_every = 1\n'
+        '[analysis]\ncolour = "c_stress[1]"\nhide = { c_cna = [3, 3] }\n'
+    )
+    lockstep.run(run_file, out=out, nodes=2, cores=1, virtual_cores=True).wait()
+    done = CliRunner().invoke(main, ["render", str(out), str(run_file), "-o", str(tmp_path)])
+    assert "shown: 28" in done.output
+    name = "frame-000001.png"
+    assert (tmp_path / name).read_bytes() == (out / "frames" / name).read_bytes()

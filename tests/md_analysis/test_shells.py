@@ -1,0 +1,33 @@
+"""The default neighbour distance lies between two shells, whatever the crystal."""
+
+import numpy as np
+import pytest
+from ase.build import bulk
+
+from lockstep.apps.md.analysis.shells import find_gap
+from tests.md_analysis.scenes import liquid
+
+
+@pytest.mark.parametrize("shake", [0, 0.03])
+@pytest.mark.parametrize("cells", [3, 9])
+@pytest.mark.parametrize(
+    ("element", "neighbours"),
+    [("Ta", 14), ("Fe", 14), ("Cs", 14), ("Cu", 12), ("Pb", 12), ("Mg", 12), ("Si", 4), ("C", 4)],
+)
+def test_the_gap_lies_well_between_the_shells(element, neighbours, cells, shake):
+    atoms = bulk(element, orthorhombic=True)
+    shells = np.sort((whole := atoms * 7).get_distances(0, range(len(whole)), mic=True))
+    positions = (atoms * (cells + 1)).positions
+    gap = find_gap(
+        positions + np.random.default_rng(0).normal(0, shake * shells[1], positions.shape)
+    )
+    inner, outer = shells[neighbours : neighbours + 2]
+    assert 0.2 < (gap - inner) / (outer - inner) < 0.8
+
+
+def test_a_hot_system_has_a_gap_and_a_gas_or_its_molecules_have_none():
+    assert 1.35 < find_gap(liquid(14)) < 1.6
+    gas = np.random.default_rng(0).random((3000, 3)) * 100
+    assert find_gap(gas) is None
+    assert find_gap(np.vstack([gas, gas + 0.4])) is None
+    assert find_gap(np.zeros((20, 3))) is None
