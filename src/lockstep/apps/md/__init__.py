@@ -4,10 +4,11 @@ In reading order:
 
     From a run file to a program  program, settings, units, inputs, potentials, split_check,
                                   elements, periodic_table, decomposition
-    A step                        snapshot, start, simulation
+    What is done to the atoms     conditions, stages, groups, opening
+    A step                        snapshot, box, start, staging, simulation
     Who computes what             domains, charts, balance, histogram_tree
     A timestep                    timestep, layout, halo, anchors, neighbour_lists, forces,
-                                  integrator, noise
+                                  integrator, dynamics, couplings, noise
     What is published             thermo, analysis
     Kernels and exact digits      kernel, kernel_cache, simd, rows, grouping, elementary,
                                   exact_numpy

@@ -47,12 +47,12 @@ class Balancer:
     def load(self) -> None:
         _descend.load()
 
-    def declare(self, step: lockstep.SimulationStep, positions: Any) -> None:
-        """Saves the plan for the next step."""
+    def declare(self, step: lockstep.SimulationStep, positions: Any, afresh: bool) -> None:
+        """Saves the plan for the next step. `afresh` makes a new one even if none is due."""
         if self._domains == 1:
             return
         every = math.ceil(_TIMESTEPS_A_PLAN / self._system.timesteps_per_step)
-        if snapshot.DOMAINS in step.names and (step.number + 1) % every:
+        if snapshot.DOMAINS in step.names and (step.number + 1) % every and not afresh:
             step.save(snapshot.DOMAINS, step.previous(snapshot.DOMAINS))
             return
         weights, own = self._weigh(positions)

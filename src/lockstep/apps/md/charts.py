@@ -1,21 +1,24 @@
-"""What a task knows of space: the periodic box, its own part of it, and the parts that it sends to.
+"""What a task knows of space: the box, its own part of it, and the parts that it sends to.
 
 A chart is a table. Its rows from `OWN` on are boxes: a low corner, a high corner and a number.
 A box *holds* the atoms whose anchors lie in it or in its margins, in any periodic image.
+Along an open axis, all but the row `FRAME` take the box to be periodic and far wider than the atoms.
 """
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from lockstep.apps.md import simd
 from lockstep.apps.md.kernel import In2, Indices, Kernel, Reals, inlined, signed, unsigned
+from lockstep.apps.md.snapshot import System
 
-ORIGIN, LENGTHS, OWN, PARTNERS = 0, 1, 2, 3
+ORIGIN, LENGTHS, FRAME, OWN, PARTNERS = range(5)
 HIGH, NUMBER, BOX = 3, 6, 7
 
 # Further columns of the row `LENGTHS`.
 BELOW, ABOVE, PLACE = 3, 4, 5
+SKIN = 6  # After the corners in the row `FRAME`.
 
 _NOWHERE = np.empty((0, 3))
 _LANES = simd.DOUBLES
@@ -35,11 +38,17 @@ class Routes(NamedTuple):
     rows: Indices
 
 
-def chart_of(origin: Any, lengths: Any, margins: Margins, own: Reals, partners: Reals) -> bytes:
+def head_of(system: System, skin: float) -> Reals:
+    """The rows that all charts of a step share."""
+    frame = np.array([[*system.origin, *np.add(system.origin, system.lengths), skin]])
+    return np.concatenate([system.opened(frame), [[*system.periods, 0, 0, 0, 0]], frame])
+
+
+def chart_of(head: Reals, margins: Margins, own: Reals, partners: Reals) -> bytes:
     """`partners` are in the order of their numbers. Bytes make a task's cheapest argument."""
-    place = np.searchsorted(partners[:, NUMBER], own[NUMBER])
-    head = [[*origin, *np.add(origin, lengths), 0], [*lengths, *margins, place, 0], own]
-    return np.array(head, float).tobytes() + partners.tobytes()
+    head = head.copy()
+    head[LENGTHS, BELOW : PLACE + 1] = *margins, np.searchsorted(partners[:, NUMBER], own[NUMBER])
+    return head.tobytes() + own.tobytes() + partners.tobytes()
 
 
 def read(chart: bytes) -> Reals:

@@ -87,7 +87,7 @@ class Division:
     def links(self, table: Reals, partition: int) -> Links:
         """From an `excerpt`."""
         system, numbers = self.system, table[:, NUMBER].astype(int)
-        chart_of = functools.partial(charts.chart_of, system.origin, system.lengths)
+        chart_of = functools.partial(charts.chart_of, charts.head_of(system, self.skin))
         own = table[numbers // self.count == partition]
         around = [*own[:, :HIGH].min(axis=0), *own[:, HIGH:NUMBER].max(axis=0)]
         regular, cells = self.regular_cuts(system.grid.shape), Division(system, 1, 0, Margins())
@@ -96,6 +96,9 @@ class Division:
         held, held_own = self._held(table), self._held(own)
         partnered = self._touch(held_own, held) & (own[:, NUMBER, None] != numbers)
         reached = self._touch(held_own, boxes)
+        cell = boxes[[places.index(partition)]]
+        nearby = self._touch(held, cell)[:, 0]
+        table, own, boxes, cell = map(system.opened, (table, own, boxes, cell))
         domains = [
             Domain(
                 int(box[NUMBER]),
@@ -106,10 +109,13 @@ class Division:
             )
             for box, partners, near in zip(own, partnered, reached, strict=True)
         ]
-        cell = boxes[[places.index(partition)]]
-        nearby = self._touch(held, cell)[:, 0]
         chart = chart_of(self.margins, cell[0], table[nearby])
         return Links(domains, numbers[nearby].tolist(), chart)
+
+    @property
+    def span(self) -> float:
+        """How far apart two boxes can be and still matter to each other."""
+        return sum(self.margins) + self._jump
 
     @property
     def _jump(self) -> float:
@@ -127,7 +133,7 @@ class Division:
             (each[:, :HIGH] + each[:, HIGH:NUMBER], each[:, HIGH:NUMBER] - each[:, :HIGH])
             for each in (ones[:, None].swapaxes(1, 2), others.T[None])
         )
-        lengths = np.array(self.system.lengths)[:, None]
+        lengths = self.system.periods[:, None]
         apart = np.abs(centres - other_centres) / 2 % lengths
         gaps = np.minimum(apart, lengths - apart) - (sides + other_sides) / 2
         touching: NDArray[np.bool_] = (gaps < self._jump).all(axis=1)
@@ -149,7 +155,7 @@ class Division:
 
     def _near(self, cuts: Cuts, box: Sequence[float] | Reals) -> set[int]:
         """At least the boxes whose margins an anchor can reach from those of `box`."""
-        found, distance = {0}, (sum(self.margins) + self._jump) * 1.001
+        found, distance = {0}, self.span * 1.001
         for axis, (edges, length) in enumerate(zip(cuts, self.system.lengths, strict=True)):
             low, high = float(box[axis]) - distance, float(box[HIGH + axis]) + distance
             found = {

@@ -77,7 +77,7 @@ def _dump(kept: Kept) -> list[Section]:
     elements = element_symbols(tuple(header.type_names.get(kind, "") for kind in kinds))
     more = {"mass": header.masses} | ({"element": elements} if elements else {})
     heading = format_header(
-        header.timestep, kept.count, header.origin, header.lengths, (True, True, True), [*more]
+        header.timestep, kept.count, header.origin, header.lengths, header.periodic, [*more]
     )
 
     def rows(atoms: Atoms) -> bytes:

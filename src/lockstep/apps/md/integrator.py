@@ -1,4 +1,4 @@
-"""Velocity Verlet with its thermostats.
+"""Velocity Verlet for atoms that are all treated alike, in a box of one size.
 
 Between timesteps, velocities are half a timestep behind positions, so two half kicks are one.
 Langevin noise acts in the middle of the drift (the BAOAB splitting of Leimkuhler and Matthews).
@@ -6,11 +6,13 @@ The global thermostat is the stochastic rescaling of Bussi, Donadio and Parrinel
 """
 
 import math
+from typing import Any
 
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import elementary, noise
+from lockstep.apps.md import charts, elementary, noise
+from lockstep.apps.md.conditions import Thermostat
 from lockstep.apps.md.kernel import (
     In1,
     In2,
@@ -19,13 +21,14 @@ from lockstep.apps.md.kernel import (
     Kernel,
     Out2,
     Reals,
+    inlined,
     load_all,
     signed,
     unsigned,
 )
 from lockstep.apps.md.layout import ID, TYPE, VELOCITY
-from lockstep.apps.md.settings import Thermostat
 from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.stages import Stage
 from lockstep.apps.md.units import UNITS
 
 MOVE_MAX = 0.49
@@ -45,44 +48,89 @@ class BlowUp(lockstep.LockstepError):
         )
 
 
-def freedoms(system: System) -> int:
-    return max(3 * system.atoms - 3, 1)
+View = tuple[float, float]
+"""The skin, and the time in which a velocity covers a timestep's move, both in the frame."""
+
+
+def freedoms(atoms: float) -> float:
+    return max(3 * atoms - 3, 1)
+
+
+def stochastic_scale(
+    seed: int, timestep: int, count: float, memory: float, heat: float, kinetic: float
+) -> float:
+    """The factor for the velocities of `count` degrees of freedom."""
+    normal, gamma = noise.normal_and_gamma(seed, timestep, (count - 1) / 2)
+    share = (1 - memory) * heat / (2 * kinetic)
+    along = math.sqrt(memory) + normal * math.sqrt(share)
+    across = 2 * gamma * share
+    return math.copysign(math.sqrt(along * along + across), along)
 
 
 class Integrator:
-    def __init__(self, system: System, thermostat: Thermostat | None, seed: int) -> None:
-        self._system, self._seed, self._units = system, seed, UNITS[system.units]
+    """Its methods take and give what all domains have `shared`, and some the `sums` of `measure`.
+
+    Here the first is the whole system's kinetic energy before the move, if it `rescales`.
+    """
+
+    measures = needs_virial = False
+
+    def __init__(self, system: System, stage: Stage, seed: int) -> None:
+        self._system, self._stage, self._seed, self.dt = system, stage, seed, stage.dt
+        self._units, self._longest = UNITS[system.units], MOVE_MAX * system.cutoff
         self._inertia = np.array(system.masses) * self._units.kinetic
-        self._thermostat, self.dt = thermostat, system.dt
-        self._memory = float(elementary.exp(-system.dt / thermostat.damping)) if thermostat else 1.0
-        self._langevin = thermostat is not None and thermostat.kind == "langevin"
+        self._thermostat = thermostat = next(iter(stage.keys.thermostats), None)
+        self._memory = float(elementary.exp(-self.dt / thermostat.damping)) if thermostat else 1.0
         self.rescales = thermostat is not None and thermostat.kind == "csvr"
 
     def load(self) -> None:
         load_all(_move, _kinetic)
         noise.load()
 
-    def advance(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> Reals:
-        """Moves the atoms on from `timestep`, and tells how far a whole kick takes each off course.
+    def set_up(self, shared: Any, sums: Any) -> Any:
+        """Once the forces at the start of a stage are known."""
+        return shared
 
-        `kinetic` is the whole system's before the move, if the thermostat needs it. A step starts
-        with velocities that are level with the positions, so its first kick is a half.
-        """
-        memory, heat, key = 1.0, 0.0, 0
-        if self._langevin:
-            memory, key = self._memory, noise.key(self._seed, timestep)
-            heat = (1 - memory * memory) * self._thermal_energy(timestep)
-        kick = self._system.dt * (1 if timestep % self._system.timesteps_per_step else 0.5)
-        scale, dt = self._scale(timestep, kinetic), self._system.dt
-        return self._move(atoms, forces, timestep, (scale, kick, dt, memory, heat, key))
+    def start(self, atoms: Reals, forces: Reals, timestep: int, shared: Any) -> Any:
+        """As `advance`, for velocities that are level with the positions."""
+        self._drift(atoms, forces, timestep, 1.0, self.dt * 0.5)
 
-    def finish(self, atoms: Reals, forces: Reals, timestep: int, kinetic: float | None) -> None:
+    def advance(
+        self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any
+    ) -> tuple[Reals, Any]:
+        """Moves the atoms on from `timestep`, and tells how far a kick takes each off course."""
+        return self._drift(atoms, forces, timestep, self._scale(timestep, shared), self.dt), None
+
+    def finish(self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any) -> Any:
         """Brings the velocities level with the positions."""
-        scale, kick = self._scale(timestep, kinetic), self._system.dt / 2
-        self._move(atoms, forces, timestep, (scale, kick, 0.0, 1.0, 0.0, 0))
+        scale = self._scale(timestep, shared)
+        self._move(atoms, forces, timestep, (scale, self.dt / 2, 0.0, 1.0, 0.0, 0))
+
+    def measure(
+        self, atoms: Reals, forces: Reals, chart: Reals | None, virial: Reals | None, is_level: bool
+    ) -> Reals:
+        """If it `measures`: the share of the atoms that the chart's box owns, or else of all."""
+        raise NotImplementedError
+
+    def view(self, points: Reals, chart: Reals, timestep: int, shared: Any) -> View:
+        """Takes the points from the step's frame to the box that the potential is to see."""
+        return chart[charts.FRAME, charts.SKIN], self.dt
+
+    def box(self, chart: Reals, shared: Any) -> Reals:
+        """The corners of that box."""
+        return chart[charts.FRAME, : charts.SKIN].reshape(2, 3)
 
     def kinetic(self, atoms: Reals, rows: Indices) -> float:
         return _kinetic(atoms, rows, self._inertia)
+
+    def _drift(
+        self, atoms: Reals, forces: Reals, timestep: int, scale: float, kick: float
+    ) -> Reals:
+        memory, heat, key = 1.0, 0.0, 0
+        if self._thermostat and not self.rescales:
+            memory, key = self._memory, noise.key(self._seed, timestep)
+            heat = (1 - memory * memory) * self._thermal_energy(self._thermostat, timestep)
+        return self._move(atoms, forces, timestep, (scale, kick, self.dt, memory, heat, key))
 
     def _move(
         self,
@@ -91,31 +139,41 @@ class Integrator:
         timestep: int,
         terms: tuple[float, float, float, float, float, int],
     ) -> Reals:
-        longest = MOVE_MAX * self._system.cutoff
-        swerves, runaway = _move(atoms, forces, self._inertia, *terms, longest / self._system.dt)
+        swerves, runaway = _move(atoms, forces, self._inertia, *terms, self._longest / self.dt)
+        self._check(atoms, runaway, timestep)
+        return swerves
+
+    def _check(self, atoms: Reals, runaway: int, timestep: int) -> None:
         if runaway >= 0:
             speed = math.hypot(*atoms[runaway, VELOCITY : VELOCITY + 3])
             what = (
-                f"would move by {speed * self._system.dt:.3g}, and the limit is {longest:.3g}"
+                f"would move by {speed * self.dt:.3g}, and the limit is {self._longest:.3g}"
                 if math.isfinite(speed)
                 else "feels a force that is not finite"
             )
             raise BlowUp.at(timestep, atoms[runaway, ID], what)
-        return swerves
 
-    def _thermal_energy(self, timestep: int) -> float:
-        assert self._thermostat is not None
-        return self._units.boltzmann * self._thermostat.temperature_at(timestep)
+    def _thermal_energy(self, thermostat: Thermostat, timestep: int) -> float:
+        return self._units.boltzmann * self._stage.temperature(thermostat, timestep)
 
     def _scale(self, timestep: int, kinetic: float | None) -> float:
         if not kinetic:
             return 1.0
-        shape = (freedoms(self._system) - 1) / 2
-        normal, gamma = noise.normal_and_gamma(self._seed, timestep, shape)
-        share = (1 - self._memory) * self._thermal_energy(timestep) / (2 * kinetic)
-        along = math.sqrt(self._memory) + normal * math.sqrt(share)
-        across = 2 * gamma * share
-        return math.copysign(math.sqrt(along * along + across), along)
+        assert self._thermostat is not None
+        count, heat = freedoms(self._system.atoms), self._thermal_energy(self._thermostat, timestep)
+        return stochastic_scale(self._seed, timestep, count, self._memory, heat, kinetic)
+
+
+@inlined
+def jolt_for(heat: float, mass: float) -> float:
+    """Uniform noise of the right variance does as well as Gaussian, at far less cost."""
+    return float(math.sqrt(12 * heat / mass) / 2**_NOISE_BITS)
+
+
+@inlined
+def jolted(velocity: float, memory: float, drawn: int, axis: int, jolt: float) -> float:
+    draw = (drawn >> axis * _NOISE_BITS & 2**_NOISE_BITS - 1) - (2**_NOISE_BITS - 1) / 2
+    return float(velocity * memory + draw * jolt)
 
 
 @Kernel
@@ -138,15 +196,13 @@ def _move(
             kind = atoms[i, TYPE]
             mass = inertia[int(kind)]
             bend = dt * dt / mass
-            # Uniform noise of the right variance does as well as Gaussian, at far less cost.
-            push, jolt = kick / mass, math.sqrt(12 * heat / mass) / 2**_NOISE_BITS
+            push, jolt = kick / mass, jolt_for(heat, mass)
         drawn = signed(noise.bits(unsigned(key), unsigned(atoms[i, ID]))) if heat else 0
         square = travel = 0.0
         for axis in range(3):
             after = mean = before = atoms[i, VELOCITY + axis] * scale + forces[i, axis] * push
             if memory != 1:
-                draw = (drawn >> axis * _NOISE_BITS & 2**_NOISE_BITS - 1) - (2**_NOISE_BITS - 1) / 2
-                after = before * memory + draw * jolt
+                after = jolted(before, memory, drawn, axis, jolt)
                 mean = (before + after) * 0.5
             atoms[i, axis] += mean * dt
             atoms[i, VELOCITY + axis] = after

@@ -8,8 +8,9 @@ POINT = 4
 ID = 4
 VELOCITY = 5
 IMAGE = 8
-ANCHOR = 11  # Where neighbour lists take it to be: see `anchors`.
-ATOM = 14
+GROUPS = 11  # A bit for each.
+ANCHOR = 12  # Where neighbour lists take it to be: see `anchors`.
+ATOM = 15
 
 # A force has its components in columns 0 to 2. When tallying, the atom's shares of totals follow.
 FORCE = 3

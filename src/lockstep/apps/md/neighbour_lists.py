@@ -81,8 +81,7 @@ class Lists(NamedTuple):
     def place(self, atoms: Reals, chart: Reals) -> Reals:
         return _place(atoms, 0, self.sources, self.laps, chart)
 
-    def points(self, rows: Reals, atoms: Reals, chart: Reals) -> Points:
-        box = chart[charts.ORIGIN, : 2 * HIGH].reshape(2, 3)
+    def points(self, rows: Reals, atoms: Reals, box: Reals) -> Points:
         return Points(rows, self.owned, self.firsts, self.others, atoms, self.sources, box)
 
     def by_atom(self, values: Reals, width: int, count: int) -> Reals:

@@ -13,7 +13,7 @@ from lockstep.apps.md import elementary
 from lockstep.apps.md.kernel import In1, Kernel, Reals, inlined, load_all, signed, unsigned
 
 # Streams that are no timestep.
-TYPES, SPEEDS, DIRECTIONS = -1, -4, -7
+TYPES, SPEEDS, DIRECTIONS, STAGES = -1, -4, -7, -8  # Stages take all from theirs down.
 
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)
 _FIRST, _SECOND = np.uint64(0xBF58476D1CE4E5B9), np.uint64(0x94D049BB133111EB)

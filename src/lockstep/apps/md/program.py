@@ -1,5 +1,6 @@
 """Turns a run file into a program."""
 
+import dataclasses
 import hashlib
 import math
 from collections.abc import Mapping
@@ -7,25 +8,25 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import numpy as np
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.md import elements, potentials, snapshot
+from lockstep.apps.md import box, elements, groups, potentials, snapshot, stages, thermo
 from lockstep.apps.md.analysis import Analysis
 from lockstep.apps.md.decomposition import choose_grid, divide
+from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.inputs import kept, read_configuration
 from lockstep.apps.md.inputs.lattice import Lattice
 from lockstep.apps.md.inputs.source import Source
-from lockstep.apps.md.integrator import Integrator
 from lockstep.apps.md.settings import Settings
-from lockstep.apps.md.simulation import Simulation
 from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.stages import Stage
+from lockstep.apps.md.staging import Staging
 from lockstep.apps.md.start import Start
-from lockstep.apps.md.thermo import thermo
 from lockstep.apps.md.units import UNITS
 
 _FORMAT = "1"  # Of the pieces. A run does not resume across a change.
+_STAGES_SHOWN = 8
 _READOUT = {
     "lj": {"temperature": "", "total_energy": "", "time": "tau"},
     "metal": {"temperature": "K", "total_energy": "eV", "time": "ps"},
@@ -34,7 +35,10 @@ _READOUT = {
 
 def build(table: Mapping[str, Any]) -> lockstep.Program:
     settings = lockstep.read_settings(table, Settings)
-    source = _source(settings)
+    return assemble(settings, _source(settings))
+
+
+def assemble(settings: Settings, source: Source) -> lockstep.Program:
     units = _units(settings, source)
     if settings.initial_temperature is None:
         source.name_velocity_units(settings.velocity_units, units)
@@ -51,53 +55,86 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         cutoff=choice.potential.cutoff,
         dt=settings.dt or UNITS[units].dt,
         timesteps_per_step=settings.timesteps_per_step,
+        boundary=source.boundary,
     )
-    temperature = settings.initial_temperature
-    if temperature is None and settings.thermostat and not source.has_velocities:
-        temperature = settings.thermostat.temperature_at(0)
-    integrator = Integrator(system, settings.thermostat, settings.seed)
-    division = divide(system, choice.potential, settings)
-    simulation = Simulation(system, choice.potential, integrator, division)
-    analysis = Analysis(system, settings.analysis)
+    time = source.timestep * system.dt if source.time is None else source.time
+    schedule = stages.schedule(settings.all_stages, system, source.groups, source.timestep, time)
+    temperature, first = settings.initial_temperature, schedule[0]
+    if temperature is None and first.keys.thermostats and not source.has_velocities:
+        temperature = first.temperature(first.keys.thermostats[0], first.first_timestep)
+    stagings = _stagings(settings, system, source, choice.potential, schedule)
+    analysis, header = Analysis(system, settings.analysis), kept.header_of(system, source)
 
     def simulate(step: lockstep.SimulationStep) -> None:
-        simulation.declare(step)
+        staging = stagings[stages.place_of(schedule, step.number)]
+        piece = staging.declare(step)
+        for name, block in piece.items():
+            step.save(name, block)
         if step.partition == 0:
-            step.save(kept.HEADER, kept.header_of(system, source, step.number))
+            time = staging.stage.time(timestep := staging.stage.timestep(step.number))
+            step.save(
+                kept.HEADER, kept.dated(header, system, timestep, time, piece.get(snapshot.BOX))
+            )
 
     def analyse(step: lockstep.AnalysisStep) -> None:
-        sums = step.reduce(np.add, step.snapshot(snapshot.SUMS))
-        step.publish_all(thermo(system, step.number, sums))
-        analysis.declare(step)
+        stage = schedule[stages.place_of(schedule, step.number)]
+        timestep, piece = stage.timestep(step.number), {n: step.snapshot(n) for n in step.names}
+        step.publish_all(thermo.declare(step, system, stage, timestep, piece))
+        analysis.declare_in(
+            step, box.saved(step, system).enclosing(system), system.periodic, timestep
+        )
 
     def warm_up() -> None:
-        simulation.warm_up()
-        analysis.warm_up()
+        for part in (*stagings, analysis):
+            part.warm_up()
 
     return lockstep.Program(
-        start=Start(system, source, temperature, settings.seed, simulation.balancer).declare,
+        start=Start(system, source, temperature, settings.seed, stagings[0]).declare,
         simulate=simulate,
         analyse=analyse,
         partitions=system.grid.size,
-        steps=settings.steps,
+        steps=sum(stage.steps for stage in schedule),
         keep_every=settings.keep_every,
         keep_last=settings.keep_last,
         readout=_READOUT[units],
         neighbours=system.grid,
         warm_up=warm_up,
-        identity=_identity(settings, system, source, choice),
-        description=_describe(system, source, choice.description, division.count),
-        snapshot_bytes=system.atoms * snapshot.BYTES_PER_ATOM,
+        identity=_identity(settings, system, source, choice, schedule),
+        description=_describe(system, source, choice.description, stagings[0].domains, schedule),
+        snapshot_bytes=system.atoms * (snapshot.BYTES_PER_ATOM + 4 * bool(schedule[-1].groups)),
     )
+
+
+def _stagings(
+    settings: Settings, system: System, source: Source, potential: Potential, schedule: list[Stage]
+) -> list[Staging]:
+    """What a stage does and publishes never depends on later ones."""
+    stagings: list[Staging] = []
+    whole, known = divide(system, potential, settings), source.groups
+    for stage in schedule:
+        groups.check(stage, known, len(system.masses))
+        paced = dataclasses.replace(system, timesteps_per_step=stage.timesteps_per_step)
+        division = dataclasses.replace(divide(paced, potential, settings), count=whole.count)
+        reports = settings.pressure_tensor or not all(system.periodic) or bool(stage.groups)
+        reports |= stage.number > 1 or settings.steps is None
+        earlier, known = stagings[-1] if stagings else None, stage.groups
+        stagings.append(Staging(stage, division, potential, settings.seed, reports, earlier))
+    return stagings
 
 
 def _source(settings: Settings) -> Source:
     source: Source
+    boundary = settings.boundary and "".join(settings.boundary.split())
     if settings.lattice is not None:
         source = Lattice(settings.lattice, settings.seed)
+        source.boundary = boundary or source.boundary
     else:
         assert settings.input is not None
-        source = read_configuration(settings.input, settings.frame, settings.atom_style)
+        source = read_configuration(settings.input, settings.frame, settings.atom_style, boundary)
+    if not settings.keep_counting:
+        source.timestep, source.time = 0, 0.0
+    elif not source.is_snapshot:
+        raise ProgramError("keep_counting needs a kept snapshot as the input")
     if settings.type_names is not None:
         source.name_types(settings.type_names)
     return source
@@ -118,30 +155,49 @@ def _units(settings: Settings, source: Source) -> str:
     return units
 
 
-def _describe(system: System, source: Source, potential: str, domains: int) -> str:
+def _describe(
+    system: System, source: Source, potential: str, domains: int, schedule: list[Stage]
+) -> str:
     length, time = (" Å", " ps") if system.units == "metal" else ("", "")
-    box = " x ".join(f"{side:g}" for side in system.lengths)
-    lines = [f"{system.atoms:,} atoms in a box of {box}{length}, in {system.units} units"]
+    sides = " x ".join(f"{side:g}" for side in system.lengths)
+    lines = [f"{system.atoms:,} atoms in a box of {sides}{length}, in {system.units} units"]
+    if axes := [axis for axis, letter in zip("xyz", system.boundary, strict=True) if letter != "p"]:
+        lines[0] += f", open along {', '.join(axes)}"
     for kind, (name, mass) in enumerate(zip(system.type_names, system.masses, strict=True), 1):
         line = f"Type {kind}: " + (f"{name}, " if name != str(kind) else "") + f"mass {mass:g}"
         if not math.isclose(stated := source.masses.get(kind, mass), mass, rel_tol=0.01):
             line += f", in place of the input's {stated:g}"
         lines.append(line)
     lines.append(f"Potential: {potential}, cutoff {system.cutoff:g}{length}")
-    lines.append(f"Timestep: {system.dt:g}{time}, {system.timesteps_per_step:,} to a step")
+    for stage in schedule[:_STAGES_SHOWN]:
+        pace = f"{stage.dt:g}{time}, {stage.timesteps_per_step:,} to a step"
+        steps = f"steps {stage.first_step:,} to {stage.first_step + stage.steps - 1:,}"
+        named = f"S{str(stage)[1:]}: {steps}, timestep" if len(schedule) > 1 else "Timestep:"
+        lines.append(f"{named} {pace}")
+    if len(schedule) > _STAGES_SHOWN:
+        lines.append(f"In all: {len(schedule):,} stages")
     grid, domains = " x ".join(map(str, system.grid.shape)), domains * system.grid.size
     lines.append(f"Grid: {grid} partitions, {domains:,} {'domains' if domains > 1 else 'domain'}")
     return "\n".join(lines)
 
 
 def _identity(
-    settings: Settings, system: System, source: Source, choice: potentials.Choice
+    settings: Settings,
+    system: System,
+    source: Source,
+    choice: potentials.Choice,
+    schedule: list[Stage],
 ) -> dict[str, str]:
     """Files count by their content, and `steps`, what is kept and the analysis not at all."""
     values = msgspec.structs.asdict(settings)
     values |= {"units": system.units, "dt": system.dt, "cutoff": system.cutoff}
     values |= {"grid": system.grid.shape, "masses": system.masses}
     del values["steps"], values["keep_every"], values["keep_last"], values["analysis"]
+    del values["stages"], values["pressure_tensor"]
+    values["boundary"] = None if all(system.periodic) else system.boundary
+    values["keep_counting"] = settings.keep_counting or None
+    if settings.steps is not None and schedule[0].keys.has_ramp:
+        values["steps, over which something is ramped"] = settings.steps
     if not source.numbered and settings.type_names is None:
         # An order that was derived. Runs of earlier releases had one of these two, and no entry.
         labels = tuple(label for _, label in sorted(choice.claims.labels.items()))
@@ -156,6 +212,7 @@ def _identity(
     if choice.files:
         identity.pop("eam", None)
         identity["potential files"] = " ".join(map(_digest, choice.files))
+    identity |= stages.identity(schedule[settings.steps is not None :])
     return identity | {"md format": _FORMAT}
 
 

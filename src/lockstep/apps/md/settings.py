@@ -1,26 +1,33 @@
 """The keys of an MD run file. docs/md.md describes them."""
 
-import itertools
+import re
 from typing import Annotated, Any, Literal
 
 import msgspec
-import numpy as np
 from msgspec import UNSET, Meta, UnsetType
 
 from lockstep.apps.md.analysis import AnalysisSettings
+from lockstep.apps.md.conditions import (
+    Barostat,
+    Count,
+    Force,
+    Group,
+    NotNegative,
+    Point,
+    Positive,
+    Region,
+    Stage,
+    Stretch,
+    Table,
+    Thermostat,
+    Velocity,
+)
 
-Positive = Annotated[float, Meta(gt=0, le=1e100)]
-NotNegative = Annotated[float, Meta(ge=0, le=1e100)]
-Count = Annotated[int, Meta(ge=1, le=2**40)]
 # Not tuple[Count, Count, Count]: msgspec 0.23 crashes on that in a union with a bounded number.
 Triple = Annotated[tuple[Count, ...], Meta(min_length=3, max_length=3)]
 
 
-class _Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    pass
-
-
-class Lattice(_Table, frozen=True, kw_only=True):
+class Lattice(Table, frozen=True, kw_only=True):
     kind: Literal["fcc", "bcc", "sc", "diamond", "hcp"] = "fcc"
     cells: Count | Triple
     density: Positive | None = None
@@ -29,6 +36,7 @@ class Lattice(_Table, frozen=True, kw_only=True):
     # These stay out of a run's identity unless they are given, so that earlier runs resume.
     c_over_a: Positive | UnsetType = UNSET
     basis_types: tuple[Count, ...] | UnsetType = UNSET
+    regions: Annotated[tuple[Region, ...], Meta(min_length=1)] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         if (self.density is None) == (self.constant is None):
@@ -39,39 +47,22 @@ class Lattice(_Table, frozen=True, kw_only=True):
             raise ValueError("Give either fractions or basis_types")
 
 
-class Pair(_Table, frozen=True, kw_only=True):
+class Pair(Table, frozen=True, kw_only=True):
     types: tuple[Count, Count]
     epsilon: NotNegative
     sigma: NotNegative
     cutoff: Positive | None = None
 
 
-class LennardJones(_Table, frozen=True, kw_only=True):
+class LennardJones(Table, frozen=True, kw_only=True):
     epsilon: NotNegative | tuple[NotNegative, ...] | None = None
     sigma: NotNegative | tuple[NotNegative, ...] | None = None
     mix: Literal["geometric", "arithmetic"] = "geometric"
     pairs: tuple[Pair, ...] = ()
 
 
-class Thermostat(_Table, frozen=True, kw_only=True):
-    kind: Literal["langevin", "csvr"] = "langevin"
-    temperature: NotNegative | Annotated[tuple[tuple[int, NotNegative], ...], Meta(min_length=1)]
-    damping: Positive
-
-    def __post_init__(self) -> None:
-        points = self.temperature if isinstance(self.temperature, tuple) else ()
-        if any(later[0] <= earlier[0] for earlier, later in itertools.pairwise(points)):
-            raise ValueError("The timesteps of a temperature schedule must rise")
-
-    def temperature_at(self, timestep: int) -> float:
-        if not isinstance(self.temperature, tuple):
-            return self.temperature
-        timesteps, temperatures = zip(*self.temperature, strict=True)
-        return float(np.interp(timestep, timesteps, temperatures))
-
-
-class Settings(_Table, frozen=True, kw_only=True):
-    steps: Count
+class Settings(Table, frozen=True, kw_only=True):
+    steps: Count | None = None
     timesteps_per_step: Count = 1
     keep_every: Annotated[int, Meta(ge=0, le=2**40)] = 0
     keep_last: bool = True
@@ -87,6 +78,8 @@ class Settings(_Table, frozen=True, kw_only=True):
     atom_style: Literal["atomic", "charge", "bond", "angle", "molecular", "full"] | None = None
     velocity_units: Literal["angstrom/ps", "angstrom/fs", "ase"] | None = None
     lattice: Lattice | None = None
+    boundary: str | None = None
+    keep_counting: bool | None = None
     masses: tuple[Positive, ...] | None = None
     type_names: tuple[str, ...] | None = None
     initial_temperature: NotNegative | None = None
@@ -98,7 +91,20 @@ class Settings(_Table, frozen=True, kw_only=True):
     pair_style: str | None = None
     pair_coeff: str | tuple[str, ...] | None = None
     pair_modify: str | None = None
-    thermostat: Thermostat | None = None
+
+    # These are those of a `Stage`.
+    groups: dict[str, Group] | None = None
+    velocities: tuple[Velocity, ...] | None = None
+    forces: tuple[Force, ...] | None = None
+    integrate: tuple[str, ...] | None = None
+    freeze: tuple[str, ...] | None = None
+    move: dict[str, Point] | None = None
+    thermostat: Thermostat | tuple[Thermostat, ...] | None = None
+    barostat: Barostat | None = None
+    deform: dict[Literal["x", "y", "z"], Stretch] | None = None
+    stages: tuple[Stage, ...] = ()
+
+    pressure_tensor: bool = False
     analysis: AnalysisSettings = msgspec.field(default_factory=AnalysisSettings)
 
     def __post_init__(self) -> None:
@@ -111,3 +117,30 @@ class Settings(_Table, frozen=True, kw_only=True):
             raise ValueError("pair_coeff and pair_modify need a pair_style")
         if self.pair_style is not None and not self.pair_coeff:
             raise ValueError("A pair_style needs pair_coeff")
+        if self.boundary is not None and not re.fullmatch(r"(\s*[pfsm]){3}\s*", self.boundary):
+            raise ValueError('The boundary needs p, f, s or m for each axis, as in "p p s"')
+        if not self.all_stages:
+            raise ValueError("Give steps, or some [[stages]]")
+
+    @property
+    def conditions(self) -> dict[str, Any]:
+        """Those that are given outside the stages."""
+        values = {key: getattr(self, key) for key in _CONDITIONS}
+        return {key: value for key, value in values.items() if value is not None}
+
+    @property
+    def all_stages(self) -> tuple[Stage, ...]:
+        """With `steps`, the keys outside the stages make the first one."""
+        if self.steps is not None:
+            return Stage(steps=self.steps, **self.conditions), *self.stages
+        if stray := [key for key in self.conditions if key != "groups" and self.stages]:
+            raise ValueError(f"Give {stray[0]} in the stages that are to have it")
+        if not (self.groups and self.stages):
+            return self.stages
+        first, *later = self.stages
+        if twice := self.groups.keys() & (first.groups or {}).keys():
+            raise ValueError(f"The group {min(twice)} is defined twice before the first timestep")
+        return msgspec.structs.replace(first, groups=self.groups | (first.groups or {})), *later
+
+
+_CONDITIONS = Stage.__struct_fields__[Stage.__struct_fields__.index("groups") :]

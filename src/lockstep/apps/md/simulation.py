@@ -13,13 +13,11 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md import anchors, charts, grouping, halo, layout, neighbour_lists, snapshot
-from lockstep.apps.md.balance import Balancer
-from lockstep.apps.md.domains import Division, Links
+from lockstep.apps.md.domains import Links
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import Integrator
 from lockstep.apps.md.kernel import Reals
 from lockstep.apps.md.layout import ANCHOR, ATOM, ENERGY, FORCE, ID, TALLY, VIRIAL
-from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.timestep import State, Timestep
 
 STATE = (snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.IMAGES)
@@ -29,47 +27,44 @@ _PIECE = (*STATE, snapshot.FORCES, snapshot.ENERGIES, snapshot.SUMS)
 _STATE = len(State._fields)
 
 Blocks = Sequence[Any]
+Piece = dict[str, Any]
 
 
 class Simulation:
-    def __init__(
-        self, system: System, potential: Potential, integrator: Integrator, division: Division
-    ) -> None:
-        self._system, self._potential, self._integrator = system, potential, integrator
-        self.balancer = Balancer(division, potential.cost)
-        self._timestep = timestep = Timestep(potential, integrator, division.skin)
+    def __init__(self, potential: Potential, integrator: Integrator, reports: bool) -> None:
+        """If it `reports`, its pieces have the virial tensor."""
+        self._potential, self._integrator, self._reports = potential, integrator, reports
+        self._timestep = timestep = Timestep(potential, integrator, reports)
         self._advance, self._go_on = lockstep.task(timestep.advance), lockstep.task(timestep.go_on)
-        self._deal = lockstep.task(self.deal)
-        self._collect = lockstep.task(outputs=len(_PIECE))(self.collect)
+        self._measure = lockstep.task(outputs=3)(timestep.measure)
+        self._deal, self._arrive = lockstep.task(self.deal), lockstep.task(outputs=3)(self.arrive)
+        self._collect = lockstep.task(self.collect)
 
     def warm_up(self) -> None:
-        parts = (self._timestep, self.balancer, self._potential, self._integrator)
+        parts = (self._timestep, self._potential, self._integrator)
         for part in (anchors, charts, grouping, halo, neighbour_lists, *parts):
             part.load()
 
-    def declare(self, step: lockstep.SimulationStep) -> None:
-        timesteps = self._system.timesteps_per_step
-        post, first = _Post(step, self.balancer.links(step)), step.number * timesteps
-        self.balancer.declare(step, step.previous(snapshot.POSITIONS))
-        piece = [*map(step.previous, STATE)]
-        if snapshot.FORCES in step.names:
-            piece.append(step.previous(snapshot.FORCES))
-        else:
-            piece = self._declare_timesteps(post, piece, first, 0)[: len(STATE) + 1]
-        piece = self._declare_timesteps(post, piece, first, timesteps)
-        for name, block in zip(_PIECE, piece, strict=True):
-            step.save(name, block)
+    def declare(self, post: "Post", piece: Piece, first: int, count: int) -> Piece:
+        """The piece `count` timesteps after the `first`. Both are in the frame of the step.
 
-    def _declare_timesteps(self, post: "_Post", piece: Blocks, first: int, count: int) -> list[Any]:
-        """With a `count` of 0, the forces are evaluated where the atoms are."""
+        With a `count` of 0, the forces are evaluated where the atoms are, as a stage's start needs.
+        """
         links, step = post.links, post.step
-        dealt = self._deal.options(outputs=len(links.nearby))(links.cell, piece, first)
-        fresh = [State()] * len(links.domains)
+        blocks = [
+            *map(piece.get, (*STATE, snapshot.GROUPS)),
+            piece[snapshot.FORCES] if count else None,
+        ]
+        deal = self._deal.options(outputs=1 + len(links.nearby))
+        shared, *dealt = deal(links.cell, blocks, first, piece.get(snapshot.VARIABLES))
+        fresh = [State(shared=shared if snapshot.VARIABLES in piece else None)] * len(links.domains)
         state = self._declare_timestep(post, fresh, post.to_domains(dealt), first, 0, count <= 1)
 
         def timestep(state: list[Blocks], first: int, turn: Any, is_last: bool) -> list[Blocks]:
             inboxes = post.between_domains([each[_STATE:] for each in state])
-            given = {"kinetic": self._kinetic(step, state), "points": None, "sums": None}
+            if self._integrator.measures:
+                inboxes = self._declare_measuring(post, state, inboxes)
+            given = {"points": None, "sums": None} | self._kinetic(step, state)
             before = [State(*each[:_STATE])._replace(**given) for each in state]
             return self._declare_timestep(post, before, inboxes, first, turn, is_last)
 
@@ -84,13 +79,37 @@ class Simulation:
 
             state = by_domain(step.repeat(count - 2, body, _flat(state)))
             state = timestep(state, first, count - 1, True)
-        returned = post.to_cells([each[_STATE:] for each in state])
-        kinetic = self._kinetic(step, state) if count else None
-        return [*self._collect(returned, first + count if count else None, kinetic)]
+        return self._declare_return(post, piece, state, first + count if count else None)
+
+    def _declare_measuring(
+        self, post: "Post", state: list[Blocks], inboxes: list[Blocks]
+    ) -> list[Blocks]:
+        measured = [
+            self._measure(domain.chart, (*each[:_STATE],), inbox)
+            for domain, each, inbox in zip(post.links.domains, state, inboxes, strict=True)
+        ]
+        total = _sum(post.step, [sums for _, _, sums in measured])
+        return [(atoms, forces, total) for atoms, forces, _ in measured]
+
+    def _declare_return(
+        self, post: "Post", before: Piece, state: list[Blocks], timestep: int | None
+    ) -> Piece:
+        returned, last = post.to_cells([each[_STATE:] for each in state]), State(*state[0][:_STATE])
+        virials = [State(*each[:_STATE]).sums for each in state]
+        piece = {snapshot.VIRIAL: add(virials)} if self._reports else {}
+        if self._integrator.measures:
+            atoms, totals, own = self._arrive(returned, piece[snapshot.VIRIAL], timestep is None)
+            returned = [atoms, totals, _sum(post.step, [own])]
+        if timestep is not None:
+            last = last._replace(**self._kinetic(post.step, state))
+        more = [name for name in (snapshot.GROUPS, snapshot.VARIABLES) if name in before]
+        collect = self._collect.options(outputs=len(_PIECE) + len(more))
+        blocks = collect(returned, timestep, last.shared, more)
+        return piece | dict(zip((*_PIECE, *more), blocks, strict=True))
 
     def _declare_timestep(
         self,
-        post: "_Post",
+        post: "Post",
         before: list[State],
         inboxes: list[Blocks],
         first: int,
@@ -117,33 +136,49 @@ class Simulation:
                 state[at][_STATE - 2 :] = go_on(domain.chart, cells[at], done, given, inboxes[at])
         return state
 
-    def _kinetic(self, step: lockstep.Step, state: list[Blocks]) -> Any:
+    def _kinetic(self, step: lockstep.Step, state: list[Blocks]) -> dict[str, Any]:
         if not self._integrator.rescales:
-            return None
-        own = [State(*each[:_STATE]).kinetic for each in state]
-        return step.allreduce(operator.add, add(own) if len(own) > 1 else own[0])
+            return {}
+        return {"shared": _sum(step, [State(*each[:_STATE]).shared for each in state])}
 
-    def deal(self, where: bytes, piece: list[Any], timestep: int) -> list[Reals]:
-        """Makes the step's first move, if the piece has forces."""
-        ids, types, positions, velocities, images, *forces = piece
+    def deal(self, where: bytes, piece: list[Any], timestep: int, shared: Any) -> list[Any]:
+        """What is `shared`, and the messages. Makes the first move, if the piece has forces."""
+        ids, types, positions, velocities, images, masks, forces = piece
         atoms, chart = np.empty((len(ids), ATOM)), charts.read(where)
-        columns = [positions, types[:, None] - 1, ids[:, None], velocities, images, positions]
+        masks = np.zeros((len(ids), 1)) if masks is None else masks[:, None]
+        columns = [
+            positions,
+            types[:, None] - 1,
+            ids[:, None],
+            velocities,
+            images,
+            masks,
+            positions,
+        ]
         np.concatenate(columns, axis=1, out=atoms)
-        if forces:
-            self._integrator.advance(atoms, forces[0], timestep, None)
+        if forces is not None:
+            shared = self._integrator.start(atoms, forces, timestep, shared)
         anchors.drop(atoms, chart)
         leaving = charts.routes(atoms, ANCHOR, chart, overlapping=True)
-        return halo.send(atoms, halo.NO_PARTS, halo.NO_ROUTES, leaving)
+        return [shared, *halo.send(atoms, halo.NO_PARTS, halo.NO_ROUTES, leaving)]
+
+    def arrive(self, messages: list[Reals], virial: Reals, is_level: bool) -> tuple[Reals, ...]:
+        """As `Timestep.measure`, for a cell."""
+        atoms, totals = _unpack(messages)
+        return atoms, totals, self._integrator.measure(atoms, totals, None, virial, is_level)
 
     def collect(
-        self, messages: list[Reals], timestep: int | None, kinetic: float | None
+        self, messages: list[Reals], timestep: int | None, shared: Any, more: list[str]
     ) -> tuple[Any, ...]:
         """The piece. Its atoms are in the order of their ids, so few of its blocks change."""
-        packed = halo.joined(messages)
-        atoms = halo.arrivals(packed)
-        totals = halo.add_up(packed, TALLY, halo.NO_PARTS, 0, atoms, *halo.NO_ROUTES)
-        if timestep is not None:
-            self._integrator.finish(atoms, totals, timestep, kinetic)
+        if self._integrator.measures:
+            atoms, totals, sums = messages[0].copy(), *messages[1:]
+        else:
+            (atoms, totals), sums = _unpack(messages), None
+        if timestep is None:
+            shared = self._integrator.set_up(shared, sums)
+        else:
+            shared = self._integrator.finish(atoms, totals, timestep, shared, sums)
         kinetic = self._integrator.kinetic(atoms, np.arange(len(atoms), dtype=np.int32))
         return (
             atoms[:, ID].astype(np.int64),
@@ -154,10 +189,12 @@ class Simulation:
             totals[:, :FORCE],
             totals[:, ENERGY],
             np.array([len(atoms), totals[:, ENERGY].sum(), kinetic, totals[:, VIRIAL].sum()]),
+            *([atoms[:, layout.GROUPS].astype(np.int32)] if snapshot.GROUPS in more else []),
+            *([shared] if snapshot.VARIABLES in more else []),
         )
 
 
-class _Post:
+class Post:
     """Carries messages along one partition's links. Each call is one hop."""
 
     def __init__(self, step: lockstep.Step, links: Links) -> None:
@@ -211,8 +248,17 @@ class _Post:
 
 
 @lockstep.task
-def add(values: list[float]) -> float:
+def add(values: list[Any]) -> Any:
     return sum(values)
+
+
+def _sum(step: lockstep.Step, own: Blocks) -> Any:
+    return step.allreduce(operator.add, add(own) if len(own) > 1 else own[0])
+
+
+def _unpack(messages: list[Reals]) -> tuple[Reals, Reals]:
+    atoms = halo.arrivals(packed := halo.joined(messages))
+    return atoms, halo.add_up(packed, TALLY, halo.NO_PARTS, 0, atoms, *halo.NO_ROUTES)
 
 
 def _flat(lists: Iterable[Blocks]) -> list[Any]:

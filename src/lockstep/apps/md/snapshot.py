@@ -12,13 +12,17 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 | `forces`     | float64 | (n, 3) | At these positions; absent in the initial state and in 0.2.0  |
 | `energies`   | float64 | (n,)   | Each atom's share of the potential energy                     |
 | `sums`       | float64 | (4,)   | Totals over these atoms, indexed by `Sum`                     |
+| `groups`     | int32   | (n,)   | A bit for each of `Stage.groups`; absent if there are none    |
+| `box`        | float64 | (5, 3) | A `box.Box`; absent if the run file has no use for it         |
+| `virial`     | float64 | (6,)   | This partition's share of the `TENSOR`; absent as `box` is    |
+| `variables`  | float64 | (k,)   | Those of `couplings`; absent in a stage that needs none       |
 | `domains`    | float64 | (m, 7) | The next step's boxes (see `balance`); may be empty or absent |
 
 Pieces of earlier releases have a block `plan` or `domain` instead of `domains`, and a fifth sum.
 Those are not read.
 
-The box is periodic along all three axes. Along an axis with more than one partition, a cell is
-wider than the cutoff. An axis with one partition may be shorter than the cutoff.
+Where a piece has a `box`, its `System` is `Box.enclosing`. Along an axis with more than one
+partition, a cell is wider than the cutoff. An axis with one partition may be shorter than that.
 """
 
 from dataclasses import dataclass
@@ -38,10 +42,22 @@ FORCES = "forces"
 ENERGIES = "energies"
 SUMS = "sums"
 DOMAINS = "domains"
+GROUPS = "groups"
+BOX = "box"
+VIRIAL = "virial"
+VARIABLES = "variables"
+
+TENSOR = {"xx": (0, 0), "yy": (1, 1), "zz": (2, 2), "xy": (0, 1), "xz": (0, 2), "yz": (1, 2)}
 
 BYTES_PER_ATOM = 104
+_BEYOND = 1e15
 
 Vector = tuple[float, float, float]
+
+
+def periodic_axes(boundary: str) -> tuple[bool, bool, bool]:
+    x, y, z = (letter == "p" for letter in boundary)
+    return x, y, z
 
 
 class Sum(IntEnum):
@@ -53,7 +69,7 @@ class Sum(IntEnum):
 
 @dataclass(frozen=True, kw_only=True)
 class System:
-    """What stays the same during a run."""
+    """What stays the same during a run, with the box of its start or of one step."""
 
     origin: Vector
     lengths: Vector
@@ -67,6 +83,14 @@ class System:
     cutoff: float
     dt: float
     timesteps_per_step: int
+    boundary: str = "ppp"
+    """LAMMPS's letter for each axis: p is periodic, and f, s and m are open."""
+    gridded: tuple[Vector, Vector] | None = None
+    """The origin and lengths that the cells divide equally, if the outermost reach further."""
+
+    @property
+    def periodic(self) -> tuple[bool, bool, bool]:
+        return periodic_axes(self.boundary)
 
     @property
     def volume(self) -> float:
@@ -79,9 +103,26 @@ class System:
     def edges(self, axis: int, count: int = 0) -> NDArray[np.float64]:
         """Where the cells, or `count` equal parts, begin along an axis, and where the last ends."""
         count = count or self.grid.shape[axis]
-        return self.origin[axis] + self.lengths[axis] * (np.arange(count + 1) / count)
+        origin, lengths = self.gridded or (self.origin, self.lengths)
+        edges = origin[axis] + lengths[axis] * (np.arange(count + 1) / count)
+        edges[0], edges[-1] = self.origin[axis], self.origin[axis] + self.lengths[axis]
+        return edges
 
     def bounds(self, partition: int) -> NDArray[np.float64]:
         """A partition's cell, with shape (2, 3): the low corner and the high corner."""
         cell = self.grid.cell(partition)
         return np.stack([self.edges(axis)[at : at + 2] for axis, at in enumerate(cell)], axis=1)
+
+    def opened(self, boxes: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Rows that begin with two corners, with those on an open face moved beyond all atoms."""
+        boxes = np.array(boxes)
+        for axis in np.flatnonzero(np.logical_not(self.periodic)):
+            low, high = self.edges(axis, 1)
+            boxes[boxes[:, axis] <= low, axis] = -_BEYOND
+            boxes[boxes[:, 3 + axis] >= high, 3 + axis] = _BEYOND
+        return boxes
+
+    @property
+    def periods(self) -> NDArray[np.float64]:
+        """The lengths, but along an open axis so long that no atom has an image in reach."""
+        return np.where(self.periodic, self.lengths, 2 * _BEYOND)

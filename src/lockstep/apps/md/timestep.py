@@ -2,7 +2,8 @@
 
 One task adds up the last forces, moves the atoms, evaluates the potential and sends its parts off.
 A potential that first needs sums over each atom's neighbours, such as a density, takes one more
-task and hop for each round of them.
+task and hop for each round of them. An integrator that needs sums over all atoms at the new forces
+takes one more task, which `measure`s them.
 """
 
 from typing import Any, NamedTuple
@@ -14,7 +15,7 @@ from lockstep.apps.md import anchors, charts, halo
 from lockstep.apps.md.charts import LENGTHS, PLACE, Routes
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import Integrator
-from lockstep.apps.md.kernel import In2, Indices, IndicesIn, Kernel, Out2, Reals, signed
+from lockstep.apps.md.kernel import In2, Indices, IndicesIn, Kernel, Out2, Reals, load_all, signed
 from lockstep.apps.md.layout import ANCHOR, ATOM, FORCE, ID, TALLY
 from lockstep.apps.md.neighbour_lists import Lists
 from lockstep.apps.md.rows import copy
@@ -30,18 +31,29 @@ class State(NamedTuple):
     lists: Any = None
     renewed: Any = None
     """From `anchors.renew`. Unless it is None, the lists are stale after this timestep."""
-    kinetic: Any = None
-    """Of the owned atoms, if a thermostat needs it."""
+    shared: Any = None
+    """See `Integrator`. One that rescales leaves the owned atoms' kinetic energy, to be summed."""
     points: Any = None
     """This and the next are for the timestep's later rounds."""
     sums: Any = None
+    """After the last round, the virial tensor of the domain's terms, where that is wanted."""
     parts: Any = None
     """Its own parts of what it has sent."""
 
 
 class Timestep:
-    def __init__(self, potential: Potential, integrator: Integrator, skin: float) -> None:
-        self._potential, self._integrator, self._skin = potential, integrator, skin
+    def __init__(self, potential: Potential, integrator: Integrator, reports: bool) -> None:
+        self._potential, self._integrator, self._reports = potential, integrator, reports
+
+    def measure(
+        self, where: bytes, given: tuple[Any, ...], messages: list[Reals]
+    ) -> tuple[Any, ...]:
+        """The atoms, unless they are the same as before, their forces, and the domain's sums."""
+        before, block, renewed, _, _, virial, parts = given
+        chart = charts.read(where)
+        merged, forces = _gather(chart, before, Lists.read(block), renewed, parts, messages)
+        atoms = before if merged is None else merged
+        return merged, forces, self._integrator.measure(atoms, forces, chart, virial, False)
 
     def advance(
         self,
@@ -50,41 +62,41 @@ class Timestep:
         first: int,
         turn: int,
         given: tuple[Any, ...],
-        messages: list[Reals],
+        messages: Any,
     ) -> tuple[Any, ...]:
         """Moves on from timestep `first + turn`, unless the atoms have just come from the cells.
 
-        The kinetic energy that it is given is that of all domains. The result is a `State`, and a
-        message for each partner, or in a step's last timestep for each of the `cells`.
+        After `measure`, its results stand for the `messages`, with the sums of all domains. The
+        result is a `State`, and a message for each partner, or in a step's last timestep for each
+        of the `cells`.
         """
-        before, block, renewed, kinetic, _, _, parts = given
-        chart, packed, timestep = charts.read(where), halo.joined(messages), first + turn
-        arrived = halo.arrivals(packed)
+        before, block, renewed, shared, _, _, parts = given
+        chart, integrator, timestep = charts.read(where), self._integrator, first + turn
         if before is None:
-            atoms, lists, swerves = _shared_copy(arrived), None, np.empty(0)
+            atoms, lists = _shared_copy(halo.arrivals(halo.joined(messages))), None
+            swerves = np.empty(0)
         else:
-            lists = Lists.read(block)
-            starts, rows = lists.routes
-            if renewed is None and not len(arrived):
-                atoms = _shared_copy(before)
+            lists, sums = Lists.read(block), None
+            if integrator.measures:
+                merged, forces, sums = messages
+                atoms = _shared_copy(before if merged is None else merged)
             else:
-                kept, lists = charts.held_here(before, ANCHOR, chart), None
-                atoms = lockstep.empty((len(kept) + len(arrived), ATOM))
-                parts, rows = _merge(before, parts, rows, kept, arrived, atoms)
-            forces = halo.add_up(packed, FORCE, parts, _place_in(chart), atoms, starts, rows)
-            swerves = self._integrator.advance(atoms, forces, timestep, kinetic)
+                merged, forces = _gather(chart, before, lists, renewed, parts, messages)
+                atoms = _shared_copy(before) if merged is None else merged
+            lists = lists if merged is None else None
+            swerves, shared = integrator.advance(atoms, forces, timestep, shared, sums)
         if lists is None:
             lists = Lists.read(block := Lists.build(atoms, chart).block())
-        if self._integrator.rescales:
-            kinetic = self._integrator.kinetic(atoms, lists.owned_atoms)
+        if integrator.rescales:
+            shared = integrator.kinetic(atoms, lists.owned_atoms)
         points, renewed = lists.place(atoms, chart), None
+        skin, dt = integrator.view(points, chart, timestep + 1, shared)
         if cells is None:
-            dt = self._integrator.dt
-            renewed = anchors.renew(atoms, swerves, chart, self._skin, timestep + 1, dt)
+            renewed = anchors.renew(atoms, swerves, chart, skin, timestep + 1, dt)
         else:
-            anchors.drop(atoms, chart, self._skin, timestep + 1)
-        rest = self._evaluate(chart, cells, 0, atoms, lists, renewed, points, _NO_SUMS)
-        return atoms, block, renewed, kinetic, points if self._potential.rounds else None, *rest
+            anchors.drop(atoms, chart, skin, timestep + 1)
+        rest = self._evaluate(chart, cells, 0, atoms, lists, renewed, shared, points, _NO_SUMS)
+        return atoms, block, renewed, shared, points if self._potential.rounds else None, *rest
 
     def go_on(
         self,
@@ -95,14 +107,14 @@ class Timestep:
         messages: list[Reals],
     ) -> tuple[Any, ...]:
         """After `done` rounds. The result is the state's new `sums` and `parts`, and messages."""
-        atoms, block, renewed, _, points, sums, parts = given
+        atoms, block, renewed, shared, points, sums, parts = given
         chart, lists, packed = charts.read(where), Lists.read(block), halo.joined(messages)
         totals = halo.add_up(packed, parts.shape[1], parts, _place_in(chart), atoms, *lists.routes)
         sums = totals if sums is None else np.hstack([sums, totals])
-        return self._evaluate(chart, cells, done, atoms, lists, renewed, points, sums)
+        return self._evaluate(chart, cells, done, atoms, lists, renewed, shared, points, sums)
 
     def load(self) -> None:
-        _merge.load()
+        load_all(_merge, _virial)
 
     def _evaluate(
         self,
@@ -112,24 +124,41 @@ class Timestep:
         atoms: Reals,
         lists: Lists,
         renewed: Reals | None,
+        shared: Any,
         rows: Reals,
         sums: Reals,
     ) -> tuple[Any, ...]:
-        points = lists.points(rows, atoms, chart)
+        points = lists.points(rows, atoms, self._integrator.box(chart, shared))
         if done < self._potential.rounds:
             values = self._potential.partial_sums(points, sums)
             parts = lists.by_atom(values, values.shape[1], len(atoms))
             return sums if done else None, parts, *halo.send(atoms, parts, lists.routes)
         values = self._potential.forces(points, sums, tally=cells is not None)
         parts = lists.by_atom(values, FORCE if cells is None else TALLY, len(atoms))
+        virial = None
+        if self._integrator.needs_virial or (self._reports and cells is not None):
+            virial = _virial(rows, values)
         if cells is not None:
-            return None, None, *_send_home(atoms, parts, lists.owned_atoms, cells)
+            return virial, None, *_send_home(atoms, parts, lists.owned_atoms, cells)
         if renewed is None:
-            return None, parts, *halo.send(atoms, parts, lists.routes)
+            return virial, parts, *halo.send(atoms, parts, lists.routes)
         moved = renewed[:, 3].astype(np.int32)
         starts, leaving = charts.new_routes(atoms[moved, ANCHOR:], renewed, chart)
-        shared = charts.routes(atoms, ANCHOR, chart)
-        return None, parts, *halo.send(atoms, parts, shared, Routes(starts, moved[leaving]))
+        held = charts.routes(atoms, ANCHOR, chart)
+        return virial, parts, *halo.send(atoms, parts, held, Routes(starts, moved[leaving]))
+
+
+def _gather(
+    chart: Reals, before: Reals, lists: Lists, renewed: Any, parts: Reals, messages: list[Reals]
+) -> tuple[Reals | None, Reals]:
+    """The atoms that the domain now holds, or None if its lists still hold, and their forces."""
+    packed, (starts, rows), merged, atoms = halo.joined(messages), lists.routes, None, before
+    arrived = halo.arrivals(packed)
+    if renewed is not None or len(arrived):
+        kept = charts.held_here(before, ANCHOR, chart)
+        merged = atoms = lockstep.empty((len(kept) + len(arrived), ATOM))
+        parts, rows = _merge(before, parts, rows, kept, arrived, atoms)
+    return merged, halo.add_up(packed, FORCE, parts, _place_in(chart), atoms, starts, rows)
 
 
 def _place_in(chart: Reals) -> int:
@@ -149,6 +178,18 @@ def _send_home(atoms: Reals, parts: Reals, owned: Indices, cells: bytes) -> list
     places = np.flatnonzero(is_owned[shared.rows])
     leaving = Routes(np.searchsorted(places, shared.starts).astype(np.int32), shared.rows[places])
     return halo.send(atoms, parts, shared, leaving)
+
+
+@Kernel
+def _virial(points: In2, forces: In2) -> Reals:
+    """A domain's forces add up to nothing, so any origin will do. A near one loses fewer digits."""
+    xx = yy = zz = xy = xz = yz = 0.0
+    for i in range(len(points) - 1):
+        x, y = points[i, 0] - points[0, 0], points[i, 1] - points[0, 1]
+        z, fx, fy, fz = points[i, 2] - points[0, 2], forces[i, 0], forces[i, 1], forces[i, 2]
+        xx, yy, zz = xx + x * fx, yy + y * fy, zz + z * fz
+        xy, xz, yz = xy + y * fx, xz + z * fx, yz + z * fy
+    return np.array([xx, yy, zz, xy, xz, yz])
 
 
 @Kernel

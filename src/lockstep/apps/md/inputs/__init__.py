@@ -31,10 +31,13 @@ from lockstep.apps.md.inputs.xyz import read_xyz
 _BINARY = re.compile(r"[\x00-\x08]")
 
 
-def read_configuration(name: str, frame: int, atom_style: str | None) -> Configuration:
+def read_configuration(
+    name: str, frame: int, atom_style: str | None, boundary: str | None = None
+) -> Configuration:
     """Only the machine that submits a new run parses the file."""
+    more = {"boundary": boundary} if boundary else {}  # So that earlier runs keep their input.
     prepared = lockstep.prepared_input(
-        name, functools.partial(prepare, name), frame=frame, atom_style=atom_style
+        name, functools.partial(prepare, name), frame=frame, atom_style=atom_style, **more
     )
     found = Configuration(prepared.summary, prepared.file)
     found.is_snapshot = _is_snapshot(name)
@@ -46,12 +49,19 @@ def _is_snapshot(name: str) -> bool:
 
 
 def prepare(
-    name: str, source: Path, target: Path, frame: int = -1, atom_style: str | None = None
+    name: str,
+    source: Path,
+    target: Path,
+    frame: int = -1,
+    atom_style: str | None = None,
+    boundary: str | None = None,
 ) -> Any:
     with ThreadPoolExecutor(1) as thread, source.open("rb") as file:
         digest = thread.submit(hashlib.file_digest, file, "sha256")
         try:
-            summary = convert(_find_frame(source, name, frame, atom_style), target)
+            found = _find_frame(source, name, frame, atom_style)
+            found.known |= {"boundary": boundary} if boundary else {}
+            summary = convert(found, target)
         except BaseException:
             file.close()  # That ends the thread.
             raise

@@ -44,7 +44,7 @@ class Bins(Struct, frozen=True):
 
     def _cells(self, positions: Reals) -> NDArray[np.int64]:
         scaled = (positions - self.origin) * np.divide(self.shape, self.lengths)
-        return np.asarray(np.minimum(scaled.astype(np.int64), np.subtract(self.shape, 1)))
+        return np.asarray(scaled.clip(0, np.subtract(self.shape, 1)).astype(np.int64))
 
     def _number(self, x: NDArray[np.int64], y: NDArray[np.int64], z: object) -> NDArray[np.int64]:
         turn, group = np.divmod(x * self.shape[1] + y, self.groups)

@@ -10,6 +10,8 @@ from lockstep.apps.md.inputs.frame import Batch, Columns, Frame
 from lockstep.apps.md.inputs.kept import Kept, Slice
 from lockstep.apps.md.inputs.table import Places
 
+_INHERITED = ("units", "type_names", "pair_style", "pairs", "boundary", "timestep", "time")
+
 
 def read_kept(path: Path, name: str) -> Frame:
     kept = Kept(lockstep.read_snapshot(path), name)
@@ -30,6 +32,6 @@ def read_kept(path: Path, name: str) -> Frame:
         known={
             "types": len(header.masses),
             "masses": dict(enumerate(header.masses, 1)),
-            **{key: getattr(header, key) for key in ("units", "type_names", "pair_style", "pairs")},
+            **{key: getattr(header, key) for key in _INHERITED},
         },
     )

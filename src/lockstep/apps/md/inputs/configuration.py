@@ -30,6 +30,9 @@ class Summary(Struct, kw_only=True):
     digest: str = ""
     count: int
     types: int
+    boundary: str = "ppp"
+    timestep: int = 0
+    time: float | None = None
     has_velocities: bool
     momenta: bool = False
     velocity_units_vary: bool = False
@@ -77,7 +80,9 @@ class Configuration(Source):
         super().name_types(names)
 
     def atoms_of(self, system: System, partition: int) -> Atoms:
-        atoms = self.atoms_within(system.bounds(partition))
+        atoms = self.atoms_within(
+            system.opened(system.bounds(partition).reshape(1, 6)).reshape(2, 3)
+        )
         if self.momenta:
             atoms.velocities[...] /= np.array(system.masses)[atoms.types - 1, None]
         return atoms

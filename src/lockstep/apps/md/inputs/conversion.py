@@ -26,7 +26,7 @@ from lockstep.apps.md.layout import ID_MAX
 
 GROUP_ATOMS = 200_000
 
-_IMAGE_MAX = 2**30
+_IMAGE_MAX, _OPEN_MAX = 2**30, 1e12
 _LINE = ("line", "<i8")
 _VELOCITY = np.dtype([("id", "<i8"), _LINE, ("velocity", "<f8", 3)])
 _SAME_MASS = "atoms of one type must have the same mass"
@@ -124,6 +124,9 @@ class _Conversion:
             )
         positions, images = _wrap(columns["position"], self._origin, self._lengths)
         images += columns.get("image", 0)
+        for axis in np.flatnonzero([each != "p" for each in self._frame.known.get("boundary", "")]):
+            positions[:, axis], images[:, axis] = columns["position"][:, axis], 0
+            rows.require(abs(positions[:, axis]) < _OPEN_MAX, "this atom is too far from the box")
         for axis in images.T:
             _require_whole(rows, axis, -_IMAGE_MAX, _IMAGE_MAX, "an atom's periodic image")
 

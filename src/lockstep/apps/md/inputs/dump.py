@@ -1,5 +1,6 @@
 """LAMMPS's text dumps, of the `atom` and `custom` styles."""
 
+import re
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -16,6 +17,7 @@ _FORMS = ("{}", "{}s", "{}u", "{}su", "i{}", "v{}")
 
 class _Frame(NamedTuple):
     box: Reals
+    boundary: str
     units: str | None
     names: list[str]
     line: int
@@ -23,7 +25,7 @@ class _Frame(NamedTuple):
 
 
 def read_dump(text: Text, frame: int) -> Frame:
-    box, units, names, line, table = text.pick(_frames(text), frame)
+    box, boundary, units, names, line, table = text.pick(_frames(text), frame)
     label = next((names.index(key) for key in ("element", "typelabel") if key in names), None)
     first = dict(zip(names, table.head().words(0), strict=False))
     if label is None and first.get("type", "1")[0].isalpha():  # From `dump_modify types labels`.
@@ -63,7 +65,7 @@ def read_dump(text: Text, frame: int) -> Frame:
             columns["position"] = box[0] + columns["position"] * (box[1] - box[0])
         return columns | {"names": elements}
 
-    known = {"units": units, "numbered": label is None or "type" in names}
+    known = {"units": units, "boundary": boundary, "numbered": label is None or "type" in names}
     return Frame(text.name, box, batches(table, parse), known=known)
 
 
@@ -85,7 +87,7 @@ def _frames(text: Text) -> Iterator[_Frame]:
                     raise text.error("this frame has no atoms, or no box")
                 at = text.line
                 table = text.table(count, "atoms", lambda line: line.startswith("ITEM:"))
-                yield _Frame(box, units, names, at, table)
+                yield _Frame(*box, units, names, at, table)
                 count, box, started = None, None, False
             case _:
                 raise text.error(f"expected an ITEM of a dump of atoms, not {line[:80]!r}")
@@ -93,11 +95,14 @@ def _frames(text: Text) -> Iterator[_Frame]:
         raise text.error("the file is cut off: it ends before this frame's atoms")
 
 
-def _box(text: Text, flags: list[str]) -> Reals:
+def _box(text: Text, flags: list[str]) -> tuple[Reals, str]:
     refuse_tilt(text, "abc" in flags)
-    if sides := [flag for flag in flags if flag not in ("xy", "xz", "yz", "pp")]:
-        raise text.error(f"the box has a {sides[0]!r} boundary; only periodic ones are supported")
+    sides = [flag for flag in flags if flag not in ("xy", "xz", "yz")] or ["pp"] * 3
+    if len(sides) != 3 or not all(re.fullmatch("pp|[fsm]{2}", each) for each in sides):
+        raise text.error(
+            f"the box needs three boundaries such as pp or fs, not {' '.join(sides)!r}"
+        )
     line, width = text.line, 3 if "xy" in flags else 2
     bounds = np.array([text.numbers(text.expect("the box").split(), width) for _ in range(3)])
     refuse_tilt(text, bounds[:, 2:], line)
-    return bounds[:, :2].T
+    return bounds[:, :2].T, "".join(a if a == b else "m" for a, b in sides)

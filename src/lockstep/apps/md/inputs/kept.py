@@ -10,9 +10,11 @@ from msgspec import Struct
 
 import lockstep
 from lockstep.apps.md import snapshot
+from lockstep.apps.md.box import Box
 from lockstep.apps.md.inputs.source import Atoms, Source
 from lockstep.apps.md.inputs.table import InputError
-from lockstep.apps.md.snapshot import System, Vector
+from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.snapshot import System, Vector, periodic_axes
 
 HEADER = "header"
 """A block of partition 0, so that a snapshot means something without its run file."""
@@ -32,12 +34,18 @@ class Header(Struct, frozen=True, kw_only=True):
     type_names: dict[int, str]
     pair_style: str | None
     pairs: list[tuple[tuple[int, int], list[float]]]  # From a data file, for a branch to inherit.
+    boundary: str = "ppp"
+    time: float | None = None  # Releases before 0.3.0 did not note it.
+
+    @property
+    def periodic(self) -> tuple[bool, bool, bool]:
+        return periodic_axes(self.boundary)
 
 
-def header_of(system: System, source: Source, step: int) -> Any:
+def header_of(system: System, source: Source) -> Header:
     names = enumerate(system.type_names, 1)
-    header = Header(
-        timestep=system.timestep(step),
+    return Header(
+        timestep=0,
         origin=system.origin,
         lengths=system.lengths,
         units=system.units,
@@ -45,6 +53,16 @@ def header_of(system: System, source: Source, step: int) -> Any:
         type_names={kind: name for kind, name in names if name != str(kind)},
         pair_style=source.pair_style,
         pairs=[*source.pair_coefficients.items()],
+        boundary=system.boundary,
+    )
+
+
+@lockstep.task
+def dated(header: Header, system: System, timestep: int, time: float, box: Reals | None) -> Any:
+    """The block. Its box has all atoms inside."""
+    system = Box.read(box, system).enclosing(system)
+    header = msgspec.structs.replace(
+        header, timestep=timestep, time=time, origin=system.origin, lengths=system.lengths
     )
     return np.frombuffer(msgspec.json.encode(header), np.uint8)
 

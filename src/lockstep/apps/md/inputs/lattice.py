@@ -1,15 +1,18 @@
 """Lattices. Each partition makes only its own atoms, so no process ever holds them all."""
 
 import math
+from typing import Any
 
 import numpy as np
 from msgspec import UNSET
 
 from lockstep import ProgramError
-from lockstep.apps.md import elementary, noise, settings
+from lockstep.apps.md import elementary, groups, noise, settings
 from lockstep.apps.md.inputs.source import TYPES_MAX, Atoms, Source
+from lockstep.apps.md.kernel import Reals
 from lockstep.apps.md.snapshot import System
 
+_SITES_MAX = 10**9  # Each is tested while the run loads.
 _BASES = {
     "sc": [(0, 0, 0)],
     "bcc": [(0, 0, 0), (0.5, 0.5, 0.5)],
@@ -34,13 +37,33 @@ class Lattice(Source):
         self._sides = np.multiply(shape, table.constant or float(elementary.cbrt(volume)))
         self._site_types = None if table.basis_types is UNSET else self._checked(table.basis_types)
         self._shares = np.cumsum(table.fractions)[:-1] / sum(table.fractions)
+        self._regions = () if table.regions is UNSET else table.regions
         x, y, z = (self._sides * self._cells).tolist()
         super().__init__(
             origin=(0.0, 0.0, 0.0),
             lengths=(x, y, z),
-            count=math.prod(self._cells) * len(self._basis),
+            count=self._count(),
             types=max(self._site_types or [len(table.fractions)]),
         )
+
+    def _count(self) -> int:
+        across, deep, high = self._cells
+        if not self._regions:
+            return across * deep * high * len(self._basis)
+        if across * deep * high * len(self._basis) > _SITES_MAX:
+            raise ProgramError(f"a lattice with regions has at most {_SITES_MAX:,} sites")
+        plane = np.indices((across, deep, 1)).reshape(3, -1).T
+        count = sum(int(self._kept(self._sites(plane + (0, 0, z))).sum()) for z in range(high))
+        if not count:
+            raise ProgramError("no site of the lattice lies in any of its regions")
+        return count
+
+    def _sites(self, cells: Any) -> Reals:
+        sites: Reals = ((cells[:, None] + self._basis) * self._sides).reshape(-1, 3)
+        return sites
+
+    def _kept(self, positions: Reals) -> Any:
+        return np.any([groups.in_region(each, positions) for each in self._regions], axis=0)
 
     def _checked(self, types: tuple[int, ...]) -> tuple[int, ...]:
         if len(types) != len(self._basis) or max(types) > TYPES_MAX:
@@ -55,10 +78,12 @@ class Lattice(Source):
         first = np.maximum((low / self._sides).astype(int) - 1, 0)
         end = np.minimum((high / self._sides).astype(int) + 1, self._cells)
         cells = np.indices(tuple(end - first)).reshape(3, -1).T + first
-        positions = ((cells[:, None] + self._basis) * self._sides).reshape(-1, 3)
+        positions = self._sites(cells)
         numbers = np.ravel_multi_index(tuple(cells.T[::-1]), self._cells[::-1])
         ids = (numbers[:, None] * len(self._basis) + np.arange(len(self._basis)) + 1).ravel()
         inside = ((low <= positions) & (positions < high)).all(axis=1)
+        if self._regions:
+            inside &= self._kept(positions)
         ids, positions = ids[inside], positions[inside]
         if self._site_types is None:
             types = np.searchsorted(self._shares, noise.uniform(self._seed, noise.TYPES, ids)) + 1

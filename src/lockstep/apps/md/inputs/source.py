@@ -38,6 +38,11 @@ class Source:
     lengths: Vector
     count: int
     types: int
+    boundary: str = "ppp"
+    groups: tuple[str, ...] = ()
+    timestep: int = 0
+    time: float | None = 0.0
+    """None if the input has a timestep and no time."""
     digest: str = ""
     """Of the file."""
     has_velocities: bool = False
@@ -92,4 +97,8 @@ class Source:
             )
 
     def atoms_of(self, system: System, partition: int) -> Atoms:
+        raise NotImplementedError
+
+    def groups_of(self, system: System, partition: int) -> Indices:
+        """For each of those atoms, a bit for each of the `groups`."""
         raise NotImplementedError

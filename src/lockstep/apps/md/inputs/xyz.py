@@ -16,6 +16,7 @@ _ENTRY = re.compile(
     r"""([\w-]+)\s*=\s*(?:"((?:\\.|[^"\\])*)"|'([^']*)'|\[(.*?\]?)\s*\](?!\s*,)|\{([^}]*)\}|(\S+))"""
 )
 _KEYS = ("Lattice", "Origin", "Properties", "pbc")
+_PERIODIC = dict.fromkeys(("t", "true", "1"), "p") | dict.fromkeys(("f", "false", "0"), "f")
 _MEANINGS = {
     "position": (3, "pos", "position", "positions"),
     "velocity": (3, "velo", "vel", "velocity", "velocities"),
@@ -34,7 +35,7 @@ def read_xyz(text: Text, frame: int) -> Frame:
     # ASE writes the user's own keys here too, such as lattice=fcc beside Lattice="...".
     entries = {key.lower(): found[key] for key in [*found, *_KEYS] if key in found}
     text.line, last = line, text.line
-    box = _box(text, entries)
+    box, boundary = _box(text, entries)
     places, width = _places(text, entries.get("properties", "species:S:1:pos:R:3"))
     text.line = last
 
@@ -56,6 +57,7 @@ def read_xyz(text: Text, frame: int) -> Frame:
         return columns | {"names": names}
 
     known: dict[str, Any] = {"numbered": "type" in places or "name" not in places}
+    known["boundary"] = boundary
     known |= {"units": "metal", "momenta": True} if momenta else {"velocity_units_vary": True}
     return Frame(text.name, box, batches(table, parse), known=known)
 
@@ -73,8 +75,9 @@ def _box(text: Text, entries: dict[str, str]) -> Any:
 
     if "lattice" not in entries:
         raise text.error('there is no Lattice="..." here, and plain XYZ does not give the box')
-    if any(word.lower() not in ("t", "true", "1") for word in words("pbc")):
-        raise text.error("pbc is false along an axis; only periodic boundaries are supported")
+    letters = [_PERIODIC.get(word.lower(), "") for word in words("pbc") or "T"]
+    if len(boundary := "".join(letters * (3 if len(letters) == 1 else 1))) != 3 or "" in letters:
+        raise text.error(f"pbc needs T or F for each axis, not {entries['pbc'][:80]!r}")
     if len(words("lattice")) != 9 or not all(map(is_number, words("lattice"))):
         raise text.error(f"Lattice must be nine numbers, not {entries['lattice'][:80]!r}")
     cell = np.reshape(text.numbers(words("lattice")), (3, 3))
@@ -84,7 +87,7 @@ def _box(text: Text, entries: dict[str, str]) -> Any:
     # Any other origin is a remark, such as where the structure came from.
     is_point = len(words("origin")) == 3 and all(map(is_number, words("origin")))
     origin = np.array(text.numbers(words("origin"))) if is_point else np.zeros(3)
-    return np.array([origin, origin + lengths])
+    return np.array([origin, origin + lengths]), boundary
 
 
 def _places(text: Text, properties: str) -> tuple[dict[str, list[int]], int]:

@@ -1,0 +1,235 @@
+"""Velocity Verlet for a stage with groups, Nose-Hoover chains, or a box that changes.
+
+An atom's role says which force it feels and what acts on it, and `couplings` gives the factors for
+its velocity. Positions stay in the *frame*, which is the box as it was when the step began. So a
+box that changes moves no atom between domains, and only the points are scaled for the potential.
+"""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from lockstep.apps.md import charts, elementary, noise
+from lockstep.apps.md.charts import owns
+from lockstep.apps.md.couplings import FRAME, SEEN, VIRIAL, Couplings, Moment
+from lockstep.apps.md.groups import (
+    ADDED,
+    BATH,
+    COUNTS,
+    DRIFTS,
+    FELT,
+    FRICTION,
+    SQUEEZED,
+    Roles,
+    role_of,
+)
+from lockstep.apps.md.integrator import BlowUp, Integrator, View, jolt_for, jolted
+from lockstep.apps.md.kernel import (
+    In1,
+    In2,
+    In3,
+    IndicesIn,
+    Kernel,
+    Out1,
+    Out2,
+    Reals,
+    load_all,
+    signed,
+    unsigned,
+)
+from lockstep.apps.md.layout import ANCHOR, GROUPS, ID, TYPE, VELOCITY
+from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.stages import Stage
+
+_SKIN_MIN = 0.03  # In cutoffs.
+_NOWHERE = np.empty((0, 0))
+
+
+class Dynamics(Integrator):
+    """What all domains share is the variables of `couplings`."""
+
+    def __init__(self, system: System, stage: Stage, seed: int, couplings: Couplings) -> None:
+        super().__init__(system, stage, seed)
+        self._couplings, self._roles = couplings, Roles(stage)
+        self._frictions = [
+            (each, float(elementary.exp(-stage.dt / each.damping)))
+            for each in stage.keys.thermostats
+            if each.kind == "langevin"
+        ]
+        self._changes_box = bool(stage.keys.changing_axes)
+        self.rescales, self.measures = False, couplings.needs_sums
+        self.needs_virial = stage.keys.barostat is not None
+
+    def load(self) -> None:
+        super().load()
+        self._couplings.load()
+        load_all(_move, _measure, _scale)
+
+    def set_up(self, shared: Any, sums: Any) -> Any:
+        self._couplings.set_up(moment := self._couplings.moment(shared, sums))
+        return moment.variables
+
+    def start(self, atoms: Reals, forces: Reals, timestep: int, shared: Any) -> Any:
+        return self._go_on(atoms, forces, timestep, self._couplings.moment(shared, None), 0.0)[1]
+
+    def advance(
+        self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any
+    ) -> tuple[Reals, Any]:
+        self._couplings.end(moment := self._couplings.moment(shared, sums), timestep)
+        return self._go_on(atoms, forces, timestep, moment, self.dt / 2)
+
+    def finish(self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any) -> Any:
+        self._couplings.end(moment := self._couplings.moment(shared, sums), timestep)
+        calm = np.tile([1.0, 0.0], (len(self._frictions) + 1, 1))
+        self._apply(atoms, forces, timestep, moment, (self.dt / 2, 0.0, np.zeros(3), calm, 0))
+        return moment.variables
+
+    def measure(
+        self, atoms: Reals, forces: Reals, chart: Reals | None, virial: Reals | None, is_level: bool
+    ) -> Reals:
+        sums = np.zeros(self._couplings.sums)
+        if virial is not None:
+            sums[:VIRIAL] = virial[:VIRIAL]
+        roles, kick = (self._roles.bits, self._roles.table), 0.0 if is_level else self.dt / 2
+        where = _NOWHERE if chart is None else chart
+        _measure(atoms, forces, where, self._inertia, *roles, kick, sums[VIRIAL:])
+        return sums
+
+    def view(self, points: Reals, chart: Reals, timestep: int, shared: Any) -> View:
+        if not self._changes_box:
+            return super().view(points, chart, timestep, shared)
+        scales, cutoff = shared[SEEN] / shared[FRAME], self._system.cutoff
+        least = min(*scales.tolist(), 1.0)
+        # The lists reach a fixed distance in the frame, so a box that shrinks uses up their skin.
+        skin = chart[charts.FRAME, charts.SKIN] - cutoff * (1 / least - 1)
+        if not skin >= _SKIN_MIN * cutoff * (self._stage.timesteps_per_step > 1):
+            raise BlowUp(
+                f"the box has shrunk by {1 - least:.1%} within one step, at timestep {timestep}; "
+                "give the barostat a longer damping, or the stage fewer timesteps_per_step"
+            )
+        _scale(points[:-1], chart, scales)
+        return skin, self.dt / least
+
+    def box(self, chart: Reals, shared: Any) -> Reals:
+        corners = super().box(chart, shared)
+        if self._changes_box:
+            _scale(corners := corners.copy(), chart, shared[SEEN] / shared[FRAME])
+        return corners
+
+    def _go_on(
+        self, atoms: Reals, forces: Reals, timestep: int, moment: Moment, behind: float
+    ) -> tuple[Reals, Any]:
+        middle = self._couplings.begin(moment, timestep + 1)
+        frictions = [(1.0, 0.0)] + [
+            (memory, (1 - memory * memory) * self._thermal_energy(keys, timestep))
+            for keys, memory in self._frictions
+        ]
+        key = noise.key(self._seed, timestep) if self._frictions else 0
+        strides = moment.variables[FRAME] / middle * self.dt
+        terms = (behind, self.dt / 2, strides, np.array(frictions), key)
+        return self._apply(atoms, forces, timestep, moment, terms), moment.variables
+
+    def _apply(
+        self,
+        atoms: Reals,
+        forces: Reals,
+        timestep: int,
+        moment: Moment,
+        terms: tuple[float, float, Reals, Reals, int],
+    ) -> Reals:
+        roles, limit = (self._roles.bits, self._roles.table), self._longest / self.dt
+        swerves, runaway = _move(
+            atoms, forces, self._inertia, *roles, moment.factors, *terms, limit
+        )
+        self._check(atoms, runaway, timestep)
+        return swerves
+
+
+@Kernel
+def _move(
+    atoms: Out2,
+    forces: In2,
+    inertia: In1,
+    bits: IndicesIn,
+    roles: In2,
+    factors: In3,
+    behind: float,
+    ahead: float,
+    strides: In1,
+    frictions: In2,
+    key: int,
+    speed_max: float,
+) -> tuple[Reals, int]:
+    """Kicks for the time that the velocities are `behind`, scales them, kicks `ahead`, and drifts.
+
+    A friction is a share of the velocity that stays, and a heat. The second result is the first
+    atom that is too fast, or -1.
+    """
+    swerves, kind, mask = np.empty(len(atoms)), -1.0, -1.0
+    terms, bend, memory, jolt = np.empty((3, 5)), 0.0, 1.0, 0.0
+    limit = (speed_max * min(2 * ahead / strides.max(), 1.0) if ahead else speed_max) ** 2
+    for i in range(len(atoms)):
+        if (atoms[i, TYPE] != kind) | (atoms[i, GROUPS] != mask):
+            kind, mask = atoms[i, TYPE], atoms[i, GROUPS]
+            role, mass = role_of(mask, bits), inertia[int(kind)]
+            friction = int(roles[role, FRICTION])
+            memory, jolt = frictions[friction, 0], jolt_for(frictions[friction, 1], mass)
+            bend = 2 * ahead * strides.max() / mass
+            for axis in range(3):
+                factor = factors[int(roles[role, BATH]), int(roles[role, SQUEEZED]), axis]
+                terms[axis, 0], terms[axis, 1] = factor, (behind * factor + ahead) / mass
+                terms[axis, 2], terms[axis, 3] = roles[role, FELT + axis], roles[role, ADDED + axis]
+                terms[axis, 4] = strides[axis] * roles[role, DRIFTS]
+        drawn = signed(noise.bits(unsigned(key), unsigned(atoms[i, ID]))) if jolt else 0
+        square = travel = pull = 0.0
+        for axis in range(3):
+            force = forces[i, axis] * terms[axis, 2] + terms[axis, 3]
+            after = mean = atoms[i, VELOCITY + axis] * terms[axis, 0] + force * terms[axis, 1]
+            if memory != 1 and terms[axis, 2]:
+                after = jolted(after, memory, drawn, axis, jolt)
+                mean = (mean + after) * 0.5
+            atoms[i, axis] += mean * terms[axis, 4]
+            atoms[i, VELOCITY + axis] = after
+            square, travel, pull = square + after**2, travel + mean**2, pull + force**2
+        if not (travel < limit) & (square < limit):
+            return swerves, i
+        swerves[i] = math.sqrt(pull) * bend
+    return swerves, -1
+
+
+@Kernel
+def _measure(
+    atoms: In2,
+    forces: In2,
+    chart: In2,
+    inertia: In1,
+    bits: IndicesIn,
+    roles: In2,
+    kick: float,
+    sums: Out1,
+) -> None:
+    """Over the atoms that the chart's box owns, or all if it is empty, as if after the kick."""
+    kind, mask, role, at, mass, push = -1.0, -1.0, 0, 0, 0.0, 0.0
+    for i in range(len(atoms)):
+        if (atoms[i, TYPE] != kind) | (atoms[i, GROUPS] != mask):
+            kind, mask = atoms[i, TYPE], atoms[i, GROUPS]
+            role, mass = role_of(mask, bits), inertia[int(kind)]
+            at, push = int(roles[role, BATH] * 8 + roles[role, SQUEEZED] * 4), kick / mass
+        weight = 1.0 if not len(chart) else float(owns(chart, atoms, i, ANCHOR))
+        for axis in range(3):
+            force = forces[i, axis] * roles[unsigned(role), FELT + axis]
+            force += roles[unsigned(role), ADDED + axis]
+            speed = atoms[i, VELOCITY + axis] + force * push
+            sums[unsigned(at + axis)] += weight * mass * speed * speed
+        sums[unsigned(at + 3)] += weight * roles[unsigned(role), COUNTS]
+
+
+@Kernel
+def _scale(points: Out2, chart: In2, scales: In1) -> None:
+    """From the frame to the box, which has the same centre."""
+    for axis in range(3):
+        centre = (chart[charts.FRAME, axis] + chart[charts.FRAME, charts.HIGH + axis]) / 2
+        scale, shift = scales[axis], centre * (1 - scales[axis])
+        for i in range(len(points)):
+            points[i, axis] = points[i, axis] * scale + shift

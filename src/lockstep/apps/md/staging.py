@@ -1,0 +1,153 @@
+"""Declares the steps of one stage: its opening, the box and the links of each, and its timesteps."""
+
+import dataclasses
+import math
+from typing import Any
+
+import numpy as np
+
+import lockstep
+from lockstep.apps.md import box, snapshot
+from lockstep.apps.md.balance import Balancer
+from lockstep.apps.md.box import Box
+from lockstep.apps.md.charts import HIGH
+from lockstep.apps.md.conditions import ALL
+from lockstep.apps.md.couplings import Couplings
+from lockstep.apps.md.decomposition import margins_for
+from lockstep.apps.md.domains import Division, Links
+from lockstep.apps.md.dynamics import Dynamics
+from lockstep.apps.md.forces import Potential
+from lockstep.apps.md.integrator import BlowUp, Integrator
+from lockstep.apps.md.opening import Opening
+from lockstep.apps.md.simulation import STATE, Piece, Post, Simulation
+from lockstep.apps.md.stages import Stage
+
+# How much a barostat may shrink the box in a step, besides what the skin allows: in the first step
+# of its stage, in one timestep, and as a multiple of the change in the step before.
+_FIRST_SHRINK, _TIMESTEP_SHRINK, _SHRINK_GROWTH = 0.25, 0.02, 2
+_PLANNED_REACH = 2  # In cutoffs and skins, so that a plan still holds in a box that has shrunk.
+
+
+class Staging:
+    def __init__(
+        self,
+        stage: Stage,
+        division: Division,
+        potential: Potential,
+        seed: int,
+        reports: bool,
+        earlier: "Staging | None",
+    ) -> None:
+        """A stage that `reports`, or is not plain, saves its box and its virial tensor."""
+        self.stage, self.domains, system = stage, division.count, division.system
+        self._reports = reports or not _is_plain(stage) or bool(stage.keys.velocities)
+        self._system, self._division, self._potential = system, division, potential
+        self._opening, self._earlier = Opening(system, stage, seed), earlier
+        self._couplings: Couplings | None = None
+        integrator = Integrator(system, stage, seed)
+        if not _is_plain(stage):
+            self._couplings = Couplings(system, stage, seed, earlier and earlier._couplings)
+            integrator = Dynamics(system, stage, seed, self._couplings)
+        self.simulation = Simulation(potential, integrator, self._reports)
+        self._has_changed_box: bool = bool(stage.keys.changing_axes)
+        self._has_changed_box |= earlier is not None and earlier._has_changed_box
+        reach = system.cutoff + division.skin
+        self._planned = self._widened(system, reach * (_PLANNED_REACH - 1) * self._has_changed_box)
+        self.balancer = Balancer(self._planned, potential.cost)
+
+    def warm_up(self) -> None:
+        self.simulation.warm_up()
+        self.balancer.load()
+
+    def declare(self, step: lockstep.SimulationStep) -> Piece:
+        """The step's piece, which is still to be saved."""
+        stage, system = self.stage, self._system
+        first, last = stage.timestep(step.number - 1), stage.timestep(step.number)
+        is_new, before = step.number == stage.first_step, box.saved(step, system)
+        before = before._replace(first=before.lengths) if is_new else before
+        frame = before.frame(system)
+        post = Post(step, self._links(step, frame, self._shrink(before, first, last)))
+        self.plan(step, frame, step.previous(snapshot.POSITIONS))
+
+        names = (*STATE, snapshot.GROUPS, *(() if is_new else (snapshot.FORCES,)))
+        piece = {name: step.previous(name) for name in names if name in step.names}
+        if is_new:
+            self._opening.declare(step, piece)
+        if self._couplings:
+            has_them = snapshot.VARIABLES in step.names
+            saved = step.previous(snapshot.VARIABLES).value if has_them else None
+            volume = math.prod(before.reported(system)[1])
+            piece[snapshot.VARIABLES] = self._couplings.resume(saved, before, volume, is_new)
+        if snapshot.FORCES not in piece:
+            piece = self.simulation.declare(post, piece, first, 0)
+        piece = self.simulation.declare(post, piece, first, last - first)
+        return self.with_box(step, before, piece)
+
+    def with_box(self, step: lockstep.Step, before: Box, piece: Piece) -> Piece:
+        """From a piece in the step's frame to one in its own box."""
+        if not self._reports:
+            return piece
+        variables = piece[snapshot.VARIABLES] if self.stage.keys.changing_axes else None
+        blocks = box.declare(step, self._system, before, piece[snapshot.POSITIONS], variables)
+        return piece | dict(zip((snapshot.POSITIONS, snapshot.BOX), blocks, strict=True))
+
+    def plan(self, step: lockstep.SimulationStep, frame: snapshot.System, positions: Any) -> None:
+        """Plans are for the first box, and are scaled to that of their step."""
+        if frame != self._system or not all(frame.periodic):
+            positions = box.as_in_first_box(self._system, frame, positions)
+        is_new = self._earlier is not None and step.number == self.stage.first_step
+        self.balancer.declare(step, positions, afresh=is_new)
+
+    def _shrink(self, before: Box, first: int, last: int) -> float:
+        """The share by which the links of a step allow the box to shrink."""
+        shrink, keys = 0.0, self.stage.keys
+        if keys.barostat:
+            change = float(np.abs(before.lengths / before.before - 1).max())
+            is_unknown = first == self.stage.first_timestep or not self._division.skin
+            shrink = _FIRST_SHRINK if is_unknown else min(_SHRINK_GROWTH * change, _FIRST_SHRINK)
+            shrink = min(shrink, _TIMESTEP_SHRINK * (last - first))
+        for axis in keys.stretches:
+            assert self._couplings is not None
+            length = self._couplings.stretched(before.first[axis], axis, last)
+            shrink = max(shrink, 1 - length / before.lengths[axis] + 1e-12)
+        return shrink
+
+    def _links(self, step: lockstep.SimulationStep, frame: snapshot.System, shrink: float) -> Links:
+        system, is_new = self._system, step.number == self.stage.first_step
+        for axis, count in enumerate(frame.grid.shape):
+            if count > 1 and frame.lengths[axis] < count * frame.cutoff:
+                raise BlowUp(
+                    f"the box has shrunk until its {count} partitions along {'xyz'[axis]} are "
+                    "narrower than the cutoff; start again with a coarser grid"
+                )
+        division = self._widened(frame, system.cutoff * shrink / (1 - shrink))
+        planned = (self._earlier if is_new and self._earlier else self)._planned
+        if division == planned:
+            return self.balancer.links(step)
+        table = step.previous(snapshot.DOMAINS).value if snapshot.DOMAINS in step.names else ()
+        scale = min(np.divide(frame.lengths, system.lengths))
+        if not len(table) or division.span > planned.span * scale:
+            return division.regular_links(step.partition)
+        table = np.array(table)
+        for axis in np.flatnonzero(np.not_equal(frame.lengths, system.lengths)):
+            ends, columns = (system.edges(axis, 1), frame.edges(axis, 1)), [axis, HIGH + axis]
+            table[:, columns] = np.interp(table[:, columns], *ends)
+        return division.links(table, step.partition)
+
+    def _widened(self, frame: snapshot.System, extra: float) -> Division:
+        skin = self._division.skin + extra
+        margins = margins_for(self._potential, frame.cutoff + skin)
+        return dataclasses.replace(self._division, system=frame, skin=skin, margins=margins)
+
+
+def _is_plain(stage: Stage) -> bool:
+    """Whether `Integrator` can do all that it asks for."""
+    keys = stage.keys
+    if keys.forces or keys.integrate not in (None, (ALL,)) or keys.freeze or keys.move:
+        return False
+    return (
+        not keys.changing_axes
+        and len(keys.thermostats) < 2
+        and all(each.acts_on == ALL for each in keys.thermostats)
+        and all(each.kind in ("langevin", "csvr") for each in keys.thermostats)
+    )
