@@ -28,7 +28,7 @@ def toml(value):
         return "{" + ", ".join(f"{key} = {toml(each)}" for key, each in value.items()) + "}"
     if isinstance(value, list):
         return "[" + ", ".join(map(toml, value)) + "]"
-    return json.dumps(value)
+    return json.dumps(value).replace("Infinity", "inf")
 
 
 def run_file(folder, **keys):

@@ -2,16 +2,15 @@
 
 A chart is a table. Its rows from `OWN` on are boxes: a low corner, a high corner and a number.
 A box *holds* the atoms whose anchors lie in it or in its margins, in any periodic image.
-Along an open axis, all but the row `FRAME` take the box to be periodic and far wider than the atoms.
+Along an open axis, all rows but `FRAME` take the box to be periodic and far wider than the atoms.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from lockstep.apps.md import simd
 from lockstep.apps.md.kernel import In2, Indices, Kernel, Reals, inlined, signed, unsigned
-from lockstep.apps.md.snapshot import System
 
 ORIGIN, LENGTHS, FRAME, OWN, PARTNERS = range(5)
 HIGH, NUMBER, BOX = 3, 6, 7
@@ -38,10 +37,9 @@ class Routes(NamedTuple):
     rows: Indices
 
 
-def head_of(system: System, skin: float) -> Reals:
+def head_of(corners: Any, periods: Any, frame: Any) -> Reals:
     """The rows that all charts of a step share."""
-    frame = np.array([[*system.origin, *np.add(system.origin, system.lengths), skin]])
-    return np.concatenate([system.opened(frame), [[*system.periods, 0, 0, 0, 0]], frame])
+    return np.array([corners, [*periods, 0, 0, 0, 0], frame], float)
 
 
 def chart_of(head: Reals, margins: Margins, own: Reals, partners: Reals) -> bytes:

@@ -111,7 +111,8 @@ class Thermostat(Table, frozen=True, kw_only=True):
     def temperature_at(self, timestep: int, of: int) -> float:
         """So many timesteps into a stage `of` so many."""
         if isinstance(self.temperature, tuple):
-            return float(np.interp(timestep, *zip(*self.temperature, strict=True)))
+            timesteps, temperatures = zip(*self.temperature, strict=True)
+            return float(np.interp(timestep, timesteps, temperatures))
         if self.final_temperature is UNSET:
             return self.temperature
         return self.temperature + timestep / of * (self.final_temperature - self.temperature)

@@ -25,7 +25,7 @@ LENGTHS, SEEN, FRAME, _FIRST = (slice(at, at + 3) for at in range(0, 12, 3))
 _PADDING = 12  # The volume for each unit of the lengths' product, which differs if the box is open.
 _BAROSTAT = 13
 
-# A chain has its links' velocities, a zero, their accelerations, and twice the energy that it feels.
+# A chain has its links' velocities, a zero, their accelerations, and twice the energy it feels.
 _PULLS, _FELT, _CHAIN = CHAIN_MAX + 1, 2 * CHAIN_MAX + 1, 2 * CHAIN_MAX + 2
 # The barostat has a chain, the strain rates, its reference box, and the two energies of its masses.
 _RATES, _REFERENCE, _VOLUME, _OWN_HEAT, _HEAT, _SIZE = (_CHAIN + at for at in (0, 3, 6, 7, 8, 9))
@@ -317,7 +317,7 @@ def _pull(
     heat: float,
     drag: float,
 ) -> float:
-    """Half a timestep of a chain on what has `twice` that energy. Returns its velocities' factor."""
+    """Half a timestep of a chain. Returns the factor for the velocities that it acts on."""
     factor, part = 1.0, dt / loops
     for _ in range(loops):
         chain[_PULLS] = (twice - wanted) / first_mass

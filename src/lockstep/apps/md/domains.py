@@ -87,7 +87,9 @@ class Division:
     def links(self, table: Reals, partition: int) -> Links:
         """From an `excerpt`."""
         system, numbers = self.system, table[:, NUMBER].astype(int)
-        chart_of = functools.partial(charts.chart_of, charts.head_of(system, self.skin))
+        frame = np.array([[*system.origin, *np.add(system.origin, system.lengths), self.skin]])
+        head = charts.head_of(system.opened(frame)[0], system.periods, frame[0])
+        chart_of = functools.partial(charts.chart_of, head)
         own = table[numbers // self.count == partition]
         around = [*own[:, :HIGH].min(axis=0), *own[:, HIGH:NUMBER].max(axis=0)]
         regular, cells = self.regular_cuts(system.grid.shape), Division(system, 1, 0, Margins())
@@ -136,8 +138,7 @@ class Division:
         lengths = self.system.periods[:, None]
         apart = np.abs(centres - other_centres) / 2 % lengths
         gaps = np.minimum(apart, lengths - apart) - (sides + other_sides) / 2
-        touching: NDArray[np.bool_] = (gaps < self._jump).all(axis=1)
-        return touching
+        return np.asarray((gaps < self._jump).all(axis=1))
 
     def _boxes(self, cuts: Cuts, flat: NDArray[np.int64]) -> Reals:
         """`flat` counts through the grid of domains."""

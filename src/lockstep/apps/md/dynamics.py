@@ -138,10 +138,8 @@ class Dynamics(Integrator):
         moment: Moment,
         terms: tuple[float, float, Reals, Reals, int],
     ) -> Reals:
-        roles, limit = (self._roles.bits, self._roles.table), self._longest / self.dt
-        swerves, runaway = _move(
-            atoms, forces, self._inertia, *roles, moment.factors, *terms, limit
-        )
+        rules = (self._inertia, self._roles.bits, self._roles.table, moment.factors, *terms)
+        swerves, runaway = _move(atoms, forces, *rules, self._longest / self.dt)
         self._check(atoms, runaway, timestep)
         return swerves
 
@@ -216,7 +214,7 @@ def _measure(
             kind, mask = atoms[i, TYPE], atoms[i, GROUPS]
             role, mass = role_of(mask, bits), inertia[int(kind)]
             at, push = int(roles[role, BATH] * 8 + roles[role, SQUEEZED] * 4), kick / mass
-        weight = 1.0 if not len(chart) else float(owns(chart, atoms, i, ANCHOR))
+        weight = 1.0 if not len(chart) or owns(chart, atoms, i, ANCHOR) else 0.0
         for axis in range(3):
             force = forces[i, axis] * roles[unsigned(role), FELT + axis]
             force += roles[unsigned(role), ADDED + axis]

@@ -80,13 +80,13 @@ def assemble(settings: Settings, source: Source) -> lockstep.Program:
         stage = schedule[stages.place_of(schedule, step.number)]
         timestep, piece = stage.timestep(step.number), {n: step.snapshot(n) for n in step.names}
         step.publish_all(thermo.declare(step, system, stage, timestep, piece))
-        analysis.declare_in(
-            step, box.saved(step, system).enclosing(system), system.periodic, timestep
-        )
+        enclosing = box.saved(step, system).enclosing(system)
+        analysis.declare_in(step, enclosing, system.periodic, timestep, stage.time(timestep))
 
     def warm_up() -> None:
-        for part in (*stagings, analysis):
-            part.warm_up()
+        for staging in stagings:
+            staging.warm_up()
+        analysis.warm_up()
 
     return lockstep.Program(
         start=Start(system, source, temperature, settings.seed, stagings[0]).declare,

@@ -116,7 +116,7 @@ class System:
     def opened(self, boxes: NDArray[np.float64]) -> NDArray[np.float64]:
         """Rows that begin with two corners, with those on an open face moved beyond all atoms."""
         boxes = np.array(boxes)
-        for axis in np.flatnonzero(np.logical_not(self.periodic)):
+        for axis in np.flatnonzero(np.logical_not(self.periodic)).tolist():
             low, high = self.edges(axis, 1)
             boxes[boxes[:, axis] <= low, axis] = -_BEYOND
             boxes[boxes[:, 3 + axis] >= high, 3 + axis] = _BEYOND

@@ -77,12 +77,14 @@ def _split(potential: ManyBody, sample: Sample, cutoffs: int, shape: tuple[int, 
     atoms[:, :3] = atoms[:, ANCHOR:] = sample.positions
     atoms[:, TYPE], atoms[:, ID] = sample.types - 1, np.arange(1, len(atoms) + 1)
     margins, domains = margins_for(potential, cutoffs * potential.cutoff), []
+    box = np.array([[0.0] * 3, [sample.side] * 3])
+    head = charts.head_of(frame := np.append(box, 0), box[1], frame)
     for place in itertools.product(*map(range, shape)):
         corners = np.add(place, [[0], [1]]) / shape * sample.side
         own, others = np.append(corners, 0), np.empty((0, charts.BOX))
-        chart = charts.read(charts.chart_of((0, 0, 0), [sample.side] * 3, margins, own, others))
+        chart = charts.read(charts.chart_of(head, margins, own, others))
         lists = Lists.build(atoms, chart)
-        domains.append((lists, lists.points(lists.place(atoms, chart), atoms, chart)))
+        domains.append((lists, lists.points(lists.place(atoms, chart), atoms, box)))
 
     def total(values: list[Any]) -> Any:
         pairs = zip(domains, values, strict=True)

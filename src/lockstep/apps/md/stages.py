@@ -34,12 +34,12 @@ class Stage:
 
     @property
     def steps(self) -> int:
-        return self.keys.steps or math.ceil((self._late + self.timesteps) / self.timesteps_per_step)
+        return self.keys.steps or math.ceil(self.timesteps / self.timesteps_per_step)
 
     def timestep(self, step: int) -> int:
         """Where a step ends. The one before the first ends where the stage begins."""
-        done = (step + 1 - self.first_step) * self.timesteps_per_step - self._late
-        return self.first_timestep + min(max(done, 0), self.timesteps)
+        done = (step + 1 - self.first_step) * self.timesteps_per_step
+        return self.first_timestep + min(done, self.timesteps)
 
     def time(self, timestep: int) -> float:
         return self.first_time + (timestep - self.first_timestep) * self.dt
@@ -56,10 +56,6 @@ class Stage:
 
     def __str__(self) -> str:
         return f"stage {self.number}" + (f" ({self.keys.name})" if self.keys.name else "")
-
-    @property
-    def _late(self) -> int:
-        return self.first_timestep % self.timesteps_per_step if self.keys.timesteps else 0
 
 
 def schedule(

@@ -1,4 +1,4 @@
-"""Declares the steps of one stage: its opening, the box and the links of each, and its timesteps."""
+"""Declares the steps of one stage: its opening, and each step's box, links and timesteps."""
 
 import dataclasses
 import math
@@ -46,9 +46,13 @@ class Staging:
         self._couplings: Couplings | None = None
         integrator = Integrator(system, stage, seed)
         if not _is_plain(stage):
-            self._couplings = Couplings(system, stage, seed, earlier and earlier._couplings)
+            self._couplings = Couplings(
+                system, stage, seed, earlier._couplings if earlier else None
+            )
             integrator = Dynamics(system, stage, seed, self._couplings)
         self.simulation = Simulation(potential, integrator, self._reports)
+        self.sums_by_domain = self._reports or integrator.rescales
+        """Its digits depend on the domains, even with a potential whose sums are exact."""
         self._has_changed_box: bool = bool(stage.keys.changing_axes)
         self._has_changed_box |= earlier is not None and earlier._has_changed_box
         reach = system.cutoff + division.skin
@@ -70,7 +74,7 @@ class Staging:
         self.plan(step, frame, step.previous(snapshot.POSITIONS))
 
         names = (*STATE, snapshot.GROUPS, *(() if is_new else (snapshot.FORCES,)))
-        piece = {name: step.previous(name) for name in names if name in step.names}
+        piece: Piece = {name: step.previous(name) for name in names if name in step.names}
         if is_new:
             self._opening.declare(step, piece)
         if self._couplings:
@@ -129,7 +133,7 @@ class Staging:
         if not len(table) or division.span > planned.span * scale:
             return division.regular_links(step.partition)
         table = np.array(table)
-        for axis in np.flatnonzero(np.not_equal(frame.lengths, system.lengths)):
+        for axis in np.flatnonzero(np.not_equal(frame.lengths, system.lengths)).tolist():
             ends, columns = (system.edges(axis, 1), frame.edges(axis, 1)), [axis, HIGH + axis]
             table[:, columns] = np.interp(table[:, columns], *ends)
         return division.links(table, step.partition)

@@ -62,7 +62,7 @@ def _works(system: System, types: Any, velocities: Reals, virial: Reals) -> Real
     """The pressure tensor times the volume."""
     inertia = np.take(system.masses, types - 1) * UNITS[system.units].kinetic
     kinetic = [(inertia * velocities[:, a] * velocities[:, b]).sum() for a, b in TENSOR.values()]
-    return virial + kinetic
+    return np.asarray(virial + kinetic)
 
 
 @lockstep.task

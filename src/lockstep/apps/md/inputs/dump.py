@@ -105,4 +105,4 @@ def _box(text: Text, flags: list[str]) -> tuple[Reals, str]:
     line, width = text.line, 3 if "xy" in flags else 2
     bounds = np.array([text.numbers(text.expect("the box").split(), width) for _ in range(3)])
     refuse_tilt(text, bounds[:, 2:], line)
-    return bounds[:, :2].T, "".join(a if a == b else "m" for a, b in sides)
+    return bounds[:, :2].T, "".join(low if low == high else "m" for low, high in map(list, sides))

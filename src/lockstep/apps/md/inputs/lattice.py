@@ -53,7 +53,9 @@ class Lattice(Source):
         if across * deep * high * len(self._basis) > _SITES_MAX:
             raise ProgramError(f"a lattice with regions has at most {_SITES_MAX:,} sites")
         plane = np.indices((across, deep, 1)).reshape(3, -1).T
-        count = sum(int(self._kept(self._sites(plane + (0, 0, z))).sum()) for z in range(high))
+        count = sum(
+            int(self._kept(self._sites(np.add(plane, (0, 0, z)))).sum()) for z in range(high)
+        )
         if not count:
             raise ProgramError("no site of the lattice lies in any of its regions")
         return count
