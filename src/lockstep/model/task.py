@@ -13,13 +13,15 @@ from lockstep.model.builder import Block
 
 _loaded: dict[tuple[str, int], "Task"] = {}
 _loading: Counter[str] | None = None
+loads = 0
+"""How many programs this process has loaded. Each gives the tasks' numbers a new meaning."""
 
 
 @contextmanager
 def registering() -> Iterator[None]:
     """Numbers the tasks that loading a program makes, so that a call can name even a closure."""
-    global _loading
-    _loading = Counter()
+    global _loading, loads
+    _loading, loads = Counter(), loads + 1
     try:
         yield
     finally:

@@ -5,6 +5,7 @@ from typing import Any
 
 from lockstep.board import Hole, fill_holes
 from lockstep.model import builder, pickling
+from lockstep.model import task as tasks
 
 _KEPT_BYTES_MAX = 1 << 16
 _DEPTH_MAX = 20
@@ -13,14 +14,15 @@ _CONTAINERS = (tuple, list, dict)
 
 def open_call(call: bytes, inputs: list[Any], turn: int) -> Any:
     """Like `builder.open_call`. It takes over `inputs`."""
-    if turn and len(call) <= _KEPT_BYTES_MAX and (template := _template(call, len(inputs))):
+    is_kept = turn and len(call) <= _KEPT_BYTES_MAX
+    if is_kept and (template := _template(call, len(inputs), tasks.loads)):
         inputs.append(turn)
         return fill_holes(template, inputs)
     return builder.open_call(call, inputs, turn)
 
 
 @functools.lru_cache(maxsize=512)
-def _template(call: bytes, inputs: int) -> Any:
+def _template(call: bytes, inputs: int, load: int) -> Any:
     if not pickling.is_plain(call):
         return None
     *holes, turn = map(Hole, range(inputs + 1))
