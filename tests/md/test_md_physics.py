@@ -106,10 +106,10 @@ CASES = {
         ),
     ),
     "npt on a group": (
-        SLAB_COMMANDS + "fix 1 mid npt temp 0.9 0.9 0.2 iso 2 2 0.5\nfix 2 top nve\nRUN",
+        SLAB_COMMANDS + "fix 1 mid npt temp 0.9 0.9 0.2 iso 2 2 0.5\nRUN",
         stage(
             groups=SLAB,
-            integrate=["mid", "top"],
+            integrate=["mid"],
             thermostat=NVT | {"group": "mid"},
             barostat={"pressure": 2, "damping": 0.5, "group": "mid"},
         ),
