@@ -109,7 +109,7 @@ def test_a_piece_without_a_plan_goes_on_in_its_cell(tmp_path, monkeypatch, plans
     monkeypatch.setattr(
         balance.Balancer,
         "declare",
-        lambda self, step, at: step.number % 2 or declare(self, step, at),
+        lambda self, step, at, afresh: step.number % 2 or declare(self, step, at, afresh),
     )
     *_, resumed = run(tmp_path, **keys)
     assert [plan is not None for plan in plans] == [False, True, False, True]

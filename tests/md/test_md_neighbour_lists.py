@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lockstep.apps.md import anchors
+from lockstep.apps.md import anchors, charts
 from lockstep.apps.md.integrator import BlowUp
 from lockstep.apps.md.neighbour_lists import Lists
 from tests.md.harness import brute_force, error, jostled, potential_file, run, write_data
@@ -15,7 +15,9 @@ BLOCKS = ("positions", "velocities", "images", "energies")
 def builds(monkeypatch):
     """The own box of each domain that builds its lists."""
     seen, build = [], Lists.build
-    monkeypatch.setattr(Lists, "build", lambda *given: seen.append(given[1][2]) or build(*given))
+    monkeypatch.setattr(
+        Lists, "build", lambda *given: seen.append(given[1][charts.OWN]) or build(*given)
+    )
     return seen
 
 

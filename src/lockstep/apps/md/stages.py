@@ -39,7 +39,7 @@ class Stage:
     def timestep(self, step: int) -> int:
         """Where a step ends. The one before the first ends where the stage begins."""
         done = (step + 1 - self.first_step) * self.timesteps_per_step
-        return self.first_timestep + min(done, self.timesteps)
+        return self.first_timestep + min(done, self.keys.timesteps or done)
 
     def time(self, timestep: int) -> float:
         return self.first_time + (timestep - self.first_timestep) * self.dt
