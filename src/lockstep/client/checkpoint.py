@@ -157,7 +157,8 @@ def _write(
             if newest.head.origin == origin or overtaken:
                 ready(newest.head.origin.step)
                 return newest
-            if later or changed_names(newest.head.spec.identity, head.spec.identity):
+            done = newest.head.origin.step + 1
+            if later or changed_names(newest.head.spec.identity, head.spec.identity, done):
                 raise LockstepError(f"{newest.path} is from another run: choose another folder")
         draft = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=folder))
         try:

@@ -277,7 +277,7 @@ def adopt(
         provenance = describe(output, record.id, record.spec, manifest, first_step=start)
         versions = (Version(start, record.spec.bundle.hex(), manifest),)
         return output.claim(msgspec.structs.replace(provenance, versions=versions))
-    continues = first > 0 and not changed_names(before.identity, record.spec.identity)
+    continues = first > 0 and not changed_names(before.identity, record.spec.identity, first)
     differs = output.last.step == record.published and output.chain != record.chain
     if differs or not (before.run == record.id or continues):
         raise LockstepError(

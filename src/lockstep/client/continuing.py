@@ -24,7 +24,7 @@ def require_same_run(out: Path, before: Provenance, packed: Packed, any_name: bo
     spec, written, earlier = packed.spec(), folder.last_step(out) + 1, manifest_of(out)
     failed = folder.read_summary(out).get("phase") == Phase.FAILED
     changed = not all(packed.is_same_program(v.bundle, v.manifest) for v in before.versions[-1:])
-    if different := differences(spec, before.partitions, before.identity):
+    if different := differences(spec, before.partitions, before.identity, written):
         problem = f"the results of a program with other settings ({different})"
     elif before.name != spec.name and not (before.identity or failed or any_name):
         problem = f"the results of another program ({before.name})"

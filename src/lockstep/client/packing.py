@@ -84,9 +84,11 @@ class Packed:
         )
 
 
-def differences(spec: RunSpec, partitions: int, identity: Mapping[str, str]) -> str:
-    """Names what keeps `spec` from continuing a trajectory. Empty if nothing does."""
-    changed = changed_names(identity, spec.identity)
+def differences(
+    spec: RunSpec, partitions: int, identity: Mapping[str, str], done: int | None = None
+) -> str:
+    """Names what keeps `spec` from continuing a trajectory of `done` steps. Empty if nothing."""
+    changed = changed_names(identity, spec.identity, done)
     if spec.partitions != partitions and "partitions" not in changed:
         changed.insert(0, "partitions")
     return few(changed, 5)

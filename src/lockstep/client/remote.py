@@ -337,7 +337,7 @@ def _check_start(start: int, record: RunRecord, follow: bool) -> None:
 
 
 def _check_continues(spec: RunSpec, before: RunSpec, published: int) -> None:
-    if changed := differences(spec, before.partitions, before.identity):
+    if changed := differences(spec, before.partitions, before.identity, published + 1):
         raise LockstepError(f"the program cannot continue that run: they differ in {changed}")
     if spec.steps <= published + 1:
         raise LockstepError(

@@ -1,14 +1,22 @@
 """Compares programs' identities, of which the stored one may be an earlier release's."""
 
+import re
 from collections.abc import Mapping
 
 # Until 0.3.0 it tied a script to one release of LAMMPS. Each snapshot now names its own build.
 _RETIRED = {"lammps format": "lammps version"}
+_LATER = re.compile(r".* from step (\d{1,18})")
 
 
-def changed_names(old: Mapping[str, str], new: Mapping[str, str]) -> list[str]:
+def changed_names(
+    old: Mapping[str, str], new: Mapping[str, str], done: int | None = None
+) -> list[str]:
+    """With so many steps `done`, a name that ends in "from step N" may change if N is to come."""
     retired = {name for marker, name in _RETIRED.items() if marker in old}
     if "lammps format" in old:
         # Earlier releases named no input, and took fewer files along. Contents must still agree.
         retired |= {name for name in old.keys() ^ new.keys() if name.startswith(("file ", "input"))}
+    if done is not None:
+        later = filter(None, map(_LATER.fullmatch, {*old, *new}))
+        retired |= {found[0] for found in later if int(found[1]) >= max(done, 1)}
     return sorted(name for name in {*old, *new} - retired if old.get(name) != new.get(name))

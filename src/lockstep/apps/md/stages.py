@@ -1,6 +1,7 @@
 """When each stage of a run begins and ends, in steps, timesteps and time."""
 
 import bisect
+import hashlib
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -13,6 +14,7 @@ from lockstep.apps.md.conditions import ALL, Thermostat
 from lockstep.apps.md.snapshot import System
 
 GROUPS_MAX = 31
+_DIGITS = 12  # An identity has little room, and a run may have hundreds of stages.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -106,5 +108,6 @@ def identity(stages: Sequence[Stage]) -> dict[str, str]:
         values.pop("name", None)
         if not stage.keys.has_ramp:
             values.pop("steps", None)
-        entries[f"stage from step {stage.first_step}"] = msgspec.json.encode(values).decode()
+        digest = hashlib.sha256(msgspec.json.encode(values)).hexdigest()
+        entries[f"stage from step {stage.first_step}"] = digest[:_DIGITS]
     return entries

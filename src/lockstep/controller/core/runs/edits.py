@@ -103,7 +103,7 @@ def _resume(record: RunRecord, spec: RunSpec) -> RunRecord | str:
         return problem
     if spec.partitions != old.partitions:
         return f"the run has {old.partitions} partitions, and cannot go on with {spec.partitions}"
-    for name in changed_names(old.identity, spec.identity):
+    for name in changed_names(old.identity, spec.identity, record.reach + 1):
         was, now = old.identity.get(name), spec.identity.get(name)
         return f"the run cannot go on with another {name}: it was {was}, and is now {now}"
     if record.phase.active or record.phase is Phase.QUEUED:
