@@ -14,7 +14,7 @@ from lockstep.controller.core.placement.geometry import Geometry
 from lockstep.controller.core.runs import edits
 from lockstep.protocol import client
 from lockstep.protocol.layout import Topology, pack_indices, unpack_indices
-from tests.scale.test_placement_at_scale import measured, peak
+from tests.scale.test_placement_at_scale import peak
 
 
 def program_with(neighbours, partitions):
@@ -34,8 +34,8 @@ def faces_cut(shape, owners):
 
 def first_layout(shape, nodes):
     costs, capacity = [1.0] * math.prod(shape), {f"n{index}": 32.0 for index in range(nodes)}
-    geometry = Geometry(Topology(grid=shape), len(costs))
-    return geometry, costs, capacity, balance.split(geometry, costs, capacity)
+    balancer = balance.Balancer(Geometry(Topology(grid=shape), len(costs)))
+    return balancer, costs, capacity, balancer.cut((), costs, capacity)
 
 
 SIZES = [((10, 10, 9), 16, 101), ((6, 6, 6), 27, 24), ((32, 32, 32), 512, 96), ((24, 24), 9, 32)]
@@ -50,27 +50,27 @@ def test_a_grid_is_cut_into_bricks(shape, nodes, faces):
 
 @pytest.mark.parametrize(("shape", "nodes", "faces"), SIZES)
 def test_regions_stay_compact_and_level_through_a_loss_and_a_return(shape, nodes, faces):
-    geometry, costs, capacity, before = first_layout(shape, nodes)
+    balancer, costs, capacity, before = first_layout(shape, nodes)
     lost = list(capacity)[3 : 4 + nodes // 32]
     left = {name: cores for name, cores in capacity.items() if name not in lost}
-    during = balance.repair(geometry, before, costs, left)
+    during = balancer.repair(before, costs, left)
     assert balance.moved(before, during) == sum(owner in lost for owner in before)
     assert set(during) == left.keys()
     assert peak(during, costs, left) < 1.09
     assert faces_cut(shape, during) <= 1.4 * faces
-    after = balance.fit(geometry, during, costs, capacity)
+    after = balancer.cut(during, costs, capacity)
     assert Counter(Counter(after).values()) == Counter(Counter(before).values())
     assert faces_cut(shape, after) <= faces
 
 
 @pytest.mark.parametrize(("shape", "nodes"), [((10, 10, 9), 16), ((16, 16, 16), 64)])
 def test_regions_stay_compact_while_a_spot_crosses_them(shape, nodes):
-    geometry, _, capacity, owners = first_layout(shape, nodes)
+    balancer, _, capacity, owners = first_layout(shape, nodes)
     grid, noise, faces = lockstep.Grid(shape), random.Random(0), faces_cut(shape, owners)
     for step in range(12):
         hot = [math.dist(grid.cell(p), [step, step / 2, 4]) < 4 for p in range(grid.size)]
         costs = [(1 + 2 * each) * noise.uniform(0.95, 1.05) for each in hot]
-        owners = balance.rebalance(geometry, owners, measured(costs, costs), capacity)
+        owners = balancer.cut(owners, costs, capacity)
         assert peak(owners, costs, capacity) < 1.2
         assert faces_cut(shape, owners) <= 1.35 * faces
 
@@ -118,7 +118,7 @@ def test_any_other_graph_is_cut_into_regions_nearly_as_compact(shape, nodes, exc
     topology = pack(program).topology
     assert topology == pack(program).topology
     _, costs, capacity, bricks = first_layout(shape, nodes)
-    owners = balance.split(Geometry(topology, count), costs, capacity)
+    owners = balance.Balancer(Geometry(topology, count)).cut((), costs, capacity)
     by_cell = [owners[numbers[cell]] for cell in range(count)]
     assert faces_cut(shape, by_cell) <= excess * faces_cut(shape, bricks)
 

@@ -1,6 +1,7 @@
 """The simulated shell of the production `Node`. It mirrors `lockstep.node.agent` and `peers`."""
 
 import functools
+import random
 
 from lockstep.board import Board
 from lockstep.net.dial import SILENCE_S
@@ -33,6 +34,8 @@ class Agent(Shell):
         cpus = tuple(range(host.cores))
         hardware = Hardware(cpus, _MEMORY_BYTES, controller.VERSION, make_board=board)
         self.node = Node(me, hardware, self.vault.opened())
+        self._probe_noise = random.Random(incarnation)
+        self._probe_bias = self._probe_noise.uniform(0.95, 1.05)
         self._world = world
         self._network = world.network
         self._controllers = {}
@@ -72,6 +75,8 @@ class Agent(Shell):
                     self._controllers[effect.controller].send(message)
                 case effects.ProbePeer(peer):
                     self.after(0.005, self._probe, peer)
+                case effects.ProbeSpeed(seconds):
+                    self.after(seconds, self._probe_speed, seconds)
                 case effects.HangUp(peer):
                     if link := self._peers.get(peer):
                         link.close(lose_unsent=True)
@@ -138,6 +143,13 @@ class Agent(Shell):
         if self._network.listener(self, (peer.host, peer.port)):
             self.node.on_peer_reached(peer)
             self.wake()
+
+    def _probe_speed(self, seconds):
+        """Real probes scatter this much, and each node's are a little off for good."""
+        host, noise = self.host, self._probe_noise
+        share = min(1.0, host.speed * noise.uniform(0.8, 1.3))
+        clock = host.clock * self._probe_bias * noise.lognormvariate(0, 0.15)
+        self.node.speedometer.on_probed(seconds, share, clock)
 
     def _on_parcel(self, end, sender, parcel):
         if isinstance(parcel, HaloHello):

@@ -10,7 +10,8 @@ class Host:
         self.name = name
         self.machine = machine
         self.cores = cores
-        self.speed = 1.0
+        self.speed = 1.0  # The share of its cores that other processes leave to it.
+        self.clock = 1.0  # A slow CPU shows in CPU time too, so no task reveals it.
         self.load_s = 0.6  # The longest that a program takes to load.
         self.disk = Disk()
         self.drive = Drive()

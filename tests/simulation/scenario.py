@@ -5,7 +5,7 @@ import traceback
 from random import Random
 from unittest import mock
 
-from lockstep.controller.core.placement.planner import Planner
+from lockstep.controller.core.placement.balance import Balancer
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Phase
 from tests.promises.checkers import RESUME_S, p5_cut_off
@@ -46,11 +46,10 @@ def shuffle(seed, nodes=None, faults=None):
     """Like `play`, but a third of the partitions move in each step, to any node."""
     random = Random(seed)
 
-    def rebalance(planner, geometry, owners, crew, capacity):
-        stays = (owner in capacity and random.random() < 2 / 3 for owner in owners)
-        return [o if s else random.choice([*capacity]) for o, s in zip(owners, stays, strict=True)]
+    def rebalance(balancer, owners, costs, rates, seen):
+        return [each if random.random() < 2 / 3 else random.choice([*rates]) for each in owners]
 
-    with mock.patch.object(Planner, "_rebalance", rebalance):
+    with mock.patch.object(Balancer, "rebalance", rebalance):
         return play(seed, nodes, faults)
 
 

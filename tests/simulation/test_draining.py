@@ -95,7 +95,7 @@ def test_a_node_that_has_left_a_run_gives_a_shipped_task_back():
     lane = _attempt(story.reach(0).host(owner.name)).lanes[Side.SIMULATION]
     story.run_until(lambda: lane.shippable and lane.head().ship_s < 1, limit_s=300)
     shipping = _attempt(owner).shipping
-    shipping.ship(store.name, [lane.pop()], 1.0, 0.0, owner.agent.now)
+    shipping.ship(store.name, [lane.pop()], owner.agent.now)
     story.wait(0.5)
     assert not shipping.away and not any(each.waiting for each in _attempt(store).lanes)
     story.reach(story.record.published + 1)

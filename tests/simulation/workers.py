@@ -66,7 +66,7 @@ class Pool:
 
     def _begin(self, worker, effect, message):
         cost_s = _UNFOLD_S if isinstance(message, Unfold) else code_of(message).cost_s
-        cost_s *= self._random.uniform(0.9, 1.1)
+        cost_s *= self._random.uniform(0.9, 1.1) / self._agent.host.clock
         usage = Usage(cost_s / self._agent.host.speed, cost_s, cost_s)
         self._agent.after(usage.wall_s, self._end, worker, effect, message, usage)
 

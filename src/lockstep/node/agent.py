@@ -17,7 +17,7 @@ from lockstep.net.credentials import Credential, Role
 from lockstep.net.frames import Codec
 from lockstep.net.link import Link
 from lockstep.net.tls import format_address
-from lockstep.node import cpus
+from lockstep.node import cpus, probe
 from lockstep.node.boards import Boards
 from lockstep.node.children import Watchdog
 from lockstep.node.config import NodeConfig
@@ -139,6 +139,8 @@ class Agent:
                 self._controllers[effect.controller].send(effect.message)
             case effects.ProbePeer():
                 self._tasks.create_task(self._peers.probe(effect.peer))
+            case effects.ProbeSpeed():
+                self._tasks.create_task(self._probe_speed(effect))
             case effects.HangUp():
                 self._peers.hang_up(effect.peer)
             case effects.StartProgram():
@@ -148,6 +150,14 @@ class Agent:
                     pool.stop()
             case effects.SettleAgain():
                 self._wake()
+
+    async def _probe_speed(self, order: effects.ProbeSpeed) -> None:
+        share, clock = 1 / self._config.slowdown, 1.0
+        if not self._config.virtual:
+            share, clock = await asyncio.to_thread(probe.run, order.seconds)
+        elif order.seconds and not order.sleeping:  # Virtual cores have no clock of their own.
+            share, _ = await asyncio.to_thread(probe.run, order.seconds)
+        self._node.speedometer.on_probed(order.seconds, share, clock)
 
     def _start_program(self, start: effects.StartProgram) -> None:
         host = Host(self._config, self._node, self._rows, self._core_locks, self._tasks, self._wake)

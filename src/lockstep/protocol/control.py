@@ -154,6 +154,7 @@ class Report(Message, frozen=True):
     grants_refused: int = 0
     disk_failing: bool = False  # It cannot keep a record, or list its copies.
     long_tasks: list[LongTask] = []  # One for each run that has any.
+    clock: float = 1.0  # The work in one second of its CPU time, against a reference CPU.
 
 
 class Work(Struct, frozen=True, array_like=True):
@@ -164,7 +165,7 @@ class Work(Struct, frozen=True, array_like=True):
     useful_core_s: float
     age_s: float  # How long ago it was computed.
     partitions: list[int]
-    costs_s: list[float]  # By partition, as on a core of speed 1.
+    costs_s: list[float]  # By partition, as on one of this node's cores at speed 1.
     nbytes: list[int]
 
 

@@ -36,6 +36,7 @@ class Layout(Struct, frozen=True, dict=True):
     partners: tuple[str, ...]  # For each of `nodes`, who holds its second copies; "" for nobody.
     early_steps: int = 0  # They compute from so many steps before `first_step`.
     arbiter: str = ""  # On a third machine, if the holders are on two. It votes, and holds nothing.
+    cores: int = 0  # Of the nodes that were fit to work when it was made.
 
     @functools.cached_property
     def _owners(self) -> Sequence[int]:

@@ -34,17 +34,25 @@ class PieceStored(Message):
     key: Key
 
 
+class Pace(Struct, frozen=True, array_like=True):
+    """How fast a node works, and how much it has to do for a run."""
+
+    share: float = 1.0  # This and the next are its `Speedometer`'s.
+    clock: float = 1.0
+    load_s: float = 0.0  # How long a step of its own partitions would take it without help.
+
+
 class Offer(Message):
     """The sender has more ready tasks than it can start soon."""
 
-    backlog_s: float  # Per core. 0 withdraws the offer.
+    pace: Pace
 
 
 class Steal(Message):
     """Asks for tasks. It is always answered, by one `Shipment`."""
 
     cores: int
-    speed: float
+    pace: Pace
 
 
 class Volunteer(Message):
@@ -65,7 +73,7 @@ class Shipped(Struct, array_like=True):
 
 class Shipment(Message):
     tasks: list[Shipped]
-    backlog_s: float
+    offer: Pace | None  # If it has more.
 
 
 class Returned(Message):
@@ -73,6 +81,7 @@ class Returned(Message):
 
     id: int
     usage: Usage | None
+    pace: Pace = Pace()
 
 
 PeerMessage = Want | Handover | PieceStored | Offer | Steal | Volunteer | Shipment | Returned

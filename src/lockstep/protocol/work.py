@@ -29,6 +29,7 @@ class Unfold(Message):
     step: int
     partition: int
     piece: dict[str, Blob]
+    cores: int = 0  # Of the layout that computes the step.
 
 
 class Serve(Message):

@@ -26,6 +26,7 @@ from lockstep.node.core.scheduling.ready_queue import (
     StolenTask,
     Unfolding,
 )
+from lockstep.node.core.scheduling.speed import Speedometer
 from lockstep.node.core.scheduling.steps import Pipeline, Stage
 from lockstep.node.core.stealing.rejoin import Rejoin
 from lockstep.node.core.stealing.shipping import Ring, Shipping
@@ -39,6 +40,7 @@ from lockstep.protocol.work import Called, Unfolded
 
 _KIND_OF = {Side.SIMULATION: Kind.PIECE, Side.ANALYSIS: Kind.CARRY}
 _STORY_LINES = 3
+_PACE_PARTITION_S = 1e-4  # A node with thousands of partitions adds up their costs less often.
 _POSTED_WORDS_MAX = 50_000
 """In one turn of the agent: some 3,000 tasks, or a millisecond."""
 
@@ -86,6 +88,7 @@ class Attempt:
         self._results: set[int] = set()  # On both keepers.
         self._lingered_s = board.idle_s(range(cores))
         self._cores = cores
+        self._pace_at = 0.0
         self._unposted: deque[Part] = deque()
         self._first_step = first
         self._lookahead = lookahead
@@ -118,13 +121,27 @@ class Attempt:
             if at not in self._pieces:
                 self.waits.credited()
 
+    def tick(self, meter: Speedometer, cores: int, now: float) -> None:
+        """The run has so many of the node's `cores`."""
+        if now >= self._pace_at:
+            partitions = self.record.plan.layouts[-1].partitions_of.get(self._here, ())
+            self._pace_at = now + _PACE_PARTITION_S * len(partitions)
+            for usage in () if self.shipping.is_sure else self.simulation.unreported():
+                meter.add(usage)  # Peers must not see a guess for as long as a report takes.
+            simulation, analysis = (each.gauge(0, meter.share) for each in self.pipelines)
+            owed = max(1.0, simulation.position - analysis.position - 1)  # One may be kept back.
+            load_s = (simulation.cost_s + owed * analysis.cost_s) / cores
+            is_sure = self.analysis.computed_through() >= max(self._first_step, 0)
+            self.shipping.set_pace(peer.Pace(meter.share, meter.clock, load_s), is_sure)
+        self.shipping.tick(now)
+
     def ready_for(self, node: str, message: peer.PeerMessage) -> bool:
         """A peer may have heard of a credit or a newcomer first. Its messages wait for ours."""
         if isinstance(message, peer.Want):
             return node in self.record.plan.member
         return not isinstance(message, peer.Volunteer) or node in self.record.plan.crew
 
-    def on_peer(self, node: str, message: peer.PeerMessage, speed: float, now: float) -> None:
+    def on_peer(self, node: str, message: peer.PeerMessage, now: float) -> None:
         self.board.adopt(message.blobs)
         match message:
             case peer.Want():
@@ -134,9 +151,9 @@ class Attempt:
             case peer.PieceStored():
                 self.copies.stored_elsewhere(message.key)
             case peer.Offer():
-                self.shipping.on_offer(node, message.backlog_s)
+                self.shipping.on_offer(node, message.pace)
             case peer.Steal():
-                self.shipping.on_steal(node, message, speed, now)
+                self.shipping.on_steal(node, message, now)
             case peer.Volunteer():
                 self.homecoming.on_volunteer(node, message.sides, now)
             case peer.Shipment():
@@ -144,6 +161,7 @@ class Attempt:
                 self.shipping.on_shipment(node, message)
             case peer.Returned(usage=usage):
                 if (item := self.shipping.on_returned(message)) and usage:
+                    usage.cost_s *= message.pace.clock / self.shipping.pace.clock  # As if run here.
                     self.pipelines[item.lane.side].finish(item, message.blobs, usage)
                 elif usage:
                     self.repeated_s += usage.useful_s
@@ -164,6 +182,8 @@ class Attempt:
         else:
             assert isinstance(item, StolenTask)
             self.shipping.give_back(item, reply.outputs, reply.usage)
+            ended = self.analysis.computed_through() >= self.record.last_step
+            self.has_news |= ended and not self.shipping.guests  # No report may follow.
 
     def collect(self, now: float) -> None:
         """Acts on what has happened on the board, whether through the agent or a worker."""
@@ -275,18 +295,21 @@ class Attempt:
                 self._hand_over(Side.SIMULATION, step, partition, piece)
             elif self._lookahead.admit(step):
                 lane = self.simulation.lane
-                lane.push(Unfolding(lane, step, partition, piece))
+                lane.push(self._unfolding(lane, step, partition, piece))
             else:
                 self._pieces[step, partition] = piece
 
     def _analyse(self, step: int, partition: int, piece: Blobs) -> None:
         if step in self.analysis.stages and self._owns(step, partition):
             lane = self.analysis.lane
-            begin = functools.partial(lane.push, Unfolding(lane, step, partition, piece))
+            begin = functools.partial(lane.push, self._unfolding(lane, step, partition, piece))
             if self.record.keeps(step):  # So wherever its result is found, its pieces are kept.
                 self.copies.keep(step, partition, piece, begin)
             else:
                 begin()
+
+    def _unfolding(self, lane: ReadyQueue, step: int, partition: int, piece: Blobs) -> Unfolding:
+        return Unfolding(lane, step, partition, piece, self.record.plan.placement(step).cores)
 
     def _carry(self, step: int, partition: int, blobs: Blobs) -> None:
         stage = self.analysis.stages.get(step)

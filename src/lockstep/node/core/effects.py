@@ -39,6 +39,14 @@ class ProbePeer:
 
 
 @dataclass(slots=True)
+class ProbeSpeed:
+    """Times a fixed piece of work on one core, for so long or else as briefly as it can."""
+
+    seconds: float
+    sleeping: bool  # The node's tasks only sleep.
+
+
+@dataclass(slots=True)
 class HangUp:
     peer: Member
 
@@ -82,6 +90,7 @@ Effect = (
     | ToPeer
     | CarryHalos
     | ProbePeer
+    | ProbeSpeed
     | HangUp
     | AskVault
     | StartProgram

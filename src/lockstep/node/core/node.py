@@ -12,6 +12,7 @@ from lockstep.node.core.effects import (
     Execute,
     HangUp,
     ProbePeer,
+    ProbeSpeed,
     ToController,
 )
 from lockstep.node.core.fencing import Follower
@@ -21,9 +22,9 @@ from lockstep.node.core.replication.disk_watch import DiskWatch
 from lockstep.node.core.replication.retries import Retries, run_of
 from lockstep.node.core.run import Run
 from lockstep.node.core.scheduling.core_table import CoreTable
-from lockstep.node.core.scheduling.costs import CpuShare
 from lockstep.node.core.scheduling.priority import arrange, is_overdue
 from lockstep.node.core.scheduling.ready_queue import OwnTask, ReadyQueue, WorkerLease
+from lockstep.node.core.scheduling.speed import IDLE_PROBE_S, Speedometer
 from lockstep.protocol import control, drains, lineage, vault
 from lockstep.protocol.control import REPORT_EVERY_S, Counters, Gauge, Meter
 from lockstep.protocol.deletions import Deletions
@@ -41,6 +42,7 @@ class Node:
         self.me = me
         self.table = CoreTable(len(hardware.cpus))
         self.follower = Follower(opened.term, len(hardware.cpus), me.incarnation)
+        self.speedometer = Speedometer()
         self.runs: dict[str, Run] = {}
         self.memory_bytes = 0  # In blocks. The shell keeps it current.
         self.services_cpu_s: Amounts = ()  # The same, since it started.
@@ -52,7 +54,6 @@ class Node:
         self._leaving: set[str] = set()  # Deleted runs, until their last task has ended.
         self._out: list[Effect] = []
         self._live: list[Run] = []
-        self._speedometer = CpuShare()
         self._long_tasks = LongTaskWatch()
         self._retries = Retries()
         self._disk_watch = DiskWatch()
@@ -70,7 +71,7 @@ class Node:
         lanes = self._open_lanes()
         for run in self._live:
             if run.attempt:
-                run.attempt.shipping.shed(self._speedometer.speed, now)
+                run.attempt.shipping.push(now)
         for row, item in self.table.assign(lanes, now):
             message = item.message()
             if item.wide and isinstance(message, Call):
@@ -79,7 +80,7 @@ class Node:
         for run in self._live:
             if attempt := run.attempt:
                 if run.program == "loaded":
-                    attempt.shipping.settle(self.table.idle(lanes), self._speedometer.speed, now)
+                    attempt.shipping.settle(self.table.idle(lanes), now)
                 attempt.note_waste(len(self.table.free), now)
                 limit = attempt.limit() if run.program == "loaded" else Use.RECOVERY
                 attempt.waits.observe(self.table, limit)
@@ -113,9 +114,10 @@ class Node:
         self.table.expecting.clear()
         for run in self._live:
             if attempt := run.attempt:
-                attempt.shipping.tick(self._disk.send_busy, now)
+                cores = sum(self.table.owned[lane.tenant] for lane in attempt.lanes)
+                attempt.tick(self.speedometer, cores or len(self.table.rows) or 1, now)
                 if run.program == "loaded":
-                    attempt.homecoming.tick(run.record, self._speedometer.speed, now)
+                    attempt.homecoming.tick(run.record, self.speedometer.share, now)
                 if attempt.held_back():
                     run.paused_s += elapsed_s
                 elif attempt.simulation.computed_through() < run.record.last_step:
@@ -135,7 +137,7 @@ class Node:
 
     def on_peer(self, node: str, message: PeerMessage, now: float) -> None:
         if run := self.runs.get(message.run):
-            run.on_peer(node, message, self._speedometer.speed, now)
+            run.on_peer(node, message, now)
         else:
             self._unclaimed[message.run].append((node, message))
 
@@ -164,7 +166,7 @@ class Node:
             case vault.Write() | vault.Send() | vault.Load():
                 self.runs[name].on_copied(request, reply, now)
             case vault.Survey(generation=generation):
-                self.runs[name].on_surveyed(generation, reply, self._speedometer.speed, now)
+                self.runs[name].on_surveyed(generation, reply, now)
             case vault.Unpack(bundle=bundle):
                 self.runs[name].on_unpacked(bundle, reply)
             case vault.Check(failure=failure) if failure:
@@ -199,7 +201,7 @@ class Node:
         run = self.runs[item.lane.tenant[0]]
         run.busy_s += held_s
         if isinstance(reply, Called):
-            self._speedometer.add(reply.usage)
+            self.speedometer.add(reply.usage)
         if item.lane.traced:
             run.logs.row_done(item, row, reply, now, held_s, self._hardware.unix_offset_s)
         ended = item.end(row) if isinstance(item, WorkerLease) else item
@@ -230,7 +232,7 @@ class Node:
         if at and run.attempt and run.is_current(item):
             stage = run.attempt.pipelines[at[0]].stages.get(at[1])
             if stage is not None and at[2] in stage.tallies:
-                stage.tallies[at[2]].mark(mark.fraction, mark.wall_s * self._speedometer.speed)
+                stage.tallies[at[2]].mark(mark.fraction, mark.wall_s * self.speedometer.share)
 
     def _on_leading(self, controller: str, message: control.Leading, now: float) -> None:
         if self.follower.outranks(message.term):
@@ -297,10 +299,10 @@ class Node:
             return
         if record.phase is not run.record.phase:
             run.logs.flush()
-        speed, old = self._speedometer.speed, run.record
-        run.order(record, speed, now)
+        old = run.record
+        run.order(record, now)
         for node, message in self._unclaimed.pop(record.id, ()):
-            run.on_peer(node, message, speed, now)
+            run.on_peer(node, message, now)
         if run.active != (run in self._live):
             self._live = [each for each in self.runs.values() if each.active]
         if old.phase is Phase.RECOVERING and record.phase is Phase.RUNNING:
@@ -330,18 +332,26 @@ class Node:
         for run in self._live:
             for pipeline in run.attempt.pipelines if run.attempt else ():
                 for usage in pipeline.unreported():
-                    self._speedometer.add(usage)
-        self._speedometer.update()
+                    self.speedometer.add(usage)
+        self.speedometer.update()
         meters = [self._meter(run, now) for run in self._live]
         self._reported_cpu_s = dict.fromkeys(self._live, self.services_cpu_s)
         nonce, refused = self.follower.ask(now), self.follower.grants_refused
-        speed = self._speedometer.speed
+        speed, clock = self.speedometer.share, self.speedometer.clock
         failing = self._retries.failing or self._disk_watch.hung
         state = (self._disk, self.memory_bytes, refused, failing)
         long_tasks = self._long_tasks.look(self.table, now)
-        self._tell_leader(control.Report(nonce, speed, meters, *state, long_tasks))
+        self._tell_leader(control.Report(nonce, speed, meters, *state, long_tasks, clock))
+        self._probe_speed()
         for run in self._live:
             run.logs.flush()
+
+    def _probe_speed(self) -> None:
+        """A long probe needs a free core, and would take a program that loads for a stranger."""
+        ready = self._live and all(run.program == "loaded" for run in self._live)
+        long = ready and self.speedometer.is_idle and self.table.free
+        sleeping = all(run.record.spec.sleeping for run in self._live)
+        self._out.append(ProbeSpeed(IDLE_PROBE_S if long else 0.0, sleeping))
 
     def _meter(self, run: Run, now: float) -> Meter:
         record, attempt, loaded = run.record, run.attempt, run.program == "loaded"
@@ -351,7 +361,7 @@ class Node:
             idle = (Gauge(), Gauge())
             return Meter(*head, record.saved, idle, Counters(), 0, None, record.revision, processor)
         running = [self.table.running[record.id, side] for side in Side]
-        speed = self._speedometer.speed
+        speed = self.speedometer.share
         gauges = (
             attempt.simulation.gauge(running[Side.SIMULATION], speed),
             attempt.analysis.gauge(running[Side.ANALYSIS], speed),

@@ -75,7 +75,7 @@ class Run:
     def active(self) -> bool:
         return self._ordered and self.record.phase.active
 
-    def order(self, record: RunRecord, speed: float, now: float) -> None:
+    def order(self, record: RunRecord, now: float) -> None:
         old, self.record = self.record, record
         fresh = not self._ordered or record.generation != old.generation
         self._ordered = True
@@ -97,7 +97,7 @@ class Run:
             for key in [key for key in self._held if record.is_obsolete(key)]:
                 del self._held[key]
         self._manage_program()
-        self._proceed(speed, now)
+        self._proceed(now)
 
     def collect(self, now: float) -> None:
         if self.attempt:
@@ -117,10 +117,10 @@ class Run:
                 structs.replace(progress, unrecorded_s=self.busy_s - self._recorded_s)
             )
 
-    def on_peer(self, node: str, message: PeerMessage, speed: float, now: float) -> None:
+    def on_peer(self, node: str, message: PeerMessage, now: float) -> None:
         attempt, generation = self.attempt, self.record.generation
         if attempt and message.generation == generation and attempt.ready_for(node, message):
-            attempt.on_peer(node, message, speed, now)
+            attempt.on_peer(node, message, now)
         elif message.generation > generation or (
             message.generation == generation and not self.record.phase.stopped
         ):
@@ -151,7 +151,7 @@ class Run:
                 self.attempt.copies.arrived(copy)
                 self._report_rebuilt()
 
-    def on_surveyed(self, generation: int, reply: vault.Reply, speed: float, now: float) -> None:
+    def on_surveyed(self, generation: int, reply: vault.Reply, now: float) -> None:
         if generation != self.record.generation or not isinstance(reply, vault.Surveyed):
             return
         self._held = {copy.key: copy for copy in reply.copies}
@@ -159,7 +159,7 @@ class Run:
         if self._is_asked():
             found = (Holding.of(reply.copies), reply.damaged, reply.results, reply.unreadable)
             self._announce(Inventory(self.record.id, generation, *found))
-        self._proceed(speed, now)
+        self._proceed(now)
 
     def on_copied(
         self, request: vault.Write | vault.Send | vault.Load, reply: vault.Reply, now: float
@@ -309,7 +309,7 @@ class Run:
             self.program, self._bundle = "unpacking", record.spec.bundle
             self._out.append(AskVault(vault.Unpack(record.id, self._bundle)))
 
-    def _proceed(self, speed: float, now: float) -> None:
+    def _proceed(self, now: float) -> None:
         record = self.record
         if not self._named():
             if self.attempt:
@@ -337,4 +337,4 @@ class Run:
         self._report_rebuilt()
         early, self._early = self._early, []
         for node, message in early:
-            self.on_peer(node, message, speed, now)
+            self.on_peer(node, message, now)

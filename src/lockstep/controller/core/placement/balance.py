@@ -1,4 +1,8 @@
-"""Decides which node owns each partition, from what partitions cost and what nodes can do."""
+"""Decides which node owns each partition, from what partitions cost and what nodes can do.
+
+A node's rate is the cost that it works off in a second, and its load is its partitions' cost over
+that. A step lasts about as long as the highest load.
+"""
 
 import heapq
 import itertools
@@ -6,328 +10,217 @@ import math
 import operator
 import statistics
 from collections import Counter, defaultdict, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
-from lockstep.controller.core.placement.geometry import Geometry
-from lockstep.protocol.control import Work
-from lockstep.protocol.graph import Side
+from lockstep.controller.core.placement.costs import Costs
+from lockstep.controller.core.placement.geometry import Geometry, Place
 
-OVERLOAD = 1.12
-"""A node this far above the mean gives partitions away. Shipping evens out anything less."""
+_CLOCK_NOISE = 0.2
+_BENCH_BELOW, _RETURN_ABOVE = 0.35, 0.5  # Of the median speed.
 
-GROSS_OVERLOAD = 1.4
-"""This much is no noise, and is answered after one step."""
+_GAIN_MIN = 0.03  # Of a step.
+_PATIENCE_STEPS, _PATIENCE_S = 0.1, 0.05  # So much must have been lost before anything moves.
+_STALENESS = 0.5  # A cut is out of date when it takes effect, by this much of a step's change.
+_DOUBT = 1.1  # A partition may cost so much more on another node, since clocks are inexact.
+_MOVE_BYTE_S = 4e-9
+_HORIZON_STEPS = 10
+_LEEWAY_MAX = 0.08
+_NEARLY = 0.7  # Room for so much of a partition counts as one, lest noise leave a node empty.
+_MESH_NODES = 17  # So many are all linked for shipping anyway, so a partition may go to any.
 
-DRAIN_BELOW = 0.5
-"""A node this much slower than the median would hold up every halo round, so it owns nothing."""
-
-MESH_NODES = 17
-"""Up to so many nodes are all linked for shipping anyway, so a partition may go to any of them."""
-
-MOVE_BYTE_S = 4e-9
-CHEAP = 0.01
-"""Traffic that takes less than this share of the work is not worth avoiding."""
-
-_POOL_LEEWAY = 1.08
-_HORIZON_STEPS = 3
 _RESPLIT_SHARE = 0.3
-_FINE = 1 / 16  # Of a node's share. Bricks of such partitions come out level.
 _NEAR_PARTITIONS = 8192  # Nodes beyond so many have no link to a lost one's neighbours anyway.
 _INHERITANCE = 0.04  # Of a node's share: it takes about so much of what was lost, or one partition.
 
-
-class Costs:
-    """What each partition's last two steps cost, on a core of speed 1."""
-
-    def __init__(self, partitions: int) -> None:
-        self._last = [[0.0] * partitions for _ in Side]
-        self._before = [[0.0] * partitions for _ in Side]
-        self.nbytes = [0] * partitions
-        self.steps_seen = 0
-        self._saved_at: deque[float] = deque(maxlen=4)
-
-    @property
-    def step_s(self) -> float:
-        """The recent time between saved steps, or 0."""
-        times = self._saved_at
-        return (times[-1] - times[0]) / (len(times) - 1) if len(times) > 1 else 0.0
-
-    def on_saved(self, now: float) -> None:
-        self.steps_seen += 1
-        self._saved_at.append(now)
-
-    def on_recovery(self) -> None:
-        self._saved_at.clear()
-
-    def learn(self, side: Side, work: Work) -> None:
-        last, before = self._last[side], self._before[side]
-        for partition, cost_s, nbytes in zip(
-            work.partitions, work.costs_s, work.nbytes, strict=True
-        ):
-            before[partition], last[partition] = last[partition], cost_s
-            if side is Side.SIMULATION:
-                self.nbytes[partition] = nbytes
-
-    def last(self) -> list[float]:
-        return [a + b for a, b in zip(*self._last, strict=True)]
-
-    def before(self) -> list[float]:
-        return [a + b for a, b in zip(*self._before, strict=True)]
+Rates = Mapping[str, float]
 
 
-def capacities(cores: Mapping[str, int], speeds: Mapping[str, float]) -> dict[str, float]:
-    """Leaves out the slow nodes. Small differences of speed are noise, and are ignored."""
+def denoised(clocks: Mapping[str, float]) -> dict[str, float]:
+    """Probes cannot tell like CPUs apart. A true difference still shows, as a cost."""
+    usual = statistics.median_high(clocks.values())
+    return {n: usual if abs(math.log(x / usual)) < _CLOCK_NOISE else x for n, x in clocks.items()}
+
+
+def too_slow(speeds: Mapping[str, float], before: Collection[str]) -> frozenset[str]:
+    """The nodes that get no partition: even one task of theirs would hold up every halo round."""
     typical = statistics.median_high(speeds.values())
-    relative = {name: speeds[name] / typical for name in cores}
-    return {
-        name: cores[name] * (1.0 if speed > 0.85 else speed)
-        for name, speed in relative.items()
-        if speed >= DRAIN_BELOW
-    }
+    return frozenset(
+        name
+        for name, speed in speeds.items()
+        if speed < typical * (_RETURN_ABOVE if name in before else _BENCH_BELOW)
+    )
 
 
-def split(geometry: Geometry, costs: Sequence[float], capacity: Mapping[str, float]) -> list[str]:
-    """A compact region for each node, which keeps most neighbours together."""
-    owners = geometry.divide(range(len(costs)), costs, capacity)
-    return [owners[partition] for partition in range(len(costs))]
+class Balancer:
+    def __init__(self, geometry: Geometry) -> None:
+        self.geometry = geometry
+        self._places: dict[str, Place] = {}  # Kept for a node that is away, which so returns there.
+        self._before: Sequence[float] = ()
+        self._changes: deque[float] = deque([0.0], maxlen=3)
+        self._lost_s = 0.0
 
+    def cut(self, owners: Sequence[str], costs: Sequence[float], rates: Rates) -> list[str]:
+        """A compact region for each node, in proportion to its rate and near its present one."""
+        places = self._places
+        places.update(self.geometry.centres(owners))
+        if owners:
+            load = _sums(owners, costs)
+            fullest = sorted(load, key=lambda name: -load[name] / rates.get(name, 1e-9))
+            for name, host in zip([n for n in rates if n not in places], itertools.cycle(fullest)):
+                places[name] = places[host]
+        cells, costs = range(len(costs)), _capped(costs, rates)
+        # Unlike partitions leave any cut a little uneven, so one that is no worse may stay.
+        leeway = min(_LEEWAY_MAX, (max(costs) / sum(costs) - 1 / len(costs)) * len(rates))
+        cut = self.geometry.divide(cells, costs, _rooms(costs, rates), places, owners, leeway)
+        return [cut[partition] for partition in cells]
 
-def fit(
-    geometry: Geometry, owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
-) -> list[str]:
-    """Adapts a placement to another set of nodes."""
-    costs = _with_overheads(costs)
-    if _is_outgrown(owners, capacity) or _suits_bricks(costs, capacity):
-        return _recut(geometry, owners, costs, capacity, capacity)
-    if len(capacity) > MESH_NODES:
-        whole = _recut(geometry, owners, costs, capacity, capacity)
-        part = _recut(geometry, owners, costs, capacity, _pool(geometry, owners, costs, capacity))
-        # Cutting all anew gives the better shapes, and so is worth more moves.
-        return whole if moved(owners, whole) <= 2 * moved(owners, part) else part
-    return repair(geometry, owners, costs, capacity)
+    def repair(self, owners: Sequence[str], costs: Sequence[float], rates: Rates) -> list[str]:
+        """Moves only what has lost its node, unless very many nodes have come or gone."""
+        orphans = [partition for partition, owner in enumerate(owners) if owner not in rates]
+        kept = sum(rates[name] for name in rates.keys() & owners) / sum(rates.values())
+        if max(1 - kept, len(orphans) / len(costs)) > _RESPLIT_SHARE:
+            return self.cut(owners, costs, rates)
+        if not orphans:
+            return list(owners)
+        self._places.update(self.geometry.centres(owners))
+        placed = self._spread(orphans, owners, costs, rates)
+        return [placed.get(partition, owner) for partition, owner in enumerate(owners)]
 
+    def rebalance(
+        self, owners: Sequence[str], costs: Sequence[float], rates: Rates, seen: Costs
+    ) -> Sequence[str]:
+        """A new cut, if it pays. Call it once for each step."""
+        level_s, loads = sum(costs) / sum(rates.values()), _loads(owners, costs, rates)
+        peak_s, excess_s = max(loads.values()), _excess_s(loads, level_s)
+        step_s = seen.step_s or peak_s
+        # The more the fullest node idles, the less often it is the one that others wait for.
+        loss_s = (peak_s - level_s) * min(1.0, peak_s / step_s) ** 2
+        stale_s = _STALENESS * statistics.median_low(self._changes) * level_s
+        if self._before:
+            scale, before = sum(costs) / sum(self._before), _loads(owners, self._before, rates)
+            changes = {name: load - before[name] * scale for name, load in loads.items()}
+            self._changes.append(_excess_s(changes, 0.0) / level_s)
+        self._before = costs
 
-def repair(
-    geometry: Geometry, owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
-) -> list[str]:
-    """Like `fit`, but moves as few partitions as it can."""
-    costs = _with_overheads(costs)
-    if _is_outgrown(owners, capacity):
-        return _recut(geometry, owners, costs, capacity, capacity)
-    owners = _spread_orphans(geometry, owners, costs, capacity)
-    if len(capacity) > MESH_NODES or _suits_bricks(costs, capacity):
-        return owners
-    return _Levelling(geometry, owners, costs, capacity).run([True] * len(owners))
+        def gain_s(left_s: float) -> float:
+            return loss_s * (1 - math.hypot(left_s, stale_s) / (excess_s or 1))
 
+        def profit_s(new: Sequence[str]) -> float:
+            price_s = _MOVE_BYTE_S * _most_bytes(owners, new, seen.nbytes) / _HORIZON_STEPS
+            there = [
+                c if a == b else c * _DOUBT for c, a, b in zip(costs, owners, new, strict=True)
+            ]
+            return gain_s(_excess_s(_loads(new, there, rates), level_s)) - price_s
 
-def rebalance(
-    geometry: Geometry, owners: Sequence[str], costs: Costs, capacity: Mapping[str, float]
-) -> list[str]:
-    """Moves partitions off nodes that are overloaded, where that repays the move."""
-    last = costs.last()
-    if set(owners) <= capacity.keys() and not _is_uneven(owners, costs, capacity):
-        return list(owners)
-    repays = [n * MOVE_BYTE_S < c * _HORIZON_STEPS for n, c in zip(costs.nbytes, last, strict=True)]
-    last = _with_overheads(last)
-    if len(capacity) > MESH_NODES or (_suits_bricks(last, capacity) and any(repays)):
-        return fit(geometry, owners, last, capacity)
-    owners = _spread_orphans(geometry, owners, last, capacity)
-    return _Levelling(geometry, owners, last, capacity).run(repays)
+        self._lost_s = self._lost_s + gain_s(0) if gain_s(0) > _GAIN_MIN * step_s else 0.0
+        if self._lost_s < _PATIENCE_STEPS * step_s + _PATIENCE_S:
+            return owners
+        self._lost_s, best = 0.0, self.cut(owners, costs, rates)
+        if len(rates) <= _MESH_NODES:  # Bricks of a few large partitions cannot come out level.
+            best = max(best, _scatter(owners, costs, rates), key=profit_s)
+        return best if profit_s(best) > _GAIN_MIN * step_s else owners
+
+    def _spread(
+        self, orphans: list[int], owners: Sequence[str], costs: Sequence[float], rates: Rates
+    ) -> dict[int, str]:
+        """Shares out what lost nodes owned: to spares, and in small parts to the nodes around it.
+
+        Those have links to most of its neighbours already.
+        """
+        load, lost = _sums(owners, costs), sum(costs[each] for each in orphans)
+        heirs = min(len(orphans), math.ceil(lost / sum(costs) * len(rates) / _INHERITANCE))
+        anchors = {name: orphans[0] for name in rates if name not in load}
+        near = itertools.islice(self.geometry.outwards(orphans), _NEAR_PARTITIONS)
+        for partition in itertools.chain(near, range(len(owners))):
+            if len(anchors) >= min(max(heirs, _MESH_NODES), len(rates)):
+                break
+            if owners[partition] in rates:
+                anchors.setdefault(owners[partition], partition)
+        emptiest = sorted((load[name] / rates[name], at, name) for at, name in enumerate(anchors))
+        shares: defaultdict[str, float] = defaultdict(float)
+        for cost in sorted((costs[each] for each in orphans), reverse=True):
+            level, at, name = emptiest[0]
+            shares[name] += cost
+            heapq.heapreplace(emptiest, (level + cost / rates[name], at, name))
+        places = {name: self.geometry.place(anchors[name]) for name in shares}
+        return self.geometry.divide(orphans, costs, shares, places)
 
 
 def moved(before: Sequence[str], after: Sequence[str]) -> int:
     return sum(map(operator.ne, before, after))
 
 
-def _suits_bricks(costs: Sequence[float], capacity: Mapping[str, float]) -> bool:
-    """Whether it is best to cut the whole run anew: a few nodes, each with many partitions."""
-    return len(capacity) <= MESH_NODES and max(costs) <= _FINE * sum(costs) / len(capacity)
-
-
-def _is_outgrown(owners: Sequence[str], capacity: Mapping[str, float]) -> bool:
-    """Whether so many nodes have come or gone that a placement is not worth keeping."""
-    shares = sum(capacity[name] for name in set(owners) & capacity.keys()) / sum(capacity.values())
-    orphans = sum(owner not in capacity for owner in owners)
-    return shares < 1 - _RESPLIT_SHARE or orphans > _RESPLIT_SHARE * len(owners)
-
-
-def _spread_orphans(
-    geometry: Geometry, owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
-) -> list[str]:
-    """Shares out what lost nodes owned: to spares, and in small parts to the nodes around it.
-
-    Those have links to most of its neighbours already.
-    """
-    orphans = [partition for partition, owner in enumerate(owners) if owner not in capacity]
-    if not orphans:
-        return list(owners)
-    load, lost = loads(owners, costs), sum(costs[each] for each in orphans)
-    heirs = min(len(orphans), math.ceil(lost / sum(costs) * len(capacity) / _INHERITANCE))
-    anchors = {name: orphans[0] for name in capacity if name not in load}
-    wanted = min(max(heirs, MESH_NODES), len(capacity))
-    near = itertools.islice(geometry.outwards(orphans), _NEAR_PARTITIONS)
-    for partition in itertools.chain(near, range(len(owners))):
-        if len(anchors) >= wanted:
+def _capped(costs: Sequence[float], rates: Rates) -> Sequence[float]:
+    """However dear a partition is, it fills only one node, and the others share the rest."""
+    cost, rate = sum(costs), sum(rates.values())
+    fastest = sorted(rates.values(), reverse=True)
+    for dearest, its in zip(
+        heapq.nlargest(min(len(rates), len(costs)) - 1, costs), fastest, strict=False
+    ):
+        if dearest <= cost * its / rate:
             break
-        if owners[partition] in capacity:
-            anchors.setdefault(owners[partition], partition)
-    emptiest = sorted((load[name] / capacity[name], at, name) for at, name in enumerate(anchors))
-    shares: defaultdict[str, float] = defaultdict(float)
-    for cost in sorted((costs[each] for each in orphans), reverse=True):
-        level, at, name = emptiest[0]
-        shares[name] += cost
-        heapq.heapreplace(emptiest, (level + cost / capacity[name], at, name))
-    placed = geometry.divide(orphans, costs, shares, anchors)
-    return [placed.get(partition, owner) for partition, owner in enumerate(owners)]
+        cost, rate = cost - dearest, rate - its
+    limit = cost * fastest[0] / rate
+    return [min(each, limit) for each in costs]
 
 
-def _recut(
-    geometry: Geometry,
-    owners: Sequence[str],
-    costs: Sequence[float],
-    capacity: Mapping[str, float],
-    pool: Mapping[str, float],
-) -> list[str]:
-    """Cuts the partitions of the nodes in `pool`, and of lost nodes, into new regions.
+def _rooms(costs: Sequence[float], rates: Rates) -> dict[str, float]:
+    """The cost that each node can take under the lowest peak, in whole partitions of mean cost.
 
-    A region has a bounded number of neighbours, so links do not grow with the cluster.
+    Plain proportions would round up on a slow node as readily as on a fast one.
     """
-    loose = [p for p, owner in enumerate(owners) if owner in pool or owner not in capacity]
-    if not loose:
-        return list(owners)
-    cut = geometry.divide(loose, costs, pool)
-    # Nodes of one size can trade regions, so each takes the one of which it has most already.
-    heirs: dict[str, str] = {}
-    idle = dict(pool)
-    for (region, owner), _ in Counter((cut[each], owners[each]) for each in loose).most_common():
-        if region not in heirs and idle.get(owner) == pool[region]:
-            heirs[region] = owner
-            del idle[owner]
-    rest = sorted((region for region in pool if region not in heirs), key=pool.__getitem__)
-    heirs.update(zip(rest, sorted(idle, key=pool.__getitem__), strict=True))
-    return [heirs[cut[p]] if p in cut else owner for p, owner in enumerate(owners)]
+    count, total = len(costs), sum(rates.values())
+    low, high = count / total, (count + len(rates)) / total
+    for _ in range(16):
+        peak = (low + high) / 2
+        fits = sum(int(peak * rate) for rate in rates.values()) >= count
+        low, high = (low, peak) if fits else (peak, high)
+    rooms = {name: int(high * rate) or high * rate > _NEARLY for name, rate in rates.items()}
+    mean = sum(costs) / count
+    return {name: room * mean for name, room in rooms.items() if room}
 
 
-def _pool(
-    geometry: Geometry, owners: Sequence[str], costs: Sequence[float], capacity: Mapping[str, float]
-) -> dict[str, float]:
-    """The scattered, the overloaded and the idle, and as many more as they need to even out."""
-    load, mean = loads(owners, costs), sum(costs) / sum(capacity.values())
-    regions = list(geometry.regions(owners))
-    counts = Counter(owners[region[0]] for region in regions)
-    # A splinter can vanish only into a region beside it.
-    beside = {
-        owners[geometry.beside(region[0])[-1]]
-        for region in regions
-        if sum(costs[each] for each in region) < load[owners[region[0]]] / 3
-    }
-    grain = loads(owners, [cost * cost for cost in costs])  # Over a load: its typical partition.
-    pool, settled = set(), []
-    for name, cores in capacity.items():
-        leeway = max((OVERLOAD - 1) * mean * cores, 0.6 * grain[name] / (load[name] or 1))
-        if counts[name] == 1 and name not in beside and abs(load[name] - mean * cores) <= leeway:
-            settled.append(name)
-        else:
-            pool.add(name)
-    cores = sum(capacity[name] for name in capacity if name in pool)
-    work = sum(costs) - sum(load[name] for name in settled)
-    settled.sort(key=lambda name: load[name] / capacity[name])
-    while settled and not mean * cores / _POOL_LEEWAY <= work <= mean * cores * _POOL_LEEWAY:
-        name = settled.pop(0 if work > mean * cores else -1)
-        pool.add(name)
-        cores, work = cores + capacity[name], work + load[name]
-    return {name: size for name, size in capacity.items() if name in pool}
-
-
-def _with_overheads(costs: Sequence[float]) -> list[float]:
-    floor = 0.01 * statistics.fmean(costs) or 1.0  # Even a free partition has some.
-    return [max(cost, floor) for cost in costs]
-
-
-def loads(owners: Sequence[str], costs: Sequence[float]) -> defaultdict[str, float]:
-    load: defaultdict[str, float] = defaultdict(float)
-    for owner, cost in zip(owners, costs, strict=True):
-        load[owner] += cost
-    return load
-
-
-def _is_uneven(owners: Sequence[str], costs: Costs, capacity: Mapping[str, float]) -> bool:
-    """Whether some node was grossly overloaded in the last step, or overloaded twice running."""
-
-    def relative(costs: Sequence[float]) -> dict[str, float]:
-        mean = sum(costs) / sum(capacity.values()) or 1.0
-        return {name: load / capacity[name] / mean for name, load in loads(owners, costs).items()}
-
-    last, before = relative(costs.last()), relative(costs.before())
-    return any(last[n] > GROSS_OVERLOAD or min(last[n], before[n]) > OVERLOAD for n in last)
-
-
-class _Levelling:
-    """Gives one partition at a time from the fullest node to the emptiest."""
-
-    def __init__(
-        self,
-        geometry: Geometry,
-        owners: Sequence[str],
-        costs: Sequence[float],
-        capacity: Mapping[str, float],
-    ) -> None:
-        self._geometry = geometry
-        self._costs = costs
-        self._owners = list(owners)
-        self._capacity = capacity
-        self._held: dict[str, list[int]] = {name: [] for name in capacity}
-        self._load = dict.fromkeys(capacity, 0.0)
-        for partition, owner in enumerate(owners):
-            self._held[owner].append(partition)
-            self._load[owner] += costs[partition] / capacity[owner]
-        self._emptiest = sorted((load, name) for name, load in self._load.items())
-
-    def run(self, movable: list[bool]) -> list[str]:
-        mean = sum(self._costs) / sum(self._capacity.values())
-        fullest = sorted((-load, name) for name, load in self._load.items())
-        while fullest:
-            load, donor = heapq.heappop(fullest)
-            receiver = self._receiver()
-            if -load < mean * 1.02 and self._held[receiver]:
-                break
-            choices = [
-                (peak * (1 + 0.02 * self._faces_cut(each, donor, receiver)), each)
-                for each in self._held[donor]
-                if movable[each]
-                and (peak := self._peak_after(each, donor, receiver)) < 0.98 * self._load[donor]
-            ]
-            if choices:
-                _, partition = min(choices)
-                movable[partition] = False
-                self._held[donor].remove(partition)
-                self._change(donor, -self._costs[partition])
-                self._give(partition, receiver)
-                heapq.heappush(fullest, (-self._load[donor], donor))
-        return self._owners
-
-    def _peak_after(self, partition: int, donor: str, receiver: str) -> float:
-        cost = self._costs[partition]
-        return max(
-            self._load[donor] - cost / self._capacity[donor],
-            self._load[receiver] + cost / self._capacity[receiver],
+def _scatter(owners: Sequence[str], costs: Sequence[float], rates: Rates) -> list[str]:
+    """Hands single partitions from the fullest node to the emptiest, wherever that lies."""
+    owners, loads = list(owners), dict.fromkeys(rates, 0.0) | _loads(owners, costs, rates)
+    while len(loads) > 1:
+        donor, *_, taker = sorted(loads, key=loads.__getitem__, reverse=True)
+        choices = (
+            (max(loads[donor] - cost / rates[donor], loads[taker] + cost / rates[taker]), at)
+            for at, cost in enumerate(costs)
+            if owners[at] == donor
         )
+        peak, at = min(choices, default=(math.inf, 0))
+        if peak < (1 - _GAIN_MIN) * loads[donor]:
+            owners[at] = taker
+            loads[donor] -= costs[at] / rates[donor]
+            loads[taker] += costs[at] / rates[taker]
+        else:
+            del loads[donor]
+    return owners
 
-    def _faces_cut(self, partition: int, donor: str, receiver: str) -> float:
-        """The share of a partition's faces that its move would add to the halo traffic."""
-        around = [self._owners[each] for each in self._geometry.beside(partition)]
-        return (around.count(donor) - around.count(receiver)) / len(around)
 
-    def _receiver(self) -> str:
-        while self._emptiest[0][0] != self._load[self._emptiest[0][1]]:
-            heapq.heappop(self._emptiest)
-        return self._emptiest[0][1]
+def _sums(owners: Sequence[str], costs: Sequence[float]) -> defaultdict[str, float]:
+    sums: defaultdict[str, float] = defaultdict(float)
+    for owner, cost in zip(owners, costs, strict=True):
+        sums[owner] += cost
+    return sums
 
-    def _give(self, partition: int, node: str) -> None:
-        self._owners[partition] = node
-        self._held[node].append(partition)
-        self._change(node, self._costs[partition])
 
-    def _change(self, node: str, cost: float) -> None:
-        self._load[node] += cost / self._capacity[node]
-        heapq.heappush(self._emptiest, (self._load[node], node))
+def _loads(owners: Sequence[str], costs: Sequence[float], rates: Rates) -> dict[str, float]:
+    return {name: cost / rates[name] for name, cost in _sums(owners, costs).items()}
+
+
+def _excess_s(loads: Mapping[str, float], level_s: float) -> float:
+    """The highest load counts most. Where no cut can lower it, the others still count."""
+    return math.hypot(*(load - level_s for load in loads.values() if load > level_s))
+
+
+def _most_bytes(before: Sequence[str], after: Sequence[str], nbytes: Sequence[int]) -> int:
+    """That any one node sends and receives."""
+    traffic: Counter[str] = Counter()
+    for old, new, size in zip(before, after, nbytes, strict=True):
+        if old != new:
+            traffic[old] += size
+            traffic[new] += size
+    return max(traffic.values(), default=0)

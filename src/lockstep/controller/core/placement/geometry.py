@@ -7,9 +7,14 @@ in which the client has put neighbours close together.
 import bisect
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from statistics import median_low
 
 from lockstep.protocol.layout import Topology, unpack_indices
+
+Place = tuple[int, ...]
+"""How far along each axis something lies."""
 
 
 class Geometry:
@@ -44,46 +49,52 @@ class Geometry:
                     queue.append(other)
                     yield other
 
-    def regions(self, owners: Sequence[str]) -> Iterator[list[int]]:
-        """Each connected set of partitions that has one owner."""
-        seen = [False] * len(owners)
-        for first, owner in enumerate(owners):
-            if not seen[first]:
-                seen[first], region = True, [first]
-                for partition in region:
-                    for other in self.beside(partition):
-                        if not seen[other] and owners[other] == owner:
-                            seen[other] = True
-                            region.append(other)
-                yield region
+    def place(self, partition: int) -> Place:
+        return tuple(ranks[partition] for ranks in self._ranks)
+
+    def centres(self, owners: Sequence[str]) -> dict[str, Place]:
+        regions = defaultdict(list)
+        for partition, owner in enumerate(owners):
+            regions[owner].append(partition)
+        return {
+            name: tuple(median_low(map(ranks.__getitem__, cells)) for ranks in self._ranks)
+            for name, cells in regions.items()
+        }
 
     def divide(
         self,
         partitions: Sequence[int],
         costs: Sequence[float],
-        shares: Mapping[str, float],
-        anchors: Mapping[str, int] | None = None,
+        rooms: Mapping[str, float],
+        places: Mapping[str, Place],
+        before: Sequence[str] = (),
+        leeway: float = 0.0,
     ) -> dict[int, str]:
-        """Recursive coordinate bisection: each node gets a brick that costs about its share.
+        """Recursive coordinate bisection: each node gets a brick that costs at most about its room.
 
-        Nodes that are listed together get adjacent bricks, or each gets one towards its anchor.
+        A brick lies towards its node's place. Without places, nodes that are listed together get
+        adjacent bricks. A cut stays where the owners `before` have it, if both sides have room.
         """
         owners: dict[int, str] = {}
-        pending = [(list(partitions), list(shares))]
+        pending = [(list(partitions), list(rooms))]
         while pending:
             cells, names = pending.pop()
             if len(names) == 1 or not cells:
                 owners.update(dict.fromkeys(cells, names[0]))
                 continue
             axis, left = self._choose_cut(cells, len(names))
-            rank = self._ranks[axis]
-            cells.sort(key=rank.__getitem__)
-            if anchors:
-                names = [name for _, name in sorted((rank[anchors[name]], name) for name in names)]
+            cells.sort(key=self._ranks[axis].__getitem__)
+            if places:
+                names = [name for _, name in sorted((places[name][axis], name) for name in names)]
             sums = [0.0, *itertools.accumulate(map(costs.__getitem__, cells))]
-            sizes = [shares[name] for name in names]
-            at = _nearest(sums, sums[-1] * sum(sizes[:left]) / sum(sizes))
-            if len(cells) >= len(names):  # However dear one partition is, it fills only one node.
+            sizes = [rooms[name] for name in names]
+            first, second = sum(sizes[:left]), sum(sizes[left:])
+            at = _nearest(sums, sums[-1] * first / (first + second))
+            if before:
+                old = sum(map(set(names[:left]).__contains__, map(before.__getitem__, cells)))
+                if max(sums[old] / first, (sums[-1] - sums[old]) / second) <= 1 + leeway:
+                    at = old
+            if len(cells) >= len(names):  # No node is left empty.
                 at = min(max(at, left), len(cells) - len(names) + left)
             pending += (cells[:at], names[:left]), (cells[at:], names[left:])
         return owners

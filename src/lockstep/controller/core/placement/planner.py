@@ -1,22 +1,22 @@
 """Writes a run's plan: who works, who owns which partition from which step, and who keeps what."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 from msgspec import structs
 
-from lockstep.controller.core.membership.nodes import Membership, NodeState
+from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.placement import balance, home_pairs
+from lockstep.controller.core.placement.costs import Costs
 from lockstep.controller.core.placement.geometry import Geometry
-from lockstep.controller.core.placement.payoff import Payoff
-from lockstep.controller.core.placement.relief import Relief
 from lockstep.controller.core.placement.replicas import (
     choose_arbiter,
     choose_keepers,
     choose_partners,
 )
-from lockstep.protocol.graph import START
+from lockstep.protocol.control import Work
+from lockstep.protocol.graph import START, Side
 from lockstep.protocol.layout import Layout, pack_indices
 from lockstep.protocol.record import Kind, Phase, Restore, RunRecord
 
@@ -31,15 +31,21 @@ _TABLES_MAX = 8  # Layouts and restores in one record. Each has two bytes for ea
 
 class Planner:
     def __init__(self, roster: Membership, partitions: int) -> None:
-        self.costs = balance.Costs(partitions)
+        self.costs = Costs(partitions)
         self.tended: object = None  # What a stopped run's homes last needed no change for.
         self._roster = roster
-        self._relief = Relief()
-        self._geometry: Geometry | None = None
+        self._balancer: balance.Balancer | None = None
+        self._clocks: dict[str, float] = {}  # Also of nodes that have gone.
+        self._benched: frozenset[str] = frozenset()
         self._fitted: frozenset[str] | None = None  # The nodes that the last layout was made for.
         self._changes_seen = -1
         self._moved_at = -_RESTLESS_STEPS  # The first step of the last move.
         self._housed: object = None  # What the homes were last found right for.
+
+    def learn(self, record: RunRecord, side: Side, works: Sequence[Work]) -> None:
+        for work in works:
+            node = record.plan.placement(work.step).owner(work.partitions[0])
+            self.costs.learn(side, node, work)
 
     def amend(self, record: RunRecord, **changes: Any) -> RunRecord:
         """Changes the plan, and lists every node that the record then names."""
@@ -93,19 +99,15 @@ class Planner:
     ) -> RunRecord:
         """One layout for all of a new generation. Survivors keep their partitions."""
         self.costs.on_recovery()
-        geometry, capacity = self.geometry_of(record), self._capacity(record, crew)
+        balancer, (costs, rates) = self.balancer_of(record), self._measure(record, crew)
         if record.plan.layouts:
             old = record.plan.layout(record.saved)
-            owners, partners = _owners(old, record), old.partner_of
-            owners = balance.repair(geometry, owners, self._weights(record), capacity)
+            owners, partners = balancer.repair(_owners(old, record), costs, rates), old.partner_of
         else:
-            owners, partners = (
-                balance.split(geometry, [1.0] * record.spec.partitions, capacity),
-                {},
-            )
+            owners, partners = balancer.cut((), costs, rates), {}
         # A node that got nothing has its share once the run is under way.
-        self._fitted = frozenset(crew).difference(capacity.keys() - owners)
-        layout = self._layout(record, START, owners, partners)
+        self._fitted = frozenset(owners)
+        layout = self._layout(record, START, owners, partners, rates)
         record = self.with_keepers(record, layout.holders(0))
         reach = max((each.step for each in restores), default=-1)
         placed = reach + _PLACED_AHEAD if self._places_late(record, crew) else None
@@ -121,7 +123,7 @@ class Planner:
             for owner, partner in old.partner_of.items()
         }
         owners = [heirs[each] for each in _owners(old, record)]
-        layout = self._layout(record, START, owners, old.partner_of)
+        layout = self._layout(record, START, owners, old.partner_of, ())
         return self._with_layout(record, layout, (), restores)
 
     def after_progress(self, old: RunRecord, record: RunRecord, ready: Sequence[str]) -> RunRecord:
@@ -165,19 +167,18 @@ class Planner:
         self, record: RunRecord, step: int, held_from: int, ready: Sequence[str]
     ) -> tuple[Layout, ...]:
         last = record.plan.layouts[-1]
-        before = owners = _owners(last, record)
-        geometry, capacity = self.geometry_of(record), self._capacity(record, ready)
-        relieved = self._is_relieved(record, last, capacity)
-        crew = frozenset(ready)
-        if crew != (self._fitted or frozenset(last.nodes)) or not crew.issuperset(last.nodes):
-            owners = balance.fit(geometry, before, self._weights(record), capacity)
-        elif self._steers(record) and not relieved:
-            owners = self._rebalance(geometry, before, ready, capacity)
-        self._fitted = crew
+        before = _owners(last, record)
+        owners: Sequence[str] = before
+        balancer, (costs, rates) = self.balancer_of(record), self._measure(record, ready)
+        if set(rates) != (self._fitted or set(last.nodes)) or set(last.nodes) - rates.keys():
+            owners = balancer.cut(before, costs, rates)
+        elif self._steers(record):
+            owners = balancer.rebalance(before, costs, rates, self.costs)
+        self._fitted = frozenset(rates)
         if owners == before and self._changes_seen == self._roster.changes:
             return ()
         self._changes_seen = self._roster.changes
-        layout = self._layout(record, held_from, owners, last.partner_of)
+        layout = self._layout(record, held_from, owners, last.partner_of, rates)
         same = owners == before and layout.partner_of == last.partner_of
         if (same and layout.arbiter == last.arbiter) or "" in layout.partners:
             return ()
@@ -192,45 +193,40 @@ class Planner:
         """A late layout knows more, but keeps the simulation from running far ahead of saving."""
         if not (record.spec.policy.moves and crew):
             return False
-        step_s = sum(self.costs.last()) / sum(self._roster.up[name].cores for name in crew)
+        step_s = self.costs.cpu_s / sum(self._roster.up[name].cores for name in crew)
         restless = record.saved < self._moved_at + _RESTLESS_STEPS or not self._steers(record)
         return not step_s or step_s >= (_SHORT_STEP_S if restless else _LONG_STEP_S)
 
-    def _rebalance(
-        self, geometry: Geometry, owners: list[str], crew: Sequence[str], capacity: dict[str, float]
-    ) -> list[str]:
-        nodes = {name: self._roster.up[name] for name in crew}
-        payoff = Payoff(owners, self.costs, {name: _rate(node) for name, node in nodes.items()})
-        if not payoff.is_possible():
-            return owners
-        better = balance.rebalance(geometry, owners, self.costs, capacity)
-        return better if payoff.favours(better) else owners
-
-    def _is_relieved(self, record: RunRecord, last: Layout, capacity: dict[str, float]) -> bool:
-        if not _may_ship_instead(record, capacity):
-            return False
-        self._relief.observe(record, {name: self._roster.up[name] for name in capacity})
-        return self._relief.suffices(capacity, not capacity.keys() >= set(last.nodes))
-
-    def geometry_of(self, record: RunRecord) -> Geometry:
-        if self._geometry is None or self._geometry.topology != record.plan.topology:
-            self._geometry = Geometry(record.plan.topology, record.spec.partitions)
-        return self._geometry
+    def balancer_of(self, record: RunRecord) -> balance.Balancer:
+        if self._balancer is None or self._balancer.geometry.topology != record.plan.topology:
+            geometry = Geometry(record.plan.topology, record.spec.partitions)
+            self._balancer = balance.Balancer(geometry)
+        return self._balancer
 
     def _steers(self, record: RunRecord) -> bool:
         return record.spec.policy.moves and self.costs.steps_seen >= _STEPS_BEFORE_MOVES
 
-    def _weights(self, record: RunRecord) -> list[float]:
-        costs = self.costs.last()
-        return costs if self._steers(record) and any(costs) else [1.0] * len(costs)
-
-    def _capacity(self, record: RunRecord, crew: Sequence[str]) -> dict[str, float]:
-        up, steers = self._roster.up, self._steers(record)
-        speeds = {name: up[name].report.speed if steers else 1.0 for name in crew}
-        return balance.capacities({name: up[name].cores for name in crew}, speeds)
+    def _measure(self, record: RunRecord, crew: Sequence[str]) -> tuple[list[float], balance.Rates]:
+        """The partitions' costs, and the rates of the nodes that are fit to own some."""
+        nodes = {name: self._roster.up[name] for name in crew}
+        self._clocks |= balance.denoised({name: node.report.clock for name, node in nodes.items()})
+        speeds = {name: node.report.speed * self._clocks[name] for name, node in nodes.items()}
+        if record.spec.policy.moves:
+            self._benched = balance.too_slow(speeds, self._benched)
+        cores = {name: node.cores for name, node in nodes.items() if name not in self._benched}
+        if not self._steers(record):  # An idle CPU says too little of its speed under load.
+            return [1.0] * record.spec.partitions, cores
+        runs = max(1.0, sum(len(node.report.meters) for node in nodes.values()) / len(nodes))
+        rates = {name: count * speeds[name] / runs for name, count in cores.items()}
+        return self.costs.on_reference(self._clocks), rates
 
     def _layout(
-        self, record: RunRecord, step: int, owners: Sequence[str], partners: dict[str, str]
+        self,
+        record: RunRecord,
+        step: int,
+        owners: Sequence[str],
+        partners: dict[str, str],
+        workers: Iterable[str],
     ) -> Layout:
         index = {name: at for at, name in enumerate(dict.fromkeys(owners))}
         members = {name: self._roster.up[name].member for name in index}
@@ -241,17 +237,8 @@ class Planner:
         needed = (last.arbiter, *record.keepers, *record.plan.crew)
         arbiter = choose_arbiter((*index, *chosen), needed, stores | members)
         indices = pack_indices(index[name] for name in owners)
-        return Layout(step, tuple(index), indices, chosen, arbiter=arbiter)
-
-
-def _rate(node: NodeState) -> float:
-    """The runs on a node are taken to share it evenly."""
-    return node.cores * max(node.report.speed, 0.01) / max(len(node.report.meters), 1)
-
-
-def _may_ship_instead(record: RunRecord, capacity: dict[str, float]) -> bool:
-    """On a few nodes a move opens no link, and is always worth the traffic that it saves."""
-    return len(capacity) > balance.MESH_NODES and record.spec.policy.ships
+        cores = sum(self._roster.up[name].cores for name in workers)
+        return Layout(step, tuple(index), indices, chosen, arbiter=arbiter, cores=cores)
 
 
 def _owners(layout: Layout, record: RunRecord) -> list[str]:

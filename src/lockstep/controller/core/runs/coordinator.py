@@ -258,7 +258,7 @@ class Coordinator:
 
     def _recovering(self, record: RunRecord) -> RunRecord:
         self.mender = None
-        self.planner.geometry_of(record)  # Now, since the turn that ends the recovery is long.
+        self.planner.balancer_of(record)  # Now, since the turn that ends the recovery is long.
         record = structs.replace(
             self._next_generation(record), phase=Phase.RECOVERING, quiescent=record.at_rest
         )
@@ -355,15 +355,13 @@ class Coordinator:
             self.accounts.saved(record.saved, works)
             self.accounts.saw_lag(record)
             self.planner.costs.on_saved(now)
-            for work in works:
-                self.planner.costs.learn(Side.SIMULATION, work)
+            self.planner.learn(record, Side.SIMULATION, works)
         # In the same commit if it can, since short steps wait for little but the ledger.
         if published := self._generation.steps.publish_next(record):
             record, works = published
             computed_at = self._generation.steps.computed_at.get(record.published)
             self.accounts.published(record, works, computed_at, now)
-            for work in works:
-                self.planner.costs.learn(Side.ANALYSIS, work)
+            self.planner.learn(record, Side.ANALYSIS, works)
         if record is before:
             return record
         record = self._place(record)

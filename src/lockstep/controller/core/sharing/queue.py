@@ -67,6 +67,7 @@ class Queue:
         self._appetites: dict[str, Demand] = {}
         self._claims: dict[str, float] = {}  # Cores on each node of its crew.
         self._seats: dict[str, dict[str, float]] = {}  # By run and node: until when it is kept.
+        self._had: dict[str, dict[str, float]] = {}  # The same: when it was last in the crew.
 
     def divide(self, cores: int, runs: Sequence[str], turn: int) -> list[int]:
         """A node's cores, among the runs that work on it."""
@@ -119,16 +120,22 @@ class Queue:
         now: float,
     ) -> dict[str, set[str]]:
         """A node that heals works for its runs again, even if a spare has taken its place."""
-        before, self._seats, healed = self._seats, {}, {}
+        before, self._seats, healed, unheard = self._seats, {}, {}, {}
         for each in entrants:
             run, seats = each.record.id, before.get(each.record.id, {})
             # The plan remembers for the next leader, but can miss a loss while the ledger is down.
-            absent = (name for name in (*seats, *each.crew) if name not in nodes)
+            # A node that the run gave up may have been cut off already, unless it has spoken since.
+            had = self._had.get(run, {}) | dict.fromkeys(each.crew, now)
+            absent = [name for name in (*seats, *had) if name not in nodes]
+            unheard[run] = {
+                n: at for n, at in had.items() if n in nodes and nodes[n].heard_at <= at
+            }
             seats = seats | dict.fromkeys((*absent, *each.record.plan.away), now + _HEALED_S)
             self._seats[run] = {name: until for name, until in seats.items() if now < until}
             back = [name for name in self._seats[run] if name in nodes]
             healed[run] = set(back[: each.record.spec.nodes_max or None])
             held[run].extend(sorted(healed[run].difference(held[run])))
+        self._had = unheard
         return healed
 
     def _measure(self, entrant: Candidate, room: "_Room", now: float) -> Demand:

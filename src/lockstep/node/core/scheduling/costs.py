@@ -4,7 +4,6 @@ import math
 from collections.abc import Mapping
 
 from lockstep.protocol.graph import Packed
-from lockstep.protocol.work import Usage
 
 UNKNOWN_TASK_S = 0.02
 SHIP_FIXED_S = 0.0004
@@ -93,28 +92,3 @@ class Tally:
         if self._finished >= _TRUSTED_FRACTION:
             return self.cost_s / self._finished
         return self.predicted_s
-
-
-class CpuShare:
-    """The share of its cores' time that a node's tasks get. A stranger's process lowers it."""
-
-    _MEMORY = 0.6  # Per report.
-    # A slow node that ships its work runs only joins, which are too brief to show its speed.
-    _IDLE_MEMORY, _IDLE_BELOW = 0.97, 0.05
-    _EVIDENCE_S = 0.05
-
-    def __init__(self) -> None:
-        self.speed = 1.0
-        self._cost_s = self._wall_s = self._kept_s = 0.0
-
-    def add(self, usage: Usage) -> None:
-        self._cost_s += usage.cost_s
-        self._wall_s += usage.wall_s
-
-    def update(self) -> None:
-        if self._wall_s >= self._EVIDENCE_S:
-            self.speed = min(1.0, max(0.01, self._cost_s / self._wall_s))
-            idle = self._wall_s - self._kept_s < self._IDLE_BELOW * self._kept_s
-            memory = self._IDLE_MEMORY if idle else self._MEMORY
-            self._cost_s *= memory
-            self._wall_s = self._kept_s = self._wall_s * memory

@@ -44,17 +44,23 @@ class Item:
 
 
 class Unfolding(Item):
-    __slots__ = ("partition", "piece")
+    __slots__ = ("cores", "partition", "piece")
 
     def __init__(
-        self, lane: "ReadyQueue", step: int, partition: int, piece: Mapping[str, Blob]
+        self,
+        lane: "ReadyQueue",
+        step: int,
+        partition: int,
+        piece: Mapping[str, Blob],
+        cores: int = 0,
     ) -> None:
         super().__init__(lane, "unfold", _UNFOLD_S, (step, partition))
         self.partition = partition
         self.piece = dict(piece)
+        self.cores = cores
 
     def message(self) -> Unfold:
-        return Unfold(self.lane.side, self.step, self.partition, self.piece)
+        return Unfold(self.lane.side, self.step, self.partition, self.piece, self.cores)
 
 
 class OwnTask(Item):

@@ -76,7 +76,7 @@ class Rejoin:
                 if item.wide or item.job.builtin or item.taken_back:
                     break
                 lane.pop()
-                self._shipping.ship(nodes.pop(0), [item], 1.0, 0.0, now)
+                self._shipping.ship(nodes.pop(0), [item], now)
             lane.supervised = bool(nodes)
             if not nodes:
                 del self.volunteers[side]

@@ -1,7 +1,8 @@
-"""Lets idle nodes pull ready tasks from busy ones.
+"""Lets nodes with less to do run the ready tasks of nodes with more.
 
-A busy node tells its few peers once that it has a backlog. An idle one asks the busiest that it
-knows of, and the answer says whether to come again. So a balanced cluster is silent.
+A busy node tells its few peers once that it has a backlog, and what its load is. An idle one asks
+the most loaded that it knows of, and the answer says whether to come again. Nodes with like loads
+ask each other for nothing, however often they wait: each soon has work of its own again.
 """
 
 import itertools
@@ -13,7 +14,7 @@ from typing import cast
 
 from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, ReadyQueue, StolenTask
 from lockstep.protocol.graph import Blob, Side
-from lockstep.protocol.peer import Offer, PeerMessage, Returned, Shipment, Shipped, Steal
+from lockstep.protocol.peer import Offer, Pace, PeerMessage, Returned, Shipment, Shipped, Steal
 from lockstep.protocol.record import RunRecord
 from lockstep.protocol.work import Usage
 
@@ -22,8 +23,8 @@ _CHEAP = 0.15
 _RING_FILLED = 0.7
 _FAR_FASTER = 2.5
 _BYTES_AVERSION = 4  # Bytes also hold up the two agents, and with them every halo behind.
-_CONGESTED = 0.7
-"""A node that sends copies for more of its time is limited by its link, and not by its cores."""
+_JUMP, _SMOOTHING = 0.2, 0.2
+_ALIKE, _ALIKE_AT_FIRST = 1.05, 2.5  # The ratio up to which two loads count as equal.
 
 _ASK_TIMEOUT_S = 0.3
 _REST_S = 0.02
@@ -78,6 +79,8 @@ class Shipping:
         self.guests = 0  # Tasks of other nodes that wait or run here.
         self.tasks_shipped = 0
         self.bytes_moved = 0
+        self.pace = Pace()
+        self.is_sure = False  # Of its load, which is partly a guess until a step is done.
         self._here = here
         self._cores = cores
         self._ring = ring
@@ -85,12 +88,14 @@ class Shipping:
         self._send = send
         self._head = (record.id, record.generation)
         self._ids = itertools.count(record.revision << 32)  # Unlike any earlier attempt's.
-        self._steals = self._works = self._congested = False
+        self._steals = self._works = False
         self._ships = record.spec.policy.ships
         self._peers: set[str] = set()
         self._untold: dict[str, float] = {}  # Peers to make an offer to, and from when on.
-        self._offers: dict[str, float] = {}
-        self._speeds: dict[str, float] = {}  # Of peers. One that has not said is taken as fast.
+        self._told: dict[str, float] = {}  # The load in the last offer to each of the others.
+        self._offers: dict[str, float] = {}  # The loads of peers that have a backlog.
+        self._paces: dict[str, Pace] = {}  # As peers last gave them.
+        self._fast: list[str] = []
         self._asked: dict[str, tuple[int, float]] = {}
         self._serial = -1
         self._ahead = 1.0  # Falls towards 0 as tasks get longer than a round trip.
@@ -108,92 +113,88 @@ class Shipping:
         self._steals, self._works = self._here in plan.crew, self._here in plan.workers
         self._turn_guests_away()
         # Telling all again also reaches a peer that has restarted.
-        self._peers, self._untold = peers, dict.fromkeys(sorted(peers), 0.0)
-        known = {*self._offers, *self._asked, *(away.thief for away in self.away.values())}
+        self._peers, self._untold, self._told = peers, dict.fromkeys(sorted(peers), 0.0), {}
+        known = {*self._paces, *self._asked, *(away.thief for away in self.away.values())}
         for node in sorted(known - plan.workers):
             self.lost(node, 0.0)
 
-    def shed(self, speed: float, now: float) -> None:
-        """Pushes a slow node's tasks to fast peers, before its own cores hold everyone up."""
-        if speed * _FAR_FASTER > 1 or not any(lane.all_shippable for lane in self._lanes):
-            return
-        fast = [n for n in sorted(self._peers) if self._speeds.get(n, 1) >= speed * _FAR_FASTER]
-        room = 2 * self._cores * len(fast) - len(self.away)
-        shed: list[OwnTask] = []
-        for lane in self._lanes if room > 0 and self._ships else ():
-            lane.recall(room, urgent=True)
-            for item in [lane.pop() for _ in range(len(lane.heap))]:
-                sooner = item.predicted_s + _BYTES_AVERSION * item.ship_s < item.predicted_s / speed
-                if isinstance(item, OwnTask) and sooner and len(shed) < room:
-                    shed.append(item)
-                else:
-                    lane.push(item)
-        busy = Counter(away.thief for away in self.away.values())
-        for index, node in enumerate(sorted(fast, key=busy.__getitem__)[: len(shed)]):
-            self.ship(node, shed[index :: len(fast)], self._speeds.get(node, 1), 0.0, now)
+    def set_pace(self, pace: Pace, is_sure: bool) -> None:
+        """A load is an estimate, and at its worst as a step begins. Only a jump is urgent."""
+        old_s = self.pace.load_s
+        if self.is_sure and abs(pace.load_s - old_s) < _JUMP * old_s:
+            pace = Pace(pace.share, pace.clock, old_s + _SMOOTHING * (pace.load_s - old_s))
+        self.pace, self.is_sure = pace, is_sure
 
-    def settle(self, free: int, speed: float, now: float) -> None:
+    def push(self, now: float) -> None:
+        """Serves far faster peers unasked, before this node's own cores hold everyone up."""
+        if self._fast and any(lane.all_shippable for lane in self._lanes):
+            busy = Counter(away.thief for away in self.away.values())
+            each = math.ceil(sum(lane.all_shippable for lane in self._lanes) / len(self._fast))
+            for node in sorted(self._fast, key=busy.__getitem__):
+                if items := self._pick(node, min(each, 2 * self._cores - busy[node])):
+                    self.ship(node, items, now)
+
+    def settle(self, free: int, now: float) -> None:
         """Offers or asks, as the queues stand now that every free core has had its pick."""
         if shippable := sum(lane.all_shippable for lane in self._lanes):
             task_s = self._ready_s() / shippable
             self._ahead = _ROUND_TRIP_S / max(task_s, _ROUND_TRIP_S)
-        if self._untold and not free and (backlog_s := self._backlog_s(speed)):
+        if self._untold and not free and self._has_backlog():
             for node in [node for node, after in self._untold.items() if after <= now]:
-                del self._untold[node]
-                self._send(node, Offer(*self._head, [], backlog_s))
+                self._send(node, Offer(*self._head, [], self._offer_to(node)))
         wanted = 1
-        if self._offers and self._steals:
+        bar_s = self.pace.load_s * (_ALIKE if self.is_sure else _ALIKE_AT_FIRST)
+        if self._steals and max(self._offers.values(), default=0.0) > bar_s:
             # Asking a little early hides the round trip, but a long task would only wait here.
             ready = sum(lane.waiting for lane in self._lanes)
-            if self._in_waves and max(self._offers.values()) > 2 * self._wait_s(speed):
-                ready = self._lanes[Side.SIMULATION].waiting  # Its own analysis can wait.
             asked = sum(cores for cores, _ in self._asked.values())
             wanted = free + round((self._cores + 2) // 3 * self._ahead) - ready - asked
             if wanted > 0:
                 node = max(self._offers, key=self._offers.__getitem__)
                 del self._offers[node]
                 self._asked[node] = (wanted, now + _ASK_TIMEOUT_S)
-                self._send(node, Steal(*self._head, [], wanted, speed))
+                self._send(node, Steal(*self._head, [], wanted, self.pace))
         for lane in self._lanes:  # Or workers would run dry before the agent looks again.
             lane.low = lane.short.count + wanted if wanted <= 0 else 0
 
-    def tick(self, send_busy: float, now: float) -> None:
-        self._congested = send_busy > _CONGESTED
+    def tick(self, now: float) -> None:
         self._asked = {node: ask for node, ask in self._asked.items() if ask[1] > now}
         for number in [number for number, away in self.away.items() if away.due < now]:
-            self._speeds[self.away[number].thief] = 0.0
+            self._paces.pop(self.away[number].thief, None)
             self._take_back(number)
+        for node, load_s in self._told.items():
+            if self.pace.load_s > load_s * _ALIKE:
+                self._untold.setdefault(node, now)
+        known = sorted(self._peers & self._paces.keys()) if self._ships else ()
+        self._fast = [n for n in known if self._speed(n) >= _FAR_FASTER * self.pace.share]
 
     def lost(self, node: str, now: float) -> None:
         """The link to a node broke, or it has left the run."""
-        self._offers.pop(node, None)
-        self._speeds[node] = 0.0
-        self._asked.pop(node, None)
+        for table in (self._offers, self._paces, self._asked):
+            table.pop(node, None)
         if node in self._peers:
             self._untold[node] = now + _OVERDUE_SLACK_S
         for number in [number for number, away in self.away.items() if away.thief == node]:
             self._take_back(number)
 
-    def on_offer(self, node: str, backlog_s: float) -> None:
-        if backlog_s:
-            self._offers[node] = backlog_s
+    def on_offer(self, node: str, pace: Pace | None) -> None:
+        if pace:
+            self._paces[node], self._offers[node] = pace, pace.load_s
 
-    def on_steal(self, node: str, steal: Steal, speed: float, now: float) -> None:
-        self._speeds[node] = steal.speed
-        items = self._pick(steal, speed) if node in self._peers and not self._congested else []
-        backlog_s = self._backlog_s(speed) if items else 0.0
-        if not backlog_s and node in self._peers:
-            self._untold[node] = now if items else now + _REST_S / steal.speed**2
-        self.ship(node, items, steal.speed, backlog_s, now)
+    def on_steal(self, node: str, steal: Steal, now: float) -> None:
+        self._paces[node] = steal.pace
+        items = self._pick(node, steal.cores) if node in self._peers else []
+        offer = self._offer_to(node) if items and self._has_backlog() else None
+        if not offer and node in self._peers:
+            self._untold[node] = now if items else now + _REST_S / min(1, self._speed(node)) ** 2
+        self.ship(node, items, now, offer)
 
-    def ship(
-        self, node: str, items: list[OwnTask], its_speed: float, backlog_s: float, now: float
-    ) -> None:
+    def ship(self, node: str, items: list[OwnTask], now: float, offer: Pace | None = None) -> None:
         blobs: dict[object, tuple[int, Blob]] = {}  # Each travels once, whoever reads it.
         tasks = []
         for item in items:
             number, call = next(self._ids), item.job.call()
-            due = now + _OVERDUE_FACTOR * item.predicted_s / its_speed + _OVERDUE_SLACK_S
+            due = now + _OVERDUE_FACTOR * item.predicted_s / self._speed(node) + _OVERDUE_SLACK_S
             self.away[number] = _Away(item, node, due)
             inputs = [blobs.setdefault(_identity(b), (len(blobs), b))[0] for b in call.inputs]
             call.inputs = []
@@ -205,11 +206,11 @@ class Shipping:
         payload = [blob for _, blob in blobs.values()]
         self.tasks_shipped += len(tasks)
         self.bytes_moved += sum(blob.nbytes for blob in payload)
-        self._send(node, Shipment(*self._head, payload, tasks, backlog_s))
+        self._send(node, Shipment(*self._head, payload, tasks, offer))
 
     def on_shipment(self, node: str, shipment: Shipment) -> None:
         self._asked.pop(node, None)
-        self.on_offer(node, shipment.backlog_s)
+        self.on_offer(node, shipment.offer)
         self.guests += len(shipment.tasks)
         for shipped in shipment.tasks:
             lane = self._lanes[shipped.side]
@@ -219,7 +220,7 @@ class Shipping:
     def give_back(self, guest: StolenTask, outputs: list[Blob], usage: Usage | None) -> None:
         self.guests -= 1
         self.bytes_moved += sum(blob.nbytes for blob in outputs)
-        self._send(guest.owner, Returned(*self._head, outputs, guest.id, usage))
+        self._send(guest.owner, Returned(*self._head, outputs, guest.id, usage, self.pace))
 
     def on_returned(self, returned: Returned) -> OwnTask | None:
         """The task that these outputs finish, unless it failed there or was taken back."""
@@ -228,8 +229,8 @@ class Shipping:
         if returned.usage is None or len(returned.blobs) != self.away[returned.id].item.job.outputs:
             self._take_back(returned.id)
             return None
-        away, usage = self.away.pop(returned.id), returned.usage
-        self._speeds.setdefault(away.thief, min(1.0, usage.cost_s / (usage.wall_s or 1)))
+        away = self.away.pop(returned.id)
+        self._paces[away.thief] = returned.pace
         return away.item
 
     @property
@@ -254,33 +255,42 @@ class Shipping:
     def _ready_s(self) -> float:
         return sum(lane.ready_s + lane.short.ready_s for lane in self._lanes)
 
-    def _wait_s(self, speed: float) -> float:
-        """How long the last ready task would wait here."""
-        return self._ready_s() / self._cores / speed
+    def _has_backlog(self) -> bool:
+        return sum(lane.all_shippable for lane in self._lanes) > self._cores * self.pace.share / 2
 
-    def _backlog_s(self, speed: float) -> float:
-        shippable = sum(lane.all_shippable for lane in self._lanes) * (not self._congested)
-        return self._wait_s(speed) if shippable > self._cores * speed / 2 else 0.0
+    def _offer_to(self, node: str) -> Pace:
+        self._untold.pop(node, None)
+        self._told[node] = self.pace.load_s
+        return self.pace
 
-    def _pick(self, steal: Steal, speed: float) -> list[OwnTask]:
-        """Takes tasks for as long as the thief would end them sooner than this node could."""
-        urgent = steal.speed > speed / 2  # A slow thief must stay off the critical path.
+    def _speed(self, node: str) -> float:
+        """A peer's, where 1 is a core of this node that nothing else takes time from."""
+        pace = self._paces.get(node)
+        return pace.share * pace.clock / self.pace.clock if pace else 1.0
+
+    def _pick(self, node: str, count: int) -> list[OwnTask]:
+        """The one rule: the thief has less to do in a step, and would end the task sooner."""
+        thief, here = self._paces.get(node), self.pace
+        if count <= 0 or thief is None or here.load_s <= thief.load_s * _ALIKE:
+            return []
+        speed = self._speed(node)
+        urgent = speed > here.share / 2  # A slow thief must stay off the critical path.
         picked: list[OwnTask] = []
         passed: list[Item] = []
         for lane in self._lanes:
-            lane.recall(steal.cores, urgent)
-        wait_s = self._wait_s(speed)
-        while len(picked) < steal.cores and len(passed) < 4 * self._cores:
+            lane.recall(count, urgent)
+        queued_s = self._ready_s() / self._cores
+        while len(picked) < count and len(passed) < 4 * self._cores:
             lanes = [lane for lane in self._lanes if lane.shippable and lane.open]
             if not lanes:
                 break
             hurry = urgent and self._in_waves
             item = (lanes[0] if hurry else min(lanes, key=_shipping_order)).pop(urgent)
-            queued_s = min(item.predicted_s, _ROUND_TRIP_S) / 2
-            there_s = (queued_s + item.predicted_s + _BYTES_AVERSION * item.ship_s) / steal.speed
-            if isinstance(item, OwnTask) and there_s < wait_s + item.predicted_s / speed:
+            task_s, ship_s = item.predicted_s, _BYTES_AVERSION * item.ship_s
+            there_s = (min(task_s, _ROUND_TRIP_S) / 2 + task_s + ship_s) / speed
+            if isinstance(item, OwnTask) and there_s < (queued_s + task_s) / here.share:
                 picked.append(item)
-                wait_s -= item.predicted_s / self._cores / speed
+                queued_s -= task_s / self._cores
             else:
                 passed.append(item)
         for item in passed:

@@ -1,0 +1,1 @@
+"""Uneven loads and unequal machines, drawn at random, on the simulated cluster."""
