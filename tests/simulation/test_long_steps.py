@@ -32,6 +32,7 @@ def test_a_result_comes_within_30_s_of_a_heal(cores, hot, seed):
     world.spawn(faults.cut_from_all(world, 3, host := rng.choice(world.hosts), "both"))
     world.clock.run_for(3.01)
     world.note(Healed, host.name, [RUN])
+    host.reported.clear()  # A task that has just ended must not stand for all later ones.
     world.clock.run_for(RESUME_S + 1)
     [(_, _, waited_s)] = first_results(world.history)
     assert waited_s < RESUME_S and list(p5_cut_off(world.history)) == []
@@ -45,5 +46,6 @@ def test_an_analysis_that_owns_no_core_does_not_wait_for_the_lag_limit(policy):
     world.spawn(faults.cut_from_all(world, 1, host := world.hosts[0], "both"))
     world.clock.run_for(1.01)
     world.note(Healed, host.name, [RUN])
+    host.reported.clear()  # A task that has just ended must not stand for all later ones.
     world.clock.run_for(RESUME_S + 1)
     assert list(p5_cut_off(world.history)) == []

@@ -143,8 +143,10 @@ class Shipping:
             for node in [node for node, after in self._untold.items() if after <= now]:
                 self._send(node, Offer(*self._head, [], self._offer_to(node)))
         wanted = 1
-        bar_s = self.pace.load_s * (_ALIKE if self.is_sure else _ALIKE_AT_FIRST)
-        if self._steals and max(self._offers.values(), default=0.0) > bar_s:
+        if (
+            self._steals
+            and max(self._offers.values(), default=0.0) > self.pace.load_s * self._alike
+        ):
             # Asking a little early hides the round trip, but a long task would only wait here.
             ready = sum(lane.waiting for lane in self._lanes)
             asked = sum(cores for cores, _ in self._asked.values())
@@ -234,6 +236,10 @@ class Shipping:
         return away.item
 
     @property
+    def _alike(self) -> float:
+        return _ALIKE if self.is_sure else _ALIKE_AT_FIRST
+
+    @property
     def _in_waves(self) -> bool:
         """Long tasks make few waves in a round, so the simulation must not miss one.
 
@@ -271,7 +277,7 @@ class Shipping:
     def _pick(self, node: str, count: int) -> list[OwnTask]:
         """The one rule: the thief has less to do in a step, and would end the task sooner."""
         thief, here = self._paces.get(node), self.pace
-        if count <= 0 or thief is None or here.load_s <= thief.load_s * _ALIKE:
+        if count <= 0 or thief is None or here.load_s <= thief.load_s * self._alike:
             return []
         speed = self._speed(node)
         urgent = speed > here.share / 2  # A slow thief must stay off the critical path.
