@@ -106,6 +106,7 @@ def test_a_gas_may_shrink_by_much_and_says_when_it_is_too_fast(tmp_path):
     *_, last = run(tmp_path, **keys, steps=20, timesteps_per_step=25)
     assert last.strain["x"] < -0.25
     assert error(last.energies, brute_force(last.positions, lengths_of(last), 2.5)[1]) < 1e-10
+    keys["barostat"]["pressure"] = 15
     with pytest.raises(BlowUp, match=r"shrunk by .* fewer timesteps_per_step"):
         run(tmp_path, **keys, timesteps_per_step=500)
 

@@ -1,5 +1,6 @@
 """Chooses the potential that the run file and the input ask for."""
 
+import contextlib
 import dataclasses
 import itertools
 from pathlib import Path
@@ -16,7 +17,7 @@ from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.forces.custom import CustomPair, find_function
 from lockstep.apps.md.forces.eam import EmbeddedAtom
 from lockstep.apps.md.forces.lennard_jones import LennardJones
-from lockstep.apps.md.forces.pair_style.commands import Commands
+from lockstep.apps.md.forces.pair_style.commands import Commands, find_file
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
 from lockstep.apps.md.forces.user import BUNDLED, UserPotential
 from lockstep.apps.md.inputs import eam_files
@@ -153,12 +154,19 @@ def _per_type(key: str, values: float | tuple[float, ...] | None, count: int) ->
     return np.full(count, np.nan if values is None else values, float)
 
 
+def _eam_file(name: str) -> Path:
+    with contextlib.suppress(ProgramError):  # Without LAMMPS, the file must be the user's.
+        if found := find_file(name):
+            return found
+    return lockstep.input_file(name)
+
+
 def _eam(settings: keys.Settings, source: Source) -> Choice:
     assert settings.eam is not None
     files = [settings.eam] if isinstance(settings.eam, str) else [*settings.eam]
-    parts = []
-    for file in files:
-        with reading(lockstep.input_file(file), file) as text:
+    parts, paths = [], [*map(_eam_file, files)]
+    for path, file in zip(paths, files, strict=True):
+        with reading(path, file) as text:
             parts.append(eam_files.read_tables(text))
     kinds = range(1, source.types + 1)
     if not any(part.elements for part in parts):
@@ -187,5 +195,4 @@ def _eam(settings: keys.Settings, source: Source) -> Choice:
         elements = [tables.elements.index(names[kind]) for kind in kinds]
         masses = {kind: tables.masses[element] for kind, element in enumerate(elements, 1)}
         claims = Claims("eam", names, masses)
-    paths = [*map(lockstep.input_file, files)]
     return Choice(EmbeddedAtom(tables, elements), f"EAM from {', '.join(files)}", paths, claims)

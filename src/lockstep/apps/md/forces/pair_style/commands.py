@@ -28,7 +28,7 @@ class Commands:
         self._modify = [["pair_modify", *_words("pair_modify", modify)]] if modify else []
         self.name = f"pair_style {self.style[0]}"
         words = dict.fromkeys(word for line in self._lines for word in line[1:])
-        self.files = {word: path for word in words if (path := _find(word))}
+        self.files = {word: path for word in words if (path := find_file(word))}
 
     @property
     def _lines(self) -> list[list[str]]:
@@ -108,7 +108,7 @@ def _quoted(word: str) -> str:
     return f'"{word}"' if re.search(r"[\s#$']", word) else word
 
 
-def _find(word: str) -> Path | None:
+def find_file(word: str) -> Path | None:
     """Beside the run file, from where it travels with the run, or among LAMMPS's own potentials."""
     with contextlib.suppress(ProgramError, OSError, RuntimeError):
         return lockstep.input_file(word)
