@@ -45,7 +45,8 @@ cdef class Board:
         self.postings, self.outboxes, self.nodes, self.origins = {}, {}, {}, {}
         lock_init(&state.lock)
         state.rows, state.places = rows, <Place *>(state + 1)
-        state.top, state.end = <char *>(state.places + rows), <char *>state + self.size
+        state.top = <char *>(<size_t>(state.places + rows) + LINE_BYTES & -LINE_BYTES)
+        state.end = <char *>state + self.size
         state.closed[0] = state.closed[1] = -INT64_MAX
         for row in range(rows):
             state.places[row].state = state

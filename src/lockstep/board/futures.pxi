@@ -21,12 +21,13 @@ cdef Block *block_from(State *state, Block *like, char *form, char *digest) exce
     memcpy(form_of(block), form, like.form_bytes)
     memcpy(form_of(block) + like.form_bytes, digest, like.digest_bytes)
     block.rows, block.offset, block.nbytes = like.rows, like.offset, like.nbytes
+    block.maker = like.maker
     return block
 
 
 cdef Block *block_of(State *state, blob, Extent *extent) except NULL:
     cdef bytes form = blob.form, digest = blob.digest
-    cdef Block like = Block(extent, 0, blob.rows, blob.offset, blob.nbytes, len(form), len(digest))
+    cdef Block like = Block(extent, 0, blob.rows, blob.offset, blob.nbytes, len(form), len(digest), NULL)
     return block_from(state, &like, form, digest)
 
 
@@ -162,6 +163,21 @@ cdef int send_off(State *state, Cell *cell, Outbox *outbox, Label label) except 
     else:
         append(&cell.links, link)
     return 0
+
+
+cdef void prefetch_end(Task *task) noexcept nogil:
+    """Before the lock is taken. Other cores wrote these last, and each would be a wait under it."""
+    cdef int at
+    for at in range(task.input_count):
+        prefetch_to_write(task.edges[at].cell)
+        prefetch_to_write(task.edges[at].cell.block)
+        prefetch_to_write(task.edges[at].cell.block.extent)
+        prefetch_to_write(&task.edges[at])
+    for at in range(task.output_count):
+        prefetch_to_write(task.outputs[at])
+    for at in range(task.output_count):
+        prefetch_to_write(task.outputs[at].edges.first)
+        prefetch_to_write(task.outputs[at].links.first)
 
 
 cdef int retire(State *state, Task *task) except -1 nogil:

@@ -8,6 +8,7 @@ cdef struct Reader:
     Loop *loop  # Whose body this is, or NULL.
     Cell **cells  # By slot. The reader is a user of each that is set.
     int64_t slots, at, end, turn
+    int64_t opened  # How many addresses.
 
 
 cdef inline int64_t word(Reader *reader, int64_t limit) except -1 nogil:
@@ -48,6 +49,38 @@ cdef void drop_cells(Reader *reader) noexcept nogil:
             reader.cells[slot] = NULL
 
 
+cdef inline Address *next_address(Reader *reader, int64_t number) except NULL nogil:
+    cdef Loop *loop = reader.loop
+    if not loop:
+        return address_of(reader.state, reader.mail, number)
+    if not loop.turn or loop.resolved_in != reader.mail.room:
+        loop.addresses[reader.opened] = address_of(reader.state, reader.mail, number)
+    reader.opened += 1
+    return loop.addresses[reader.opened - 1]
+
+
+cdef void prefetch_boxes(Loop *loop) noexcept nogil:
+    """Level by level, so that the waits for other cores' caches overlap."""
+    cdef Address *address
+    cdef Box *box
+    cdef int level
+    for level in range(4):
+        for address in loop.addresses[: loop.address_count]:
+            if level == 0:
+                prefetch_to_write(address)
+                prefetch_to_write(&address.origin)
+                continue
+            box = &address.boxes[loop.turn & (address.room - 1)]
+            if level == 1:
+                prefetch_to_write(box)
+            elif level == 2:
+                prefetch_to_write(box.cell)
+            elif box.cell != NULL and box.cell.block != NULL:
+                prefetch_to_write(box.cell.block)
+            elif box.cell:
+                prefetch_to_write(box.cell.edges.first)
+
+
 cdef int post_words(Reader *reader, int64_t until) except -1 nogil:
     cdef int64_t operation
     while reader.at < until:
@@ -75,7 +108,7 @@ cdef int post_import(Reader *reader) except -1 nogil:
         source = word(reader, ADDRESSES)
         if reader.cells[slot]:
             spoil(reader.state, MALFORMED)
-        found = address_of(reader.state, reader.mail, address + source)
+        found = next_address(reader, address + source)
         reader.cells[slot] = open_box(reader.state, reader.mail, found, reader.turn, True)
     return 0
 
@@ -91,7 +124,7 @@ cdef int post_export(Reader *reader) except -1 nogil:
     for index in range(route.count):
         send_off(reader.state, cell, route.outboxes[index], label)
     if route.here:
-        address = address_of(reader.state, reader.mail, label.address)
+        address = next_address(reader, label.address)
         shared = open_box(reader.state, reader.mail, address, label.turn, False)
         forward(reader.state, cell, shared, 0, 0)
         drop_cell(reader.state, shared)
@@ -155,7 +188,7 @@ cdef int post_loop(Reader *reader) except -1 nogil:
     cdef int64_t times = word(reader, INT_MAX), order_step = word(reader, INT64_MAX)
     cdef int64_t slots = word(reader, INT_MAX), carried = word(reader, slots + 1)
     cdef int64_t finals = word(reader, reader.slots + 1), body = length(reader), at
-    cdef size_t tail = (slots + 3 * carried) * sizeof(Cell *)
+    cdef size_t tail = (slots + 3 * carried + body) * sizeof(Cell *)
     cdef Loop *loop = <Loop *>allocate(reader.state, sizeof(Loop) + tail)
     append(&reader.part.loops, loop)
     loop.times, loop.order_step, loop.slots, loop.carried = times, order_step, slots, carried
@@ -163,6 +196,7 @@ cdef int post_loop(Reader *reader) except -1 nogil:
     loop.handed = loop.cells + slots
     loop.finals = loop.handed + carried
     loop.awaited = loop.finals + carried
+    loop.addresses = <Address **>(loop.awaited + carried)
     for at in range(carried):
         loop.cells[at] = use(next_cell(reader))
         loop.awaited[at] = use(loop.cells[at])
@@ -229,10 +263,14 @@ cdef int post_turn(State *state, Part *part, Loop *loop) except -1 nogil:
         return 0
     cdef Mail *mail = mail_of(state, part.side, part.step)
     cdef Reader reader = Reader(
-        state, part, mail, loop, loop.cells, loop.slots, loop.begin, loop.end, loop.turn
+        state, part, mail, loop, loop.cells, loop.slots, loop.begin, loop.end, loop.turn, 0
     )
     cdef int64_t at
+    cdef size_t room = mail.room
+    if loop.resolved_in == room:
+        prefetch_boxes(loop)
     post_words(&reader, loop.end)
+    loop.address_count, loop.resolved_in = reader.opened, room
     loop.turn += 1
     for at in range(loop.carried):
         loop.handed[at] = use(cell_at(&reader, loop.ends[at]))

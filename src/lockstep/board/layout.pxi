@@ -3,6 +3,9 @@
 cdef enum:
     SIDES = 2
     SIZE_CLASSES = 48
+    LINE_BYTES = 64  # Of a processor's cache.
+    CACHED_CLASSES = 13
+    CACHED_MAX = 256
     BINS = 192  # Four for each power of two.
     SPARES = 16  # Extents that a row keeps ready.
     SPARES_A_TASK = 8
@@ -22,9 +25,9 @@ cdef struct List:  # First in, first out. All zeros is empty.
     Node *last
 
 
-cdef struct Bell:  # A futex.
+cdef struct Bell:
     Node node
-    uint32_t rung
+    Futex futex
     bint due
 
 
@@ -54,6 +57,7 @@ cdef struct Block:  # A `Blob`. The bytes of its form and of its digest follow i
     Extent *extent
     int64_t users, rows, offset, nbytes
     int form_bytes, digest_bytes
+    Place *maker  # Its core has the bytes in its cache. NULL if no row has made it.
 
 
 cdef struct Cell:  # Where a block will be. It goes with its last user, and takes the block along.
@@ -164,6 +168,9 @@ cdef struct Loop:  # Each turn is posted when a task of the turn before ends.
     Cell **cells  # The body's slots, of which the first `carried` are set between turns.
     Cell **handed  # Those, on their way from one turn to the next.
     Cell **finals
+    Address **addresses  # Those that a turn opens, in order.
+    int64_t address_count
+    size_t resolved_in  # They hold for as long as the mail's table has this much room.
     Cell **awaited  # The cells that it starts from, or NULL for those that were seen filled.
 
 
@@ -189,6 +196,7 @@ cdef struct Entry:  # A ready task, with all that a queue needs of it.
     double predicted_s
     bint shippable
     Task *task
+    Place *home  # Where its first input was made. That is mostly the state that it carries on.
 
 
 cdef struct Ready:  # One program's short ready tasks, and the terms on which workers take them.
@@ -199,6 +207,11 @@ cdef struct Ready:  # One program's short ready tasks, and the terms on which wo
     int keep, want, low, rivals, share
     Entry rival
     double linger_s
+
+
+cdef struct Cache:  # What a row has freed is in its core's cache, so it gets that first.
+    Node *unused[CACHED_CLASSES]
+    int counts[CACHED_CLASSES]
 
 
 cdef struct Place:  # A row of the core table.
@@ -214,6 +227,7 @@ cdef struct Place:  # A row of the core table.
     bint idle
     double idle_s
     double since  # When it got its task.
+    Cache cache
 
 
 cdef struct Times:  # Core-seconds of the rows that take short tasks, by program.
@@ -224,7 +238,7 @@ cdef struct Times:  # Core-seconds of the rows that take short tasks, by program
 
 
 cdef struct State:  # Its places follow it.
-    pthread_mutex_t lock
+    Lock lock
     bint broken
     Fault fault
     bint nudged  # The agent has been told to collect.
@@ -246,6 +260,7 @@ cdef struct State:  # Its places follow it.
     Arena arena
     int rows
     Place *places
+    Cache *cache  # Of the row that holds the lock, or NULL.
     char *top
     char *end
     Node *unused[SIZE_CLASSES]

@@ -97,7 +97,7 @@ cdef class Sender(Carrier):
                     insist(state)
                     drop_links(state, &batch)
                     self.fill_batch(outbox, &batch)
-                    outbox.sleeping, bell = not self.count, outbox.bell.rung
+                    outbox.sleeping, bell = not self.count, outbox.bell.futex.rung
                     unlock(state)
                     if self.count:
                         sent, waited = sent + self.write_batch(&batch), False
@@ -105,7 +105,7 @@ cdef class Sender(Carrier):
                         break
                     else:
                         self.flush()
-                        waited = not bell_wait(&outbox.bell.rung, bell, idle_s)
+                        waited = not bell_wait(&outbox.bell.futex, bell, idle_s)
             finally:
                 if batch.first and lock(state, WORKER_WAIT_TENTHS):
                     drop_links(state, &batch)

@@ -58,12 +58,17 @@ cdef int spoil(State *state, Fault fault) except -1 nogil:
 
 cdef void *allocate(State *state, size_t nbytes) except NULL nogil:
     """Zeroed bytes. Sizes are powers of two, so whatever is freed fits the next step again."""
-    cdef size_t size_class = 64 - leading_zeros(nbytes + sizeof(size_t) - 1 | 31)
+    cdef size_t size_class = 64 - leading_zeros(nbytes + sizeof(size_t) - 1 | LINE_BYTES - 1)
     if size_class >= SIZE_CLASSES:
         spoil(state, BOARD_FULL)
-    cdef size_t *header = <size_t *>state.unused[size_class]
+    cdef Node **unused = &state.unused[size_class]
+    if state.cache != NULL and size_class < CACHED_CLASSES and state.cache.counts[size_class]:
+        state.cache.counts[size_class] -= 1
+        unused = &state.cache.unused[size_class]
+    cdef size_t *header = <size_t *>unused[0]
     if header:
-        state.unused[size_class] = (<Node *>header).next
+        unused[0] = (<Node *>header).next
+        prefetch_to_write(unused[0])
     elif <size_t>(state.end - state.top) >> size_class:
         header = <size_t *>state.top
         state.top += <size_t>1 << size_class
@@ -76,5 +81,9 @@ cdef void *allocate(State *state, size_t nbytes) except NULL nogil:
 cdef inline void free(State *state, void *memory) noexcept nogil:
     cdef size_t *header = <size_t *>memory - 1
     cdef size_t size_class = header[0]
-    (<Node *>header).next = state.unused[size_class]
-    state.unused[size_class] = <Node *>header
+    cdef Node **unused = &state.unused[size_class]
+    if state.cache != NULL and size_class < CACHED_CLASSES and state.cache.counts[size_class] < CACHED_MAX:
+        state.cache.counts[size_class] += 1
+        unused = &state.cache.unused[size_class]
+    (<Node *>header).next = unused[0]
+    unused[0] = <Node *>header

@@ -49,17 +49,20 @@ from lockstep.protocol.work import Call
 
 
 cdef extern from "sync.h" nogil:
-    ctypedef struct pthread_mutex_t:
+    ctypedef struct Lock:
         pass
 
+    ctypedef struct Futex:
+        uint32_t rung
+
     int64_t lock_sleeps
-    void lock_init(pthread_mutex_t *)
-    bint lock_take(pthread_mutex_t *, int tenths_max)
-    int pthread_mutex_unlock(pthread_mutex_t *)
-    bint bell_wait(uint32_t *, uint32_t seen, double seconds)
-    bint bell_watch(uint32_t *, uint32_t seen, double until)
-    void bell_count(uint32_t *)
-    void bell_ring(uint32_t *)
+    void lock_init(Lock *)
+    bint lock_take(Lock *, int tenths_max)
+    void lock_release(Lock *)
+    bint bell_wait(Futex *, uint32_t seen, double seconds)
+    bint bell_watch(Futex *, uint32_t seen, double until)
+    void bell_count(Futex *)
+    void bell_ring(Futex *)
     double seconds_now()
     double process_seconds()
     int64_t thread_sleeps()
@@ -70,6 +73,7 @@ cdef extern from "pages.h" nogil:
     int leading_zeros(uint64_t)
     int trailing_zeros(uint64_t)
     void prefetch(void *)
+    void prefetch_to_write(void *)
     bint move_pages(void *, size_t nbytes, void *to)
     void punch(int fd, int64_t start, int64_t nbytes)
 

@@ -6,6 +6,11 @@
 #define leading_zeros __builtin_clzll
 #define trailing_zeros __builtin_ctzll
 #define prefetch __builtin_prefetch
+#if defined(__x86_64__) /* Without -mprfchw, the builtin would fetch the line only to read. */
+#define prefetch_to_write(at) __asm__ volatile("prefetchw (%0)" : : "r"(at))
+#else
+#define prefetch_to_write(at) __builtin_prefetch(at, 1)
+#endif
 
 /* Replaces the pages at `to` in one step. Not 0 on failure. */
 static int move_pages(void *from, size_t nbytes, void *to) {

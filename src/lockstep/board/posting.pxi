@@ -165,7 +165,7 @@ cdef class PostedGraph:
         part.word_count, part.text_bytes = len(words) // sizeof(int64_t), len(text)
         cells = <Cell **>allocate(state, slots * sizeof(Cell *))
         self.part = part
-        self.reader = Reader(state, part, NULL, NULL, cells, slots, 0, part.word_count, 0)
+        self.reader = Reader(state, part, NULL, NULL, cells, slots, 0, part.word_count, 0, 0)
         for slot in {*graph.carried.values(), *graph.kept.values(), graph.result} - {None}:
             self.named[slot] = <size_t>use(cell_at(&self.reader, slot))
         return 0

@@ -12,7 +12,7 @@ cdef bint lock(State *state, int tenths_max) noexcept nogil:
         if not state.broken:
             pass_time(state)
             return True
-        pthread_mutex_unlock(&state.lock)
+        lock_release(&state.lock)
     state.broken = True
     return False
 
@@ -27,22 +27,24 @@ cdef int insist(State *state) except -1 nogil:
 
 cdef void unlock(State *state) noexcept nogil:
     """First gives ready tasks to the workers that wait for one."""
-    cdef uint32_t *bells[BELLS_MAX]
+    cdef Futex *bells[BELLS_MAX]
     cdef Place *place
     cdef int row, count = 0
+    rouse_homes(state)
     for row in range(state.rows):
         if not has_match(state):
             break
         place = &state.places[row]
         if place.idle and (state.lending or place.ready.count):
             rouse(place)
+    state.cache = NULL
     while state.bells.first:
         if count == BELLS_MAX:
             count -= 1
             bell_ring(bells[count])
         bells[count] = take_bell(state)
         count += 1
-    pthread_mutex_unlock(&state.lock)
+    lock_release(&state.lock)
     for row in range(count):  # A system call takes too long to make under the lock.
         bell_ring(bells[row])
 
@@ -54,11 +56,11 @@ cdef inline void ring(State *state, Bell *bell) noexcept nogil:
         append(&state.bells, bell)
 
 
-cdef inline uint32_t *take_bell(State *state) noexcept nogil:
+cdef inline Futex *take_bell(State *state) noexcept nogil:
     cdef Bell *bell = <Bell *>shift(&state.bells)
     bell.due = False
-    bell_count(&bell.rung)
-    return &bell.rung
+    bell_count(&bell.futex)
+    return &bell.futex
 
 
 cdef inline bint has_match(State *state) noexcept nogil:
@@ -67,6 +69,37 @@ cdef inline bint has_match(State *state) noexcept nogil:
     if state.lending:
         return (one.idle or other.idle) and (one.count or other.count)
     return (one.idle and one.count) or (other.idle and other.count)
+
+
+cdef inline bint all_start(State *state, Ready *ready) noexcept nogil:
+    """Whether the idle rows and one more can take all its tasks, so that their order is free."""
+    return ready.count <= 1 + (state.ready[0].idle + state.ready[1].idle if state.lending else ready.idle)
+
+
+cdef void rouse_homes(State *state) noexcept nogil:
+    """Idle rows get first the tasks whose inputs they have made."""
+    cdef Ready *ready
+    cdef Place *home
+    cdef int64_t at, count
+    for side in range(SIDES):
+        ready, at = &state.ready[side], 0
+        while at < ready.count and all_start(state, ready):
+            home, count = ready.heap[at].home, ready.count
+            if home != NULL and home.idle and (state.lending or home.ready == ready):
+                rouse(home)
+            at = at + 1 if ready.count == count else 0
+
+
+cdef void put_own_first(Place *place) noexcept nogil:
+    """Must be followed by `pop`."""
+    cdef Entry *heap = place.ready.heap
+    cdef int64_t at
+    for at in range(place.ready.count * all_start(place.state, place.ready)):
+        if heap[at].home == place:
+            while at:
+                heap[at], heap[(at - 1) // 2] = heap[(at - 1) // 2], heap[at]
+                at = (at - 1) // 2
+            return
 
 
 cdef void rouse(Place *place) noexcept nogil:
@@ -89,6 +122,7 @@ cdef void go_on(Place *place) noexcept nogil:
         ready.rivals -= 1
         leave(place)
     elif ready.count:
+        put_own_first(place)
         place.task, place.since = pop(ready, True), state.now
     elif ready.linger_s:
         place.idle = True
@@ -152,10 +186,11 @@ cdef int make_ready(State *state, Task *task) except -1 nogil:
     cdef Ready *ready = &state.ready[task.part.side]
     cdef Kind *kind = task.kind
     cdef int64_t step = task.part.step
-    cdef Entry entry = Entry(step, task.order, ready.serial, kind.predicted_s, False, task)
+    cdef Entry entry = Entry(step, task.order, ready.serial, kind.predicted_s, False, task, NULL)
     state.readied |= task.part.side == state.watched
     if kind.short and not task.agents_only:
         ready.serial += 1
+        entry.home = task.edges[0].cell.block.maker if task.input_count else NULL
         if kind.shippable_bytes >= 0 and not task.builtin:
             entry.shippable = input_bytes(task) <= kind.shippable_bytes
         return push(state, ready, entry)

@@ -11,25 +11,60 @@
 #include <unistd.h>
 
 #define SECOND_NS 1000000000L
-#define SPINS 200 /* The lock is held for microseconds, and sleeping on it costs tens. */
+/* The lock is held for microseconds, and sleeping on it costs a hundred. */
+#define LOCK_SPIN_S 5e-6
+#define LOCK_AWAKE_S 300e-6
+
+#if defined(__x86_64__)
+#define relax() __builtin_ia32_pause()
+#else
+#define relax() __asm__ volatile("" ::: "memory")
+#endif
+
+typedef struct {
+    pthread_mutex_t mutex;
+    volatile int taken; /* A hint to spin on: trying the mutex would take its cache line away. */
+} __attribute__((aligned(64))) Lock;
 
 static __thread int64_t lock_sleeps; /* How often this thread found the lock taken for long. */
 
-static void lock_init(pthread_mutex_t *lock) {
+static double seconds_now(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec + now.tv_nsec * 1e-9;
+}
+
+static void lock_init(Lock *lock) {
     pthread_mutexattr_t kind;
     pthread_mutexattr_init(&kind);
     pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
     pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
-    pthread_mutex_init(lock, &kind);
+    pthread_mutex_init(&lock->mutex, &kind);
     pthread_mutexattr_destroy(&kind);
+}
+
+/* Yields now and then, since the holder may be waiting for this very core. */
+static int lock_spin(Lock *lock) {
+    double began = seconds_now(), yielded = began, now;
+    while ((now = seconds_now()) < began + LOCK_AWAKE_S) {
+        int outcome = lock->taken ? EBUSY : pthread_mutex_trylock(&lock->mutex);
+        if (outcome != EBUSY)
+            return outcome;
+        relax();
+        if (now > yielded + LOCK_SPIN_S) {
+            sched_yield();
+            yielded = now;
+        }
+    }
+    return EBUSY;
 }
 
 /* False if a holder died, or held on for too long. Tenths of a second are counted and not timed,
    so that a pause of the whole machine costs only one. */
-static int lock_take(pthread_mutex_t *lock, int tenths_max) {
-    int outcome = EBUSY;
-    for (int spin = 0; spin < SPINS && outcome == EBUSY; spin++)
-        outcome = pthread_mutex_trylock(lock);
+static int lock_take(Lock *lock, int tenths_max) {
+    int outcome = pthread_mutex_trylock(&lock->mutex);
+    if (outcome == EBUSY)
+        outcome = lock_spin(lock);
     for (int tenth = 0; tenth < tenths_max && (outcome == EBUSY || outcome == ETIMEDOUT); tenth++) {
         struct timespec until;
         lock_sleeps++;
@@ -37,29 +72,36 @@ static int lock_take(pthread_mutex_t *lock, int tenths_max) {
         until.tv_nsec += SECOND_NS / 10;
         until.tv_sec += until.tv_nsec / SECOND_NS;
         until.tv_nsec %= SECOND_NS;
-        outcome = pthread_mutex_timedlock(lock, &until);
+        outcome = pthread_mutex_timedlock(&lock->mutex, &until);
     }
     if (outcome == EOWNERDEAD)
-        pthread_mutex_unlock(lock); /* Unrepaired, so that it fails for everyone from now on. */
+        pthread_mutex_unlock(&lock->mutex); /* Unrepaired, so that it fails for all from now on. */
+    if (outcome == 0)
+        lock->taken = 1;
     return outcome == 0;
 }
 
+static void lock_release(Lock *lock) {
+    lock->taken = 0;
+    pthread_mutex_unlock(&lock->mutex);
+}
+
+typedef struct {
+    uint32_t rung, asleep;
+} Futex;
+
 /* Whether the bell has rung since it was `seen`, after waiting for that. */
-static int bell_wait(uint32_t *bell, uint32_t seen, double seconds) {
+static int bell_wait(Futex *bell, uint32_t seen, double seconds) {
     struct timespec timeout = {(time_t)seconds, (long)(seconds * SECOND_NS) % SECOND_NS};
-    if (seconds && __atomic_load_n(bell, __ATOMIC_ACQUIRE) == seen)
-        syscall(SYS_futex, bell, FUTEX_WAIT, seen, &timeout, NULL, 0);
-    return __atomic_load_n(bell, __ATOMIC_ACQUIRE) != seen;
+    __atomic_store_n(&bell->asleep, 1, __ATOMIC_SEQ_CST);
+    if (seconds && __atomic_load_n(&bell->rung, __ATOMIC_SEQ_CST) == seen)
+        syscall(SYS_futex, &bell->rung, FUTEX_WAIT, seen, &timeout, NULL, 0);
+    __atomic_store_n(&bell->asleep, 0, __ATOMIC_RELAXED);
+    return __atomic_load_n(&bell->rung, __ATOMIC_ACQUIRE) != seen;
 }
 
-static void bell_count(uint32_t *bell) {
-    __atomic_add_fetch(bell, 1, __ATOMIC_RELEASE);
-}
-
-static double seconds_now(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    return now.tv_sec + now.tv_nsec * 1e-9;
+static void bell_count(Futex *bell) {
+    __atomic_add_fetch(&bell->rung, 1, __ATOMIC_SEQ_CST);
 }
 
 static double process_seconds(void) {
@@ -76,8 +118,8 @@ static int64_t thread_sleeps(void) {
 }
 
 /* Like `bell_wait`, but the core stays awake, and any other thread that wants it gets it. */
-static int bell_watch(uint32_t *bell, uint32_t seen, double until) {
-    while (__atomic_load_n(bell, __ATOMIC_ACQUIRE) == seen) {
+static int bell_watch(Futex *bell, uint32_t seen, double until) {
+    while (__atomic_load_n(&bell->rung, __ATOMIC_ACQUIRE) == seen) {
         if (seconds_now() >= until)
             return 0;
         sched_yield();
@@ -89,6 +131,7 @@ static void set_errno(int number) {
     errno = number;
 }
 
-static void bell_ring(uint32_t *bell) {
-    syscall(SYS_futex, bell, FUTEX_WAKE, 1, NULL, NULL, 0);
+static void bell_ring(Futex *bell) {
+    if (__atomic_load_n(&bell->asleep, __ATOMIC_SEQ_CST))
+        syscall(SYS_futex, &bell->rung, FUTEX_WAKE, 1, NULL, NULL, 0);
 }

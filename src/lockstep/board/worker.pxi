@@ -51,8 +51,8 @@ cdef class WorkerHandle:
         if linger_s:
             with nogil:
                 began = seconds_now()
-                rung = bell_watch(&place.bell.rung, self.bell, began + spin_s)
-                rung = rung or bell_wait(&place.bell.rung, self.bell, linger_s * wait)
+                rung = bell_watch(&place.bell.futex, self.bell, began + spin_s)
+                rung = rung or bell_wait(&place.bell.futex, self.bell, linger_s * wait)
                 place.idle_s += (seconds_now() - began) * wait
             self.linger_s = self.clock.read_at = 0
             if rung:
@@ -107,8 +107,10 @@ cdef class WorkerHandle:
         cdef Outputs outputs
         check_outputs(task, len(made))
         self.task = NULL
+        prefetch_end(task)
         if not lock(state, WORKER_WAIT_TENTHS):
             return False
+        state.cache = &place.cache
         cdef Kind *kind = task.kind
         cdef Output *output
         cdef int index
@@ -124,6 +126,7 @@ cdef class WorkerHandle:
             outputs = made if type(made) is Outputs else self.outputs_of(made)
             for index in range(task.output_count):
                 output = &outputs.items[index]
+                output.block.maker = place
                 kind.output_bytes += output.block.nbytes
                 fill(
                     state,
@@ -136,8 +139,9 @@ cdef class WorkerHandle:
                 self.wanted_count -= 1
                 set_aside(place, self.wanted[self.wanted_count])
             place.task, place.serial = NULL, place.serial + 1
+            rouse_homes(state)
             go_on(place)
-            self.task, self.bell = place.task, place.bell.rung
+            self.task, self.bell = place.task, place.bell.futex.rung
             self.linger_s = place.ready.linger_s if place.idle else 0.0
             return place.ready != NULL and nudges(state, place.ready)
         except BaseException:

@@ -25,6 +25,7 @@ from lockstep.net.tls import KEY_BYTES
 from lockstep.protocol.bulk import Chunk
 
 _BURST_BYTES = 1 << 18
+_RECORD_BYTES = 1 << 14  # The most that TLS allows.
 _CALL_BYTES_MAX = 1 << 30
 
 
@@ -71,6 +72,7 @@ class NativeStream:
             self._push(lib.BIO_new_ssl(context, not server))
             lib.BIO_ctrl(self._chain, libssl.BIO_C_GET_SSL, 0, ctypes.byref(self._session))
             self._push(lib.BIO_new(lib.BIO_f_buffer()))
+            lib.BIO_ctrl(self._chain, libssl.BIO_C_SET_BUFF_SIZE, _RECORD_BYTES, None)
         except OSError:
             self.close()
             raise
