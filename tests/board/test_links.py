@@ -45,7 +45,8 @@ def take(board, step, count):
 
 
 @contextlib.contextmanager
-def linked(folder, giver, taker):
+def linked(folder, giver, taker, senders=None):
+    """A sender that is to join `senders` comes back often, as those of a node do."""
     credential = Credential(Authority(folder).issue(Role.NODE, "node"))
     ends, nudges = socket.socketpair(), os.pipe()
 
@@ -55,8 +56,12 @@ def linked(folder, giver, taker):
             with contextlib.suppress(OSError):
                 if server:
                     Receiver(stream, taker).receive(nudges[1], "giver", 0)
-                else:
+                elif senders is None:
                     Sender(stream, giver).send("taker", 600, 1 << 40)
+                else:
+                    sender, senders[stream] = Sender(stream, giver), 0
+                    while None not in senders:
+                        senders[stream] += sender.send("taker", 0.05, 200_000)
 
     threads = [threading.Thread(target=serve, args=[server]) for server in (False, True)]
     for thread in threads:
@@ -86,6 +91,21 @@ def test_blocks_of_any_size_arrive_whole_and_are_let_go(tmp_path, monkeypatch, p
         assert [(b.form, b.rows) for b in inputs] == [(b"form %d" % n, n) for n in SIZES]
         eventually(lambda: giver.used == 0)
         assert giver.in_flight() == -taker.in_flight() == len(SIZES)
+
+
+def test_several_links_to_one_node_share_its_blocks(tmp_path):
+    giver, taker, senders = shared_board(0), shared_board(0), {}
+    with contextlib.ExitStack() as stack:
+        for _ in range(3):
+            stack.enter_context(linked(tmp_path, giver, taker, senders))
+        stack.callback(senders.setdefault, None)
+        eventually(lambda: len(senders) == 3)
+        for step in range(5):
+            give(giver, step, contents := [os.urandom(20_000 + each) for each in range(500)])
+            take(taker, step, len(contents))
+            [job] = eventually(lambda: (taker.collect() or [[]])[0])
+            assert [bytes(bytes_of(blob)) for blob in job.call().inputs] == contents
+        eventually(lambda: giver.used == 0 and all(senders.values()))
 
 
 def test_no_block_waits_for_the_agents_interpreter(tmp_path):

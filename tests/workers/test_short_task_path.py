@@ -5,6 +5,7 @@ import pytest
 
 import lockstep
 from lockstep.board import Queue, WorkerHandle, bytes_of, pack
+from lockstep.model import context
 from lockstep.model.unfold import unfold
 from lockstep.node.boards import shared_board
 from lockstep.node.core.scheduling.core_table import Terms
@@ -22,7 +23,7 @@ def run(monkeypatch):
     def run(start):
         board = shared_board(1)
         heap = Heap(board.source)
-        monkeypatch.setattr(lockstep.model.context.current, "empty", heap.empty)
+        monkeypatch.setattr(context.current, "empty", heap.empty)
         program = lockstep.Program(partitions=1, steps=1, start=start, simulate=id, analyse=id)
         graph = pack(unfold(program, Side.SIMULATION, START, 0, {}, b""))
         part = Part(Flow(board, Side.SIMULATION, START, "", 1, lambda _: ""), 0, graph, {})

@@ -128,9 +128,10 @@ cdef class Board:
     def unlink(self, node, bint whole):
         cdef Outbox *outbox = <Outbox *><size_t>self.outboxes[node]
         if self.lock():
-            outbox.announced = outbox.sleeping = False
+            outbox.announced = False
             if not whole:
                 drop_links(self.state, &outbox.links)
+                outbox.nbytes = 0
             if outbox.links.first:
                 announce(self.state, outbox)
             unlock(self.state)
@@ -253,6 +254,7 @@ cdef class Board:
             return None
         leave(place)
         drop_spares(place)
+        flush_cache(self.state, &place.cache)
         cdef Task *task = place.task
         place.task, place.serial = NULL, place.serial + 1
         unlock(self.state)

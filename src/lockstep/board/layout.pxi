@@ -10,6 +10,7 @@ cdef enum:
     SPARES = 16  # Extents that a row keeps ready.
     SPARES_A_TASK = 8
     TURNS_POSTED = 4  # Of one loop. Tasks that need nothing would else fill the memory ahead of it.
+    BATCH_BYTES = 48 << 10  # For one sender. It takes about as long as waking another does.
     ACKNOWLEDGED_BYTES = 1 << 20  # Of one address. Less than this is not worth a message.
 
 cdef enum Fault:  # Why a board is broken, where a recovery would not help.
@@ -88,12 +89,19 @@ cdef struct Link:  # A cell's block goes on to another cell, or else to another 
     double since  # When it got there.
 
 
+cdef struct Sleeper:  # A sender with nothing to send.
+    Sleeper *next
+    Bell bell
+    bint awake
+
+
 cdef struct Outbox:  # The blocks for one other node.
     Node node
     List links
-    Bell bell
+    int64_t nbytes
+    Sleeper *sleepers  # The latest first.
+    int awake  # How many senders will come back for more without a bell.
     bint announced  # The agent has been told of it, and has a link opened.
-    bint sleeping
 
 
 cdef struct Box:  # One address in one turn of a loop. Without a cell it is free.

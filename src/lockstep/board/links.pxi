@@ -5,7 +5,6 @@
 
 cdef enum:
     BATCH_BLOCKS = 64
-    BATCH_BYTES = 1 << 20  # The first block of a larger one would wait for the last.
     CALL_BYTES_MAX = 1 << 30
     BIO_CTRL_FLUSH = 11
 
@@ -84,6 +83,9 @@ cdef class Carrier:
 
 @cython.final
 cdef class Sender(Carrier):
+    cdef Sleeper *sleeper
+    cdef public int64_t backlogs
+
     def send(self, node, double idle_s, int64_t bytes_max):
         cdef State *state = self.board.state
         cdef Outbox *outbox = <Outbox *><size_t>self.board.outboxes[node]
@@ -95,27 +97,35 @@ cdef class Sender(Carrier):
             try:
                 while sent < bytes_max:
                     insist(state)
-                    drop_links(state, &batch)
-                    self.fill_batch(outbox, &batch)
-                    outbox.sleeping, bell = not self.count, outbox.bell.futex.rung
-                    unlock(state)
+                    try:
+                        drop_links(state, &batch)
+                        bell = self.fill_batch(state, outbox, &batch)
+                    finally:
+                        unlock(state)
                     if self.count:
                         sent, waited = sent + self.write_batch(&batch), False
                     elif waited:
                         break
                     else:
                         self.flush()
-                        waited = not bell_wait(&outbox.bell.futex, bell, idle_s)
+                        waited = not bell_wait(&self.sleeper.bell.futex, bell, idle_s)
+                self.flush()
             finally:
-                if batch.first and lock(state, WORKER_WAIT_TENTHS):
+                if self.sleeper and lock(state, WORKER_WAIT_TENTHS):
                     drop_links(state, &batch)
+                    set_awake(outbox, self.sleeper, False)
+                    if outbox.links.first:  # This sender may not come back.
+                        wake_sender(state, outbox)
                     unlock(state)
         return sent
 
-    cdef void fill_batch(self, Outbox *outbox, List *batch) noexcept nogil:
+    cdef int64_t fill_batch(self, State *state, Outbox *outbox, List *batch) except -1 nogil:
+        """If there is none, the sender counts as asleep. Returns how often its bell has rung."""
         cdef int64_t nbytes = 0
         cdef Link *link
         cdef Block *block
+        if not self.sleeper:
+            self.sleeper = <Sleeper *>allocate(state, sizeof(Sleeper))
         self.count = 0
         while outbox.links.first and self.count < BATCH_BLOCKS and nbytes < BATCH_BYTES:
             link = <Link *>shift(&outbox.links)
@@ -125,6 +135,12 @@ cdef class Sender(Carrier):
                 link.label, block.rows, block.nbytes, block.form_bytes, block.digest_bytes, link.since
             )
             self.count, nbytes = self.count + 1, nbytes + block.nbytes
+        outbox.nbytes -= nbytes
+        set_awake(outbox, self.sleeper, self.count > 0)
+        if not self.count:
+            self.sleeper.next, outbox.sleepers = outbox.sleepers, self.sleeper
+        self.backlogs += outbox.nbytes >= BATCH_BYTES and outbox.sleepers == NULL
+        return self.sleeper.bell.futex.rung
 
     cdef int64_t write_batch(self, List *batch) except -1 nogil:
         cdef int64_t nbytes = self.count * sizeof(Heading)

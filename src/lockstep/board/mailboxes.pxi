@@ -175,10 +175,28 @@ cdef int enqueue(State *state, Link *link) except -1 nogil:
     link.since = state.now
     append(&outbox.links, link)
     announce(state, outbox)
-    if outbox.sleeping:
-        outbox.sleeping = False
-        ring(state, &outbox.bell)
+    outbox.nbytes += link.block.nbytes
+    wake_sender(state, outbox)
     return 0
+
+
+cdef void wake_sender(State *state, Outbox *outbox) noexcept nogil:
+    """If those that are awake have a batch each to take."""
+    cdef Sleeper *sleeper = outbox.sleepers
+    if sleeper and outbox.nbytes >= outbox.awake * BATCH_BYTES:
+        set_awake(outbox, sleeper, True)
+        ring(state, &sleeper.bell)
+
+
+cdef void set_awake(Outbox *outbox, Sleeper *sender, bint awake) noexcept nogil:
+    """Either way, it is then not among the sleepers."""
+    cdef Sleeper **at = &outbox.sleepers
+    while at[0] and at[0] != sender:
+        at = &at[0].next
+    if at[0]:
+        at[0] = sender.next
+    outbox.awake += awake - sender.awake
+    sender.awake = awake
 
 
 cdef inline void announce(State *state, Outbox *outbox) noexcept nogil:

@@ -87,3 +87,12 @@ cdef inline void free(State *state, void *memory) noexcept nogil:
         unused = &state.cache.unused[size_class]
     (<Node *>header).next = unused[0]
     unused[0] = <Node *>header
+
+
+cdef void flush_cache(State *state, Cache *cache) noexcept nogil:
+    cdef Node *node
+    for size_class in range(CACHED_CLASSES):
+        while (node := cache.unused[size_class]) != NULL:
+            cache.unused[size_class], node.next = node.next, state.unused[size_class]
+            state.unused[size_class] = node
+        cache.counts[size_class] = 0

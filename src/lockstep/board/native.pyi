@@ -254,6 +254,10 @@ def fill_holes(template: Any, values: list[Any]) -> Any:
     """A copy of nested lists, tuples and dicts, with each `Hole`'s value in its place."""
 
 class Sender:
+    """Several may serve one node."""
+
+    backlogs: int
+    """How often it has left a whole batch behind, with no other sender free to take it."""
     def __init__(self, stream: Any, board: Board) -> None: ...
     def send(self, node: str, idle_s: float, bytes_max: int) -> int:
         """Writes the blocks for a node as they come, until none has come for `idle_s` or it has

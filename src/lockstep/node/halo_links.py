@@ -2,6 +2,7 @@
 
 A link serves one generation of one run in one direction, and has a thread at each end. Those
 threads open it in Python, and then stay in the board's compiled loops, without the GIL.
+One thread encrypts about 1 GB/s, so a link that falls behind opens extra links beside itself.
 """
 
 import asyncio
@@ -28,7 +29,9 @@ _HELLO: Codec[HaloHello] = Codec(HaloHello, 4096)
 _WELCOME = b"!"
 _LOOK_S = 0.25  # How often a quiet link checks that its other end is still there.
 _IDLE_S = 30.0  # Neighbours change as partitions move.
-_BYTES_BETWEEN_LOOKS = 1 << 30
+_BYTES_BETWEEN_LOOKS = 1 << 24
+_BACKLOGS_MAX = 20  # Between two looks.
+_CORES_A_LINK = 4
 _STRANGERS_MAX = 1024  # Links that are not yet authenticated.
 _STACK_BYTES = 1 << 19
 
@@ -48,6 +51,8 @@ class HaloLinks:
         self._boards: Mapping[_Generation, Board] = {}
         self._sockets: dict[socket.socket, _Generation] = {}
         self._strangers = threading.Semaphore(_STRANGERS_MAX)
+        cores = len(os.sched_getaffinity(0))
+        self._extras = threading.Semaphore(cores // _CORES_A_LINK * urgent)
         nudges, self._nudge = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         self._loop.add_reader(nudges, self._on_nudge, nudges)
         threading.stack_size(_STACK_BYTES)
@@ -88,8 +93,9 @@ class HaloLinks:
             return False
         return True
 
-    def _send(self, order: CarryHalos) -> None:
-        peer, whole = order.peer, False
+    def _send(self, order: CarryHalos, extra: bool = False) -> None:
+        """An `extra` link is of interest to the node only if it may have lost a block."""
+        peer, whole = order.peer, extra
         try:
             with (
                 contextlib.suppress(OSError, Broken, MemoryError),
@@ -105,11 +111,35 @@ class HaloLinks:
                     stream.flush()
                     # Bytes that waited unread for the peer's board would make TCP give up.
                     stream.fill(memoryview(bytearray(_WELCOME)))
-                    _send_until_idle(Sender(stream, board), stream, connection, peer.name)
+                    whole = False
+                    self._send_until_idle(order, Sender(stream, board), stream, connection)
                     whole = True
         finally:
-            with contextlib.suppress(RuntimeError):  # The agent is ending.
-                self._loop.call_soon_threadsafe(self._on_ended, order, whole)
+            if extra:
+                self._extras.release()
+            if not (extra and whole):
+                with contextlib.suppress(RuntimeError):  # The agent is ending.
+                    self._loop.call_soon_threadsafe(self._on_ended, order, whole)
+
+    def _send_until_idle(
+        self, order: CarryHalos, sender: Sender, stream: streams.Stream, connection: socket.socket
+    ) -> None:
+        used_at = time.monotonic()
+        while time.monotonic() - used_at < _IDLE_S:
+            sender.backlogs = 0
+            if nbytes := sender.send(order.peer.name, _LOOK_S, _BYTES_BETWEEN_LOOKS):
+                stream.count_written(nbytes)
+                used_at = time.monotonic()
+            if _has_ended(connection):
+                raise ConnectionResetError("the other side closed the link")
+            if sender.backlogs > _BACKLOGS_MAX:
+                self._add_extra(order)
+
+    def _add_extra(self, order: CarryHalos) -> None:
+        if self._extras.acquire(blocking=False) and not self._start(
+            lambda: self._send(order, extra=True)
+        ):
+            self._extras.release()
 
     def _receive(self, connection: socket.socket) -> None:
         with contextlib.suppress(OSError, MemoryError), connection, contextlib.ExitStack() as stack:
@@ -162,18 +192,6 @@ def _shake_hands(stream: streams.Stream) -> None:
     if (role := stream.shake_hands().role) is not Role.NODE:
         raise WrongPeer(f"a {role} is not a node")
     stream.set_timeout(None)
-
-
-def _send_until_idle(
-    sender: Sender, stream: streams.Stream, connection: socket.socket, node: str
-) -> None:
-    used_at = time.monotonic()
-    while time.monotonic() - used_at < _IDLE_S:
-        if nbytes := sender.send(node, _LOOK_S, _BYTES_BETWEEN_LOOKS):
-            stream.count_written(nbytes)
-            used_at = time.monotonic()
-        if _has_ended(connection):
-            raise ConnectionResetError("the other side closed the link")
 
 
 def _has_ended(connection: socket.socket, wait: bool = False) -> bool:
