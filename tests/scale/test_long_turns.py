@@ -13,6 +13,7 @@ from lockstep.controller import lease
 from lockstep.controller.core.consensus.election import RENEW_EVERY_S, TURN_MAX_S, Election
 from lockstep.controller.core.runs.stored import PLANS_PREFIX, RUNS_PREFIX, read_record
 from lockstep.ledger.sqlite import SqliteLedger
+from lockstep.node.core.scheduling import chores
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
 
@@ -108,3 +109,23 @@ def test_a_record_of_an_earlier_format_has_its_plan_inside():
     story.finish()
     assert not story.record.totals.recoveries
     assert PLANS_PREFIX + RUN in story.ledger.keys
+
+
+def test_an_agent_works_through_its_partitions_over_several_turns(monkeypatch):
+    monkeypatch.setattr(chores, "CALLS_MAX", 2)
+    story = Story(nodes=3, partitions=24, steps=12).reach(3)
+    story.begin(faults.kill_node, 1, story.hosts[0])
+    story.finish()
+
+
+def test_chores_keep_their_order_and_ask_for_another_turn():
+    out, done, count = [], [], 2 * chores.CALLS_MAX
+    waiting = chores.Chores(lambda: out.append("again"))
+    waiting.add(done.append, zip(range(count)))
+    waiting.add(done.append, [(count,)])
+    assert len(done) == chores.CALLS_MAX
+    while out:
+        out.clear()
+        waiting.do_some()
+    assert done == [*range(count + 1)]
+    assert not waiting

@@ -85,6 +85,8 @@ class Agent(Shell):
                 case effects.StopProgram(run):
                     if pool := self.pools.pop(run, None):
                         pool.stop()
+                case effects.SettleAgain():
+                    self.after(0.001, self.wake)
                 case _:
                     raise AssertionError(f"the simulated shell cannot perform {effect}")
         self.halos.follow(self.node.boards())

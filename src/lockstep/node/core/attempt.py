@@ -8,7 +8,7 @@ A recovery throws the whole attempt away, so nothing here has to undo anything.
 import functools
 import itertools
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from lockstep.board import Board
 from lockstep.node.core.effects import CarryHalos, Effect, SettleAgain, ToPeer
@@ -17,6 +17,7 @@ from lockstep.node.core.metrics.idle_time import Waits
 from lockstep.node.core.replication.copies import Blobs, Copies
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.migration import Handovers
+from lockstep.node.core.scheduling.chores import Chores
 from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.node.core.scheduling.priority import Backfill
 from lockstep.node.core.scheduling.ready_queue import (
@@ -90,10 +91,11 @@ class Attempt:
         self._cores = cores
         self._pace_at = 0.0
         self._unposted: deque[Part] = deque()
+        self._chores = Chores(lambda: out.append(SettleAgain()))
         self._first_step = first
         self._lookahead = lookahead
         lookahead.begin_attempt(record.published)
-        self._restore()
+        self._chores.add(self._restore, self._to_restore(record))
         self.update(record)
 
     def update(self, record: RunRecord) -> None:
@@ -114,12 +116,8 @@ class Attempt:
             self._open(self.analysis)
         while record.may_start(self.simulation.next_step) and not record.degraded:
             self._open(self.simulation)
-        for at in [at for at in self._carries if at[0] < self.analysis.next_step]:
-            self._carry(*at, self._carries.pop(at))
-        for at in [at for at in self._pieces if at[0] < self.simulation.next_step]:
-            self._start(*at, self._pieces.pop(at))
-            if at not in self._pieces:
-                self.waits.credited()
+        self._chores.add(self._carry, _take_before(self._carries, self.analysis.next_step))
+        self._chores.add(self._credit, _take_before(self._pieces, self.simulation.next_step))
 
     def tick(self, meter: Speedometer, cores: int, now: float) -> None:
         """The run has so many of the node's `cores`."""
@@ -187,6 +185,7 @@ class Attempt:
 
     def collect(self, now: float) -> None:
         """Acts on what has happened on the board, whether through the agent or a worker."""
+        self._chores.do_some()
         self._post_some()
         while news := self.board.collect():
             ready, unlinked, ended = news
@@ -195,8 +194,7 @@ class Attempt:
                 lane.push(OwnTask(lane, job))
             for node in unlinked:
                 self._link(node)
-            for part in ended:
-                self._computed(part, now)
+            self._chores.add(self._computed, zip(ended, itertools.repeat(now)))
         for lane in self.lanes:
             lane.short.look()
         if self.homecoming.volunteers:
@@ -251,7 +249,7 @@ class Attempt:
 
     def stuck(self, lanes: list[ReadyQueue]) -> str | None:
         """When nothing here is queued, away or with the vault: what waits for what."""
-        busy = self.copies.busy or self.shipping.away or self._unposted
+        busy = self.copies.busy or self.shipping.away or self._unposted or self._chores
         if busy or any(one.waiting for one in lanes if one.open):
             return None
         ordered = sorted(self.stages(), key=lambda stage: (stage.flow.step, stage.flow.side))
@@ -265,18 +263,26 @@ class Attempt:
         last = min(record.last_credited, record.last_step, record.published + self._lookahead.steps)
         return placed < last and self.simulation.computed_through() == placed
 
-    def _restore(self) -> None:
-        """Brings what the recovery found to its new holders, and into the owner's memory."""
-        layout = self.record.plan.layouts[0]
+    def _to_restore(self, record: RunRecord) -> Iterator[tuple[Key, str, bool]]:
+        layout = record.plan.layouts[0]
         backed_up = [node for node, partner in layout.partner_of.items() if partner == self._here]
-        for restore in self.record.plan.restores:
+        for restore in record.plan.restores:
             for node in (self._here, *backed_up):
                 for partition in layout.partitions_of.get(node, ()):
-                    key = self.record.key(restore.kind, restore.step, partition)
-                    if not self.copies.holds(key):
-                        self._want(restore.source(partition), key)
-                    if node == self._here:
-                        self.copies.load(key)
+                    key = record.key(restore.kind, restore.step, partition)
+                    yield key, restore.source(partition), node == self._here
+
+    def _restore(self, key: Key, source: str, owns: bool) -> None:
+        """Brings what the recovery found to its new holders, and into the owner's memory."""
+        if not self.copies.holds(key):
+            self._want(source, key)
+        if owns:
+            self.copies.load(key)
+
+    def _credit(self, step: int, partition: int, piece: Blobs) -> None:
+        self._start(step, partition, piece)
+        if (step, partition) not in self._pieces:
+            self.waits.credited()
 
     def _open(self, pipeline: Pipeline) -> None:
         step = pipeline.next_step
@@ -413,3 +419,7 @@ class Attempt:
     def _send(self, node: str, message: peer.PeerMessage) -> None:
         if (member := self.record.plan.member.get(node)) is not None:
             self._out.append(ToPeer(member, message))
+
+
+def _take_before(waiting: dict[tuple[int, int], Blobs], step: int) -> list[tuple[int, int, Blobs]]:
+    return [(*at, waiting.pop(at)) for at in [at for at in waiting if at[0] < step]]
