@@ -30,11 +30,14 @@ Schedule = Annotated[tuple[tuple[Step, _Value], ...], Meta(min_length=1)]
 TOUCHING = 2.2
 """A partition must see every sphere that may touch its own: those within this many radii."""
 
+CUTOFFS_MAX = 1.5
+"""No default distance is longer, because no partition of `md` is narrower."""
+
 FAR = 2.5
 """A g(r) that ends beyond this many neighbour distances has its own halo and tasks."""
 
-_STRUCTURE_SPACINGS, _STRUCTURE_NEIGHBOURS = 1.65, 1.45
-"""Either reaches past the second shell of diamond. The mean spacing is too long beside a vacuum."""
+_STRUCTURE_SPACINGS, _STRUCTURE_NEIGHBOURS = 1.8, 1.6
+"""Either holds the second shell of hot diamond. The mean spacing is too long beside a vacuum."""
 
 
 class Slice(Struct, forbid_unknown_fields=True, frozen=True):
@@ -185,6 +188,7 @@ class Distances:
         """How far to look for an atom's nearest neighbours, in the box of one step."""
         spacing = round((system.volume / max(system.atoms, 1)) ** (1 / 3), 6)
         usual = min(_STRUCTURE_SPACINGS * spacing, _STRUCTURE_NEIGHBOURS * self.neighbour)
+        usual = min(usual, CUTOFFS_MAX * system.cutoff)
         return float(min(self._structure or usual, *cell_widths(system)[0]))
 
 

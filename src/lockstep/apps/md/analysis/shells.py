@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from lockstep.apps.md.analysis.settings import AnalysisSettings
+from lockstep.apps.md.analysis.settings import CUTOFFS_MAX, AnalysisSettings
 from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System
 
@@ -11,7 +11,6 @@ SAMPLE_ATOMS = 1500
 _CENTRES = 150
 _BLUR = 0.08  # Enough to make one shell of the eight and the six in bcc.
 _SHELL_ATOMS_MIN = 2.5  # Fewer are a molecule's bonds.
-_CUTOFFS_MAX = 1.5  # No partition is narrower.
 
 
 def find_gap(positions: Array) -> float | None:
@@ -45,7 +44,7 @@ def _nearest_to(point: Array, positions: Array) -> Array:
 
 def with_gap(settings: AnalysisSettings, system: System, gap: float | None) -> AnalysisSettings:
     """In reduced units the potential sets the scale, even where the atoms start as a lattice."""
-    limit = min(_CUTOFFS_MAX * system.cutoff, min(system.lengths) / 2)
+    limit = min(CUTOFFS_MAX * system.cutoff, min(system.lengths) / 2)
     if settings.neighbour_distance or system.units == "lj" or gap is None or gap > limit:
         return settings
     return msgspec.structs.replace(settings, neighbour_distance=gap)

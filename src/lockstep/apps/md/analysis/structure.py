@@ -32,7 +32,7 @@ USUAL = (FCC, HCP, BCC, ICO, OTHER)
 F = np.float32
 _BOND = F((1 + math.sqrt(2)) / 2)  # Halfway from the first shell of fcc to the second.
 _FIRST_TO_SECOND = F(2 / math.sqrt(3))  # In bcc.
-_DIAMOND_GAP = F(0.8**2)  # Of its fourth neighbour's distance to its eighth's, ideally 0.61.
+_DIAMOND_GAP = F(0.8)  # Of the first four distances to the next four. It is 0.61 in diamond.
 
 
 @lockstep.task(outputs=2)
@@ -63,8 +63,7 @@ def _identify(search: Search, second: Array, bonds: Array, structures: Array) ->
             found = _close_packed(nearest, bonds)
         if found == OTHER and count >= 14 and _is_bcc(nearest, bonds):
             found = BCC
-        is_open = nearest[SQUARED, 3] < _DIAMOND_GAP * nearest[SQUARED, 7]
-        if found == OTHER and count >= 16 and is_open and _find_second(nearest, count, second):
+        if found == OTHER and count >= 16 and _find_second(nearest, count, second):
             stacking = _close_packed(second, bonds)
             if stacking in (FCC, HCP):
                 found = CUBIC_DIAMOND if stacking == FCC else HEXAGONAL_DIAMOND
@@ -116,6 +115,8 @@ def _is_bcc(shell: Array, bonds: Array) -> bool:
 @inlined
 def _find_second(nearest: Array, count: int, second: Array) -> bool:
     """The three atoms that are nearest to each of the first four, if those are twelve."""
+    if _sum_of_lengths(nearest, 0, 4) > _DIAMOND_GAP * _sum_of_lengths(nearest, 4, 8):
+        return False
     taken = signed(0)
     for first in range(4):
         own = signed(15)
