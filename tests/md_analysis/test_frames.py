@@ -1,5 +1,6 @@
 """Frames against a brute-force tracer, and against the frame of one partition."""
 
+import dataclasses
 import io
 import zlib
 
@@ -51,6 +52,15 @@ def test_a_moving_camera_shows_what_a_fixed_one_would_from_each_place():
     for result, place in zip(moving, places, strict=True):
         fixed = analyse(system, positions, camera=dict(zip(path, place, strict=True)), legend=False)
         assert result["frame"] == fixed["frame"]
+
+
+def test_the_camera_follows_a_periodic_box_but_not_an_open_one():
+    system, settings = system_of(10), AnalysisSettings()
+    renderer = frame.Renderer(system, settings, Distances(system, settings))
+    taller = dataclasses.replace(system, lengths=(10.0, 10.0, 30.0))
+    camera = renderer.at(0, taller, (True, True, True)).camera
+    assert 0 < camera.project(camera.transform(np.array([5.0, 5, 30])))[1] < 480
+    assert renderer.at(0, taller, (True, True, False)).camera == renderer.camera
 
 
 @pytest.mark.parametrize("zoom", [[], [[2, 1], [2, 3]], [[0, 0]], [[-1, 1]], [1, 2]])

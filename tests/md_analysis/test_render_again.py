@@ -9,11 +9,13 @@ from lockstep.cli import main
 RUN_FILE = """
 app = "md"
 steps = 3
-timesteps_per_step = 5
+timesteps_per_step = 20
 keep_every = 1
 initial_temperature = 1.0
 lattice = { cells = 6, density = 0.9 }
-grid = [2, 2, 1]
+grid = [2, 1, 2]
+boundary = "p p s"
+deform = { x = { rate = 3.0 } }
 """
 VIEWS = """
 [analysis]

@@ -1,5 +1,6 @@
 """What `lockstep render` needs to know of this program's snapshots."""
 
+import dataclasses
 import json
 from collections.abc import Mapping
 from typing import Any
@@ -28,7 +29,12 @@ def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, 
         cutoff=float(identity["cutoff"]),
         dt=dt,
         timesteps_per_step=1,
+        boundary=header.boundary,
+        gridded=header.gridded,
     )
-    now = Moment(stored.step, header.timestep, header.timestep * dt, system, (True, True, True))
-    settings = with_gap(read_table(run_file), system, first_shell.recall(identity))
-    return render_again(now, stored.piece, settings)
+    time = header.timestep * dt if header.time is None else header.time
+    now = Moment(stored.step, header.timestep, time, system, system.periodic)
+    origin, lengths = header.gridded or (header.origin, header.lengths)
+    first = dataclasses.replace(system, origin=origin, lengths=lengths, gridded=None)
+    settings = with_gap(read_table(run_file), first, first_shell.recall(identity))
+    return render_again(first, now, stored.piece, settings)

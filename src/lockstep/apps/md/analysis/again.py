@@ -9,6 +9,7 @@ import lockstep
 from lockstep.apps.md.analysis.analysis import Analysis
 from lockstep.apps.md.analysis.settings import AnalysisSettings
 from lockstep.apps.md.analysis.view import Moment
+from lockstep.apps.md.snapshot import System
 
 
 class _RunFile(msgspec.Struct):
@@ -21,12 +22,16 @@ def read_table(run_file: Mapping[str, Any]) -> AnalysisSettings:
 
 
 def render_again(
+    first: System,
     now: Moment,
     piece: Callable[[int], Mapping[str, Any]],
     settings: AnalysisSettings,
     arrays: Container[str] = (),
 ) -> dict[str, Any]:
-    """What the step would publish of its views, each of which is made whether it is due or not."""
+    """What the step would publish of its views, each of which is made whether it is due or not.
+
+    `first` is the system as the run began.
+    """
     settings = msgspec.structs.replace(
         settings,
         views={name: table | _due(table) for name, table in settings.views.items()},
@@ -37,7 +42,7 @@ def render_again(
         measure=[],
         total=[],
     )
-    analysis = Analysis(now.system, settings, arrays=arrays)
+    analysis = Analysis(first, settings, arrays=arrays)
     if "displacement" in analysis.needs:
         raise lockstep.ProgramError(
             "one snapshot does not say where its atoms began, so it has no displacement"

@@ -95,7 +95,7 @@ class Analysis:
         time: float | None = None,
         number: int | None = None,
     ) -> None:
-        """Like `declare`, for a box that changes during the run. The camera stays where it was.
+        """Like `declare`, for a box that changes during the run.
 
         `time` is for a timestep that varies, and `number` for the snapshot of another run's step.
         """
@@ -103,7 +103,7 @@ class Analysis:
         time = timestep * system.dt if time is None else time
         now = Moment(step.number if number is None else number, timestep, time, system, periodic)
         values |= {"origin": np.array(system.origin), "lengths": np.array(system.lengths)}
-        values |= {"step": now.number, "timestep": timestep}
+        values |= {"step": now.number, "timestep": timestep, "periodic": np.array(periodic)}
         values[custom.REGION] = Region.of(system, step.partition, self._distances.reach)
         if "masses" in self.needs:
             values["masses"] = masses_of(values[snapshot.TYPES], system.masses)

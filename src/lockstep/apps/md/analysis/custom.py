@@ -21,7 +21,7 @@ PER_ATOM = (
     *(snapshot.ENERGIES, "masses", "coordination", "cluster", "cluster_size", "displacement"),
     *(snapshot.FORCES, "structure", "centrosymmetry"),
 )
-CONSTANTS = ("origin", "lengths", "step", "timestep")
+CONSTANTS = ("origin", "lengths", "periodic", "step", "timestep")
 REGION = "region"
 GATHERED_ATOMS_MAX = 10_000_000
 

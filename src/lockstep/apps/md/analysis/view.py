@@ -69,7 +69,8 @@ class View:
             if shown is not None:
                 *atoms, ghosts = selection.declare_shown(step, shown, atoms, ghosts, rows)
             caption = legend.Caption(legend.name_time(now.time, now.system.units), key)
-            frame = self.renderer.at(now.number).declare(step, now.system, atoms, ghosts, caption)
+            renderer = self.renderer.at(now.number, now.system, now.periodic)
+            frame = renderer.declare(step, now.system, atoms, ghosts, caption)
             if frame is not None:
                 step.publish(f"{self._prefix}frame", frame)
         if has_dump:

@@ -36,6 +36,7 @@ class Header(Struct, frozen=True, kw_only=True):
     pairs: list[tuple[tuple[int, int], list[float]]]  # From a data file, for a branch to inherit.
     boundary: str = "ppp"
     time: float | None = None  # Releases before 0.3.0 did not note it.
+    gridded: tuple[Vector, Vector] | None = None  # As in `System`.
 
     @property
     def periodic(self) -> tuple[bool, bool, bool]:
@@ -62,7 +63,12 @@ def dated(header: Header, system: System, timestep: int, time: float, box: Reals
     """The block. Its box has all atoms inside."""
     system = Box.read(box, system).enclosing(system)
     header = msgspec.structs.replace(
-        header, timestep=timestep, time=time, origin=system.origin, lengths=system.lengths
+        header,
+        timestep=timestep,
+        time=time,
+        origin=system.origin,
+        lengths=system.lengths,
+        gridded=system.gridded,
     )
     return np.frombuffer(msgspec.json.encode(header), np.uint8)
 

@@ -6,6 +6,7 @@ compresses its band, so all that is left for the end of the step is to join some
 """
 
 import copy
+import dataclasses
 import functools
 import itertools
 import math
@@ -16,7 +17,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis.halo import Halo
+from lockstep.apps.md.analysis.halo import Halo, Periodic
 from lockstep.apps.md.analysis.render import fragments, legend, png, tracer
 from lockstep.apps.md.analysis.render.camera import CORNERS, Camera, aim
 from lockstep.apps.md.analysis.render.colours import parse_colour
@@ -75,12 +76,17 @@ class Renderer:
             for top in range(0, settings.height, rows)
         ]
 
-    def at(self, step: int) -> "Renderer":
-        """With the camera of that step."""
-        if not self._settings.camera.moves:
+    def at(self, step: int, system: System, periodic: Periodic) -> "Renderer":
+        """With the camera of that step. It follows a box that stretches, but no atom that flees."""
+        origin, lengths = (
+            tuple(a if follows else b for a, b, follows in zip(now, first, periodic, strict=True))
+            for now, first in zip(_box_of(system), _box_of(self._system), strict=True)
+        )
+        if not self._settings.camera.moves and (origin, lengths) == _box_of(self._system):
             return self
         moved = copy.copy(self)
-        moved.camera = aim(self._system, self._settings, max(self._radii), step)
+        framed = dataclasses.replace(self._system, origin=origin, lengths=lengths)  # type: ignore[arg-type]
+        moved.camera = aim(framed, self._settings, max(self._radii), step)
         return moved
 
     def declare(
@@ -94,7 +100,7 @@ class Renderer:
         """`atoms` are blocks of positions, types and colours. Partition 0 gets the frame."""
         areas = _screen_areas(self.camera, system, max(self._radii))
         tiles = self._declare_tiles(step, areas[step.partition], atoms, halo)
-        box = (system.origin, system.lengths) if self._outline else None
+        box = _box_of(system) if self._outline else None
         teams = _teams(self.camera, system, max(self._radii), self._band_rows)
         top, bottom = areas[step.partition, :, 1].tolist()
         crossed = range(top // self._band_rows, math.ceil(bottom / self._band_rows))
@@ -159,10 +165,14 @@ class Renderer:
         rows = [band.top, band.bottom]
         [scene] = stage(positions, types, [0], halo, self._radii, self.camera, self.look, [rows])
         tiles = render(scene, self.camera, self.look, rows)
-        box = (system.origin, system.lengths) if self._outline else None
+        box = _box_of(system) if self._outline else None
         finish_band([fragments.merge(tiles, band)], band, self.camera, self.look, box)
         if self._legend_rows:
             draw_legend(legend.Caption("t", ""), self.camera.width, self._legend_rows, 0)
+
+
+def _box_of(system: System) -> Box:
+    return system.origin, system.lengths
 
 
 @functools.lru_cache(maxsize=4)
