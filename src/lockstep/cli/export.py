@@ -1,12 +1,11 @@
 """`lockstep export`. The bundled program that kept a snapshot knows what its blocks mean."""
 
-import importlib
-import importlib.util
 from pathlib import Path
 
 import click
 
 from lockstep import durable
+from lockstep.cli.bundled import module_for
 from lockstep.client import folder
 from lockstep.client.snapshots import read_snapshot
 from lockstep.errors import LockstepError
@@ -22,20 +21,11 @@ def export(out: Path, file: Path, step: int | None) -> None:
     A name that ends in .data gives a LAMMPS data file, and .dump a dump. Add .gz to
     compress it. DIR is an output folder, or a snapshot's own file.
     """
-    from lockstep.model.loading import APPS  # It imports NumPy.
-
     snapshot = read_snapshot(out, step)
-    apps = (
-        f"lockstep.apps.{app}.exporting" for app in APPS if f"{app} format" in snapshot.identity
-    )
-    if (module := next(filter(importlib.util.find_spec, apps), None)) is None:
-        raise LockstepError(
-            f"only the program {snapshot.name} knows what its snapshots hold: "
-            "read them in Python, with lockstep.read_snapshot"
-        )
+    exporter = module_for(snapshot, "exporting")
     if not file.parent.is_dir():
         raise LockstepError(f"the folder {file.parent} does not exist")
-    durable.replace_file(file, importlib.import_module(module).export(snapshot, file.name))
+    durable.replace_file(file, exporter.export(snapshot, file.name))
     click.echo(f"Wrote step {snapshot.step} to {file}")
     if step is None and out.is_dir() and (last := folder.last_step(out)) > snapshot.step:
         click.echo(
