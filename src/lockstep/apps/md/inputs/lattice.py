@@ -87,7 +87,9 @@ class Lattice(Source):
         if self._regions:
             inside &= self._kept(positions)
         ids, positions = ids[inside], positions[inside]
-        if self._site_types is None:
+        if self.types == 1:  # This loads no kernel, for a client that only takes a sample.
+            types = np.ones(len(ids), int)
+        elif self._site_types is None:
             types = np.searchsorted(self._shares, noise.uniform(self._seed, noise.TYPES, ids)) + 1
         else:
             types = np.take(self._site_types, (ids - 1) % len(self._basis))
