@@ -95,6 +95,7 @@ def test_blocks_of_any_size_arrive_whole_and_are_let_go(tmp_path, monkeypatch, p
 
 def test_several_links_to_one_node_share_its_blocks(tmp_path):
     giver, taker, senders = shared_board(0), shared_board(0), {}
+    give(giver, 98, [b"makes the outbox"])
     with contextlib.ExitStack() as stack:
         for _ in range(3):
             stack.enter_context(linked(tmp_path, giver, taker, senders))

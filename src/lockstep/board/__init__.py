@@ -1,12 +1,13 @@
 """The board: one run's task graphs and blocks on one node, shared by its agent and workers.
 
 A worker that ends a short task fills its outputs and takes its next task here, without waking
-the agent. The board decides nothing. The agent says which tasks are short, in what order they
-run, and how many cores may run them.
+the agent. The agent says which tasks are short, in what order they run, and how many cores may
+run them.
 
 It is Cython. `native.pyi` says what each call does, and `native.pyx` joins these files:
 
-    In shared memory  layout, memory, arena, ready, futures, mailboxes, graph_reader, idle_time
+    In shared memory  layout, memory, arena, ready, futures, sums, mailboxes, graph_reader,
+                      idle_time
     For the agent     board, posting, queue
     For a worker      packing, worker, values, calls
     Between nodes     links

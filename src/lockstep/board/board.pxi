@@ -19,6 +19,7 @@ cdef class Board:
     cdef size_t size
     cdef int fd, arena_fd, pid
     cdef Window window
+    cdef Mapping zone
     cdef dict postings  # By their `Part`.
     cdef dict outboxes  # By node.
     cdef dict nodes  # By `Outbox`.
@@ -41,6 +42,8 @@ cdef class Board:
             self.window, self.size = Window(source.arena, True), size_of(self.fd)
             state = <State *>map_far(self.size, self.fd)
             lay_out_arena(&state.arena, size_of(self.arena_fd))
+            self.zone = Mapping(self.arena_fd, whole_pages(state.arena.small.end + 1), True)
+            state.arena.small_bytes = self.zone.guard.start
         self.state, self.source, self.dropped = state, source, []
         self.postings, self.outboxes, self.nodes, self.origins = {}, {}, {}, {}
         lock_init(&state.lock)

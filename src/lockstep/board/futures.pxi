@@ -182,6 +182,14 @@ cdef void prefetch_end(Task *task) noexcept nogil:
 
 cdef int retire(State *state, Task *task) except -1 nogil:
     """Ends a task whose outputs are filled."""
+    cdef Kind *kind = task.kind
+    remove_task(state, task)
+    add_sums(state)
+    kind.awaited_s += explained(state)
+    return 0
+
+
+cdef int remove_task(State *state, Task *task) except -1 nogil:
     cdef Part *part = task.part
     cdef int index
     if task.loop:
@@ -193,7 +201,6 @@ cdef int retire(State *state, Task *task) except -1 nogil:
     (&task.older.newer if task.older else &part.oldest)[0] = task.newer
     (&task.newer.older if task.newer else &part.newest)[0] = task.older
     count_down(state, part)
-    task.kind.awaited_s += explained(state)
     free(state, task)
     return 0
 

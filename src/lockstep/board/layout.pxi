@@ -51,6 +51,7 @@ cdef struct Zone:
 
 cdef struct Arena:
     int64_t used, limit, size  # Bytes in use, the most that tasks may take, and the file's.
+    char *small_bytes  # Where the agent has mapped the small zone, or NULL.
     Zone small, large  # A small block in the gap of a large one would keep that from being reused.
 
 
@@ -191,7 +192,7 @@ cdef struct Task:  # Its edges and outputs follow it.
     Loop *loop
     int64_t order, turn
     int missing, edge_count, input_count, output_count, hashed_count, call_bytes, name_bytes
-    bint builtin, wide, agents_only
+    bint builtin, wide, agents_only, sums
     Edge *edges  # Its inputs, then its control-only dependences.
     Cell **outputs
     int64_t *hashed
@@ -254,6 +255,7 @@ cdef struct State:  # Its places follow it.
     double brief_s
     List bells
     List handed, outboxes, done  # For the agent: tasks, outboxes and parts.
+    List sums  # Ready tasks for `add_sums`.
     Ready ready[SIDES]
     Mail *mail
     Loop *held  # Those whose next turn waits for their readers.

@@ -129,7 +129,8 @@ cdef int seal_mail(State *state, Mail *mail) except -1 nogil:
         for at in range(address.room):
             if address.boxes[at].cell and is_spent(address, &address.boxes[at]):
                 use_up(state, mail, address, &address.boxes[at])
-    return release_loops(state)
+    release_loops(state)
+    return add_sums(state)
 
 
 cdef void free_mail(State *state, Mail *mail) noexcept nogil:
@@ -225,10 +226,11 @@ cdef int deliver(State *state, Label label, Block *block, Outbox *origin) except
         address.unacknowledged += label.turn
         mail.unacknowledged += label.turn
         drop_block(state, block)
-        return release_loops(state)
+        release_loops(state)
+        return add_sums(state)
     if label.turn:
         address.origin, box_of(state, address, label.turn).nbytes = origin, block.nbytes
     cdef Cell *cell = open_box(state, mail, address, label.turn, reading=False)
     fill(state, cell, block)
     drop_cell(state, cell)
-    return 0
+    return add_sums(state)

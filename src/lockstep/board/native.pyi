@@ -188,7 +188,7 @@ class Stopwatch:
 class Attachment:
     """Keeps a board mapped in a worker."""
 
-    def __init__(self, path: bytes, address: int) -> None: ...
+    def __init__(self, source: Source, address: int) -> None: ...
 
 class WorkerHandle:
     """A worker's place on a board."""

@@ -18,6 +18,7 @@ cdef enum:
     BUILTIN = 1
     WIDE = 2
     AGENTS_ONLY = 4
+    SUMS = 8
     KINDS_MAX = 1024  # Tasks with further names share one prediction.
 
 
@@ -79,7 +80,7 @@ cdef class Packer:
         name = task.name
         kind = name if name in self.kinds or len(self.kinds) < KINDS_MAX else "other tasks"
         self.counts[kind] = self.counts.get(kind, 0) + times
-        cdef int flags = BUILTIN * task.builtin + WIDE * task.wide
+        cdef int flags = BUILTIN * task.builtin + WIDE * task.wide + SUMS * task.sums
         # The one needs more rows, and the other's receipt must reach the agent.
         if task.wide or (result is not None and 0 <= result - task.output < task.outputs):
             flags |= AGENTS_ONLY

@@ -37,6 +37,7 @@ cdef class PostedGraph:
                 return 0, True
             reader.mail = mail_of(reader.state, self.part.side, self.part.step)
             post_words(reader, min(reader.end, began + words))
+            add_sums(reader.state)
             if reader.at < reader.end:
                 return reader.at - began, False
             # The piece comes last. So next to nothing runs while every cell is still being kept.
@@ -44,6 +45,7 @@ cdef class PostedGraph:
                 self.board.fill(cell_at(reader, slot), blob)
             drop_cells(reader)
             free(reader.state, reader.cells)
+            add_sums(reader.state)
             count_down(reader.state, self.part)
             self.given = None
         except Broken:
@@ -57,6 +59,7 @@ cdef class PostedGraph:
             try:
                 for slot, blob in blobs.items():
                     self.board.fill(<Cell *><size_t>self.named[slot], blob)
+                add_sums(self.board.state)
                 count_down(self.board.state, self.part)
             except Broken:
                 pass

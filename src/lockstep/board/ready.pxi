@@ -183,6 +183,9 @@ cdef bint nudges(State *state, Ready *own) noexcept nogil:
 
 
 cdef int make_ready(State *state, Task *task) except -1 nogil:
+    if task.sums:
+        append(&state.sums, task)
+        return 0
     cdef Ready *ready = &state.ready[task.part.side]
     cdef Kind *kind = task.kind
     cdef int64_t step = task.part.step

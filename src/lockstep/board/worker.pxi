@@ -7,9 +7,11 @@ cdef double BRIEF_SPAN_S = 100e-6
 cdef class Attachment:
     cdef char *start
     cdef size_t nbytes
+    cdef Mapping zone
 
-    def __init__(self, bytes path, size_t address):
-        cdef int fd = open_file(path, O_CLOEXEC | O_RDWR)
+    def __init__(self, source, size_t address):
+        global attached_zone
+        cdef int fd = open_file(source.board, O_CLOEXEC | O_RDWR)
         if fd < 0:
             PyErr_SetFromErrno(OSError)
         try:
@@ -20,6 +22,10 @@ cdef class Attachment:
         if not self.start:
             raise MemoryError(f"the address {address:#x}, where task graphs lie, is taken")
         madvise(self.start, self.nbytes, MADV_DONTFORK)
+        cdef Window window = Window(source.arena, True)
+        self.zone = Mapping(window.fd, whole_pages((<State *>self.start).arena.small.end + 1), True)
+        attached_zone = self.zone.guard.start
+        madvise(attached_zone, self.zone.guard.nbytes, MADV_DONTFORK)
 
     def __dealloc__(self):
         if self.start:

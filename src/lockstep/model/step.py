@@ -7,12 +7,17 @@ from collections.abc import Callable, Hashable, Mapping, Sequence
 from numbers import Integral
 from typing import Any, TypeVar
 
+import numpy as np
+
 from lockstep.errors import ProgramError
 from lockstep.model import loop
 from lockstep.model.builder import ELSEWHERE, Block, Builder, Turn
 
 FAN_IN = 8
 """Children of a node in a reduction tree. It fixes the order of sums, so it never changes."""
+
+SUM_ROOTS = 32
+"""So many partitions may all send each other their sums, which saves a hop. It never changes."""
 
 State = TypeVar("State")
 Piece = Mapping[str, Callable[[], Any]]
@@ -33,10 +38,13 @@ class Step:
         partitions: int,
         neighbours: Sequence[int],
         piece: Piece,
+        cores: int = 1,
     ) -> None:
         self.number = number
         self.partition = partition
         self.partitions = partitions
+        self.cores = cores
+        """Of the nodes that compute this step. It may shape the graph, but no result."""
         self.neighbours = tuple(neighbours)
         self.names = tuple(sorted(piece))
         """What this partition's piece holds: the names for `previous` or `snapshot`."""
@@ -128,6 +136,34 @@ class Step:
         label = self._next_label(_named("allreduce", combine))
         return self._broadcast(f"the result of {label}", self._reduce(label, combine, block))
 
+    def allsum(self, blocks: Sequence[Any]) -> Block:
+        """Gives every partition the sum of all partitions' blocks: floats, or arrays of one shape.
+
+        The order depends on the partitions' numbers alone. Small sums take no core's time.
+        """
+        if isinstance(blocks, Block):
+            raise ProgramError("allsum() takes a list of blocks, even of one")
+        builder, label, stride = self._builder, self._next_label("allsum"), 1
+        while stride * SUM_ROOTS < self.partitions:
+            stride *= FAN_IN
+        root = self.partition - self.partition % stride
+        parent, families = _tree(self.partition - root, min(stride, self.partitions - root))
+        children = [[root + child for child in family] for family in families]
+        parts = [*map(builder.here, blocks)]
+        for family in children:
+            parts += builder.take(label, family)
+        own = parts[0] if len(parts) == 1 else self._add_up(parts)
+        if parent is None:
+            roots = range(0, self.partitions, stride)
+            self._give(label, own, roots)
+            total = self._add_up(builder.take(label, roots))
+        else:
+            self._give(label, own, [root + parent])
+            [total] = builder.take(f"the result of {label}", [root + parent])
+        if children:
+            self._give(f"the result of {label}", total, [*itertools.chain(*children)])
+        return Block(builder, total.slot, reduced=True)
+
     def broadcast(self, block: Any) -> Block:
         """Gives partition 0's block to all, such as what a task has made of a `reduce`."""
         return self._broadcast(self._next_label("broadcast"), block)
@@ -165,6 +201,12 @@ class Step:
         if families:
             self._give(label, total, [child for family in families for child in family])
         return Block(builder, total.slot, reduced=True)
+
+    def _add_up(self, parts: list[Block]) -> Block:
+        [total] = self._builder.call("allsum", _add_up, parts)
+        task = self._builder.graph.tasks[-1]
+        task.builtin = task.sums = True
+        return total
 
     def _give(self, label: str, block: Any, targets: Sequence[int]) -> None:
         self._builder.export(label, self._builder.here(block), self.partition, targets)
@@ -280,6 +322,22 @@ def _named(verb: str, combine: Callable[[Any, Any], Any]) -> str:
 
 def _fold(combine: Callable[[Any, Any], Any], first: Any, rest: list[Any]) -> Any:
     return functools.reduce(combine, rest, first)
+
+
+def _add_up(*parts: Any) -> Any:
+    """The board's `sums.pxi` gives the same. None stands for partitions without blocks."""
+    arrays = [np.asarray(each) for each in parts if each is not None]
+    for each in arrays:
+        if each.dtype.kind not in "biuf":
+            raise ProgramError(f"allsum() adds real numbers, not values of type {each.dtype}")
+        if each.shape != arrays[0].shape:
+            shapes = f"{arrays[0].shape} and {each.shape}"
+            raise ProgramError(f"allsum() adds blocks of one shape, not of {shapes}")
+    if not arrays:
+        return None
+    with np.errstate(all="ignore"):
+        total = functools.reduce(np.add, (each.astype(float, order="C") for each in arrays))
+    return total if total.ndim else float(total)
 
 
 def _concatenate(earlier: list[Any], later: list[Any]) -> list[Any]:

@@ -14,12 +14,18 @@ _HAS_CARRIED = "lockstep has carried"
 
 
 def unfold(
-    program: Program, side: Side, step: int, partition: int, piece: Piece, digest: bytes
+    program: Program,
+    side: Side,
+    step: int,
+    partition: int,
+    piece: Piece,
+    digest: bytes,
+    cores: int = 1,
 ) -> Graph:
     """`piece` is the previous piece for the simulation, and this step's for the analysis."""
     builder.active = recorder = Builder()
     around = program.neighbours_of(partition)
-    arguments = (recorder, step, partition, program.partitions, around, piece)
+    arguments = (recorder, step, partition, program.partitions, around, piece, cores)
     try:
         if side is Side.SIMULATION:
             (program.start if step == START else program.simulate)(SimulationStep(*arguments))

@@ -63,6 +63,7 @@ class Task(Struct, array_like=True, gc=False, omit_defaults=True):
     wide: bool = False
     builtin: bool = False  # The runtime's own: it is never shipped, and is not useful work.
     depth: int = 0  # How many tasks of its own partition lead up to it, one after another.
+    sums: bool = False  # It adds up its inputs, in order, which the board may do in its place.
 
 
 class View(Struct, array_like=True, gc=False):

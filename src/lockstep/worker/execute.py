@@ -28,11 +28,17 @@ Outcome = tuple[Outputs, float, Receipt | None]
 
 
 def unfold_piece(
-    heap: Heap, program: Program, side: Side, step: int, partition: int, piece: Mapping[str, Blob]
+    heap: Heap,
+    program: Program,
+    side: Side,
+    step: int,
+    partition: int,
+    piece: Mapping[str, Blob],
+    cores: int = 1,
 ) -> Graph:
     readers = {name: functools.partial(heap.read, blob) for name, blob in piece.items()}
     digest = digest_of(step, partition, piece)
-    return _guarded(heap, unfold, program, side, step, partition, readers, digest)
+    return _guarded(heap, unfold, program, side, step, partition, readers, digest, cores)
 
 
 def run_task(heap: Heap, seat: WorkerHandle, call: Call) -> Outcome:

@@ -86,13 +86,14 @@ class Worker(context.Context):
         self._seat = None
         if (attach := self._attach) is not None:
             self._board = None  # The next may lie at the same address.
-            self._board = Attachment(attach.source.board, attach.address)
+            self._board = Attachment(attach.source, attach.address)
             self._heap, self._attach = Heap(attach.source), None
         if isinstance(request, work.Serve):
             return self._serve(request)
         if isinstance(request, work.Unfold):
             where = (request.side, request.step, request.partition)
-            graph = execute.unfold_piece(self._heap, self._program, *where, request.piece)
+            cores = max(1, request.cores)
+            graph = execute.unfold_piece(self._heap, self._program, *where, request.piece, cores)
             return work.Unfolded(pack(graph))
         seat = WorkerHandle(request.seat)
         if request.cpus is None:
