@@ -151,7 +151,7 @@ def differences(expected: Outcome, found: Outcome, tolerance: float = 0) -> list
     wrong += [f"{name} is missing" for name in expected.files.keys() - found.files.keys()]
     wrong += [f"{name} is too many" for name in found.files.keys() - expected.files.keys()]
     for name in expected.files.keys() & found.files.keys():
-        pair = [_comparable(name, each.files[name]) for each in (expected, found)]
+        pair = [comparable(name, each.files[name]) for each in (expected, found)]
         if name.endswith(".xtc"):  # Plain LAMMPS drops what is left in this file's buffer.
             pair[1] = pair[1][: max(len(pair[0]), len(pair[1]) - 4096)]
         if pair[0] != pair[1] and not (tolerance and _are_close(*pair, tolerance)):
@@ -159,7 +159,7 @@ def differences(expected: Outcome, found: Outcome, tolerance: float = 0) -> list
     return wrong
 
 
-def _comparable(name: str, data: bytes) -> bytes:
+def comparable(name: str, data: bytes) -> bytes:
     """Of a log: every thermo line, without the timings."""
     if name.endswith(".gz"):
         return gzip.decompress(data)

@@ -27,7 +27,7 @@ _SHORT = 30
 _STEPS = 5
 _RUN = re.compile(rb"^([ \t]*run[ \t]+)(?!0\s)(?:\$\([^\n]*\)|\S+)([ \t]+upto)?", re.MULTILINE)
 _MINIMIZE = re.compile(rb"^([ \t]*minimize[ \t]+\S+[ \t]+\S+[ \t]+)\S+", re.MULTILINE)
-_REACHES_OUT = re.compile(rb"(?m)^\s*(fix\s+\S+\s+\S+\s+(imd|ipi)|geturl|mdi|shell\s+(?!mkdir))")
+REACHES_OUT = re.compile(rb"(?m)^\s*(fix\s+\S+\s+\S+\s+(imd|ipi)|geturl|mdi|shell\s+(?!mkdir))")
 _machines = differential.Machines()
 
 
@@ -36,7 +36,7 @@ def judge(original: Path, seconds: float, on_trust: bool) -> dict[str, Any]:
         folder = Path(scratch, "example")
         shutil.copytree(original.parent, folder)
         script, is_shortened = folder / original.name, False
-        if _REACHES_OUT.search(script.read_bytes()):  # Plain LAMMPS would open sockets or shells.
+        if REACHES_OUT.search(script.read_bytes()):  # Plain LAMMPS would open sockets or shells.
             return _compare(script, differential.Outcome({}, {}), on_trust)
         try:
             try:

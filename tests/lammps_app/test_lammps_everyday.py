@@ -193,12 +193,3 @@ def test_a_snapshot_that_does_not_fit_is_refused(module, name, values, message, 
     monkeypatch.setattr(stepping, "take_step", take_step)
     with pytest.raises(lockstep.ProgramError, match=message):
         run(write(f"{NVE}; run 200"), timesteps_per_step=1)
-
-
-@pytest.mark.parametrize(
-    ("name", "is_advised"), [("tersoff", True), ("lj/cut/coul/long", False), ("bond fene", False)]
-)
-def test_a_potential_that_md_can_run_is_pointed_out_once(name, is_advised, write, capsys):
-    (write("").parent / "chain.mol").write_text(styles.FILES["chain.mol"])
-    run(write(styles.THREADED[name]))
-    assert capsys.readouterr().err.count('app = "md"') == is_advised

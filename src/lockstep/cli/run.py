@@ -26,6 +26,7 @@ from lockstep.cli.options import (
 from lockstep.cli.readout import loading
 from lockstep.client import folder
 from lockstep.client.collect import Progress
+from lockstep.client.packing import run_name
 from lockstep.cluster.run import Options, run_local
 from lockstep.errors import ProgramError
 from lockstep.model import tracebacks
@@ -78,7 +79,7 @@ def _parse_slow(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -
 def run(
     file: Path, out: Path | None, policy: str, inline: bool, as_json: bool, **options: Any
 ) -> None:
-    """Run FILE, a .py program or a .toml run file, on a cluster on this machine.
+    """Run FILE, a .py program, a .toml run file or a LAMMPS script, on this machine.
 
     Ctrl-C stops the run, and the same command resumes it. It exits with 0 only when every step
     is in the output folder.
@@ -86,7 +87,7 @@ def run(
     if inline:
         return _run_inline(file, out)
     chosen = Options(policy=Policy.parse(policy), **options)
-    return _run(file, out or Path("out") / file.stem, chosen, as_json)
+    return _run(file, out or Path("out") / run_name(file), chosen, as_json)
 
 
 @click.command()

@@ -14,6 +14,7 @@ from lockstep.board import pack as pack_graph
 from lockstep.client import seeded, snapshots
 from lockstep.client.folder import Provenance, values_of
 from lockstep.client.output import Output
+from lockstep.client.packing import run_name
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model import context, loading
 from lockstep.model.pairing import check_pairing
@@ -54,7 +55,7 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
         output.claim(
             Provenance(
                 run="inline",
-                name=path.stem,
+                name=run_name(path),
                 partitions=program.partitions,
                 steps=program.steps,
                 identity=identity,
@@ -67,7 +68,7 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
             if is_last or (program.keep_every and result.step % program.keep_every == 0):
                 with snapshots.writing(out, result.step) as writer:
                     runner.write_pieces(result.step, writer)
-                    writer.finish(result.step, result.snapshot, path.stem, identity)
+                    writer.finish(result.step, result.snapshot, run_name(path), identity)
             output.append([(result, hash_of(pack(result)))])
             yield result
 

@@ -84,6 +84,12 @@ class Packed:
         )
 
 
+def run_name(file: Path) -> str:
+    """LAMMPS's scripts are often named like in.melt."""
+    is_script = file.stem == "in" and file.suffix not in ("", ".py", ".toml")
+    return file.suffix[1:] if is_script else file.stem
+
+
 def differences(
     spec: RunSpec, partitions: int, identity: Mapping[str, str], done: int | None = None
 ) -> str:
@@ -126,7 +132,7 @@ def packing(source: Source, earlier: Manifest | None = None) -> Iterator[Callabl
     if not path.is_file():
         raise ProgramError(f"{path} {'is not a file' if path.exists() else 'does not exist'}")
     command = [sys.executable, "-P", "-m", __name__, str(path)]
-    packed = Packed(path.stem, OpenFile())
+    packed = Packed(run_name(path), OpenFile())
     with tempfile.TemporaryFile() as given, Path(packed.file).open("wb") as output:
         given.write(msgspec.json.encode(earlier))
         given.seek(0)

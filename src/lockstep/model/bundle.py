@@ -97,7 +97,7 @@ def pack_file(path: Path, output: IO[bytes], earlier: Manifest | None) -> None:
     imports.add_file(path.name, path)
     for name in sorted(set(sys.modules) - before - {loading.MODULE_NAME}):
         imports.add_module(name, required=False)
-    if path.suffix.lower() == ".toml":
+    if path.suffix.lower() not in (".py", ".pickle"):
         for name in set(APP_PACKAGES).intersection(sys.modules):
             imports.add_module(name)
     inputs, fixed = loading.inputs(), loading.fixed_inputs()

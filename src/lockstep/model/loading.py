@@ -1,9 +1,10 @@
-"""Finds the program in a Python file, a run file or a pickle, and notes the files that it reads."""
+"""Finds the program in a Python file, a run file, a script or a pickle, and notes what it reads."""
 
 import importlib
 import importlib.util
 import os
 import pickle
+import re
 import sys
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -23,6 +24,7 @@ from lockstep.scratch import OpenFile
 
 APPS = ("synthetic", "md", "lammps")
 MODULE_NAME = "lockstep_program"
+_LAMMPS_COMMAND = re.compile(rb"(?m)^[ \t]*(run|minimize|include|jump|units|pair_style)[ \t]")
 
 
 @dataclass
@@ -144,7 +146,9 @@ def _load(path: Path) -> Program:
         case ".pickle":
             program: Program = pickle.loads(path.read_bytes())
             return program
-    raise ProgramError(f"{path} is neither a .py program nor a .toml run file")
+    if _LAMMPS_COMMAND.search(path.read_bytes()):
+        return _built("lammps", {"input": path.name})
+    raise ProgramError(f"{path} is neither a .py program nor a .toml run file nor a LAMMPS script")
 
 
 @contextmanager
@@ -180,5 +184,9 @@ def _from_run_file(path: Path) -> Program:
     if app not in APPS:
         found = ", above its first [table]" if app is None else f", not {app!r}"
         raise ProgramError(f"{path} must set app to one of {', '.join(APPS)}{found}")
+    return _built(app, settings)
+
+
+def _built(app: str, settings: Mapping[str, object]) -> Program:
     program: Program = importlib.import_module(f"lockstep.apps.{app}").build(settings)
     return program

@@ -25,6 +25,17 @@ class Box(Struct, frozen=True):
     periodic: tuple[bool, bool, bool]
 
 
+class Kinds(Struct, frozen=True):
+    units: str
+    atom_style: str
+    masses: tuple[float, ...]
+
+
+def read_kinds(lammps: Any) -> Kinds:
+    units, atom_style = map(lammps.extract_global, ("units", "atom_style"))
+    return Kinds(units, atom_style, read_masses(lammps))
+
+
 def obstacle_to_analysis(lammps: Any) -> str | None:
     if not lammps.extract_setting("box_exist") or not lammps.extract_setting("nlocal"):
         return "there are no atoms"
@@ -80,6 +91,10 @@ def read_energies(lammps: Any) -> NDArray[np.float64]:
         return np.full(count, np.nan)
 
 
+def unpack_images(packed: NDArray[Any], bits: int) -> NDArray[Any]:
+    return np.asarray((packed[:, None] >> bits * np.arange(3) & (1 << bits) - 1) - (1 << bits - 1))
+
+
 def read_atoms(lammps: Any, box: Box) -> list[NDArray[Any]]:
     """The blocks in `BLOCKS`. LAMMPS lets atoms stray from the box."""
     ids, types, positions, velocities, packed = (
@@ -87,8 +102,7 @@ def read_atoms(lammps: Any, box: Box) -> list[NDArray[Any]]:
     )
     if not np.isfinite(positions).all():
         raise ProgramError("the simulation has blown up: some positions are not finite")
-    bits = lammps.extract_setting("IMGBITS")
-    images = (packed[:, None] >> bits * np.arange(3) & (1 << bits) - 1) - (1 << bits - 1)
+    images = unpack_images(packed, lammps.extract_setting("IMGBITS"))
     strayed = np.floor((positions - box.origin) / box.lengths) * box.periodic
     positions -= strayed * box.lengths
     images = (images + strayed).astype(np.int32)

@@ -12,6 +12,19 @@ _KEYWORDS = {
 }
 _TAKEN = ("step", "msd", "rdf", "frame", "threads")  # By the result's other values.
 _NAMED_AS_WRITTEN = ("c_", "f_", "v_")
+_UNITS = {  # Of temperature, energy and time.
+    "lj": ("", "", "tau"),
+    "metal": ("K", "eV", "ps"),
+    "real": ("K", "kcal/mol", "fs"),
+}
+
+
+def readout(units: str) -> dict[str, str]:
+    """What the terminal shows, as far as the script prints it."""
+    temperature, energy, time = _UNITS.get(units, ("", "", ""))
+    return {"Temp": temperature, "PotEng": energy, "TotEng": energy} | (
+        {"time": time} if time else {}
+    )
 
 
 class Columns(Struct):

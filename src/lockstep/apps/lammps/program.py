@@ -1,10 +1,9 @@
-"""Makes a program of a run file: each partition is a replica that runs the whole script."""
+"""Makes a program of a run file. Unless its script is `spread`, each partition is a replica."""
 
 import dataclasses
 import hashlib
 import json
 import math
-import sys
 from collections.abc import Mapping
 from pathlib import Path, PurePath
 from typing import Annotated, Any, cast
@@ -14,20 +13,28 @@ from msgspec import Meta, Struct, field
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import outputs, per_atom, renumbering, replay, stepping, upgrade
+from lockstep.apps.lammps import (
+    atoms,
+    columns,
+    outputs,
+    per_atom,
+    renumbering,
+    replay,
+    spread,
+    stepping,
+    upgrade,
+)
 from lockstep.apps.lammps.rehearsal import Request, Sample, Survey, survey_all
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.md.analysis.shells import with_gap
-from lockstep.apps.md.forces.pair_style import styles
 from lockstep.apps.md.snapshot import System
 
 Value = str | int | float
 _BYTES_PER_ATOM = 80  # The analysis's arrays.
 _ATOMS_PER_THREAD = 500
-_NOT_IN_MD = {f"{kind}_style" for kind in ("bond", "angle", "dihedral", "improper", "kspace")}
 _SHORT_RANGE = {"lj": 2.5, "metal": 5.0, "real": 5.0}
 _SPACINGS = 2.3  # The same range in other units, in mean distances between atoms.
 
@@ -47,8 +54,40 @@ class Settings(Struct, forbid_unknown_fields=True):
 
 def build(table: Mapping[str, Any]) -> lockstep.Program:
     settings = lockstep.read_settings(table, Settings)
+    variables, earlier = _variables_of_replicas(settings), lockstep.earlier_identity()
+    if earlier and not spread.is_spread(earlier):  # A run goes on where it began.
+        return _on_one_node(settings, variables, "")
+    try:
+        return spread.build(_job(settings, variables))
+    except spread.Obstacle as obstacle:
+        if earlier:
+            raise ProgramError(
+                f"this run is spread over nodes, and cannot go on: {obstacle}"
+            ) from None
+        why = f"{settings.input} stays on one node: {obstacle}"
+    return _on_one_node(settings, variables, why)
+
+
+def _job(settings: Settings, variables: list[dict[str, str]]) -> spread.Job:
+    if len(variables) > 1:
+        raise spread.Obstacle("each of its replicas has a node to itself")
+    if settings.threads is not None:
+        raise spread.Obstacle("the run file sets `threads`")
+    return spread.Job(
+        settings.input,
+        variables[0],
+        settings.files,
+        settings.timesteps_per_step,
+        settings.steps,
+        settings.keep_every,
+        settings.analysis,
+    )
+
+
+def _on_one_node(
+    settings: Settings, variables: list[dict[str, str]], description: str
+) -> lockstep.Program:
     lockstep.input_file(settings.input)
-    variables = _variables_of_replicas(settings)
     replicas = _replicas(settings, variables)
     surveys = [each.survey for each in replicas]
     analyses = [_analysis_of(survey, settings, len(surveys)) for survey in surveys]
@@ -57,8 +96,6 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
 
     # Paths differ from node to node, so a task finds them in its own copy of the program.
     def run_lammps(replica: int, step: int, before: dict[str, Any]) -> list[Any]:
-        if replica == step == 0 and (advice := _advice(surveys[0])):
-            print(advice, file=sys.stderr, flush=True)
         return stepping.take_step(replicas[replica], step, before)
 
     # On one thread it holds one core, so that replicas and the analysis can have the others.
@@ -78,6 +115,9 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
             files = publish_files(step.partition, step.number, before["backlog"])
             blocks = dict(zip(("backlog", "outputs"), files, strict=True))
             blocks |= {"state": None, "report": Report(None, last.timestep, last.values)}
+            # The last step is the one that is kept, so it has the last atoms.
+            kept = [name for name in (*atoms.BLOCKS, "last report") if name in step.names]
+            blocks |= {"last report": last} | {name: step.previous(name) for name in kept}
         else:
             if "state" in before and not stepping.can_load(before["state"].value):
                 before |= {name: step.previous(name) for name in replay.BLOCKS}
@@ -98,6 +138,12 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         partitions=len(replicas),
         steps=replicas[0].steps,
         keep_every=settings.keep_every,
+        keep_last=True,
+        description=description,
+        readout={
+            "replica0." * (len(replicas) > 1) + name: unit
+            for name, unit in columns.readout(analyses[0].system.units).items()
+        },
         warm_up=analyses[0].warm_up,
         identity={
             "lammps format": "1",  # Of the run. Each snapshot names its own.
@@ -113,7 +159,7 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
 def _analyse(step: lockstep.AnalysisStep, analysis: Analysis) -> None:
     report: Report = step.snapshot("report").value
     solo = Solo(step)
-    solo.publish_all(report.values)
+    solo.publish_all(({} if report.time is None else {"time": report.time}) | report.values)
     if "renumbered" in step.names and step.snapshot("renumbered").value is not None:
         origins = renumbering.renumber(carried_origins(step), step.snapshot("renumbered"))
         solo.replace_carried(ORIGINS, origins)
@@ -173,23 +219,6 @@ def _replicas(settings: Settings, variables: list[dict[str, str]]) -> list[Repli
     ]
 
 
-def _advice(survey: Survey) -> str | None:
-    used = [feature.split() for feature in survey.features]
-    pair = [style[0] for name, *style in used if name == "pair_style"]
-    if (
-        not pair
-        or survey.obstacle
-        or styles.refusal(pair)
-        or any(each[0] in _NOT_IN_MD for each in used)
-    ):
-        return None
-    return (
-        f'{survey.features[f"pair_style {pair[0]}"]}: this potential also runs under app = "md", '
-        "which spreads one system over all cores of all nodes, with thermostats but without "
-        "LAMMPS's fixes. See docs/potentials.md."
-    )
-
-
 def _useful_threads(survey: Survey) -> int:
     return 1 if survey.obstacle_to_threads else max(1, survey.atoms // _ATOMS_PER_THREAD)
 
@@ -237,15 +266,15 @@ def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
 
 
 def analysed_as(
-    sample: Sample, atoms: int, timesteps_per_step: int, settings: AnalysisSettings
+    sample: Sample, count: int, timesteps_per_step: int, settings: AnalysisSettings
 ) -> tuple[System, AnalysisSettings]:
-    spacing = (math.prod(sample.box.lengths) / max(1, atoms)) ** (1 / 3)
+    spacing = (math.prod(sample.box.lengths) / max(1, count)) ** (1 / 3)
     given = settings.neighbour_distance
     system = System(
         origin=sample.box.origin,
         lengths=sample.box.lengths,
         grid=lockstep.Grid((1, 1, 1)),
-        atoms=atoms,
+        atoms=count,
         masses=sample.masses,
         type_names=tuple(str(kind + 1) for kind in range(len(sample.masses))),
         units=sample.units,

@@ -6,19 +6,19 @@ from lockstep.apps.lammps.script import unquoted, words_of
 
 _VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\w)|\bv_(\w+)")
 _IMMEDIATE = re.compile(r"\$\(([^\s\"']*)")
-_NAME = re.compile(r"(?<![\w.%$\{])[A-Za-z]\w*")
-_FORESEEN = {
+NAME = re.compile(r"(?<![\w.%$\{])[A-Za-z]\w*")
+FORESEEN = {
     *("PI", "version", "on", "off", "true", "false", "yes", "no", "sqrt"),
     *("exp", "ln", "log", "abs", "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "ceil"),
     *("floor", "round", "ternary"),
 }
-_CLOCK = {"dt", "step", "time"}  # `minimize`, `fix halt` and `fix dt/reset` move it by results.
+CLOCK = {"dt", "step", "time"}  # `minimize`, `fix halt` and `fix dt/reset` move it by results.
 
 
 class Foresight:
     def __init__(self, is_hopeful: bool) -> None:
         """A hopeful one takes the clock as known, and files as inputs."""
-        self._foreseen = _FORESEEN | (_CLOCK if is_hopeful else set())
+        self._foreseen = FORESEEN | (CLOCK if is_hopeful else set())
         self._is_hopeful = is_hopeful
         self._unforeseen: set[str] = set()  # Variables.
 
@@ -32,7 +32,7 @@ class Foresight:
         elif words[:1] == ["if"]:  # Its branches come later, as lines of their own.
             text = " ".join(words[at + 1] for at, w in enumerate(words[:-1]) if w in ("if", "elif"))
             formulas = _IMMEDIATE.findall(text)
-        names = {name for each in formulas for name in _NAME.findall(each) if name[:2] != "v_"}
+        names = {name for each in formulas for name in NAME.findall(each) if name[:2] != "v_"}
         used = {"".join(groups) for groups in _VARIABLE.findall(text)}
         depends = bool(names - self._foreseen or used & self._unforeseen)
         if is_variable:

@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-_QUOTED = r'""".*?"""|"[^"]*"|\'[^\']*\''
-_WORD = re.compile(rf"{_QUOTED}|\S+", re.DOTALL)
-_BEFORE_COMMENT = re.compile(rf"(?:{_QUOTED}|[^#])*", re.DOTALL)
+QUOTED = r'""".*?"""|"[^"]*"|\'[^\']*\''
+_WORD = re.compile(rf"{QUOTED}|\S+", re.DOTALL)
+_BEFORE_COMMENT = re.compile(rf"(?:{QUOTED}|[^#])*", re.DOTALL)
 
 
 class Line(NamedTuple):

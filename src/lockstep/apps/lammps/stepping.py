@@ -60,6 +60,7 @@ class Report(Struct, frozen=True):
     timestep: int
     values: dict[str, Any]
     time: float | None = None
+    kinds: atoms.Kinds | None = None
 
 
 class _Head(Struct):
@@ -100,7 +101,7 @@ class _Live(Interpreter):
             box = atoms.read_box(lammps)
             self.seen = [
                 self.renumbered,
-                Report(box, timestep, values, atoms.read_time(lammps)),
+                Report(box, timestep, values, atoms.read_time(lammps), atoms.read_kinds(lammps)),
                 *atoms.read_atoms(lammps, box),
                 per_atom.read(lammps, self.wanted),
             ]

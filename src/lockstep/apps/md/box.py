@@ -57,7 +57,8 @@ class Box(NamedTuple):
         origin, lengths = [*frame.origin], [*frame.lengths]
         for axis, letter in enumerate(system.boundary):
             if letter != "p" and (letter := open_as or letter) != "f":
-                clearance = _CLEARANCE * lengths[axis]
+                given = system.clearance
+                clearance = given[axis] if given else _CLEARANCE * lengths[axis]
                 low, high = self.low[axis] - clearance, self.high[axis] + clearance
                 if letter == "m":
                     low, high = min(low, origin[axis]), max(high, origin[axis] + lengths[axis])

@@ -18,6 +18,7 @@ from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.inputs import kept, read_configuration
 from lockstep.apps.md.inputs.lattice import Lattice
 from lockstep.apps.md.inputs.source import Source
+from lockstep.apps.md.observer import Observer
 from lockstep.apps.md.settings import Settings
 from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.stages import Stage
@@ -38,7 +39,9 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     return assemble(settings, _source(settings))
 
 
-def assemble(settings: Settings, source: Source) -> lockstep.Program:
+def assemble(
+    settings: Settings, source: Source, observer: Observer | None = None
+) -> lockstep.Program:
     units = _units(settings, source)
     if settings.initial_temperature is None:
         source.name_velocity_units(settings.velocity_units, units)
@@ -56,6 +59,7 @@ def assemble(settings: Settings, source: Source) -> lockstep.Program:
         dt=settings.dt or UNITS[units].dt,
         timesteps_per_step=settings.timesteps_per_step,
         boundary=source.boundary,
+        clearance=source.clearance,
     )
     time = source.timestep * system.dt if source.time is None else source.time
     schedule = stages.schedule(settings.all_stages, system, source.groups, source.timestep, time)
@@ -65,13 +69,21 @@ def assemble(settings: Settings, source: Source) -> lockstep.Program:
     stagings = _stagings(settings, system, source, choice.potential, schedule)
     analysis, header = Analysis(system, settings.analysis), kept.header_of(system, source)
 
+    analyses = observer is None or observer.analyses
+
+    def clock(stage: Stage, step: int) -> tuple[int, float]:
+        timestep = stage.timestep(step)
+        return observer.clock(step) if observer else (timestep, stage.time(timestep))
+
     def simulate(step: lockstep.SimulationStep) -> None:
         staging = stagings[stages.place_of(schedule, step.number)]
-        piece = staging.declare(step)
+        piece, seen = staging.declare(step, observer.pauses(step.number) if observer else ())
+        if observer:
+            observer.save(step, system, staging.stage, seen)
         for name, block in piece.items():
             step.save(name, block)
         if step.partition == 0:
-            time = staging.stage.time(timestep := staging.stage.timestep(step.number))
+            timestep, time = clock(staging.stage, step.number)
             step.save(
                 kept.HEADER, kept.dated(header, system, timestep, time, piece.get(snapshot.BOX))
             )
@@ -79,14 +91,20 @@ def assemble(settings: Settings, source: Source) -> lockstep.Program:
     def analyse(step: lockstep.AnalysisStep) -> None:
         stage = schedule[stages.place_of(schedule, step.number)]
         timestep, piece = stage.timestep(step.number), {n: step.snapshot(n) for n in step.names}
-        step.publish_all(thermo.declare(step, system, stage, timestep, piece))
-        enclosing = box.saved(step, system).enclosing(system)
-        analysis.declare_in(step, enclosing, system.periodic, timestep, stage.time(timestep))
+        values = thermo.declare(step, system, stage, timestep, piece)
+        if observer:
+            observer.declare(step, system, stage, piece, values)
+        else:
+            step.publish_all(values)
+        if analyses:
+            enclosing = box.saved(step, system).enclosing(system)
+            analysis.declare_in(step, enclosing, system.periodic, *clock(stage, step.number))
 
     def warm_up() -> None:
         for staging in stagings:
             staging.warm_up()
-        analysis.warm_up()
+        if analyses:
+            analysis.warm_up()
 
     return lockstep.Program(
         start=Start(system, source, temperature, settings.seed, stagings[0]).declare,

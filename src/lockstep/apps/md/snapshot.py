@@ -85,6 +85,8 @@ class System:
     timesteps_per_step: int
     boundary: str = "ppp"
     """LAMMPS's letter for each axis: p is periodic, and f, s and m are open."""
+    clearance: Vector | None = None
+    """Between a face that follows the atoms and the outermost one, if the input has its own."""
     gridded: tuple[Vector, Vector] | None = None
     """The origin and lengths that the cells divide equally, if the outermost reach further."""
 

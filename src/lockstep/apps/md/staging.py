@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -63,8 +64,10 @@ class Staging:
         self.simulation.warm_up()
         self.balancer.load()
 
-    def declare(self, step: lockstep.SimulationStep) -> Piece:
-        """The step's piece, which is still to be saved."""
+    def declare(
+        self, step: lockstep.SimulationStep, pauses: Iterable[int]
+    ) -> tuple[Piece, dict[int, Piece]]:
+        """The step's piece, which is still to be saved, and those of some earlier timesteps."""
         stage, system = self.stage, self._system
         first, last = stage.timestep(step.number - 1), stage.timestep(step.number)
         is_new, before = step.number == stage.first_step, box.saved(step, system)
@@ -84,8 +87,12 @@ class Staging:
             piece[snapshot.VARIABLES] = self._couplings.resume(saved, before, volume, is_new)
         if snapshot.FORCES not in piece:
             piece = self.simulation.declare(post, piece, first, 0)
-        piece = self.simulation.declare(post, piece, first, last - first)
-        return self.with_box(step, before, piece)
+        seen = {}
+        for timestep in (*pauses, last):
+            if timestep > first:
+                piece = self.simulation.declare(post, piece, first, timestep - first)
+            first, seen[timestep] = timestep, self.with_box(step, before, piece)
+        return seen.pop(last), seen
 
     def with_box(self, step: lockstep.Step, before: Box, piece: Piece) -> Piece:
         """From a piece in the step's frame to one in its own box."""

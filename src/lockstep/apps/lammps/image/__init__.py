@@ -3,7 +3,7 @@
 Its code and its heap lie at fixed addresses, so every pointer in a saved image stays valid.
 """
 
-from lockstep.apps.lammps.image.files import Piece, ascii_name
+from lockstep.apps.lammps.image.files import Piece, ascii_name, local_name
 from lockstep.apps.lammps.image.instance import Image, Instance, fits, prepare, session
 from lockstep.apps.lammps.image.running import Span
 
@@ -14,6 +14,7 @@ __all__ = [
     "Span",
     "ascii_name",
     "fits",
+    "local_name",
     "prepare",
     "session",
 ]

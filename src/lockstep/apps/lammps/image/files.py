@@ -77,7 +77,7 @@ class Files:
         if not address:
             return 0
         name = _true_name(name)
-        local = _local(name)
+        local = local_name(name)
         if local != name and not mode.startswith("r"):
             self._spellings[local] = name
         if mode.startswith("w"):
@@ -102,21 +102,21 @@ class Files:
 
     def remove(self, name: str) -> int:
         """What has been published stays, and so does an input file."""
-        local = _local(_true_name(name))
+        local = local_name(_true_name(name))
         self._taken.pop(local, None)
         self._spellings.pop(local, None)
         Path(local).unlink(missing_ok=True)
         return 0
 
     def rename(self, old: str, new: str) -> int:
-        old, new = (_local(_true_name(name)) for name in (old, new))
+        old, new = (local_name(_true_name(name)) for name in (old, new))
         Path(old).rename(new)
         self._taken = {name: size for name, size in self._taken.items() if name not in (old, new)}
         return 0
 
     def make_folders(self, names: list[str]) -> None:
         for name in names:
-            Path(_local(name)).mkdir(parents=True, exist_ok=True)
+            Path(local_name(name)).mkdir(parents=True, exist_ok=True)
 
     def open_folder(self, name: str) -> int:
         """For `opendir`. A folder holds the inputs and what the script has written."""
@@ -130,12 +130,12 @@ class Files:
         return ctypes.addressof(self._entry)
 
     def names_in(self, folder: str) -> list[str]:
-        paths = map(PurePath, [*map(_local, self._inputs), *self.names()])
-        local = PurePath(_local(_true_name(folder)))
+        paths = map(PurePath, [*map(local_name, self._inputs), *self.names()])
+        local = PurePath(local_name(_true_name(folder)))
         return sorted({path.name for path in paths if path.parent == local})
 
     def is_folder(self, name: str) -> bool:
-        return Path(_local(name)).is_dir() or bool(self.names_in(name))
+        return Path(local_name(name)).is_dir() or bool(self.names_in(name))
 
     def close(self, address: int) -> int:
         stream, handle = self._streams.pop(address, None), ctypes.c_void_p(address)
@@ -150,15 +150,15 @@ class Files:
     def truncate(self, descriptor: int, length: int) -> int:
         for address, stream in self._streams.items():
             if libc.fileno(ctypes.c_void_p(address)) == descriptor:
-                self._taken.pop(_local(stream.name), None)
+                self._taken.pop(local_name(stream.name), None)
         return int(libc.ftruncate(descriptor, ctypes.c_int64(length)))
 
     def find(self, name: str) -> Path | None:
         """What the script has written under a name, or else its input file."""
         if name.startswith(_SYSTEM) or PurePath(name).is_relative_to(self._potentials):
             return Path(name)
-        if name in _DEVICES or os.path.lexists(_local(name)):
-            return Path(name if name in _DEVICES else _local(name))
+        if name in _DEVICES or os.path.lexists(local_name(name)):
+            return Path(name if name in _DEVICES else local_name(name))
         return self._inputs.get(os.path.normpath(name))
 
     def names(self) -> list[str]:
@@ -177,13 +177,19 @@ class Files:
                     self._taken[name] = file.tell()
         return pieces
 
+    def go_on_with(self, name: str) -> bool:
+        """Makes a file's next piece follow on, even if it has had none. Tells whether it has."""
+        has_pieces = name in self._taken
+        self._taken.setdefault(name, 0)
+        return has_pieces
+
     def save(self, read_later: ReadLater) -> SavedFiles:
         """Of what is only written, little need be kept: the rest is in pieces."""
         self._flush()
         contents = {}
-        whole = set(map(_local, read_later([self._spellings.get(n, n) for n in self.names()])))
-        whole.update(_local(each.name) for each in self._streams.values() if not each.writes)
-        for name in sorted(whole.union(_local(each.name) for each in self._streams.values())):
+        whole = set(map(local_name, read_later([self._spellings.get(n, n) for n in self.names()])))
+        whole.update(local_name(each.name) for each in self._streams.values() if not each.writes)
+        for name in sorted(whole.union(local_name(each.name) for each in self._streams.values())):
             if os.path.isfile(name):  # noqa: PTH113 (a Path raises on a name that is too long)
                 with Path(name).open("rb") as file:
                     start = file.read(-1 if name in whole else _HEAD_BYTES)
@@ -238,7 +244,7 @@ class Files:
         if not stream.writes:
             path = self.find(stream.name)
         elif stream.name not in _DEVICES:
-            path = Path(_local(stream.name))
+            path = Path(local_name(stream.name))
             path.parent.mkdir(parents=True, exist_ok=True)
         if stream.program and path:
             arrow = {"r": "<", "w": ">", "a": ">>"}[mode[0]]
@@ -258,5 +264,5 @@ def _true_name(name: str) -> str:
     return re.sub(r"\+U([\da-f]{6})", lambda match: chr(int(match[1], 16)), name)
 
 
-def _local(name: str) -> str:
+def local_name(name: str) -> str:
     return str(PurePath(*("_" if part in ("/", "..") else part for part in PurePath(name).parts)))

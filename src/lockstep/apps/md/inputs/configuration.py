@@ -91,7 +91,8 @@ class Configuration(Source):
         assert self._path is not None, "a run with a saved step never starts again"
         summary = self._summary
         with Path(self._path).open("rb") as file:
-            index = np.memmap(file, INDEX, "r", summary.count * summary.record.itemsize)
+            entries = summary.bins.groups * summary.bins.per_group + 1
+            index = np.memmap(file, INDEX, "r", summary.count * summary.record.itemsize, entries)
             found = read_ranges(file.fileno(), summary.record, index[summary.bins.covering(bounds)])
         inside = ((bounds[0] <= found["position"]) & (found["position"] < bounds[1])).all(axis=1)
         rows = np.flatnonzero(inside)

@@ -39,6 +39,7 @@ class Source:
     count: int
     types: int
     boundary: str = "ppp"
+    clearance: Vector | None = None
     groups: tuple[str, ...] = ()
     timestep: int = 0
     time: float | None = 0.0

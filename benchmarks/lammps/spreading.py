@@ -1,0 +1,125 @@
+"""Counts which inputs in a folder, such as LAMMPS's examples, can run across nodes.
+
+    python -m benchmarks.lammps.spreading FOLDER OUT.jsonl --jobs 8
+
+Only scripts count that LAMMPS can set up, and that run timesteps of point atoms in three dimensions
+with a short-range potential, without bonds or charges. Their size is ignored.
+"""
+
+import argparse
+import json
+import multiprocessing
+import re
+import tempfile
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import lockstep
+from benchmarks.lammps import differential
+from benchmarks.lammps.examples import REACHES_OUT
+from lockstep.apps.lammps import rehearsal, spread
+from lockstep.apps.lammps.spread.translation import make_plan
+from lockstep.apps.md.forces.pair_style import styles
+
+_NUMBER = re.compile(rb"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?")
+_BONDED = {f"{kind}_style" for kind in ("bond", "angle", "dihedral", "improper", "kspace")}
+
+
+def differences(script: Path, program: lockstep.Program) -> list[str]:
+    """From an unbroken LAMMPS, which should rebuild its lists in every timestep."""
+    expected = differential.unbroken(script)
+    found = differential.joined(list(lockstep.run_inline(program)))
+    outcomes = [
+        differential.Outcome(each.thermo, {n: _sorted(n, data) for n, data in each.files.items()})
+        for each in (expected, found)
+    ]
+    wrong = differential.differences(*outcomes, tolerance=1e-8)
+    texts = [{n: _words(n, data) for n, data in each.files.items()} for each in outcomes]
+    return wrong + [f"{n} has other words" for n in texts[0] if texts[0][n] != texts[1].get(n)]
+
+
+def _sorted(name: str, data: bytes) -> bytes:
+    """LAMMPS writes a data file's atoms in its own order."""
+    if not name.endswith(".data"):
+        return data
+    head, atoms, velocities = re.split(rb"\n(?:Atoms # atomic|Velocities)\n\n", data)
+    rows = (
+        sorted(each.splitlines(), key=lambda row: int(row.split()[0]))
+        for each in (atoms, velocities)
+    )
+    return b"\n".join([head, *(row for each in rows for row in each)])
+
+
+def _words(name: str, data: bytes) -> list[bytes]:
+    return _NUMBER.sub(b"", differential.comparable(name, data)).split()
+
+
+def judge(script: Path) -> dict[str, Any]:
+    if any(REACHES_OUT.search(path.read_bytes()) for path in _scripts_beside(script)):
+        return {"verdict": "not counted", "why": "it opens a socket or a shell"}
+    try:
+        request = rehearsal.Request(str(script), 100, None, [], 2**40)
+        [survey] = rehearsal.survey_all(request, [{}])
+    except lockstep.LockstepError as error:
+        return {"verdict": "not counted", "why": str(error)[:200]}
+    used = [feature.split() for feature in survey.features]
+    pair = [style[0] for name, *style in used if name == "pair_style"]
+    is_plain = all(
+        each[0] not in _BONDED and each[1:] in ([], ["atomic"])
+        for each in used
+        if each[0] in (*_BONDED, "atom_style")
+    )
+    if not (survey.steps and pair and is_plain) or styles.refusal(pair):
+        return {"verdict": "not counted", "why": "it is of another kind"}
+    try:
+        with tempfile.NamedTemporaryFile() as file:
+            make_plan(spread.Job(str(script), {}, [], 100), Path(file.name), any_size=True)
+    except spread.Obstacle as obstacle:
+        return {"verdict": "stays on one node", "why": str(obstacle), "atoms": survey.atoms}
+    return {"verdict": "runs across nodes", "atoms": survey.atoms}
+
+
+def _scripts_beside(script: Path) -> list[Path]:
+    """The script, and the files that it names."""
+    named = (
+        script.parent / word
+        for word in script.read_text(errors="replace").split()
+        if len(word) < 99 and "\0" not in word
+    )
+    return [script, *filter(Path.is_file, named)]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("out", type=Path, help="Scripts that it lists already are skipped.")
+    parser.add_argument("--jobs", type=int, default=4)
+    given = parser.parse_args()
+    given.out.touch()
+    rows = [json.loads(line) for line in given.out.read_text().splitlines()]
+    found = {*given.folder.resolve().rglob("in.*"), *given.folder.resolve().rglob("*.in")}
+    scripts = sorted(set(filter(Path.is_file, found)) - {Path(row["script"]) for row in rows})
+    with ProcessPoolExecutor(given.jobs, multiprocessing.get_context("spawn")) as pool:
+        for script, row in zip(scripts, pool.map(judge, scripts), strict=True):
+            rows.append({"script": str(script)} | row)
+            given.out.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    for verdict, count in Counter(row["verdict"] for row in rows).most_common():
+        print(f"{count:4} {verdict}")
+    reasons = Counter(_kind_of(row["why"]) for row in rows if row["verdict"] == "stays on one node")
+    for reason, count in reasons.most_common(12):
+        print(f"{count:4} {reason}")
+
+
+def _kind_of(why: str) -> str:
+    found = re.search(r"line \d+ \((.*?)\): (.*)", why)
+    if not found:
+        return why
+    words = found[1].split()
+    style = words[3:4] if words[0] in ("fix", "compute", "dump") else []
+    return f"{' '.join([words[0], *style])}: {found[2][:70]}"
+
+
+if __name__ == "__main__":
+    main()

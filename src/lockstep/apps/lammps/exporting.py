@@ -1,0 +1,61 @@
+"""Writes the atoms in a snapshot of a script on one node. That of a spread script is md's."""
+
+import math
+import re
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any, cast
+
+import msgspec
+import numpy as np
+
+import lockstep
+from lockstep import LockstepError
+from lockstep.apps.lammps import atoms
+from lockstep.apps.lammps.stepping import Report
+from lockstep.apps.md import exporting
+from lockstep.apps.md.inputs.kept import HEADER, Header
+
+
+class _AsOfMd:
+    """One replica, with what md reads of a snapshot."""
+
+    partitions, identity = 1, ("md format",)
+
+    def __init__(self, path: Path, blocks: Mapping[str, Any]) -> None:
+        self.path, self._blocks = path, blocks
+
+    def piece(self, _: int) -> Mapping[str, Any]:
+        return self._blocks
+
+
+def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
+    """With several replicas, the file's name says which."""
+    named = re.search(r"replica(\d+)", name) if stored.partitions > 1 else None
+    if stored.partitions > 1 and not named:
+        raise LockstepError(f"this run has replicas: say which in the name, as in replica0.{name}")
+    piece = stored.piece(int(named[1]) if named else 0)
+    report: Report = piece.get("last report") or piece["report"]
+    if not (box := report.box) or not (kinds := report.kinds):
+        why = report.values.get("not_analysed", "the script did not run in it")
+        raise LockstepError(f"step {stored.step} has no atoms to write: {why}")
+    is_dump = re.search(r"\.(dump|lammpstrj)(\.gz)?$", name.lower())
+    if any(map(math.isnan, kinds.masses)) or not (is_dump or kinds.atom_style == "atomic"):
+        raise LockstepError(
+            f"{name} would lack what atom_style {kinds.atom_style} adds to the atoms: "
+            "end the script with `write_data`"
+        )
+    header = Header(
+        timestep=report.timestep,
+        origin=box.origin,
+        lengths=box.lengths,
+        units=kinds.units,
+        masses=kinds.masses,
+        type_names={},
+        pair_style=None,
+        pairs=[],
+        boundary="".join("p" if each else "f" for each in box.periodic),
+    )
+    blocks = {name: piece[name] for name in atoms.BLOCKS}
+    blocks[HEADER] = np.frombuffer(msgspec.json.encode(header), np.uint8)
+    return exporting.export(cast(lockstep.Snapshot, _AsOfMd(stored.path, blocks)), name)

@@ -1,0 +1,151 @@
+"""Writes atoms as LAMMPS's dumps and data files do. Each partition formats its own."""
+
+import gzip
+import itertools
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+import lockstep
+from lockstep.apps.lammps.image import Piece
+from lockstep.apps.lammps.spread.formulas import Values
+from lockstep.apps.lammps.spread.plan import Data, Frame
+from lockstep.apps.md import snapshot
+from lockstep.apps.md.analysis.dump import format_columns
+from lockstep.apps.md.units import UNITS
+
+WHOLE = ("id", "type", "element", "ix", "iy", "iz")
+FLOATS = ("mass", *(form.format(a) for form in ("{}", "{}s", "{}u", "v{}", "f{}") for a in "xyz"))
+DATA_ROW_BYTES = 110  # The longest of either section.
+
+Atoms = Mapping[str, Any]
+"""Blocks of a piece."""
+Rows = tuple[NDArray[np.int64], bytes]
+"""Some atoms' ids, and their lines."""
+
+
+class Constants(NamedTuple):
+    masses: tuple[float, ...]
+    units: str
+    boundary: str
+
+
+class Section(NamedTuple):
+    """A data file's positions or velocities, for the ids from `first` to before `end`."""
+
+    data: Data
+    is_velocities: bool
+    first: int
+    end: int
+
+
+def blocks_for(frame: Frame) -> set[str]:
+    sources = {"v": snapshot.VELOCITIES, "k": snapshot.VELOCITIES, "f": snapshot.FORCES}
+    names = {snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.IMAGES}
+    names |= {sources[each[0]] for each in frame.columns if each[0] in sources}
+    names |= {snapshot.ENERGIES} if "energy" in frame.columns else set()
+    return names | ({snapshot.GROUPS} if frame.group != "all" else set())
+
+
+def frame_bytes(frame: Frame, atoms: int) -> int:
+    """At most."""
+    widest = [
+        "x" * 16
+        if name == "element"
+        else atoms
+        if name == "id"
+        else -99
+        if name in WHOLE
+        else -1 / 3e5
+        for name in frame.columns
+    ]
+    return atoms * len(frame.row % tuple(widest))
+
+
+@lockstep.task
+def frame_rows(frame: Frame, atoms: Atoms, bit: int, values: Values, given: Constants) -> Rows:
+    if bit:
+        inside = atoms[snapshot.GROUPS] & bit != 0
+        atoms = {name: block[inside] for name, block in atoms.items()}
+    columns = [_column(name, frame, atoms, values, given).tolist() for name in frame.columns]
+    flat = tuple(itertools.chain.from_iterable(zip(*columns, strict=True)))
+    return atoms[snapshot.IDS], (frame.row * len(columns[0]) % flat).encode()
+
+
+def _column(name: str, frame: Frame, atoms: Atoms, values: Values, given: Constants) -> Any:
+    plain = {"id": snapshot.IDS, "type": snapshot.TYPES, "energy": snapshot.ENERGIES}
+    vectors = {"v": snapshot.VELOCITIES, "f": snapshot.FORCES, "i": snapshot.IMAGES}
+    if name in plain:
+        return atoms[plain[name]]
+    if name in ("element", "mass", "kinetic"):
+        found = np.take(frame.elements if name == "element" else given.masses, atoms["types"] - 1)
+        if name == "kinetic":
+            found *= np.square(atoms[snapshot.VELOCITIES]).sum(1) * UNITS[given.units].kinetic / 2
+        return found
+    if name[0] in vectors:
+        return atoms[vectors[name[0]]][:, "xyz".index(name[1])]
+    axis, low, length = "xyz".index(name[0]), values["origin"][name[0]], values["lengths"][name[0]]
+    place = atoms[snapshot.POSITIONS][:, axis]
+    if name[1:] == "u":
+        return place + atoms[snapshot.IMAGES][:, axis] * length
+    return (place - low) / length if name[1:] == "s" else place
+
+
+@lockstep.task
+def join_frame(frame: Frame, parts: list[list[Rows]], values: Values, given: Constants) -> Piece:
+    (count, rows), timestep = _in_order(parts), values["timestep"]
+    head = [str(count), f" Atoms. Timestep: {timestep}"]
+    if frame.style != "xyz":
+        head = [
+            f"ITEM: TIMESTEP\n{timestep}\nITEM: NUMBER OF ATOMS\n{count}",
+            "ITEM: BOX BOUNDS " + " ".join(face * 2 for face in given.boundary),
+            *(f"{low:.16e} {high:.16e}" for _, low, high in _sides(values)),
+            " ".join(["ITEM: ATOMS", *frame.headings]),
+        ]
+    text = "\n".join([*head, ""]).encode() + rows
+    if frame.file.endswith(".gz"):
+        text = gzip.compress(text, 1, mtime=0)
+    name = frame.file.replace("*", str(timestep).zfill(frame.pad), 1)
+    return Piece(name, text, name == frame.file and timestep != frame.opens_at)
+
+
+@lockstep.task
+def section_rows(section: Section, atoms: Atoms) -> Rows:
+    ids = atoms[snapshot.IDS]
+    inside = (section.first <= ids) & (ids < section.end)
+    names = (snapshot.TYPES, snapshot.POSITIONS, snapshot.IMAGES)
+    blocks = [
+        atoms[n][inside] for n in ((snapshot.VELOCITIES,) if section.is_velocities else names)
+    ]
+    columns = itertools.chain(*(np.atleast_2d(block.T) for block in blocks))
+    return ids[inside], format_columns(ids[inside], *columns)
+
+
+@lockstep.task
+def join_section(
+    section: Section, parts: list[list[Rows]], values: Values, given: Constants
+) -> Piece:
+    data, head = section.data, "\nVelocities\n\n"
+    if not section.is_velocities:
+        head = (
+            f"{data.title}, timestep = {values['timestep']}, units = {given.units}\n\n"
+            f"{values['atoms']} atoms\n{len(given.masses)} atom types\n\n"
+            + "".join(f"{low} {high} {axis}lo {axis}hi\n" for axis, low, high in _sides(values))
+            + f"{data.tables}Atoms # atomic\n\n"
+        )
+    text = (b"" if section.first else head.encode()) + _in_order(parts)[1]
+    return Piece(data.file, text, section.is_velocities or section.first > 0)
+
+
+def _sides(values: Values) -> list[tuple[str, float, float]]:
+    origin, lengths = values["origin"], values["lengths"]
+    return [(axis, origin[axis], origin[axis] + lengths[axis]) for axis in "xyz"]
+
+
+def _in_order(parts: list[list[Rows]]) -> tuple[int, bytes]:
+    ids, texts = zip(*itertools.chain(*parts), strict=True)
+    lines = b"".join(texts).splitlines(keepends=True)
+    order = np.argsort(np.concatenate(ids), kind="stable").tolist()
+    return len(lines), b"".join([lines[at] for at in order])

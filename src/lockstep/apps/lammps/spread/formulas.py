@@ -1,0 +1,115 @@
+"""LAMMPS's formulas, as far as they are arithmetic on what `md` publishes."""
+
+import ast
+import math
+import operator
+import re
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, NamedTuple
+
+from lockstep import ProgramError
+from lockstep.apps.lammps.script import QUOTED
+from lockstep.apps.lammps.spread.plan import Formula
+
+AFTER = "after"
+"""An operator: the value that a formula had when the run of that number ended."""
+
+Values = Mapping[str, Any]
+Lookup = Callable[[str, list[str]], Formula]
+"""Gives a name's formula. The list has a function's arguments, or a vector's index."""
+
+_SIGNS = {ast.Add: "+", ast.Sub: "-", ast.Mult: "*", ast.Div: "/", ast.Pow: "^"}
+_FUNCTIONS = {"sqrt": math.sqrt, "exp": math.exp, "ln": math.log, "log": math.log10, "abs": abs}
+_OPERATORS: dict[str, Any] = {
+    "+": operator.add,
+    "-": operator.sub,
+    "*": operator.mul,
+    "/": operator.truediv,
+    "^": math.pow,
+    **_FUNCTIONS,
+}
+_DOLLAR = r"\$(?:\{(?P<long>[^}]*)\}|(?P<short>[^({])|\()"
+
+
+class Unknown(Exception):
+    """Names what `md` does not compute."""
+
+
+class Substitution(NamedTuple):
+    start: int
+    end: int
+    formula: str
+    format: str
+
+
+def parse(text: str, lookup: Lookup) -> Formula:
+    def convert(node: ast.expr) -> Formula:
+        match node:
+            case ast.Constant(int(number) | float(number)):
+                return float(number)
+            # LAMMPS reads -a^b as (-a)^b and a^b^c as (a^b)^c, and Python the other way.
+            case ast.UnaryOp(_, ast.BinOp(op=ast.Pow())):
+                pass
+            case ast.BinOp(_, ast.Pow(), ast.BinOp(op=ast.Pow())):
+                pass
+            case ast.UnaryOp(ast.USub(), operand):
+                return ["*", -1.0, convert(operand)]
+            case ast.BinOp(left, sign, right) if type(sign) in _SIGNS:
+                return [_SIGNS[type(sign)], convert(left), convert(right)]
+            case ast.Call(ast.Name(name), [argument]) if name in _FUNCTIONS:
+                return [name, convert(argument)]
+            case ast.Call(ast.Name(name), arguments) if arguments:
+                return lookup(name, [*map(ast.unparse, arguments)])
+            case ast.Subscript(ast.Name(name), ast.Constant(int(index))):
+                return lookup(name, [str(index)])
+            case ast.Name(name):
+                return lookup(name, [])
+        raise Unknown(ast.unparse(node).replace("**", "^"))
+
+    try:
+        return convert(ast.parse(text.strip().replace("^", "**"), mode="eval").body)
+    except (SyntaxError, RecursionError):
+        raise Unknown(text) from None
+
+
+def evaluate(formula: Formula, values: Values, ends: Mapping[int, Values]) -> Any:
+    match formula:
+        case str():
+            found: Any = values
+            for key in formula.split("."):
+                found = found[key]
+            return found
+        case [name, run, inner] if name == AFTER:
+            return evaluate(inner, ends[run], ends)
+        case [name, *operands]:
+            numbers = [evaluate(each, values, ends) for each in operands]
+            try:
+                return _OPERATORS[name](*numbers)
+            except (ArithmeticError, ValueError):
+                raise ProgramError(
+                    f"a formula of the script has no value at timestep {values['timestep']}: "
+                    f"it takes {name} of {' and '.join(map(str, numbers))}"
+                ) from None
+    return formula
+
+
+def parts(formula: Formula) -> Iterator[Formula]:
+    yield formula
+    if isinstance(formula, list):
+        for each in formula[1:]:
+            yield from parts(each)
+
+
+def substitutions(text: str, in_quotes: bool) -> Iterator[Substitution]:
+    """Each `$x`, `${name}` and `$(formula:format)`. Only some commands look within quotes."""
+    pattern = re.compile(_DOLLAR if in_quotes else f"{QUOTED}|{_DOLLAR}", re.DOTALL)
+    end = 0
+    while match := pattern.search(text, end):
+        start, end = match.span()
+        if name := match["long"] or match["short"]:
+            yield Substitution(start, end, f"v_{name}", "%.15g")
+        elif match[0] == "$(":
+            while text.count("(", start, end) > text.count(")", start, end) and end < len(text):
+                end += 1
+            formula, _, given = text[start + 2 : end - 1].partition(":")
+            yield Substitution(start, end, formula, given or "%.20g")

@@ -1,0 +1,74 @@
+"""Says a script's pair style in the keys of `md`, whose own kernels take the commonest ones."""
+
+import itertools
+import shlex
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from lockstep.apps.lammps import library
+from lockstep.apps.lammps.script import Line
+from lockstep.apps.lammps.spread.fixes import Unfit, options
+from lockstep.apps.lammps.spread.plan import Obstacle
+from lockstep.apps.md.forces.pair_style import styles
+
+_PAIRS = 30  # For each atom of a solid.
+
+
+class Potential:
+    """The commands since the last `pair_style`."""
+
+    def __init__(self, line: Line, style: list[str]) -> None:
+        self.line, self.style = line, [each.removesuffix("/opt") for each in style]
+        self.coefficients: list[list[str]] = []
+        self.modifiers: list[tuple[Line, list[str]]] = []
+
+    def check(self) -> None:
+        if reason := styles.refusal(self.style):
+            raise Obstacle.at(self.line, reason)
+        for line, words in self.modifiers:
+            try:
+                options(words, shift="no yes", mix="geometric arithmetic sixthpower", tail="no")
+            except Unfit as error:
+                raise Obstacle.at(line, str(error)) from None
+
+    def words(self) -> list[str]:
+        return [*self.style, *itertools.chain(*self.coefficients)]
+
+    def atom_s(self, find: Callable[[str], Path | None]) -> float:
+        """What an atom costs in a timestep."""
+        paths = (find(word) or library.potentials_folder() / word for word in self.words())
+        return float(styles.cost(self.style, [p for p in paths if p.is_file()]).of(1, _PAIRS))
+
+    def keys(self, lammps: Any, given: dict[str, str]) -> dict[str, Any]:
+        """After a run, for which LAMMPS has mixed the coefficients. `given` renames files."""
+        kinds = range(1, lammps.extract_setting("ntypes") + 1)
+        modify = [word for _, words in self.modifiers for word in words]
+        lines = [[given.get(word, word) for word in line] for line in self.coefficients]
+        match self.style, lines:
+            case ["lj/cut", cutoff], _ if "yes" not in modify and all(
+                [*map(float, line[4:])] in ([], [float(cutoff)]) for line in lines
+            ):
+                epsilon, sigma = map(lammps.extract_pair, ("epsilon", "sigma"))
+                pairs = [
+                    {"types": [a, b], "epsilon": epsilon[a][b], "sigma": sigma[a][b]}
+                    for a, b in itertools.combinations_with_replacement(kinds, 2)
+                ]
+                return {"cutoff": float(cutoff), "lj": {"pairs": pairs}}
+            case ["eam"], [[a, b, file]] if a == b == "*" or len(kinds) == 1:
+                return {"eam": [file] * len(kinds)}
+            case ["eam/alloy" | "eam/fs"], [["*", "*", file, *names]] if "NULL" not in names:
+                return {"eam": [file], "type_names": names}
+        return {
+            "pair_style": shlex.join(given.get(word, word) for word in self.style),
+            "pair_coeff": [*map(shlex.join, lines)],
+            "pair_modify": shlex.join(modify) or None,
+        }
+
+
+def located(keys: dict[str, Any], travelling: list[str]) -> dict[str, Any]:
+    """LAMMPS's own potential files lie elsewhere on each machine."""
+    if "eam" not in keys:
+        return keys
+    folder = library.potentials_folder()
+    return keys | {"eam": [f if f in travelling else str(folder / f) for f in keys["eam"]]}

@@ -1,0 +1,66 @@
+"""Lets another program see md's atoms within a step, and publish in place of `thermo`."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Collection, Mapping
+from typing import Any
+
+import lockstep
+from lockstep.apps.md import thermo
+from lockstep.apps.md.simulation import Piece
+from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.stages import Stage
+
+_VALUES = "values at pauses"
+
+
+class Observer(ABC):
+    analyses = True
+    """Whether the run also has the usual frames and measurements."""
+
+    @abstractmethod
+    def pauses(self, step: int) -> Mapping[int, Collection[str]]:
+        """Timesteps before the step's last, in order, each with the blocks to keep from it.
+
+        The step's first may be among them if a stage begins there. Each costs a few timesteps.
+        """
+
+    @abstractmethod
+    def clock(self, step: int) -> tuple[int, float]:
+        """The timestep and the time to show for a step."""
+
+    @abstractmethod
+    def publish(
+        self,
+        step: lockstep.AnalysisStep,
+        system: System,
+        groups: tuple[str, ...],
+        pieces: Mapping[int, Piece],
+        values: Any,
+    ) -> None:
+        """By timestep, for the pauses and the step's end. `values` is a block on partition 0."""
+
+    def save(
+        self, step: lockstep.SimulationStep, system: System, stage: Stage, seen: dict[int, Piece]
+    ) -> None:
+        values = {at: thermo.declare(step, system, stage, at, piece) for at, piece in seen.items()}
+        if values and step.partition == 0:
+            step.save(_VALUES, _with(values, None, None))
+        for timestep, names in self.pauses(step.number).items():
+            for name in names:
+                step.save(f"{name} at {timestep}", seen[timestep][name])
+
+    def declare(
+        self, step: lockstep.AnalysisStep, system: System, stage: Stage, piece: Piece, values: Any
+    ) -> None:
+        pieces = {
+            timestep: {name: piece[f"{name} at {timestep}"] for name in names}
+            for timestep, names in self.pauses(step.number).items()
+        }
+        last = stage.timestep(step.number)
+        together = _with(piece.get(_VALUES, {}), last, values)
+        self.publish(step, system, stage.groups, pieces | {last: piece}, together)
+
+
+@lockstep.task
+def _with(earlier: dict[int, Any], timestep: int | None, values: Any) -> dict[int, Any]:
+    return earlier if timestep is None else earlier | {timestep: values}

@@ -1,0 +1,294 @@
+"""Scripts that run across nodes give LAMMPS's numbers and files, and all others stay on one."""
+
+import json
+import re
+import subprocess
+import sys
+from unittest import mock
+
+import numpy as np
+import pytest
+
+import lockstep
+from benchmarks.lammps import spreading
+from lockstep.apps.lammps import outputs
+from lockstep.apps.lammps.spread import fixes, translator, trial
+from lockstep.model import loading
+
+pytestmark = pytest.mark.xdist_group("lammps spread")
+
+LIQUID = """
+lattice fcc 0.8442
+region box block 0 5 0 5 0 5
+create_box 2 box
+create_atoms 1 box
+set group all type/fraction 2 0.3 1
+mass 1 1
+mass 2 2
+velocity all create 2 1
+pair_style lj/cut 2.5
+pair_coeff 1 1 1 1
+pair_coeff 2 2 0.7 0.9
+neigh_modify check no
+"""
+COPPER = """
+units metal
+boundary {}
+lattice fcc 3.615
+region box block 0 5 0 5 0 6
+create_box 1 box
+create_atoms 1 box
+pair_style eam
+pair_coeff * * Cu_u3.eam
+velocity all create 600 1
+neigh_modify check no
+"""
+BULK, SLAB = COPPER.format("p p p"), COPPER.format("p p s")
+ALL_COLUMNS = "step elapsed dt time atoms temp press pe ke etotal enthalpy evdwl emol vol density"
+
+SCRIPTS = {
+    "two runs and their files": LIQUID
+    + f"""
+    compute pe all pe/atom
+    compute ke all ke/atom
+    compute sum all reduce sum c_pe c_ke
+    variable a equal sqrt(temp)*(-2)+c_thermo_pe/atoms^2
+    fix 1 all nve
+    fix p all print 8 "$(step) ${{a}} $(pe:%.9f)" file printed.txt
+    thermo_style custom {ALL_COLUMNS} v_a c_sum[1] c_sum[2] cpu
+    thermo_modify format float %.10g
+    thermo 6
+    dump 1 all custom 15 all.dump id type x y z xu ix vx fz mass c_pe c_ke
+    dump_modify 1 sort id format float %.10g
+    dump 2 all atom 20 frame.*.gz
+    dump_modify 2 sort id pad 4
+    run 25
+    timestep 0.002
+    undump 2
+    thermo_modify norm no
+    run 20
+    variable e equal etotal
+    print "Ends at ${{e}} after $(step)" file end.txt
+    write_data end.data
+    write_dump all xyz end.xyz modify element A B
+    """,
+    "minimised, then in a loop": BULK
+    + """
+    displace_atoms all random 0.1 0.1 0.1 1 units box
+    dump 1 all custom 10 all.dump id xu yu zu
+    dump_modify 1 sort id
+    fix relax all box/relax iso 0
+    minimize 0 0 10 100
+    unfix relax
+    variable i loop 2
+    label again
+    variable T equal 300*v_i
+    fix 1 all nvt temp $T $(v_T+50) 0.1
+    log log.$i
+    run 15
+    unfix 1
+    next i
+    jump SELF again
+    """,
+    "a tensile test": BULK.replace("style eam", "style eam/alloy").replace(
+        "Cu_u3.eam", "Cu_mishin1.eam.alloy Cu"
+    )
+    + """
+    fix 1 all npt temp 300 300 0.1 iso 0 0 1 drag 1
+    thermo 5
+    run 15
+    run 10
+    unfix 1
+    variable now equal lx
+    variable L0 equal ${now}
+    print "Length ${L0}" file length.txt
+    reset_timestep 0
+    fix 1 all npt temp 300 300 0.1 y 0 0 1 z 0 100 1
+    fix 2 all deform 1 x erate 0.1 units box remap x
+    variable strain equal (lx-v_L0)/v_L0
+    variable stress equal -pxx/10000
+    fix 3 all print 4 "${strain} ${stress}" file curve.txt screen no
+    thermo_style custom step time v_strain v_stress pyy pxy ly zlo zhi
+    dump 1 all custom 5 all.dump id xs xu
+    dump_modify 1 sort id
+    run 20
+    write_data end.data
+    """,
+    "a cascade in a slab": SLAB
+    + """
+    region floor block INF INF INF INF INF 0.6
+    group floor region floor
+    group mobile subtract all floor
+    velocity floor set 0 0 0
+    compute mobile mobile temp
+    fix 1 all nve
+    fix 2 floor setforce 0 NULL 0
+    fix 3 mobile temp/berendsen 300 400 0.1
+    thermo_style custom step temp press pe ke c_mobile f_2[3] lz vol
+    thermo_modify temp mobile
+    thermo 5
+    run 12
+    unfix 3
+    region spot sphere 2.5 2.5 3 0.6
+    group spot region spot
+    group one id 300
+    velocity one set 10 20 -30 units box
+    velocity spot set 1 NULL NULL sum yes
+    fix 3 spot addforce 0 0.1 0
+    dump 1 spot custom 5 spot.dump id vx zs
+    dump_modify 1 sort id
+    run 15
+    velocity mobile scale 100
+    run 5
+    """,
+    "any pair style": """
+    units metal
+    lattice diamond 5.431
+    region box block 0 4 0 4 0 4
+    create_box 1 box
+    create_atoms 1 box
+    mass 1 28.06
+    pair_style sw
+    pair_coeff * * Si.sw Si
+    velocity all create 900 1
+    fix 1 all nve
+    fix 2 all deform 1 z scale 0.99
+    run 20
+    """,
+    "a shifted potential, at rest": LIQUID.replace("velocity all create 2 1", "")
+    + "pair_modify shift yes mix arithmetic\nfix 1 all nve\nrun 20 post no",
+}
+
+
+@pytest.fixture
+def any_size():
+    with mock.patch.object(translator, "ATOMS_MIN", 0):
+        yield
+
+
+def run_file(folder, script, **keys):
+    (folder / "in.test").write_text(script)
+    keys = {"app": "lammps", "input": "in.test", "timesteps_per_step": 10} | keys
+    lines = [f"{key} = {json.dumps(value)}" for key, value in keys.items()]
+    (folder / "run.toml").write_text("\n".join([*lines, "[analysis]\nframe_every = 0"]))
+    return folder / "run.toml"
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_it_gives_the_numbers_and_files_of_lammps(name, tmp_path, any_size):
+    program = loading.load(run_file(tmp_path, SCRIPTS[name]))
+    assert "runs across nodes" in program.description
+    assert program.partitions > 1
+    assert spreading.differences(tmp_path / "in.test", program) == []
+
+
+RUN = "fix 1 all nve\nrun 10\n"
+HALF = "region half block INF INF INF INF INF 2\ngroup half region half\n"
+STAYING = [  # A script's last lines, and the one that keeps it on one node.
+    ("fix 2 all viscous 0.1\n" + RUN, "fix 2 all viscous"),
+    ("fix 2 all langevin 1 1 1 1 zero yes\n" + RUN, "fix 2 all langevin"),
+    ("variable T equal 1\nfix 2 all langevin v_T 1 1 1\n" + RUN, "fix 2 all langevin"),
+    (HALF + "fix 1 half nve\nfix 2 all langevin 1 1 1 1\nrun 10", "fix 2 all langevin"),
+    (HALF + "fix 3 half setforce 0 0 0\nfix 2 all langevin 1 1 1 1\n" + RUN, "fix 2 all lang"),
+    ("compute t all temp/com\nfix 2 all temp/csvr 1 1 1 1\nfix_modify 2 temp t\n" + RUN, "fix_m"),
+    ("pair_modify tail yes\n" + RUN, "pair_modify tail"),
+    ("neigh_modify exclude type 1 2\n" + RUN, "neigh_modify exclude"),
+    ("compute m all msd\nthermo_style custom c_m[4]\n" + RUN, "thermo_style custom c_m"),
+    ("variable a equal -temp^2\nthermo_style custom temp v_a\n" + RUN, "thermo_st"),
+    ("compute c all centro/atom fcc\ndump 1 all custom 5 d c_c\n" + RUN, "dump 1 all"),
+    ("dump 1 all custom 5 d fx\nfix 2 all addforce 1 0 0\n" + RUN, "dump 1 all"),
+    (RUN + "minimize 0 0 5 5", "minimize"),
+    (RUN + "pair_coeff 1 1 2 1\nrun 10", "pair_coeff 1 1 2"),
+    (RUN + "write_restart end", "write_restart"),
+    (RUN + 'if "$(temp) < 1.9" then "run 10"', "if "),
+    (RUN + "variable a equal v_b\nvariable b equal temp\nfix 2 all addforce $a 0 0", "fix 2"),
+    ("fix 1 all nve\nrun 10 start 0 stop 20", "run 10 start"),
+    ('fix 1 all nve\nrun 10 every 5 "velocity all scale 1"', "run 10 every"),
+]
+
+
+@pytest.mark.parametrize(("ending", "line"), STAYING)
+def test_the_start_names_the_line_that_keeps_it_on_one_node(ending, line, tmp_path, any_size):
+    program = loading.load(run_file(tmp_path, LIQUID + ending))
+    assert program.partitions == 1
+    assert re.match(rf"in.test stays on one node: in.test, line \d+ \({line}", program.description)
+
+
+@pytest.mark.parametrize(
+    ("keys", "why"), [({}, "500 atoms are too few"), ({"threads": 1}, "sets `threads`")]
+)
+def test_a_small_system_and_a_number_of_threads_keep_it_there(keys, why, tmp_path):
+    program = loading.load(run_file(tmp_path, LIQUID + RUN, **keys))
+    assert why in program.description
+
+
+@pytest.mark.parametrize("cells", [5, 7])
+def test_a_wrong_translation_is_caught_in_any_run(cells, tmp_path, any_size):
+    """With 7 cells the trial takes a part, which must have the one atom that is pushed."""
+    script = LIQUID.replace("0 5", f"0 {cells}") + RUN + "group one id 333\n"
+    script += "fix 2 one addforce 0.001 0 0\nrun 20"
+    with mock.patch.object(trial, "_ATOMS", (600, 600)):
+        assert "runs across nodes" in loading.load(run_file(tmp_path, script)).description
+        with mock.patch.object(fixes, "vector", lambda *_: {"x": 0.0011}):
+            description = loading.load(run_file(tmp_path, script)).description
+    assert "(run 20): md's first timesteps differ" in description
+
+
+@pytest.mark.parametrize("style", ["langevin 0.5 0.5 0.05 7", "temp/csvr 0.5 0.5 0.05 7"])
+def test_random_thermostats_hold_their_temperature(style, tmp_path, any_size):
+    script = LIQUID + f"fix 1 all nve\nfix 2 all {style}\nthermo_modify colname temp T\nrun 400"
+    program = loading.load(run_file(tmp_path, script, timesteps_per_step=20))
+    assert program.partitions > 1
+    temperatures = [each["T"] for each in lockstep.run_inline(program)]
+    assert np.mean(temperatures[5:]) == pytest.approx(0.5, rel=0.04)
+
+
+def test_a_large_data_file_gets_further_steps(tmp_path, any_size):
+    with mock.patch.object(outputs, "bytes_per_step", lambda _: 30_000):
+        program = loading.load(run_file(tmp_path, LIQUID + RUN + "write_data end.data"))
+    assert program.steps == 1 + 4
+    assert spreading.differences(tmp_path / "in.test", program) == []
+
+
+def lockstep_command(*words, cwd):
+    command = [sys.executable, "-m", "lockstep", *map(str, words)]
+    return subprocess.run(command, cwd=cwd, capture_output=True, text=True, timeout=300)
+
+
+def test_a_run_on_a_cluster_resumes_without_its_input_and_exports_its_last_step(tmp_path):
+    (tmp_path / "size.in").write_text("variable n index 8")
+    script = "include size.in\n" + LIQUID.replace("0 5", "0 $n") + "dump 1 all atom 10 d\n"
+    script += "fix 1 all nvt temp 1 1 0.5\nreset_timestep 7\nrun 30"
+    cluster = ("--nodes", 2, "--cores", 1, "--virtual-cores", "--out", "out")
+    begun = lockstep_command("run", run_file(tmp_path, script, steps=1), *cluster, cwd=tmp_path)
+    assert begun.returncode == 0 and "in.test runs across nodes" in begun.stderr, begun.stderr
+
+    whole = [*lockstep.run_inline(run_file(tmp_path, script))]
+    (tmp_path / "size.in").write_text("variable n index 9")
+    assert "size.in" in lockstep_command("run", "run.toml", *cluster, cwd=tmp_path).stderr
+    (tmp_path / "size.in").unlink()
+    resumed = lockstep_command("run", "run.toml", *cluster, cwd=tmp_path)
+    assert resumed.returncode == 0, resumed.stderr
+    lines = [*map(json.loads, (tmp_path / "out/results.jsonl").read_text().splitlines())]
+    assert [(each["Step"], each["Temp"]) for each in lines] == [
+        (timestep, each["Temp"]) for timestep, each in zip((17, 27, 37), whole, strict=True)
+    ]
+    assert lockstep_command("export", "out", "end.data", cwd=tmp_path).returncode == 0
+    assert "timestep = 37" in (tmp_path / "end.data").read_text()
+
+
+def test_a_script_needs_no_run_file_and_exports_its_last_step_from_one_node_too(tmp_path):
+    (tmp_path / "in.melt").write_text(LIQUID + "fix 1 all nve\nrun 150\nwrite_data own.data")
+    cluster = ("--nodes", 2, "--cores", 1, "--virtual-cores")
+    done = lockstep_command("run", "in.melt", *cluster, cwd=tmp_path)
+    assert done.returncode == 0 and "stays on one node" in done.stderr, done.stderr
+    exported = lockstep_command("export", "out/melt", "end.data", cwd=tmp_path)
+    assert exported.returncode == 0, exported.stderr
+
+    def velocities(path):
+        rows = np.loadtxt(path.read_text().partition("Velocities")[2].splitlines())
+        return rows[np.argsort(rows[:, 0])].tolist()
+
+    assert velocities(tmp_path / "end.data") == velocities(
+        tmp_path / "out/melt/files/own.data-000001.data"
+    )
