@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 from ase.build import bulk
 
+import lockstep
+from lockstep.apps.md import build
 from lockstep.apps.md.analysis.shells import find_gap
 from tests.md_analysis.scenes import liquid
 
@@ -31,3 +33,26 @@ def test_a_hot_system_has_a_gap_and_a_gas_or_its_molecules_have_none():
     assert find_gap(gas) is None
     assert find_gap(np.vstack([gas, gas + 0.4])) is None
     assert find_gap(np.zeros((20, 3))) is None
+
+
+@pytest.mark.parametrize(("given", "expected"), [({}, 14), ({"neighbour_distance": 3.1}, 8)])
+def test_md_counts_the_whole_first_shell_of_tantalum(given, expected):
+    table = {"steps": 1, "units": "metal", "cutoff": 4.8, "masses": [180.9], "analysis": given}
+    table |= {
+        "lattice": {"kind": "bcc", "cells": 6, "constant": 3.3},
+        "lj": {"sigma": 2.6, "epsilon": 0.5},
+    }
+    [result] = lockstep.run_inline(build(table))
+    assert result["mean_coordination"] == expected
+
+
+def test_a_run_keeps_its_distance_when_it_resumes_without_its_input(tmp_path):
+    (bulk("Ta", cubic=True) * 6).write(tmp_path / "ta.data", format="lammps-data", masses=True)
+    keys = 'app = "md"\ninput = "ta.data"\nunits = "metal"\ncutoff = 4.8\n'
+    keys += "lj = { sigma = 2.6, epsilon = 0.5 }\n"
+    for steps in (1, 2):
+        (tmp_path / "run.toml").write_text(f"{keys}steps = {steps}")
+        options = {"out": tmp_path / "out", "nodes": 2, "cores": 1, "virtual_cores": True}
+        with lockstep.run(tmp_path / "run.toml", **options) as run:
+            assert list(run)[-1]["mean_coordination"] == 14
+        (tmp_path / "ta.data").unlink(missing_ok=True)

@@ -9,7 +9,8 @@ In reading order:
     Who computes what             domains, charts, balance, histogram_tree
     A timestep                    timestep, layout, halo, anchors, neighbour_lists, forces,
                                   integrator, dynamics, couplings, noise
-    What is published             thermo, observer, analysis
+    What is published             thermo, observer, analysis, first_shell
+    Outside a run of md           exporting, rendering, toolkit
     Kernels and exact digits      kernel, kernel_cache, simd, rows, grouping, elementary,
                                   exact_numpy
 """

@@ -13,6 +13,10 @@ IDENTITY = "first shell"
 """The identity keeps the result, because a run that resumes no longer has its input."""
 
 
+def note(gap: float | None) -> dict[str, str]:
+    return {} if gap is None else {IDENTITY: repr(gap)}
+
+
 def recall(identity: Mapping[str, str]) -> float | None:
     return float(identity[IDENTITY]) if IDENTITY in identity else None
 

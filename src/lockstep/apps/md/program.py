@@ -11,8 +11,18 @@ import msgspec
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.md import box, elements, groups, potentials, snapshot, stages, thermo
+from lockstep.apps.md import (
+    box,
+    elements,
+    first_shell,
+    groups,
+    potentials,
+    snapshot,
+    stages,
+    thermo,
+)
 from lockstep.apps.md.analysis import Analysis
+from lockstep.apps.md.analysis.shells import with_gap
 from lockstep.apps.md.decomposition import choose_grid, divide
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.inputs import kept, read_configuration
@@ -67,7 +77,8 @@ def assemble(
     if temperature is None and first.keys.thermostats and not source.has_velocities:
         temperature = first.temperature(first.keys.thermostats[0], first.first_timestep)
     stagings = _stagings(settings, system, source, choice.potential, schedule)
-    analysis, header = Analysis(system, settings.analysis), kept.header_of(system, source)
+    gap, header = first_shell.measure(system, source), kept.header_of(system, source)
+    analysis = Analysis(system, with_gap(settings.analysis, system, gap))
 
     analyses = observer is None or observer.analyses
 
@@ -117,7 +128,7 @@ def assemble(
         readout=_READOUT[units],
         neighbours=system.grid,
         warm_up=warm_up,
-        identity=_identity(settings, system, source, choice, schedule),
+        identity=_identity(settings, system, source, choice, schedule) | first_shell.note(gap),
         description=_describe(system, source, choice.description, stagings[0].domains, schedule),
         snapshot_bytes=system.atoms * (snapshot.BYTES_PER_ATOM + 4 * bool(schedule[-1].groups)),
     )
