@@ -13,7 +13,7 @@ from mpi4py import MPI
 import lockstep
 from lockstep.model.builder import open_call
 from lockstep.model.unfold import unfold
-from lockstep.protocol.graph import DIGEST_MODULUS, Graph, Side
+from lockstep.protocol.graph import COUNTER, DIGEST, DIGEST_MODULUS, Graph, Side
 
 WORLD = MPI.COMM_WORLD
 
@@ -30,8 +30,9 @@ class InlineAnalysis:
         parts = {}
         for number, piece in pieces.items():
             readers = {name: lambda value=value: value for name, value in piece.items()}
-            graph = unfold(self._program, Side.ANALYSIS, step, number, readers, digest)
-            parts[number] = _Part(graph, piece, self._carried[number])
+            graph = unfold(self._program, Side.ANALYSIS, step, number, readers)
+            given = piece | {COUNTER: step, DIGEST: digest}
+            parts[number] = _Part(graph, given, self._carried[number])
         while unfinished := [part for part in parts.values() if not part.is_done()]:
             ready = [(task, part) for part in unfinished for task in part.exchange(mail)]
             if ready:

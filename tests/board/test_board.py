@@ -327,7 +327,7 @@ def test_a_dropped_board_leaves_no_descriptor():
 
 def declared(simulate, partitions=1):
     program = lockstep.Program(simulate=simulate, analyse=nothing, partitions=partitions, steps=1)
-    return [unfold(program, Side.SIMULATION, 0, p, {"x": int}, b"") for p in range(partitions)]
+    return [unfold(program, Side.SIMULATION, 0, p, {"x": int}) for p in range(partitions)]
 
 
 def names_in_order(board, limit=10_000):

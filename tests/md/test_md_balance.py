@@ -164,7 +164,7 @@ def test_no_partition_of_65536_declares_work_for_all(tmp_path):
     program = load(tmp_path, lattice=lattice, grid=[64, 32, 32])
     piece = dict.fromkeys(simulation.STATE)
     for partition in (0, 1, 1024, 65_535):
-        graph = unfold(program, Side.SIMULATION, 29, partition, piece, b"")
+        graph = unfold(program, Side.SIMULATION, 29, partition, piece)
         assert "domains" in graph.kept
         assert len(graph.tasks) < 40
         assert max(len(task.inputs) for task in graph.tasks) <= 64

@@ -99,7 +99,7 @@ def test_lattices_are_perfect_on_any_grid(tmp_path, kind, energy):
 def test_a_domain_takes_one_task_for_a_timestep(tmp_path):
     program = load(tmp_path, **MELT, grid=[2, 1, 1], domains=8, timesteps_per_step=50)
     piece = dict.fromkeys([*simulation.STATE, "forces"])
-    counts = pack(unfold(program, Side.SIMULATION, 1, 1, piece, b"")).counts
+    counts = pack(unfold(program, Side.SIMULATION, 1, 1, piece)).counts
     assert counts["begin"] + counts["advance"] + counts["tally"] == 4 * 50
     assert sum(counts.values()) < 4 * 50 + 12
 

@@ -220,7 +220,7 @@ def test_the_default_grid_of_snap_fills_the_cores(tmp_path, cells, nodes, cores)
     lattice = {"kind": "bcc", "constant": 3.316, "cells": cells}
     program = load(tmp_path, lattice=lattice, masses=[181], pair_style=SNAP[0], pair_coeff=SNAP[1])
     piece = dict.fromkeys([*simulation.STATE, "forces"])
-    tasks = unfold(program, Side.SIMULATION, 1, 1, piece, b"").tasks
+    tasks = unfold(program, Side.SIMULATION, 1, 1, piece).tasks
     at_once = sum(task.name == "tally" for task in tasks)
     assert program.partitions >= 6 * nodes
     assert program.partitions * at_once >= 1.5 * cores

@@ -25,7 +25,7 @@ def run(monkeypatch):
         heap = Heap(board.source)
         monkeypatch.setattr(context.current, "empty", heap.empty)
         program = lockstep.Program(partitions=1, steps=1, start=start, simulate=id, analyse=id)
-        graph = pack(unfold(program, Side.SIMULATION, START, 0, {}, b""))
+        graph = pack(unfold(program, Side.SIMULATION, START, 0, {}))
         part = Part(Flow(board, Side.SIMULATION, START, "", 1, lambda _: ""), 0, graph, {})
         for name in part.counts:
             part.posting.predict(name, 0.001, True, -1)

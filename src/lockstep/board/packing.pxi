@@ -36,6 +36,7 @@ def pack(graph):
         graph.carried,
         graph.kept,
         graph.result,
+        graph.validity,
     )
 
 

@@ -52,6 +52,9 @@ class Block:
             self._value = self._load()
         return self._value
 
+    def _was_read(self) -> bool:
+        return self._value is not _UNKNOWN
+
     def split(self, count: int) -> list["Block"]:
         """Cuts an array along its first axis into nearly equal blocks, without a copy."""
         if count < 1:

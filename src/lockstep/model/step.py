@@ -12,6 +12,7 @@ import numpy as np
 from lockstep.errors import ProgramError
 from lockstep.model import loop
 from lockstep.model.builder import ELSEWHERE, Block, Builder, Turn
+from lockstep.protocol.graph import COUNTER, DIGEST, REUSES_MAX, Validity
 
 FAN_IN = 8
 """Children of a node in a reduction tree. It fixes the order of sums, so it never changes."""
@@ -20,6 +21,7 @@ SUM_ROOTS = 32
 """So many partitions may all send each other their sums, which saves a hop. It never changes."""
 
 State = TypeVar("State")
+Answer = TypeVar("Answer")
 Piece = Mapping[str, Callable[[], Any]]
 
 
@@ -40,7 +42,7 @@ class Step:
         piece: Piece,
         cores: int = 1,
     ) -> None:
-        self.number = number
+        self._number = number
         self.partition = partition
         self.partitions = partitions
         self.cores = cores
@@ -53,6 +55,26 @@ class Step:
         builder.graph.given = {name: block.slot for name, block in self._given.items()}
         self._collectives = 0
         self._scope = ""
+        self._knows_number = False
+        self._answers: list[tuple[Callable[[int], Any], Any]] = []
+        # Made now, since a slot that is made in the body of a loop is the body's.
+        self._nodes = dict(zip((COUNTER, DIGEST), builder.blocks(2, reduced=True), strict=True))
+
+    @property
+    def number(self) -> int:
+        """A function that reads it is called for every step. See `counter` and `when`."""
+        self._knows_number = True
+        return self._number
+
+    @property
+    def counter(self) -> Block:
+        """The step's number, for tasks. Unlike `number`, it leaves the graph fit for reuse."""
+        return self._from_node(COUNTER)
+
+    def when(self, question: Callable[[int], Answer]) -> Answer:
+        """`question(step.number)`. The graph may serve later steps that give an equal answer."""
+        self._answers.append((question, answer := question(self._number)))
+        return answer
 
     def exchange(
         self, block: Any, *, to: Sequence[int] | None = None, sources: Sequence[int] | None = None
@@ -211,6 +233,23 @@ class Step:
     def _give(self, label: str, block: Any, targets: Sequence[int]) -> None:
         self._builder.export(label, self._builder.here(block), self.partition, targets)
 
+    def _from_node(self, name: str) -> Block:
+        self._builder.graph.given[name] = self._nodes[name].slot
+        return self._nodes[name]
+
+    def _validity(self, steps: int) -> Validity | None:
+        if self._knows_number:
+            return None
+        later = range(self._number + 1, min(self._number + 1 + REUSES_MAX, steps))
+        bits = sum(self._answers_hold(number) << at for at, number in enumerate(later))
+        return Validity(bits, [name for name, block in self._given.items() if block._was_read()])
+
+    def _answers_hold(self, number: int) -> bool:
+        try:
+            return all(question(number) == answer for question, answer in self._answers)
+        except Exception:  # That step is then declared, and fails by itself if it must.
+            return False
+
     def _from_piece(self, name: str, step: int) -> Block:
         if name not in self._given:
             saver = f"simulate() of step {step}" if step >= 0 else "the program's start()"
@@ -247,7 +286,7 @@ class Step:
 class SimulationStep(Step):
     def previous(self, name: str) -> Block:
         """A block that this partition saved in the step before, or in `start`."""
-        return self._from_piece(name, self.number - 1)
+        return self._from_piece(name, self._number - 1)
 
     def save(self, name: str, block: Any) -> None:
         """Adds a block to this partition's piece of the snapshot: the whole restart state."""
@@ -263,7 +302,7 @@ class AnalysisStep(Step):
 
     def snapshot(self, name: str) -> Block:
         """A block that this partition saved in this step."""
-        return self._from_piece(name, self.number)
+        return self._from_piece(name, self._number)
 
     def carried(self, name: str) -> Block:
         """What this partition's analysis of the step before carried; `None` if it did not."""

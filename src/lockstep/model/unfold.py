@@ -5,8 +5,8 @@ from lockstep.model import builder
 from lockstep.model.builder import Builder
 from lockstep.model.program import Program
 from lockstep.model.publishing import pack_result
-from lockstep.model.step import AnalysisStep, Piece, SimulationStep
-from lockstep.protocol.graph import START, Graph, Side, add_digests
+from lockstep.model.step import AnalysisStep, Piece, SimulationStep, Step
+from lockstep.protocol.graph import COUNTER, DIGEST, START, Graph, Side, add_digests
 from lockstep.words import few
 
 _CHAIN = "lockstep receipt"
@@ -14,13 +14,7 @@ _HAS_CARRIED = "lockstep has carried"
 
 
 def unfold(
-    program: Program,
-    side: Side,
-    step: int,
-    partition: int,
-    piece: Piece,
-    digest: bytes,
-    cores: int = 1,
+    program: Program, side: Side, step: int, partition: int, piece: Piece, cores: int = 1
 ) -> Graph:
     """`piece` is the previous piece for the simulation, and this step's for the analysis."""
     builder.active = recorder = Builder()
@@ -28,14 +22,17 @@ def unfold(
     arguments = (recorder, step, partition, program.partitions, around, piece, cores)
     try:
         if side is Side.SIMULATION:
-            (program.start if step == START else program.simulate)(SimulationStep(*arguments))
+            declared: Step = (simulation := SimulationStep(*arguments))
+            (program.start if step == START else program.simulate)(simulation)
         else:
-            analysis = AnalysisStep(*arguments)
+            declared = analysis = AnalysisStep(*arguments)
             program.analyse(analysis)
             _add_name_check(recorder, analysis)
             _add_carry_check(recorder, analysis)
-            _add_result(recorder, analysis, digest)
+            _add_result(recorder, analysis)
         _copy_borrowed(recorder)
+        if step != START:
+            recorder.graph.validity = declared._validity(program.steps)
         return recorder.finish()
     finally:
         builder.active = None
@@ -69,7 +66,7 @@ def _add_carry_check(recorder: Builder, step: AnalysisStep) -> None:
 
     Partition 0 alone can tell, since only it keeps what comes from a `reduce`.
     """
-    if step.partition == 0 and step.number > 0 and step._carried and not step._carrying:
+    if step.partition == 0 and step._carried and not step._carrying and step.when(bool):
         arguments = (dict(step._carried), step.carried(_HAS_CARRIED))
         [mark] = recorder.call("carried", _check_carried, arguments)
         recorder.graph.tasks[-1].builtin = True
@@ -86,14 +83,14 @@ def _check_carried(read: dict[str, object], has_carried: bool | None) -> bool:
     return True
 
 
-def _add_result(recorder: Builder, step: AnalysisStep, digest: bytes) -> None:
+def _add_result(recorder: Builder, step: AnalysisStep) -> None:
     """Ties the result to the snapshot that it saw, and to the result before."""
     first = len(recorder.graph.tasks)
     # With the count in the label, partitions whose calls pair up wrongly never publish.
     label = f"the end of an analyse() with as many collective calls ({step._collectives})"
-    snapshot = step._reduce(label, add_digests, digest)
+    snapshot = step._reduce(label, add_digests, step._from_node(DIGEST))
     if step.partition == 0:
-        arguments = (step.number, snapshot, step.carried(_CHAIN), step._published)
+        arguments = (step.counter, snapshot, step.carried(_CHAIN), step._published)
         packed, receipt = recorder.call("publish", pack_result, arguments, outputs=2)
         recorder.graph.result = packed.slot
         step.carry(_CHAIN, receipt)
@@ -104,7 +101,7 @@ def _add_result(recorder: Builder, step: AnalysisStep, digest: bytes) -> None:
 def _copy_borrowed(recorder: Builder) -> None:
     """Passes kept blocks that have no checksum yet (views, others' blocks) through a task."""
     graph = recorder.graph
-    checksummed = {*graph.given.values(), *_outputs(graph)}
+    checksummed = {*graph.given.values(), *_outputs(graph)} - {graph.given.get(COUNTER)}
     for loop in graph.loops:
         made = _outputs(loop.body)
         checksummed.update(slot for slot, end in enumerate(loop.ends, loop.finals) if end in made)

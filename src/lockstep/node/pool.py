@@ -30,7 +30,7 @@ from lockstep.node.core.scheduling.ready_queue import (
 )
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
-from lockstep.protocol.graph import Side
+from lockstep.protocol.graph import COUNTER, DIGEST, Side
 
 _FROM_WORKER: Codec[work.FromWorker] = Codec(work.FromWorker)
 _FROM_SERVER: Codec[work.FromServer] = Codec(work.FromServer)
@@ -290,7 +290,11 @@ def _answers(item: Item, row: int, reply: work.Reply) -> bool:
             own = isinstance(item, OwnTask) and len(outputs) == item.job.outputs
             return own or isinstance(item, StolenTask)
         case work.Unfolded(graph):
-            if not isinstance(item, Unfolding) or graph.given.keys() - item.piece.keys():
+            if not isinstance(item, Unfolding) or graph.given.keys() - {
+                *item.piece,
+                COUNTER,
+                DIGEST,
+            }:
                 return False
             return all(
                 0 <= each < item.lane.partitions for group in graph.targets for each in group

@@ -45,7 +45,13 @@ class Blob(Struct, array_like=True, gc=False, omit_defaults=True):
 
 FORM_NONE = b"n"
 FORM_BYTES = b"b"
+FORM_INTEGER, FORM_LITERAL = b"i", b"l"  # The value follows in the form. They are never stored.
 NOTHING = Blob(FORM_NONE, -1, 0, 0)
+
+COUNTER, DIGEST = "\0counter", "\0digest"
+"""Blocks that a node gives a graph besides the piece: the step's number, and the piece's digest."""
+
+REUSES_MAX = 63
 
 
 class Task(Struct, array_like=True, gc=False, omit_defaults=True):
@@ -88,6 +94,13 @@ class Export(Struct, array_like=True, gc=False):
     targets: int  # An index into `Graph.groups`.
 
 
+class Validity(Struct, array_like=True, gc=False):
+    """For which later steps a partition would declare the same graph."""
+
+    steps: Annotated[int, Meta(ge=0)]  # A bit for each of the next `REUSES_MAX`, the lowest first.
+    values: list[str]  # Provided that these blocks of the piece are the same.
+
+
 class Graph(Struct, gc=False):
     slots: int = 0
     tasks: list[Task] = []
@@ -100,6 +113,7 @@ class Graph(Struct, gc=False):
     carried: dict[str, int] = {}  # Blocks that the previous step's analysis kept.
     kept: dict[str, int] = {}  # This step's piece, or the state that its analysis carries on.
     result: int | None = None  # On partition 0 of the analysis: the packed result.
+    validity: Validity | None = None
 
 
 class Loop(Struct, gc=False):
@@ -130,6 +144,7 @@ class Packed(Struct, gc=False):
     carried: dict[str, _Slot]
     kept: dict[str, _Slot]
     result: _Slot | None
+    validity: Validity | None = None
 
 
 def order_of(task: Task) -> int:

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from lockstep.errors import ProgramError
 from lockstep.protocol.arena import aligned
-from lockstep.protocol.graph import FORM_BYTES, FORM_NONE
+from lockstep.protocol.graph import FORM_BYTES, FORM_INTEGER, FORM_LITERAL, FORM_NONE
 from lockstep.worker import padding
 
 _ARRAY, _PICKLE, _SPLIT = b"a", b"p", b"/"
@@ -59,6 +59,10 @@ def read(form: bytes, rows: int, data: Any) -> Any:
         return None
     if form == FORM_BYTES:
         return bytes(data)
+    if form.startswith(FORM_INTEGER):
+        return int(form[1:])
+    if form.startswith(FORM_LITERAL):
+        return form[1:]
     if form.startswith(_SPLIT):
         index, count, whole = form[1:].split(b" ", 2)
         return _split(read(whole, -1, data), int(index), int(count))

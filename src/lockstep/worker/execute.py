@@ -12,7 +12,7 @@ from lockstep.errors import ProgramError
 from lockstep.model.program import Program
 from lockstep.model.task import Task
 from lockstep.model.unfold import unfold
-from lockstep.protocol.graph import Blob, Graph, Side, digest_of
+from lockstep.protocol.graph import Blob, Graph, Side
 from lockstep.protocol.result import Receipt
 from lockstep.protocol.work import Call
 from lockstep.worker import calls
@@ -37,8 +37,7 @@ def unfold_piece(
     cores: int = 1,
 ) -> Graph:
     readers = {name: functools.partial(heap.read, blob) for name, blob in piece.items()}
-    digest = digest_of(step, partition, piece)
-    return _guarded(heap, unfold, program, side, step, partition, readers, digest, cores)
+    return _guarded(heap, unfold, program, side, step, partition, readers, cores)
 
 
 def run_task(heap: Heap, seat: WorkerHandle, call: Call) -> Outcome:

@@ -33,7 +33,7 @@ from lockstep.node.core.stealing.rejoin import Rejoin
 from lockstep.node.core.stealing.shipping import Ring, Shipping
 from lockstep.protocol import peer
 from lockstep.protocol.control import Progress
-from lockstep.protocol.graph import START, Side, digest_of
+from lockstep.protocol.graph import START, Packed, Side, digest_of
 from lockstep.protocol.record import Copy, Key, Kind, Member, RunRecord
 from lockstep.protocol.result import Receipt
 from lockstep.protocol.uses import Use
@@ -167,12 +167,8 @@ class Attempt:
     def on_done(self, item: Item, reply: Called | Unfolded) -> None:
         if isinstance(reply, Unfolded):
             assert isinstance(item, Unfolding)
-            pipeline = self.pipelines[item.lane.side]
-            stage = pipeline.stages[item.step]
-            self._unposted.append(pipeline.add(stage, item.partition, reply.graph, item.piece))
-            at = (item.step, item.partition)
-            if pipeline is self.analysis and at in self._carries:
-                stage.flow.parts[item.partition].carry(self._carries.pop(at))
+            self.pipelines[item.lane.side].graphs.keep(item, reply.graph)
+            self._add_graph(item, reply.graph)
         elif isinstance(item, OwnTask):
             if reply.receipt is not None:
                 self._receipts[item.step] = reply.receipt
@@ -186,7 +182,7 @@ class Attempt:
     def collect(self, now: float) -> None:
         """Acts on what has happened on the board, whether through the agent or a worker."""
         self._chores.do_some()
-        self._post_some()
+        words = self._post_some(_POSTED_WORDS_MAX)
         while news := self.board.collect():
             ready, unlinked, ended = news
             for job in ready:
@@ -195,6 +191,9 @@ class Attempt:
             for node in unlinked:
                 self._link(node)
             self._chores.add(self._computed, zip(ended, itertools.repeat(now)))
+            words = self._post_some(words)
+        if self._unposted:
+            self._out.append(SettleAgain())
         for lane in self.lanes:
             lane.short.look()
         if self.homecoming.volunteers:
@@ -300,22 +299,32 @@ class Attempt:
             if not self._owns(step, partition):
                 self._hand_over(Side.SIMULATION, step, partition, piece)
             elif self._lookahead.admit(step):
-                lane = self.simulation.lane
-                lane.push(self._unfolding(lane, step, partition, piece))
+                self._unfold(self.simulation, step, partition, piece)
             else:
                 self._pieces[step, partition] = piece
 
     def _analyse(self, step: int, partition: int, piece: Blobs) -> None:
         if step in self.analysis.stages and self._owns(step, partition):
-            lane = self.analysis.lane
-            begin = functools.partial(lane.push, self._unfolding(lane, step, partition, piece))
+            begin = functools.partial(self._unfold, self.analysis, step, partition, piece)
             if self.record.keeps(step):  # So wherever its result is found, its pieces are kept.
                 self.copies.keep(step, partition, piece, begin)
             else:
                 begin()
 
-    def _unfolding(self, lane: ReadyQueue, step: int, partition: int, piece: Blobs) -> Unfolding:
-        return Unfolding(lane, step, partition, piece, self.record.plan.placement(step).cores)
+    def _unfold(self, pipeline: Pipeline, step: int, partition: int, piece: Blobs) -> None:
+        cores = self.record.plan.placement(step).cores
+        item = Unfolding(pipeline.lane, step, partition, piece, cores)
+        if (graph := pipeline.graphs.find(item)) is None:
+            pipeline.lane.push(item)
+        else:
+            self._add_graph(item, graph)
+
+    def _add_graph(self, item: Unfolding, graph: Packed) -> None:
+        pipeline, at = self.pipelines[item.lane.side], (item.step, item.partition)
+        part = pipeline.add(pipeline.stages[item.step], item.partition, graph, item.piece)
+        self._unposted.append(part)
+        if pipeline is self.analysis and at in self._carries:
+            part.carry(self._carries.pop(at))
 
     def _carry(self, step: int, partition: int, blobs: Blobs) -> None:
         stage = self.analysis.stages.get(step)
@@ -342,16 +351,15 @@ class Attempt:
     def _owns(self, step: int, partition: int) -> bool:
         return self.record.plan.placement(step).owner(partition) == self._here
 
-    def _post_some(self) -> None:
-        words = _POSTED_WORDS_MAX
+    def _post_some(self, words: int) -> int:
+        """Returns how many of the `words` are left."""
         while self._unposted and words > 0:
             posted, done = self._unposted[0].post(words)
             self.waits.posted(self._unposted[0].flow.side)
             words -= posted
             if done:
                 self._unposted.popleft()
-        if self._unposted:
-            self._out.append(SettleAgain())
+        return words
 
     def _link(self, node: str) -> None:
         if (member := self.record.plan.member.get(node)) is None:

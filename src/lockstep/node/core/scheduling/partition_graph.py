@@ -3,7 +3,17 @@
 from collections.abc import Callable, Iterator, Mapping
 
 from lockstep.board import Board, PostedGraph
-from lockstep.protocol.graph import NOTHING, Blob, Packed, Side
+from lockstep.protocol.graph import (
+    COUNTER,
+    DIGEST,
+    FORM_INTEGER,
+    FORM_LITERAL,
+    NOTHING,
+    Blob,
+    Packed,
+    Side,
+    digest_of,
+)
 
 
 def _tail_of(graph: Packed, partition: int, border: bool) -> int:
@@ -27,7 +37,10 @@ class Part:
             (flow.side, flow.step, partition),
             _tail_of(graph, partition, any(nodes for _, nodes in routes)),
         )
-        self.posting = PostedGraph(flow.board, self, graph, where, tail, routes, piece)
+        given = {**piece, COUNTER: Blob(FORM_INTEGER + b"%d" % flow.step, -1, 0, 0)}
+        if DIGEST in graph.given:
+            given[DIGEST] = Blob(FORM_LITERAL + digest_of(flow.step, partition, piece), -1, 0, 0)
+        self.posting = PostedGraph(flow.board, self, graph, where, tail, routes, given)
         flow.parts[partition] = self
 
     def post(self, words: int) -> tuple[int, bool]:

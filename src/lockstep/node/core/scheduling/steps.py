@@ -5,6 +5,7 @@ import math
 from lockstep.node.core.scheduling.costs import Tally
 from lockstep.node.core.scheduling.partition_graph import Flow, Part
 from lockstep.node.core.scheduling.ready_queue import OwnTask, ReadyQueue
+from lockstep.node.core.scheduling.reuse import Graphs
 from lockstep.protocol.control import Gauge, Work
 from lockstep.protocol.graph import Blob, Packed, add_digests
 from lockstep.protocol.layout import Layout
@@ -45,6 +46,7 @@ class Pipeline:
         self.lane = lane
         self.stages: dict[int, Stage] = {}  # In step order.
         self.next_step = first_step  # The first that is not open yet.
+        self.graphs = Graphs()
         self._here = here
         self._shifts = shifts
         self._predictor = lane.predictor
@@ -53,6 +55,7 @@ class Pipeline:
 
     def open(self, layout: Layout) -> Stage:
         step, partitions = self.next_step, layout.partitions_of.get(self._here, [])
+        self.graphs.keep_only(partitions)
         lane = self.lane
         flow = Flow(lane.board, lane.side, step, self._here, len(partitions), layout.owner)
         self.stages[step] = stage = Stage(flow, partitions)
