@@ -6,12 +6,16 @@ just enough to share among the nodes that the system can use. Domains are what c
 
 import json
 import math
+from collections.abc import Sequence
+from dataclasses import dataclass
 
 import lockstep
+from lockstep.apps.md import shapes
 from lockstep.apps.md.charts import Margins
 from lockstep.apps.md.domains import Division
-from lockstep.apps.md.forces import ManyBody, Potential
+from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.inputs.source import Source
+from lockstep.apps.md.integrator import MOVE_MAX
 from lockstep.apps.md.settings import Settings
 from lockstep.apps.md.snapshot import System, Vector
 from lockstep.apps.md.units import UNITS
@@ -27,7 +31,8 @@ _PARTITION_STEP_S = 0.3
 _PARTITION_ATOMS = (250, 2_400, 20_000)  # The least among few, the least among more, the most.
 
 # Small systems buy parallelism with overhead: up to so many domains, of this cost and size or more.
-_SIZES = ((32, 0.0002, 150), (64, 0.0015, 60), (math.inf, 0.002, 1_200), (math.inf, 0.02, 60))
+_SMALL = ((32, 0.0002, 150), (64, 0.003, 60))
+_LARGE = ((math.inf, 0.003, 1_200), (math.inf, 0.02, 60))
 _PAIR_DOMAIN_ATOMS = 8_000
 _DOMAINS_A_PARTITION_MAX = 128
 
@@ -50,25 +55,30 @@ def choose_grid(
         return lockstep.Grid(given)
     if earlier := lockstep.earlier_identity().get("grid"):  # Perhaps by another release's rule.
         return lockstep.Grid(tuple(json.loads(earlier)))
-    timestep_s = _timestep_s(atoms, lengths, potential, units)
+    job = _Job(atoms, lengths, potential, units, settings)
     tiny, small, large = (atoms / each for each in _PARTITION_ATOMS)
-    by_cost = min(timestep_s * settings.timesteps_per_step / _PARTITION_STEP_S, small)
+    by_cost = min(
+        job.timestep_s * settings.timesteps_per_step / _PARTITION_STEP_S, small, job.domains
+    )
     wanted = min(max(min(tiny, _FEW_PARTITIONS), by_cost, large), _PARTITIONS_MAX)
-    return lockstep.Grid(_halve(lengths, most, wanted))
+    finest = shapes.best(job.borders, lengths, (1, 1, 1), max(job.domains, _power_of_two(wanted)))
+    return lockstep.Grid(_halve(lengths, finest, most, wanted))
 
 
 def divide(system: System, potential: Potential, settings: Settings) -> Division:
-    skin = 0.0  # A single timestep has no use for a list.
-    if system.timesteps_per_step > 1:
-        low, high = (share * system.cutoff for share in _SKIN_RANGE)
-        skin = min(max(_SKIN * UNITS[system.units].spacing, low), high)
-    partitions = system.grid.size
-    if settings.domains is not None:
-        count = max(round(settings.domains / partitions), 1)
-    else:
-        wanted = _domains_for(system, potential) / partitions
-        count = min(2 ** round(math.log2(max(wanted, 1))), _DOMAINS_A_PARTITION_MAX)
-    return Division(system, count, skin, margins_for(potential, potential.cutoff + skin))
+    job = _Job(system.atoms, system.lengths, potential, system.units, settings)
+    count = max(round(job.domains / system.grid.size), 1)
+    if settings.domains is None:
+        count = min(_power_of_two(count), _DOMAINS_A_PARTITION_MAX)
+    return Shaped(system, count, job.skin, job.margins, job.borders)
+
+
+@dataclass(frozen=True)
+class Shaped(Division):
+    borders: shapes.Borders
+
+    def shape(self, extents: Sequence[float]) -> shapes.Shape:
+        return shapes.best(self.borders, tuple(extents), self.system.grid.shape, self.count)
 
 
 def margins_for(potential: Potential, reach: float) -> Margins:
@@ -76,28 +86,65 @@ def margins_for(potential: Potential, reach: float) -> Margins:
     return Margins(0.0 if potential.is_pairwise else reach, reach)
 
 
-def _domains_for(system: System, potential: Potential) -> float:
-    atoms = system.atoms
-    timestep_s = _timestep_s(atoms, system.lengths, potential, system.units)
-    sizes = [min(most, timestep_s / cost_s, atoms / size) for most, cost_s, size in _SIZES]
-    if not isinstance(potential, ManyBody):
-        return max(*sizes[:2], atoms / _PAIR_DOMAIN_ATOMS)
-    return sizes[0] if potential.ghost_work else max(sizes)
+@dataclass(frozen=True)
+class _Job:
+    atoms: int
+    lengths: Vector
+    potential: Potential
+    units: str
+    settings: Settings
+
+    @property
+    def timestep_s(self) -> float:
+        """Sparse atoms may be in clusters, or condense, so they count as those of a solid."""
+        spacing, cutoff = UNITS[self.units].spacing, self.potential.cutoff
+        density = max(self.atoms / math.prod(self.lengths), 1 / (spacing * spacing * spacing))
+        pairs = 2 * math.pi / 3 * cutoff * cutoff * cutoff * density
+        return float(self.atoms * self.potential.cost.of(1, pairs))
+
+    @property
+    def skin(self) -> float:
+        if self.settings.timesteps_per_step == 1:
+            return 0.0  # A list would serve only once.
+        low, high = (share * self.potential.cutoff for share in _SKIN_RANGE)
+        return min(max(_SKIN * UNITS[self.units].spacing, low), high)
+
+    @property
+    def margins(self) -> Margins:
+        return margins_for(self.potential, self.potential.cutoff + self.skin)
+
+    @property
+    def borders(self) -> shapes.Borders:
+        potential, overlap = self.potential, sum(self.margins)
+        span = overlap + self.skin + MOVE_MAX * potential.cutoff
+        hops = potential.rounds + (self.settings.timesteps_per_step > 1)
+        repeated_s = self.timestep_s * potential.ghost_work * potential.cutoff
+        return shapes.Borders(self.atoms, overlap, span, hops, repeated_s)
+
+    @property
+    def domains(self) -> int:
+        if self.settings.domains is not None:
+            return self.settings.domains
+        rules = _SMALL if self.potential.is_pairwise else _SMALL + _LARGE
+        if self.potential.ghost_work:
+            rules = (_SMALL[0], (math.inf, 0.003, 1_200 * max(self.potential.ghost_work, 1) ** 3))
+        wanted = (min(most, self.timestep_s / s, self.atoms / size) for most, s, size in rules)
+        return _power_of_two(max(*wanted, self.atoms / _PAIR_DOMAIN_ATOMS))
 
 
-def _timestep_s(atoms: int, lengths: Vector, potential: Potential, units: str) -> float:
-    """Sparse atoms may be in clusters, or condense, so they count as those of a solid."""
-    spacing, cutoff = UNITS[units].spacing, potential.cutoff
-    density = max(atoms / math.prod(lengths), 1 / (spacing * spacing * spacing))
-    pairs = 2 * math.pi / 3 * cutoff * cutoff * cutoff * density
-    return float(atoms * potential.cost.of(1, pairs))
+def _power_of_two(wanted: float) -> int:
+    """Those share out evenly among the usual numbers of nodes and cores."""
+    return 1 << max(math.frexp(wanted * math.sqrt(0.5))[1], 0)
 
 
-def _halve(lengths: Vector, most: list[int], wanted: float) -> tuple[int, ...]:
-    """Powers of two share out evenly among the usual numbers of nodes."""
+def _halve(lengths: Vector, finest: shapes.Shape, most: list[int], wanted: float) -> shapes.Shape:
+    """A grid of about `wanted` cells, each of which is made of whole boxes of the `finest`."""
     shape = [1, 1, 1]
-    while divisible := [axis for axis in range(3) if 2 * shape[axis] <= most[axis]]:
-        if math.prod(shape) * math.sqrt(2) > wanted:
+    while math.prod(shape) < _power_of_two(wanted):
+        halved = [
+            n for n in range(3) if 2 * shape[n] <= most[n] and finest[n] % (2 * shape[n]) == 0
+        ]
+        if not halved:
             break
-        shape[max(divisible, key=lambda axis: lengths[axis] / shape[axis])] *= 2
+        shape[max(halved, key=lambda axis: lengths[axis] / shape[axis])] *= 2
     return tuple(shape)

@@ -4,9 +4,6 @@ LLVM vectorises neither a loop that adds to both atoms of a pair nor a packet of
 kernels spell it out. It lowers these operations to whatever the processor has, and each is exactly
 rounded, so the results are the same on all of them. A scalar operand fills all lanes. Nothing here
 checks bounds.
-
-Numba renews a cached kernel only when the kernel's own file changes. After you edit this file,
-delete the `__pycache__` folders.
 """
 
 import functools

@@ -45,6 +45,8 @@ class Potential(ABC):
     """Its terms are those of pairs, and not of whole neighbourhoods."""
     rounds = 0
     """How many times it needs `partial_sums` added up before it can give forces."""
+    ghost_work = 0.0
+    """The work that it repeats at a border, as the thickness of a layer of atoms, in cutoffs."""
 
     @abstractmethod
     def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
@@ -75,8 +77,6 @@ class ManyBody(Potential):
 
     name: str
     is_pairwise = False
-    ghost_work = 0.0
-    """The depth of ghosts, in cutoffs, that cost it as much as owned atoms."""
 
     @abstractmethod
     def forces_on(self, atoms: Atoms) -> Forces: ...

@@ -63,7 +63,7 @@ class PairStyle(ManyBody):
         embedding = 2 * styles.count_embedding(names)
         self._is_local = self._shim.lends_lists and 0 < len(exchanges) == embedding
         self._exchanges = [] if self._is_local else exchanges
-        self.ghost_work = float(not self._shim.lends_lists)
+        self.ghost_work = 0.7 * self._is_local if self._shim.lends_lists else 2.0
         self.rounds = sum(not each.is_derived for each in self._exchanges)
 
     def forces_on(self, atoms: Atoms) -> Forces:
