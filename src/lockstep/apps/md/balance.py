@@ -14,16 +14,17 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md import charts, grouping, histogram_tree, snapshot
-from lockstep.apps.md.domains import Division, Links, Shape
+from lockstep.apps.md.domains import Division, Links
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.kernel import In2, IndicesOut, Kernel, Reals
+from lockstep.apps.md.shapes import Shape
 
 _TIMESTEPS_A_PLAN = 30  # At least. Density changes slowly.
 _BINS_A_DOMAIN = 128  # So fine that a cut can share a plane of a warm crystal.
 _BINS_MAX = 1 << 14
 _PROFILE_BINS = 32
 _GAIN_MIN = 1.06
-_DEALING_S = 1e-6  # What it is worth to take an atom to its domain and back, with the waits.
+_DEALING_S = 3e-7  # To take an atom to a domain on another node, and back.
 
 
 class Load(NamedTuple):

@@ -6,7 +6,6 @@ just enough to share among the nodes that the system can use. Domains are what c
 
 import json
 import math
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 import lockstep
@@ -70,15 +69,7 @@ def divide(system: System, potential: Potential, settings: Settings) -> Division
     count = max(round(job.domains / system.grid.size), 1)
     if settings.domains is None:
         count = min(_power_of_two(count), _DOMAINS_A_PARTITION_MAX)
-    return Shaped(system, count, job.skin, job.margins, job.borders)
-
-
-@dataclass(frozen=True)
-class Shaped(Division):
-    borders: shapes.Borders
-
-    def shape(self, extents: Sequence[float]) -> shapes.Shape:
-        return shapes.best(self.borders, tuple(extents), self.system.grid.shape, self.count)
+    return Division(system, count, job.skin, job.margins, job.borders)
 
 
 def margins_for(potential: Potential, reach: float) -> Margins:

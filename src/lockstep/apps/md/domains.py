@@ -10,19 +10,19 @@ import bisect
 import functools
 import math
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from lockstep.apps.md import charts
+from lockstep.apps.md import charts, shapes
 from lockstep.apps.md.charts import HIGH, NUMBER, Margins
 from lockstep.apps.md.integrator import MOVE_MAX
 from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.shapes import Shape
 from lockstep.apps.md.snapshot import System
 
-Shape = tuple[int, ...]
 Cuts = Sequence[Reals]
 """For each axis, a row of edges for each part that the earlier axes have made."""
 
@@ -54,13 +54,11 @@ class Division:
     """Of each partition's domains."""
     skin: float
     margins: Margins
+    borders: shapes.Borders
 
     def shape(self, extents: Sequence[float]) -> Shape:
-        """The grid of domains that are closest to cubes, for atoms that fill these lengths."""
-        shape = [*self.system.grid.shape]
-        for factor in _prime_factors(self.count):
-            shape[max(range(3), key=lambda axis: extents[axis] / shape[axis])] *= factor
-        return tuple(shape)
+        """The grid of domains for atoms that fill these lengths."""
+        return shapes.best(self.borders, tuple(extents), self.system.grid.shape, self.count)
 
     def regular_cuts(self, shape: Shape) -> Cuts:
         return [
@@ -92,7 +90,7 @@ class Division:
         chart_of = functools.partial(charts.chart_of, head)
         own = table[numbers // self.count == partition]
         around = [*own[:, :HIGH].min(axis=0), *own[:, HIGH:NUMBER].max(axis=0)]
-        regular, cells = self.regular_cuts(system.grid.shape), Division(system, 1, 0, Margins())
+        regular, cells = self.regular_cuts(system.grid.shape), replace(self, count=1)
         places = sorted({partition, *self._near(regular, around)})
         boxes = cells._boxes(regular, np.array(places))
         held, held_own = self._held(table), self._held(own)
@@ -172,12 +170,3 @@ def _along(edges: list[float], length: float, low: float, high: float) -> Iterat
     for shift in (-length, 0, length):
         first = max(bisect.bisect_left(edges, low + shift) - 1, 0)
         yield from range(first, min(bisect.bisect(edges, high + shift), len(edges) - 1))
-
-
-def _prime_factors(number: int) -> list[int]:
-    """The largest first."""
-    factors: list[int] = []
-    for factor in range(2, number + 1):
-        while number % factor == 0:
-            factors, number = [factor, *factors], number // factor
-    return factors

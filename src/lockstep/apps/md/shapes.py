@@ -24,7 +24,7 @@ class Borders(NamedTuple):
     hops: int
     """Between domains, in a timestep."""
     repeated_s: float
-    """The whole system's forces take this long, times a length, more for each cut a length apart."""
+    """What cuts that lie one unit of length apart would add to the forces of the whole system."""
 
     def cost_s(self, shape: Shape, extents: tuple[float, ...]) -> float:
         """Over all domains, if the atoms fill these lengths."""
