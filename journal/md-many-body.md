@@ -1,5 +1,7 @@
 # Many-body potentials, and LAMMPS's pair styles as tasks
 
+The reverse halo and the chunks of this entry have since been replaced: see [one hop a timestep](md-one-hop.md). The way to call LAMMPS still holds.
+
 ## The problem
 
 The lab's job is a machine-learned potential with a snapshot on every timestep, on 16,384 cores. `md` had only pair potentials and EAM, and the `lammps` program
@@ -37,7 +39,7 @@ Microseconds an atom and timestep, inline on one core of a busy machine, with 1,
 | Tersoff, which gains only the lists | 2.8 | 2.0 | 2.5 | 1.8 |
 
 Bins of one cutoff in LAMMPS's own builder gained at most 10%, within the noise. Styles that list their ghosts' neighbours (REBO, AIREBO) keep LAMMPS's builder. Chunks ten times
-as large took AIREBO from 4.1 to 3.1 times plain LAMMPS. Keeping lists across timesteps would help all cheap styles, and was not tried: see [the reasons](md-no-neighbour-lists.md).
+as large took AIREBO from 4.1 to 3.1 times plain LAMMPS. Keeping lists across timesteps would help all cheap styles, and was not tried: see [the reasons](md-neighbour-lists.md).
 
 ## What went wrong
 

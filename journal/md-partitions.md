@@ -1,5 +1,7 @@
 # How MD divides its work
 
+This is the design up to 807a752. [One hop a timestep](md-one-hop.md) has replaced its halos and slabs.
+
 A timestep of a cheap potential is 1 to 10 ms of work per partition, followed by an exchange with
 all neighbours. The runtime's cost per task, the bytes under TLS and the wait for the slowest
 neighbour all matter.

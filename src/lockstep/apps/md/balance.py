@@ -15,8 +15,8 @@ import numpy as np
 import lockstep
 from lockstep.apps.md import charts, grouping, histogram_tree, snapshot
 from lockstep.apps.md.domains import Division, Links
-from lockstep.apps.md.forces import Cost
-from lockstep.apps.md.kernel import In2, IndicesOut, Kernel, Reals
+from lockstep.apps.md.forces import Potential, columns
+from lockstep.apps.md.kernel import In2, Indices, IndicesOut, Kernel, Reals
 from lockstep.apps.md.shapes import Shape
 
 _TIMESTEPS_A_PLAN = 30  # At least. Density changes slowly.
@@ -38,8 +38,8 @@ class Load(NamedTuple):
 
 
 class Balancer:
-    def __init__(self, division: Division, cost: Cost) -> None:
-        self._division, self._system, self._cost = division, division.system, cost
+    def __init__(self, division: Division, potential: Potential) -> None:
+        self._division, self._system, self._potential = division, division.system, potential
         self._domains = division.count * division.system.grid.size
         self._weigh = lockstep.task(outputs=2)(self.weigh)
         self._count, self._divide = lockstep.task(outputs=2)(self.count), lockstep.task(self.divide)
@@ -48,7 +48,7 @@ class Balancer:
     def load(self) -> None:
         _descend.load()
 
-    def declare(self, step: lockstep.SimulationStep, positions: Any, afresh: bool) -> None:
+    def declare(self, step: lockstep.SimulationStep, positions: Any, types: Any, afresh: bool) -> None:
         """Saves the plan for the next step. `afresh` makes a new one even if none is due."""
         if self._domains == 1:
             return
@@ -56,7 +56,7 @@ class Balancer:
         if snapshot.DOMAINS in step.names and (step.number + 1) % every and not afresh:
             step.save(snapshot.DOMAINS, step.previous(snapshot.DOMAINS))
             return
-        weights, own = self._weigh(positions)
+        weights, own = self._weigh(step.partition, positions, types)
         load = step.allreduce(_add_loads, own)
         passes: list[Any] = []
         for axis in range(3):
@@ -70,9 +70,10 @@ class Balancer:
             return self._division.links(table, step.partition)
         return self._division.regular_links(step.partition)
 
-    def weigh(self, positions: Reals) -> tuple[Reals, Load]:
+    def weigh(self, cell: int, positions: Reals, types: Indices) -> tuple[Reals, Load]:
         system = self._system
-        weights = self._cost.of(1, grouping.pairs_of(positions, system.cutoff))
+        pairs = _neighbours(positions, system.bounds(cell), system.cutoff) / 2
+        weights = self._potential.cost_of(types).of(1, pairs)
         shape = self._division.shape(system.lengths)
         places = [self._bins_of(positions, axis, shape[axis]) for axis in range(3)]
         keys = np.ravel_multi_index(places, shape)
@@ -136,6 +137,15 @@ class Balancer:
     def _to_beat(self, load: Load) -> float:
         simulating_s = load.total_s * self._system.timesteps_per_step
         return load.busiest_s / _GAIN_MIN / (1 + _DEALING_S * self._system.atoms / simulating_s)
+
+
+def _neighbours(positions: Reals, bounds: Reals, cutoff: float) -> Reals:
+    """What lies beyond a face of the cell is taken to be like what lies before it."""
+    gaps = (np.abs(positions[:, None] - bounds) / cutoff).clip(max=1)
+    caps = (1 - gaps) * (1 - gaps) * (2 + gaps) / 4  # The shares of a sphere beyond the faces.
+    seen = (1 - caps.sum(axis=1)).clip(min=0.1)
+    counts: Reals = columns.crowds(positions, cutoff) / (seen[:, 0] * seen[:, 1] * seen[:, 2])
+    return counts
 
 
 def _bins_for(count: int) -> int:

@@ -30,8 +30,9 @@ _PARTITION_STEP_S = 0.3
 _PARTITION_ATOMS = (250, 2_400, 20_000)  # The least among few, the least among more, the most.
 
 # Small systems buy parallelism with overhead: up to so many domains, of this cost and size or more.
-_SMALL = ((32, 0.0002, 150), (64, 0.003, 60))
-_LARGE = ((math.inf, 0.003, 1_200), (math.inf, 0.02, 60))
+_Rule = tuple[float, float, float]
+_SMALL: list[_Rule] = [(32, 0.0002, 150), (64, 0.004, 60)]
+_LARGE: list[_Rule] = [(math.inf, 0.003, 1_200), (math.inf, 0.02, 60)]
 _PAIR_DOMAIN_ATOMS = 8_000
 _DOMAINS_A_PARTITION_MAX = 128
 
@@ -54,7 +55,7 @@ def choose_grid(
         return lockstep.Grid(given)
     if earlier := lockstep.earlier_identity().get("grid"):  # Perhaps by another release's rule.
         return lockstep.Grid(tuple(json.loads(earlier)))
-    job = _Job(atoms, lengths, potential, units, settings)
+    job = _Job(atoms, lengths, potential, units, settings.timesteps_per_step, settings.domains)
     tiny, small, large = (atoms / each for each in _PARTITION_ATOMS)
     by_cost = min(
         job.timestep_s * settings.timesteps_per_step / _PARTITION_STEP_S, small, job.domains
@@ -65,9 +66,10 @@ def choose_grid(
 
 
 def divide(system: System, potential: Potential, settings: Settings) -> Division:
-    job = _Job(system.atoms, system.lengths, potential, system.units, settings)
+    timesteps, given = system.timesteps_per_step, settings.domains
+    job = _Job(system.atoms, system.lengths, potential, system.units, timesteps, given)
     count = max(round(job.domains / system.grid.size), 1)
-    if settings.domains is None:
+    if given is None:
         count = min(_power_of_two(count), _DOMAINS_A_PARTITION_MAX)
     return Division(system, count, job.skin, job.margins, job.borders)
 
@@ -83,7 +85,8 @@ class _Job:
     lengths: Vector
     potential: Potential
     units: str
-    settings: Settings
+    timesteps_per_step: int
+    given_domains: int | None
 
     @property
     def timestep_s(self) -> float:
@@ -95,7 +98,7 @@ class _Job:
 
     @property
     def skin(self) -> float:
-        if self.settings.timesteps_per_step == 1:
+        if self.timesteps_per_step == 1:
             return 0.0  # A list would serve only once.
         low, high = (share * self.potential.cutoff for share in _SKIN_RANGE)
         return min(max(_SKIN * UNITS[self.units].spacing, low), high)
@@ -108,17 +111,17 @@ class _Job:
     def borders(self) -> shapes.Borders:
         potential, overlap = self.potential, sum(self.margins)
         span = overlap + self.skin + MOVE_MAX * potential.cutoff
-        hops = potential.rounds + (self.settings.timesteps_per_step > 1)
+        hops = potential.rounds + (self.timesteps_per_step > 1)
         repeated_s = self.timestep_s * potential.ghost_work * potential.cutoff
         return shapes.Borders(self.atoms, overlap, span, hops, repeated_s)
 
     @property
     def domains(self) -> int:
-        if self.settings.domains is not None:
-            return self.settings.domains
+        if self.given_domains is not None:
+            return self.given_domains
         rules = _SMALL if self.potential.is_pairwise else _SMALL + _LARGE
         if self.potential.ghost_work:
-            rules = (_SMALL[0], (math.inf, 0.003, 1_200 * max(self.potential.ghost_work, 1) ** 3))
+            rules = [_SMALL[0], (math.inf, 0.003, 1_200 * max(self.potential.ghost_work, 1) ** 3)]
         wanted = (min(most, self.timestep_s / s, self.atoms / size) for most, s, size in rules)
         return _power_of_two(max(*wanted, self.atoms / _PAIR_DOMAIN_ATOMS))
 

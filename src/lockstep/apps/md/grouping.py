@@ -1,6 +1,5 @@
 """Finds equal keys in linear time, in an order that depends on nothing but the keys."""
 
-import math
 from typing import Annotated
 
 import numpy as np
@@ -40,15 +39,6 @@ def add_up(rows: In2, first: int, numbers: IndicesIn, count: int) -> Reals:
         for column in range(totals.shape[1]):
             totals[unsigned(numbers[i]), column] += rows[i, unsigned(first + column)]
     return totals
-
-
-def pairs_of(positions: Reals, cutoff: float) -> Reals:
-    """Estimates each atom's share of the pairs, from the crowd in its cube of one cutoff."""
-    x, y, z = np.floor(positions[:, :3] / cutoff).astype(np.int64).T
-    cubes, _ = number((x << 42) + (y << 21) + z)
-    # A cutoff sphere is 4 pi / 3 of such a cube, and two atoms share a pair.
-    shares: Reals = (np.bincount(cubes)[cubes] - 1) * (2 * math.pi / 3)
-    return shares
 
 
 def load() -> None:

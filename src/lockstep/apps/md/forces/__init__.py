@@ -18,8 +18,8 @@ from lockstep.apps.md.layout import ENERGY, FORCE, TALLY, VIRIAL
 class Cost(NamedTuple):
     """Typical core-seconds in one timestep. The graph must not depend on real timings."""
 
-    atom_s: float
-    pair_s: float
+    atom_s: Any
+    pair_s: Any
 
     def of(self, atoms: Any, pairs: Any) -> Any:
         return atoms * self.atom_s + pairs * self.pair_s
@@ -58,6 +58,10 @@ class Potential(ABC):
     def partial_sums(self, points: Points, sums: Reals) -> Reals:
         """A row for each point."""
         raise NotImplementedError
+
+    def cost_of(self, types: Indices) -> Cost:
+        """For each of these atoms, where that depends on its type."""
+        return self.cost
 
     def load(self) -> None:
         """Compiles its kernels."""

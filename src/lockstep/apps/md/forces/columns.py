@@ -84,6 +84,12 @@ def neighbours(points: Reals, owned: int, cutoff: float) -> tuple[Indices, Indic
     return _both_ways(starts, paired, found.slots, found.first_ghost)
 
 
+def crowds(points: Reals, cutoff: float) -> Reals:
+    """How many others each point has within the cutoff."""
+    found = _sort(points, points[:0], cutoff)
+    return _count(found.table, *found.chunks(), cutoff)[found.slots]
+
+
 def _sort(points: Reals, ghosts: Reals, cutoff: float) -> Columns:
     frame = np.empty(_REACH + 1)
     columns, bins = _lay_out(points, cutoff, frame)
@@ -97,7 +103,7 @@ def _sort(points: Reals, ghosts: Reals, cutoff: float) -> Columns:
 
 def load(is_pairwise: bool) -> None:
     listing: list[Any] = [_list_pairs] if is_pairwise else [_list, _both_ways]
-    load_all(_lay_out, _fill, _find_chunks, *listing)
+    load_all(_lay_out, _fill, _find_chunks, _count, *listing)
 
 
 @Kernel
@@ -217,12 +223,30 @@ def _find_chunks(
 
 
 @inlined
-def _near(table: Reals, i: int, j: int, cutoff: float) -> int:
-    """A bit for each of the slots from `j` on that is within the cutoff of slot `i`."""
+def _square(table: Reals, i: int, j: int) -> Any:
+    """Of the distances from slot `i` to the slots from `j` on."""
     dx, dy = simd.load_at(table, 0, j) - table[0, i], simd.load_at(table, 1, j) - table[1, i]
     dz = simd.load_at(table, 2, j) - table[2, i]
-    bits: int = simd.less_bits(simd.fma(dx, dx, simd.fma(dy, dy, dz * dz)), cutoff * cutoff)
-    return bits
+    return simd.fma(dx, dx, simd.fma(dy, dy, dz * dz))
+
+
+@inlined
+def _near(table: Reals, i: int, j: int, cutoff: float) -> int:
+    return int(simd.less_bits(_square(table, i, j), cutoff * cutoff))
+
+
+@Kernel
+def _count(table: In2, starts: IndicesIn, chunks: IndicesIn, cutoff: float) -> Reals:
+    counts = np.zeros(table.shape[1])
+    for i in range(len(counts)):
+        total = simd.doubles(0.0)
+        for chunk in range(starts[i], starts[i + 1]):
+            j = signed(chunks[unsigned(chunk)])
+            near = simd.where_less(_square(table, i, j), cutoff * cutoff, 1.0)
+            simd.store(counts, j, simd.load(counts, j) + near)
+            total = total + near
+        counts[i] += simd.total(total)
+    return counts
 
 
 @Kernel

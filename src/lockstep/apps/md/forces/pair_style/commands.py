@@ -62,6 +62,17 @@ class Commands:
             if kind <= types and len({by_label(label) or label for label in each}) == 1
         }
 
+    def styles_of(self, kind: int, types: int) -> set[str]:
+        """The style, or the parts of a hybrid one, that act among the atoms of one type."""
+        if not self.style[0].startswith("hybrid"):
+            return {self.style[0]}
+        return {
+            line[2]
+            for line in self.coefficients
+            if len(line) > 2 and all(_covers(word, kind) for word in line[:2])
+            if line[3:][-types:][kind - 1 : kind] != ["NULL"]
+        }
+
     def numbered(self, names: Mapping[int, str]) -> "Commands":
         """With numbers in place of the type labels that begin a `pair_coeff` line."""
 
@@ -118,3 +129,11 @@ def find_file(word: str) -> Path | None:
         if os.path.isfile(path := Path(folder, word).absolute()):  # noqa: PTH113
             return path
     return None
+
+
+def _covers(word: str, kind: int) -> bool:
+    """Whether a type, or a range of types such as `2*`, includes this one."""
+    low, star, high = word.partition("*")
+    if not _TYPES.fullmatch(word):
+        return False
+    return int(low or 1) <= kind <= int((high if star else low) or kind)

@@ -14,13 +14,13 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from lockstep import ProgramError
-from lockstep.apps.md.forces import Forces, ManyBody
+from lockstep.apps.md.forces import Cost, Forces, ManyBody
 from lockstep.apps.md.forces.atoms import Atoms, Sample
 from lockstep.apps.md.forces.pair_style import library, styles
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.room import Room
 from lockstep.apps.md.forces.pair_style.shim import Shim, StyleFailed
-from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.kernel import Indices, Reals
 
 _NO_MASS = 1e-9
 _SIDE = 100.0  # Of the box before there are atoms.
@@ -42,6 +42,8 @@ class PairStyle(ManyBody):
             raise ProgramError(f'md cannot run this pair_style: {reason}; use app = "lammps"')
         self._room = Room(types) if "mliap" in names else None
         self.cost = styles.cost(names, commands.files.values())
+        used = (commands.styles_of(kind, types) for kind in range(1, types + 1))
+        self._costs = np.array([styles.cost(each, commands.files.values()) for each in used]).T
         reach = styles.reach(names, commands.files.values())
         try:
             with self._instance(_SIDE) as lammps:
@@ -65,6 +67,9 @@ class PairStyle(ManyBody):
         self._exchanges = [] if self._is_local else exchanges
         self.ghost_work = 0.7 * self._is_local if self._shim.lends_lists else 2.0
         self.rounds = sum(not each.is_derived for each in self._exchanges)
+
+    def cost_of(self, types: Indices) -> Cost:
+        return Cost(*self._costs[:, types - 1])
 
     def forces_on(self, atoms: Atoms) -> Forces:
         if self._room and (larger := self._room.to_make_for(atoms)):
