@@ -109,7 +109,7 @@ def test_a_piece_without_a_plan_goes_on_in_its_cell(tmp_path, monkeypatch, plans
     monkeypatch.setattr(
         balance.Balancer,
         "declare",
-        lambda self, step, at, afresh: step.number % 2 or declare(self, step, at, afresh),
+        lambda self, step, *at, afresh: step.number % 2 or declare(self, step, *at, afresh),
     )
     *_, resumed = run(tmp_path, **keys)
     assert [plan is not None for plan in plans] == [False, True, False, True]
@@ -144,6 +144,17 @@ def test_a_film_is_cut_across_and_not_into_layers(tmp_path, plans):
     run(tmp_path, input=name, timesteps_per_step=8, dt=INSTANT, grid=[1, 1, 1], domains=16)
     [[boxes]] = (plan.values() for plan in plans)
     assert (boxes[:, 5] - boxes[:, 2] == 80).all()
+
+
+def test_the_cost_follows_the_element_under_a_hybrid_style(tmp_path, monkeypatch, plans):
+    monkeypatch.setenv("LAMMPS_POTENTIALS", potential_file(""))
+    positions, lengths = jostled((16, 4, 4), 3.52)
+    types = 1 + (positions[:, 0] > lengths[0] / 2)
+    name = write_data(tmp_path / "start.data", positions, lengths, types, (58.69, 58.69))
+    lines = ["* * meam library.meam Ni4 Ni.meam Ni4 NULL", "* 2 morse 0.42 1.42 2.5"]
+    keys = {"pair_style": "hybrid meam morse 3.2", "pair_coeff": lines}
+    run(tmp_path, input=name, **keys, grid=[4, 1, 1], domains=4, timesteps_per_step=2)
+    assert plans[0][2][0, 3] < 0.5 * lengths[0]
 
 
 def test_a_costly_potential_is_balanced_with_one_timestep_a_step(tmp_path, monkeypatch, plans):

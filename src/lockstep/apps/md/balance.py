@@ -48,7 +48,9 @@ class Balancer:
     def load(self) -> None:
         _descend.load()
 
-    def declare(self, step: lockstep.SimulationStep, positions: Any, types: Any, afresh: bool) -> None:
+    def declare(
+        self, step: lockstep.SimulationStep, positions: Any, types: Any, afresh: bool
+    ) -> None:
         """Saves the plan for the next step. `afresh` makes a new one even if none is due."""
         if self._domains == 1:
             return

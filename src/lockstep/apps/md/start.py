@@ -31,7 +31,7 @@ class Start:
             _, piece[snapshot.BOX] = box.declare(step, system, first, piece[snapshot.POSITIONS])
         for name, block in piece.items():
             step.save(name, block)
-        self._first.plan(step, system, piece[snapshot.POSITIONS])
+        self._first.plan(step, system, piece[snapshot.POSITIONS], piece[snapshot.TYPES])
 
     def place(self, partition: int) -> tuple[Any, ...]:
         return self._source.atoms_of(self._system, partition)
