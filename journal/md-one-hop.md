@@ -36,7 +36,7 @@ The second row was a surprise. An `assert` in the loop kept Numba from pruning i
 ## Domains apart from partitions
 
 A partition costs some milliseconds a step, for its analysis, its piece and its two unfoldings, and a place in the leader's plan. A domain costs tens of microseconds a timestep.
-So the two are now chosen apart, and a partition simulates a brick of domains. That one mechanism replaced slabs and chunks. The lab's SNAP job has 4,096 partitions and 131,072 domains.
+So the two are now chosen apart, and a partition simulates a brick of domains. That one mechanism replaced slabs and chunks. The lab's SNAP job has 4,096 partitions and 65,536 domains.
 With one timestep a step, domains do not talk to each other at all: cells deal the atoms out, and add the forces up.
 
 How many? On 2 x 16 cores, before the runtime's own overhead was cut, against the ideal peer (dba0311, one run each):

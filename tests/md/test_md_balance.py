@@ -7,6 +7,7 @@ import pytest
 
 import lockstep
 from lockstep.apps.md import balance, charts, histogram_tree, simulation
+from lockstep.apps.md.staging import Staging
 from lockstep.model.unfold import unfold
 from lockstep.protocol.graph import Side
 from tests.md.harness import (
@@ -28,19 +29,19 @@ TIMESTEPS = 10
 @pytest.fixture
 def plans(monkeypatch):
     """For each step, each partition's planned boxes, or `None` if the domains were regular."""
-    seen, links = [], balance.Balancer.links
+    seen, links = [], Staging._links
 
-    def spy(self, step):
+    def spy(self, step, *more):
         is_planned = "domains" in step.names and len(step.previous("domains").value) > 0
         if step.number == len(seen):
             seen.append({} if is_planned else None)
-        found = links(self, step)
+        found = links(self, step, *more)
         if is_planned:
             own = [charts.read(each.chart)[charts.OWN] for each in found.domains]
             seen[step.number][step.partition] = np.array(own)
         return found
 
-    monkeypatch.setattr(balance.Balancer, "links", spy)
+    monkeypatch.setattr(Staging, "_links", spy)
     return seen
 
 

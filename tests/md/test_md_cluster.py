@@ -1,12 +1,15 @@
 """The trajectory on real clusters of processes."""
 
+import json
 import subprocess
 import sys
 from pathlib import Path
 
+import lockstep
 from lockstep.client.inline import inline_results
 from tests.md.harness import droplet_in_gas, run_file, write_data
 
+LOCKSTEP = Path(sys.executable).with_name("lockstep")
 # Both partitions have several domains, and the thermostat sums over them.
 KEYS = {
     "lattice": {"cells": [38, 19, 19], "density": 1.0},
@@ -18,7 +21,7 @@ KEYS = {
 
 
 def on_cluster(path, out, nodes, cores):
-    command = [Path(sys.executable).with_name("lockstep"), "run", path, "--out", out]
+    command = [LOCKSTEP, "run", path, "--out", out]
     command += ["--nodes", str(nodes), "--cores", str(cores), "--virtual-cores"]
     done = subprocess.run(command, capture_output=True, text=True)
     return done.returncode, done.stderr
@@ -61,3 +64,21 @@ def test_a_run_keeps_the_grid_that_another_rule_has_chosen(tmp_path):
         code, log = on_cluster(run_file(tmp_path, **keys, **more), tmp_path / "out", 2, 1)
         assert code == 0, log
     assert (tmp_path / "out/results.jsonl").read_bytes().splitlines() == expected
+
+
+def test_domains_that_follow_the_cores_change_no_byte_of_a_snapshot(tmp_path):
+    keys = {"lattice": {"cells": 14, "density": 0.8}, "grid": [2, 1, 1], "timesteps_per_step": 30}
+    keys |= {"thermostat": {"temperature": 2.5, "damping": 0.5}, "steps": 2}
+    path, found = run_file(tmp_path, **keys), {}
+    for cores in (1, 6):
+        out = tmp_path / f"on {cores}"
+        with lockstep.run(
+            path, out=out, nodes=2, cores=cores, virtual_cores=True, trace=True
+        ) as run:
+            results = list(run)
+        pieces = [lockstep.read_snapshot(out, 1).piece(each) for each in (0, 1)]
+        found[cores] = results, [bytes(each[name]) for each in pieces for name in sorted(each)]
+        subprocess.run([LOCKSTEP, "trace", out], check=True, capture_output=True)
+        events = json.loads((out / "trace.json").read_text())["traceEvents"]
+        assert sum(each["name"].startswith("begin") for each in events) == 2 * 2 * cores
+    assert found[1] == found[6]

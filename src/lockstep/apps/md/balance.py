@@ -14,7 +14,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md import charts, grouping, histogram_tree, snapshot
-from lockstep.apps.md.domains import Division, Links
+from lockstep.apps.md.domains import Division
 from lockstep.apps.md.forces import Potential, columns
 from lockstep.apps.md.kernel import In2, Indices, IndicesOut, Kernel, Reals
 from lockstep.apps.md.shapes import Shape
@@ -23,7 +23,7 @@ _TIMESTEPS_A_PLAN = 30  # At least. Density changes slowly.
 _BINS_A_DOMAIN = 128  # So fine that a cut can share a plane of a warm crystal.
 _BINS_MAX = 1 << 14
 _PROFILE_BINS = 32
-_GAIN_MIN = 1.06
+_GAIN_MIN = 1.1
 _DEALING_S = 3e-7  # To take an atom to a domain on another node, and back.
 
 
@@ -65,12 +65,6 @@ class Balancer:
             histogram, size = self._count(positions, weights, load, passes)
             passes.append(histogram_tree.share_out(step, axis, histogram, size, self._divide, load))
         step.save(snapshot.DOMAINS, self._excerpt(step.partition, load, passes))
-
-    def links(self, step: lockstep.SimulationStep) -> Links:
-        """By the saved plan, or else between regular domains."""
-        if snapshot.DOMAINS in step.names and len(table := step.previous(snapshot.DOMAINS).value):
-            return self._division.links(table, step.partition)
-        return self._division.regular_links(step.partition)
 
     def weigh(self, cell: int, positions: Reals, types: Indices) -> tuple[Reals, Load]:
         system = self._system

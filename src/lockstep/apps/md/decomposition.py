@@ -6,7 +6,7 @@ just enough to share among the nodes that the system can use. Domains are what c
 
 import json
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import lockstep
 from lockstep.apps.md import shapes
@@ -26,14 +26,14 @@ _IMAGES_MAX = 8
 _SKIN, _SKIN_RANGE = 0.4, (0.1, 0.35)  # In spacings, and in cutoffs.
 
 _FEW_PARTITIONS, _PARTITIONS_MAX = 8, 4096
-_PARTITION_STEP_S = 0.3
+_PARTITION_STEPS = ((64, 0.3), (math.inf, 0.7))  # Up to so many, with these core-seconds a step.
 _PARTITION_ATOMS = (250, 2_400, 20_000)  # The least among few, the least among more, the most.
 
 # Small systems buy parallelism with overhead: up to so many domains, of this cost and size or more.
 _Rule = tuple[float, float, float]
 _SMALL: list[_Rule] = [(32, 0.0002, 150), (64, 0.004, 60)]
-_LARGE: list[_Rule] = [(math.inf, 0.003, 1_200), (math.inf, 0.02, 60)]
-_PAIR_DOMAIN_ATOMS = 8_000
+_LARGE: list[_Rule] = [(math.inf, 0.003, 1_200), (1024, 0.02, 60), (math.inf, 0.04, 60)]
+_PAIR_DOMAIN_ATOMS, _DOMAIN_ATOMS_MIN = 10_000, 500
 _DOMAINS_A_PARTITION_MAX = 128
 
 
@@ -57,8 +57,9 @@ def choose_grid(
         return lockstep.Grid(tuple(json.loads(earlier)))
     job = _Job(atoms, lengths, potential, units, settings.timesteps_per_step, settings.domains)
     tiny, small, large = (atoms / each for each in _PARTITION_ATOMS)
+    step_s = job.timestep_s * settings.timesteps_per_step
     by_cost = min(
-        job.timestep_s * settings.timesteps_per_step / _PARTITION_STEP_S, small, job.domains
+        max(min(limit, step_s / each) for limit, each in _PARTITION_STEPS), small, job.domains
     )
     wanted = min(max(min(tiny, _FEW_PARTITIONS), by_cost, large), _PARTITIONS_MAX)
     finest = shapes.best(job.borders, lengths, (1, 1, 1), max(job.domains, _power_of_two(wanted)))
@@ -71,7 +72,22 @@ def divide(system: System, potential: Potential, settings: Settings) -> Division
     count = max(round(job.domains / system.grid.size), 1)
     if given is None:
         count = min(_power_of_two(count), _DOMAINS_A_PARTITION_MAX)
-    return Division(system, count, job.skin, job.margins, job.borders)
+    return Division(system, count, job.skin, job.margins, job.borders, given is not None)
+
+
+def for_cores(division: Division, cores: int) -> Division:
+    """As many domains as cores, or a multiple. Only for runs whose digits do not depend on them."""
+    atoms = division.system.atoms
+    wanted = min(cores * math.ceil(atoms / cores / _PAIR_DOMAIN_ATOMS), atoms / _DOMAIN_ATOMS_MIN)
+    count = min(max(round(wanted / division.system.grid.size), 1), _DOMAINS_A_PARTITION_MAX)
+    return replace(division, count=count)
+
+
+def force_max(division: Division) -> float:
+    """A greater force would throw any atom out of the lists' skin, and so stop the run."""
+    system = division.system
+    inertia = max(system.masses) * UNITS[system.units].kinetic
+    return division.skin * inertia / system.dt / system.dt if division.skin else math.inf
 
 
 def margins_for(potential: Potential, reach: float) -> Margins:

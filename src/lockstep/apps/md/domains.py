@@ -55,6 +55,8 @@ class Division:
     skin: float
     margins: Margins
     borders: shapes.Borders
+    is_given: bool
+    """The run file has set the count."""
 
     def shape(self, extents: Sequence[float]) -> Shape:
         """The grid of domains for atoms that fill these lengths."""

@@ -5,7 +5,6 @@ The piece keeps the forces at its positions, so a step evaluates them once for e
 """
 
 import itertools
-import operator
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -88,7 +87,7 @@ class Simulation:
             self._measure(domain.chart, (*each[:_STATE],), inbox)
             for domain, each, inbox in zip(post.links.domains, state, inboxes, strict=True)
         ]
-        total = _sum(post.step, [sums for _, _, sums in measured])
+        total = post.step.allsum([sums for _, _, sums in measured])
         return [(atoms, forces, total) for atoms, forces, _ in measured]
 
     def _declare_return(
@@ -99,7 +98,7 @@ class Simulation:
         piece = {snapshot.VIRIAL: add(virials)} if self._reports else {}
         if self._integrator.measures:
             atoms, totals, own = self._arrive(returned, piece[snapshot.VIRIAL], timestep is None)
-            returned = [atoms, totals, _sum(post.step, [own])]
+            returned = [atoms, totals, post.step.allsum([own])]
         if timestep is not None:
             last = last._replace(**self._kinetic(post.step, state))
         more = [name for name in (snapshot.GROUPS, snapshot.VARIABLES) if name in before]
@@ -139,7 +138,7 @@ class Simulation:
     def _kinetic(self, step: lockstep.Step, state: list[Blocks]) -> dict[str, Any]:
         if not self._integrator.rescales:
             return {}
-        return {"shared": _sum(step, [State(*each[:_STATE]).shared for each in state])}
+        return {"shared": step.allsum([State(*each[:_STATE]).shared for each in state])}
 
     def deal(self, where: bytes, piece: list[Any], timestep: int, shared: Any) -> list[Any]:
         """What is `shared`, and the messages. Makes the first move, if the piece has forces."""
@@ -250,10 +249,6 @@ class Post:
 @lockstep.task
 def add(values: list[Any]) -> Any:
     return sum(values)
-
-
-def _sum(step: lockstep.Step, own: Blocks) -> Any:
-    return step.allreduce(operator.add, add(own) if len(own) > 1 else own[0])
 
 
 def _unpack(messages: list[Reals]) -> tuple[Reals, Reals]:

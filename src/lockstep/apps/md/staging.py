@@ -14,7 +14,7 @@ from lockstep.apps.md.box import Box
 from lockstep.apps.md.charts import HIGH
 from lockstep.apps.md.conditions import ALL
 from lockstep.apps.md.couplings import Couplings
-from lockstep.apps.md.decomposition import margins_for
+from lockstep.apps.md.decomposition import for_cores, force_max, margins_for
 from lockstep.apps.md.domains import Division, Links
 from lockstep.apps.md.dynamics import Dynamics
 from lockstep.apps.md.forces import Potential
@@ -52,13 +52,15 @@ class Staging:
             )
             integrator = Dynamics(system, stage, seed, self._couplings)
         self.simulation = Simulation(potential, integrator, self._reports)
-        self.sums_by_domain = self._reports or integrator.rescales
-        """Its digits depend on the domains, even with a potential whose sums are exact."""
+        # Unless something is summed domain by domain, an exact potential leaves the domains free.
+        is_exact = earlier is None and potential.round_exactly(force_max(division))
+        is_summed = self._reports or integrator.rescales
+        self._follows_cores = is_exact and not (is_summed or division.is_given)
         self._has_changed_box: bool = bool(stage.keys.changing_axes)
         self._has_changed_box |= earlier is not None and earlier._has_changed_box
         reach = system.cutoff + division.skin
         self._planned = self._widened(system, reach * (_PLANNED_REACH - 1) * self._has_changed_box)
-        self.balancer = Balancer(self._planned, potential.cost)
+        self.balancer = Balancer(self._planned, potential)
 
     def warm_up(self) -> None:
         self.simulation.warm_up()
@@ -74,7 +76,7 @@ class Staging:
         before = before._replace(first=before.lengths) if is_new else before
         frame = before.frame(system)
         post = Post(step, self._links(step, frame, self._shrink(before, first, last)))
-        self.plan(step, frame, step.previous(snapshot.POSITIONS))
+        self.plan(step, frame, *map(step.previous, (snapshot.POSITIONS, snapshot.TYPES)))
 
         names = (*STATE, snapshot.GROUPS, *(() if is_new else (snapshot.FORCES,)))
         piece: Piece = {name: step.previous(name) for name in names if name in step.names}
@@ -102,12 +104,14 @@ class Staging:
         blocks = box.declare(step, self._system, before, piece[snapshot.POSITIONS], variables)
         return piece | dict(zip((snapshot.POSITIONS, snapshot.BOX), blocks, strict=True))
 
-    def plan(self, step: lockstep.SimulationStep, frame: snapshot.System, positions: Any) -> None:
+    def plan(
+        self, step: lockstep.SimulationStep, frame: snapshot.System, positions: Any, types: Any
+    ) -> None:
         """Plans are for the first box, and are scaled to that of their step."""
         if frame != self._system or not all(frame.periodic):
             positions = box.as_in_first_box(self._system, frame, positions)
         is_new = self._earlier is not None and step.number == self.stage.first_step
-        self.balancer.declare(step, positions, afresh=is_new)
+        self.balancer.declare(step, positions, types, afresh=is_new)
 
     def _shrink(self, before: Box, first: int, last: int) -> float:
         """The share by which the links of a step allow the box to shrink."""
@@ -133,9 +137,9 @@ class Staging:
                 )
         division = self._widened(frame, system.cutoff * shrink / (1 - shrink))
         planned = (self._earlier if is_new and self._earlier else self)._planned
-        if division == planned:
-            return self.balancer.links(step)
         table = step.previous(snapshot.DOMAINS).value if snapshot.DOMAINS in step.names else ()
+        if self._follows_cores and not len(table):
+            division = for_cores(division, step.cores)
         scale = min(np.divide(frame.lengths, system.lengths))
         if not len(table) or division.span > planned.span * scale:
             return division.regular_links(step.partition)

@@ -59,6 +59,10 @@ class Potential(ABC):
         """A row for each point."""
         raise NotImplementedError
 
+    def round_exactly(self, force_max: float) -> bool:
+        """Makes all sums of its terms exact, if it can do that for forces up to this."""
+        return False
+
     def cost_of(self, types: Indices) -> Cost:
         """For each of these atoms, where that depends on its type."""
         return self.cost

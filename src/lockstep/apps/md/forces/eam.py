@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.md import simd
-from lockstep.apps.md.forces import Cost, Points, Potential, pairwise
+from lockstep.apps.md.forces import Cost, Points, pairwise
 from lockstep.apps.md.forces.pairwise import WIDTH
 from lockstep.apps.md.inputs.eam_files import Tables
 from lockstep.apps.md.kernel import (
@@ -25,10 +25,9 @@ from lockstep.apps.md.layout import ENERGY, POINT, TYPE
 
 # Each interval of a pair of types holds three cubics side by side, to share cache lines.
 _FELT, _GIVEN, _PAIR = 0, 4, 8
-_DENSITY_BITS = 47
 
 
-class EmbeddedAtom(Potential):
+class EmbeddedAtom(pairwise.Pairwise):
     """Forces need every point's embedding slope, so the densities are added up first."""
 
     cost = Cost(6e-8, 1e-8)
@@ -42,8 +41,10 @@ class EmbeddedAtom(Potential):
         self._pairs = np.concatenate([density.swapaxes(0, 1), density, pair], axis=-1).copy()
         self._embedding = _splines(tables.embedding[list(elements)][None]).copy()
         self._grid = (1 / tables.dr, tables.cutoff * tables.cutoff)
-        self._rounders = pairwise.rounders(1.0, 1.0)
-        self._density_rounder = pairwise.rounder(tables.rho_max, _DENSITY_BITS)
+        super().__init__(1.0, 1.0)
+        self._density_rounder = pairwise.rounder(
+            16 * max(tables.rho_max, np.abs(tables.density[both]).max())
+        )
 
     def load(self) -> None:
         super().load()

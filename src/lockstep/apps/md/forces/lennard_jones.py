@@ -3,13 +3,13 @@
 import numpy as np
 
 from lockstep.apps.md import simd
-from lockstep.apps.md.forces import Cost, Points, Potential, pairwise
+from lockstep.apps.md.forces import Cost, Points, pairwise
 from lockstep.apps.md.forces.pairwise import WIDTH
 from lockstep.apps.md.kernel import In2, In3, IndicesIn, Kernel, Out2, Reals, unsigned
 from lockstep.apps.md.layout import TYPE
 
 
-class LennardJones(Potential):
+class LennardJones(pairwise.Pairwise):
     cost = Cost(4e-8, 3e-9)
 
     def __init__(self, epsilon: Reals, sigma: Reals, cutoffs: Reals) -> None:
@@ -19,7 +19,7 @@ class LennardJones(Potential):
         terms = [48 * epsilon * sixth * sixth, -24 * epsilon * sixth, cutoffs**2, 0 * cutoffs]
         table = np.stack(terms, axis=2)
         self._terms = np.ascontiguousarray(table[:1, :1] if (table == table[0, 0]).all() else table)
-        self._rounders = pairwise.rounders(float(epsilon.max()), float(sigma.max()))
+        super().__init__(float(epsilon.max()) or 1.0, float(sigma.max()) or 1.0)
 
     def load(self) -> None:
         super().load()

@@ -1,6 +1,6 @@
 """What the kernels of the bundled pair potentials share. Each takes `WIDTH` pairs at a time.
 
-Every term is rounded to a multiple of a fixed power of two, about 1e-12 of the potential's own
+Every term is rounded to a multiple of a fixed power of two, about 1e-11 of the potential's own
 scale. Sums of such terms are exact, so neither the order of a list nor the domains change a digit.
 Adding a *rounder* and taking it away again does that rounding.
 """
@@ -11,22 +11,33 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.md import simd
+from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.kernel import Indices, Reals, inlined
 from lockstep.apps.md.layout import ENERGY
 
 WIDTH = simd.DOUBLES
 
-_FORCE_BITS, _ENERGY_BITS = 40, 42
+# The largest forces that stay exact, as multiples of the potential's own scale.
+_FINEST, _COARSEST = 2**9, 2**16
 
 
-def rounder(scale: float, bits: int) -> float:
-    """For sums of up to 2^(53 - bits) times `scale`."""
-    return math.ldexp(1.5, math.frexp(scale or 1.0)[1] + 51 - bits)
+def rounder(largest: float) -> float:
+    """For terms up to `largest`, and sums up to four times that."""
+    return math.ldexp(1.5, math.frexp(largest)[1] + 1)
 
 
-def rounders(energy: float, length: float) -> tuple[float, float]:
-    """For forces, and for energies and virials."""
-    return rounder(energy / (length or 1.0), _FORCE_BITS), rounder(energy, _ENERGY_BITS)
+class Pairwise(Potential):
+    def __init__(self, energy: float, length: float) -> None:
+        """Those are its scales."""
+        self._force, self._length = energy / length, length
+        self.round_exactly(0.0)
+
+    def round_exactly(self, force_max: float) -> bool:
+        is_possible = force_max < self._force * _COARSEST
+        largest = max(self._force * _FINEST, force_max if is_possible else 0.0)
+        self._rounders = rounder(largest), rounder(largest * self._length)
+        """For forces, and for energies and virials."""
+        return is_possible
 
 
 def no_forces(count: int, tally: bool) -> Reals:
