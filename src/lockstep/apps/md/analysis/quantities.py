@@ -95,6 +95,8 @@ def _locate(key: str, name: str, arrays: Container[str]) -> tuple[str, int | Non
         return _BUILT_IN[name]
     if (match := re.fullmatch(r"(\w+)(?:\[([1-9]\d{0,5})\])?", name)) and match[1] in arrays:
         return match[1], int(match[2]) - 1 if match[2] else None
+    if name.startswith(("c_", "f_", "v_")):
+        raise ProgramError(f"analysis.{key} has {name!r}, which only LAMMPS itself can compute")
     hint = "".join(f" Did you mean {e!r}?" for e in difflib.get_close_matches(name, _BUILT_IN, 1))
     raise ProgramError(
         f"analysis.{key} has {name!r}; it can be {', '.join(_BUILT_IN)}, "
