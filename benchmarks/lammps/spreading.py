@@ -7,21 +7,24 @@ with a short-range potential, without bonds or charges. Their size is ignored.
 """
 
 import argparse
+import contextlib
+import io
 import json
 import multiprocessing
 import re
-import tempfile
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import lockstep
 from benchmarks.lammps import differential
 from benchmarks.lammps.examples import REACHES_OUT
-from lockstep.apps.lammps import rehearsal, spread
-from lockstep.apps.lammps.spread.translation import make_plan
+from lockstep.apps.lammps import rehearsal
+from lockstep.apps.lammps.spread import translator
 from lockstep.apps.md.forces.pair_style import styles
+from lockstep.model import loading
 
 _NUMBER = re.compile(rb"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?")
 _BONDED = {f"{kind}_style" for kind in ("bond", "angle", "dihedral", "improper", "kspace")}
@@ -73,12 +76,10 @@ def judge(script: Path) -> dict[str, Any]:
     )
     if not (survey.steps and pair and is_plain) or styles.refusal(pair):
         return {"verdict": "not counted", "why": "it is of another kind"}
-    try:
-        with tempfile.NamedTemporaryFile() as file:
-            make_plan(spread.Job(str(script), {}, [], 100), Path(file.name), any_size=True)
-    except spread.Obstacle as obstacle:
-        return {"verdict": "stays on one node", "why": str(obstacle), "atoms": survey.atoms}
-    return {"verdict": "runs across nodes", "atoms": survey.atoms}
+    with mock.patch.object(translator, "ATOMS_MIN", 0), contextlib.redirect_stderr(io.StringIO()):
+        why = loading.load(script).description.partition(" stays on one node: ")[2]
+    verdict = "stays on one node" if why else "runs across nodes"
+    return {"verdict": verdict, "why": why, "atoms": survey.atoms}
 
 
 def _scripts_beside(script: Path) -> list[Path]:
@@ -101,7 +102,9 @@ def main() -> None:
     rows = [json.loads(line) for line in given.out.read_text().splitlines()]
     found = {*given.folder.resolve().rglob("in.*"), *given.folder.resolve().rglob("*.in")}
     scripts = sorted(set(filter(Path.is_file, found)) - {Path(row["script"]) for row in rows})
-    with ProcessPoolExecutor(given.jobs, multiprocessing.get_context("spawn")) as pool:
+    with ProcessPoolExecutor(
+        given.jobs, multiprocessing.get_context("spawn"), max_tasks_per_child=1
+    ) as pool:
         for script, row in zip(scripts, pool.map(judge, scripts), strict=True):
             rows.append({"script": str(script)} | row)
             given.out.write_text("".join(json.dumps(row) + "\n" for row in rows))

@@ -108,7 +108,9 @@ SCRIPTS = {
     variable strain equal (lx-v_L0)/v_L0
     variable stress equal -pxx/10000
     fix 3 all print 4 "${strain} ${stress}" file curve.txt screen no
-    thermo_style custom step time v_strain v_stress pyy pxy ly zlo zhi
+    compute stress all stress/atom NULL
+    compute sum all reduce sum c_stress[2] c_stress[5]
+    thermo_style custom step time v_strain v_stress pyy pxy ly zlo zhi c_sum[1] c_sum[2]
     dump 1 all custom 5 all.dump id xs xu
     dump_modify 1 sort id
     run 20
@@ -124,6 +126,7 @@ SCRIPTS = {
     fix 1 all nve
     fix 2 floor setforce 0 NULL 0
     fix 3 mobile temp/berendsen 300 400 0.1
+    fix_modify 3 temp mobile
     thermo_style custom step temp press pe ke c_mobile f_2[3] lz vol
     thermo_modify temp mobile
     thermo 5

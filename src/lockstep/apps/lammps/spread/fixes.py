@@ -12,7 +12,7 @@ Spacing = tuple[float, float, float]
 YES = ("yes", "on", "true", "1")
 RANDOM = ("langevin", "temp/csvr")
 _KINDS = {"langevin": "langevin", "temp/csvr": "csvr", "temp/berendsen": "berendsen"}
-_WITHOUT_EFFECT = ("print", "balance")
+_WITHOUT_EFFECT = ("print", "balance", "property/atom")
 _NOSE_HOOVER = {
     **dict.fromkeys(("temp", "iso", "aniso", "x", "y", "z"), 3),
     **dict.fromkeys(("couple", "tchain", "pchain", "tloop", "ploop", "mtk", "drag", "dilate"), 1),

@@ -31,14 +31,13 @@ _RELATIVE, _COLUMN_NOISE, _SPEED_NOISE = 1e-8, 1e-7, 1e-10
 """Rounding is all that there is of the stresses and speeds in a crystal at rest."""
 
 
-def make_plan(job: Job, target: Path, any_size: bool = False) -> Plan:
+def make_plan(job: Job, target: Path) -> Plan:
     """Writes the prepared file to `target`. It minimises only once all else has passed."""
     image.prepare()
     for minimises in (False, True):
         with tempfile.NamedTemporaryFile(prefix="lockstep-trial-") as file:
             sample = Path(file.name)
-            arguments = (job, target, sample, minimises, any_size)
-            plan, tried, has_minimised = _in_child(_translate, *arguments)
+            plan, tried, has_minimised = _in_child(_translate, job, target, sample, minimises)
             _in_child(_compare, job, plan, tried, sample)
         if minimises or not has_minimised:
             break
@@ -60,13 +59,11 @@ def _in_child(function: Callable[..., T], *arguments: Any) -> T:
             raise Obstacle(f"its translation failed with {error!r}") from error
 
 
-def _translate(
-    job: Job, target: Path, sample: Path, minimises: bool, any_size: bool
-) -> tuple[Plan, Trial, bool]:
+def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[Plan, Trial, bool]:
     inputs = Inputs(job.script, job.variables, job.files)
     with image.session(inputs, cores=1) as instance:
         interpreter.start(instance, job.variables, 1, has_omp=False)
-        translator = Translator(instance, minimises, any_size)
+        translator = Translator(instance, minimises)
         translator.translate(PurePath(job.script).name)
         groups, lammps, potential = _groups(translator), instance.lammps, translator.potential
         members, pieces = start.members_of(lammps, groups), translator.pieces

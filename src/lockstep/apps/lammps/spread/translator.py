@@ -35,7 +35,7 @@ _ANY_TIME = {
     *("fix", "unfix", "fix_modify", "compute", "uncompute", "dump", "undump", "dump_modify"),
     *("thermo", "thermo_style", "thermo_modify", "timestep", "reset_timestep", "velocity"),
     *("neighbor", "neigh_modify", "comm_style", "comm_modify", "balance", "min_style"),
-    *("min_modify", "write_data", "write_dump"),
+    *("min_modify", "write_data", "write_dump", "run_style"),
 }
 _SET_UP = {
     *("clear", "units", "dimension", "boundary", "atom_style", "atom_modify", "newton", "mass"),
@@ -44,14 +44,14 @@ _SET_UP = {
     *("pair_style", "pair_coeff", "pair_modify", "pair_write", "write_coeff", "write_restart"),
     *("minimize", "run"),
 }
-_LISTS = dict.fromkeys(("every", "delay", "check", "one", "page", "binsize"), 1)
+_LISTS = dict.fromkeys(("every", "delay", "check", "one", "page", "binsize", "once"), 1)
 _CONSTANT = ("index", "loop", "string", "delete")
 
 
 class Translator(Interpreter):
     """`script` has what LAMMPS must do from the first run on, for the trial."""
 
-    def __init__(self, instance: Instance, minimises: bool, any_size: bool) -> None:
+    def __init__(self, instance: Instance, minimises: bool) -> None:
         super().__init__(instance, Cursor([]), ())
         self.runs: list[plan.Run] = []
         self.script: list[list[str] | plan.Run | Data] = []
@@ -60,7 +60,7 @@ class Translator(Interpreter):
         self.pieces: list[Piece] = []  # What the set-up wrote.
         self.saved: tuple[Image, Cursor]  # At the first run.
         self.seeds: list[str] = []
-        self._minimises, self._any_size = minimises, any_size
+        self._minimises = minimises
         self._vocabulary, self._line = Vocabulary(), Line("", 0, "")
         self._log: str | None = "log.lammps"
         self.late: set[str] = set()  # Groups that follow from where a run has left the atoms.
@@ -75,7 +75,7 @@ class Translator(Interpreter):
         self._dumps: dict[str, Dump] = {}
         self._regions: dict[str, tuple[list[str], fixes.Spacing]] = {}
         self._thermo, self._thermo_every = Thermo(self._line), (self._line, "0")
-        self._lists = {"every": "1", "delay": "0", "check": "yes"}
+        self._lists = {"every": "1", "delay": "0"}
         self._has_restarted = False
         self._vocabulary.clear()
 
@@ -156,9 +156,14 @@ class Translator(Interpreter):
                 self.potential.modifiers.append((line, rest))
             case ["neigh_modify", *rest]:
                 self._lists |= {key: value for key, [value] in keywords(rest, _LISTS)}
+                options(["once", self._lists.get("once", "no")], once="no")
+            case ["run_style", style, *_] if style != "verlet":
+                raise Unfit("md has no equivalent of this style")
             case ["fix", name, group, style, *rest]:
                 self._fixes[name] = Fix(line, group, style, rest, self._spacing())
                 vocabulary.fixes[name] = Defined(group, style, rest)
+            case ["fix_modify", name, "temp", compute] if self._is_its_own(name, compute):
+                pass
             case ["fix_modify", name, *_]:
                 self._fixes[name] = self._fixes[name]._replace(line=line, style="modified")
             case ["unfix", name]:
@@ -178,6 +183,12 @@ class Translator(Interpreter):
                 vocabulary.norm, vocabulary.thermometer = None, "thermo_temp"
             case ["thermo_modify", *rest]:
                 self._thermo.modify(line, rest, vocabulary)
+
+    def _is_its_own(self, name: str, compute: str) -> bool:
+        """Whether a compute is the temperature that a thermostat has anyway."""
+        fix = self._fixes[name]
+        is_same = self._vocabulary.computes.get(compute) == Defined(fix.group, "temp", [])
+        return is_same and fix.style in ("nvt", "temp/berendsen", *fixes.RANDOM)
 
     def _takes_results(self, line: Line) -> bool:
         """Deals with a line into which `$` puts the result of a run."""
@@ -220,6 +231,8 @@ class Translator(Interpreter):
                 "ij",
             }:
                 raise Unfit("md has no equivalent of these keywords")
+            if any(fix.style == "property/atom" for fix in self._fixes.values()):
+                raise Unfit("md does not write what `fix property/atom` holds")
             data = Data(reports.file_name(words[1]), words[2:])
             self.runs[-1].after.append(data)
             self.script.append(data)
@@ -292,7 +305,7 @@ class Translator(Interpreter):
             stage=stage,
             random=[name for name, fix in self._fixes.items() if fix.style in fixes.RANDOM],
         )
-        self._add_reports(made, box_changes)
+        self._add_reports(made, box_changes or any(fix.style == "balance" for fix in active))
         for text in (each.output for each in made.periodic if isinstance(each.output, Text)):
             if not self.instance.files.go_on_with(text.file) and self.runs:
                 self.runs[-1].after.append(Text(text.file, b"", continues=False))
@@ -300,7 +313,7 @@ class Translator(Interpreter):
         self.script.append(made)
         self._fixes = {name: fix._replace(has_run=True) for name, fix in self._fixes.items()}
         self._opening = {}
-        if self._lists != {"every": "1", "delay": "0", "check": "yes"}:
+        if self._lists["every"] != "1" or self._lists["delay"] not in ("0", "1"):
             self.notes["Neighbour lists are rebuilt when needed, whatever neigh_modify says"] = None
 
     def _add_reports(self, run: plan.Run, box_changes: bool) -> None:
@@ -341,6 +354,8 @@ class Translator(Interpreter):
         self.first_line = line
         with blamed_on(line):
             obstacle = atoms.obstacle_to_analysis(lammps)
+        if not obstacle and lammps.extract_setting("rmass_flag"):
+            obstacle = "md has a mass for each type, and not for each atom"
         if not obstacle and lammps.extract_setting("triclinic"):
             obstacle = "the box is triclinic"
         for name, allowed in (("units", ("lj", "metal")), ("atom_style", ("atomic",))):
@@ -356,7 +371,7 @@ class Translator(Interpreter):
         count, (least, timestep_s) = lammps.get_natoms(), COSTLY
         self.atom_s = self.potential.atom_s(self.instance.files.find)
         is_costly = count >= least and count * self.atom_s >= timestep_s
-        if count < ATOMS_MIN and not is_costly and not self._any_size:
+        if count < ATOMS_MIN and not is_costly:
             raise Obstacle.at(line, f"{count:,} atoms are too few to gain from more nodes")
         masses = np.array(atoms.read_masses(lammps))
         self._vocabulary.mass = float(masses[atoms.read(lammps, "type") - 1].sum())

@@ -136,10 +136,17 @@ class Vocabulary:
                     return f"pressure_tensor.{_TENSOR[int(place) - 1]}"
             case "reduce", ["sum" | "ave" as mode, *inputs], _ if len(index) == (len(inputs) > 1):
                 if 0 <= (at := int(index[0]) - 1 if index else 0) < len(inputs):
-                    is_kinetic = self.per_atom(inputs[at]) == "kinetic"
-                    total = _of_group(group, "kinetic_energy" if is_kinetic else "potential_energy")
+                    total = self._sum(group, inputs[at])
                     return total if mode == "sum" else ["/", total, _of_group(group, "atoms")]
         raise Unknown(f"{name} (compute {compute.style})")
+
+    def _sum(self, group: str, word: str) -> Formula:
+        found = re.fullmatch(r"c_(\w+)\[([1-6])\]", word)
+        is_stress = found and self.computes.get(found[1]) == ("all", "stress/atom", ["NULL"])
+        if found and is_stress and group == "all":
+            return ["*", ["*", -1.0, "volume"], f"pressure_tensor.{_TENSOR[int(found[2]) - 1]}"]
+        is_kinetic = self.per_atom(word) == "kinetic"
+        return _of_group(group, "kinetic_energy" if is_kinetic else "potential_energy")
 
     def _keyword(self, name: str) -> Formula:
         plain = {**WHOLE_NUMBERS, **_BOX, **dict.fromkeys(_ZERO, 0.0)}
