@@ -23,7 +23,7 @@ from lockstep.apps.md.layout import ANCHOR, ID, IMAGE, VELOCITY
 # for its acceleration. These and the lead are from a scan: see journal/md-neighbour-lists.md.
 _LIMITS = {1: 0.8, 2: 0.78, 4: 0.7, 8: 0.5, 16: 0.2, 32: 0.0}
 _LEAD_TIMESTEPS, _LEAD_MAX = 4, 0.4  # An anchor a little ahead of its atom lasts longer.
-_SWERVE_GROWTH = 3  # From one timestep of a collision to the next.
+SWERVE_GROWTH = 3  # From one timestep of a collision to the next.
 
 
 def renew(
@@ -90,7 +90,7 @@ def _renew(
     for i in range(len(atoms)):
         if _square_off(atoms, i, 0.0) > half * half:
             return renewed[:0], count, i
-        room = half - _SWERVE_GROWTH * swerves[i] if len(swerves) else half
+        room = half - SWERVE_GROWTH * swerves[i] if len(swerves) else half
         soon, later = _square_off(atoms, i, dt), _square_off(atoms, i, dt * horizon)
         if (max(soon, later) <= (limit * half) ** 2) & (soon <= room * abs(room)):
             continue

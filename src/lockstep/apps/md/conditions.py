@@ -167,6 +167,24 @@ class Stretch(Sparse, frozen=True, kw_only=True):
         _require_one(self, "rate", "true_rate", "velocity", "scale", "length")
 
 
+class AdaptiveDt(Sparse, frozen=True, kw_only=True):
+    move: Positive
+    energy: Positive | None = None
+    min: NotNegative | None = None
+    max: Positive | None = None
+    every: Count = 1
+    offset: int = 0
+    group: str = ALL
+
+    def __post_init__(self) -> None:
+        if self.min and self.max and self.min > self.max:
+            raise ValueError("The min must not be above the max")
+
+
+class Minimize(Sparse, frozen=True, kw_only=True):
+    force_tolerance: NotNegative
+
+
 class Stage(Sparse, frozen=True, kw_only=True):
     name: str | None = None
     steps: Count | None = None
@@ -182,11 +200,18 @@ class Stage(Sparse, frozen=True, kw_only=True):
     thermostat: Thermostat | tuple[Thermostat, ...] | None = None
     barostat: Barostat | None = None
     deform: dict[Literal["x", "y", "z"], Stretch] | None = None
+    adaptive_dt: AdaptiveDt | None = None
+    minimize: Minimize | None = None
 
     def __post_init__(self) -> None:
         _require_one(self, "steps", "timesteps")
         if self.barostat and self.barostat.terms.keys() & self.stretches.keys():
             raise ValueError("An axis cannot have both a barostat and deform")
+        if self.adaptive_dt and self.deform:
+            raise ValueError("Give either adaptive_dt or deform")
+        others = ("velocities", "move", "thermostat", "barostat", "deform", "adaptive_dt")
+        if self.minimize and (given := [key for key in others if getattr(self, key)]):
+            raise ValueError(f"Give either minimize or {given[0]}")
 
     @property
     def thermostats(self) -> tuple[Thermostat, ...]:
@@ -205,7 +230,8 @@ class Stage(Sparse, frozen=True, kw_only=True):
     def has_ramp(self) -> bool:
         """Whether what it does depends on how long it is."""
         return (
-            any(each.final_temperature is not UNSET for each in self.thermostats)
+            self.minimize is not None
+            or any(each.final_temperature is not UNSET for each in self.thermostats)
             or any(each.scale or each.length for each in self.stretches.values())
             or (self.barostat is not None and self.barostat.final_pressure is not None)
         )

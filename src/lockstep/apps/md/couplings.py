@@ -11,26 +11,26 @@ import math
 import numpy as np
 
 from lockstep.apps.md import conditions, elementary
-from lockstep.apps.md.box import Box
+from lockstep.apps.md.box import AHEAD, BOX_VARIABLES, DT, LENGTHS, Box
 from lockstep.apps.md.conditions import CHAIN_MAX
-from lockstep.apps.md.integrator import BlowUp, freedoms, stochastic_scale
+from lockstep.apps.md.integrator import BlowUp, freedoms, remaining, stochastic_scale
 from lockstep.apps.md.kernel import Kernel, Out1, Reals, load_all
 from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.stages import Stage
 from lockstep.apps.md.units import UNITS
 
-# The variables. The box's lengths come first: as they are, as the forces last saw them, as they
-# were when the step began, and when the stage began.
-LENGTHS, SEEN, FRAME, _FIRST = (slice(at, at + 3) for at in range(0, 12, 3))
-_PADDING = 12  # The volume for each unit of the lengths' product, which differs if the box is open.
-_BAROSTAT = 13
+# The variables begin with those that `box` reads. The lengths follow as the forces last saw them,
+# as they were when the step began, and when the stage began.
+SEEN, FRAME, _FIRST = (slice(at, at + 3) for at in range(BOX_VARIABLES, BOX_VARIABLES + 9, 3))
+_PADDING = _FIRST.stop  # The volume for each unit of the lengths' product: 1 unless the box is open.
+_BAROSTAT = _PADDING + 1
 
 # A chain has its links' velocities, a zero, their accelerations, and twice the energy it feels.
 _PULLS, _FELT, _CHAIN = CHAIN_MAX + 1, 2 * CHAIN_MAX + 1, 2 * CHAIN_MAX + 2
 # The barostat has a chain, the strain rates, its reference box, and the two energies of its masses.
 _RATES, _REFERENCE, _VOLUME, _OWN_HEAT, _HEAT, _SIZE = (_CHAIN + at for at in (0, 3, 6, 7, 8, 9))
 
-VIRIAL = 3
+VIRIAL, ROW = 3, 4
 """Sums begin with the virial's diagonal. A row follows for each bath and for the atoms in none,
 outside and inside the barostat's group: twice the kinetic energy along each axis, and a count."""
 
@@ -39,9 +39,9 @@ class Moment:
     """The variables during one timestep, and how the velocities have been scaled in it."""
 
     def __init__(self, variables: Reals, sums_at: int) -> None:
-        self.variables = variables
+        self.variables, self.dt = variables, float(variables[DT])
         self.virial = variables[sums_at : sums_at + VIRIAL]
-        rows = variables[sums_at + VIRIAL :].reshape(-1, 2, 4)
+        rows = variables[sums_at + VIRIAL :].reshape(-1, 2, ROW)
         self.twice, self.counts = rows[..., :3], rows[..., 3]
         self.factors = np.ones(self.twice.shape)
 
@@ -60,8 +60,7 @@ class _Bath:
         self.is_paired = self.is_chain and barostat is not None and barostat.group == keys.acts_on
         self._felt = slice(None) if self.is_paired else row  # `fix npt` measures all atoms.
         self._links, self._loops = keys.chain or 3, keys.loops or 1
-        self._drag = 1 - stage.dt * (keys.drag or 0.0) / keys.damping / self._loops
-        self._memory = float(elementary.exp(-stage.dt / keys.damping))
+        self._drag = (keys.drag or 0.0) / keys.damping / self._loops
 
     def heat(self, timestep: int) -> float:
         return self._boltzmann * self._stage.temperature(self.keys, timestep)
@@ -77,15 +76,10 @@ class _Bath:
         moment.variables[self.span.start + _FELT] = moment.twice[self._felt].sum()
 
     def half_step(self, moment: Moment, timestep: int) -> None:
-        heat, count, chain = (
-            self.heat(timestep),
-            self._freedoms(moment),
-            moment.variables[self.span],
-        )
-        mass, lengths = heat * self.keys.damping**2, (self._links, self._loops, self._stage.dt)
-        factor = _pull(
-            chain, *lengths, chain[_FELT], count * heat, count * mass, mass, heat, self._drag
-        )
+        heat, count = self.heat(timestep), self._freedoms(moment)
+        chain, mass = moment.variables[self.span], heat * self.keys.damping**2
+        terms = (chain[_FELT], count * heat, count * mass, mass, heat, 1 - moment.dt * self._drag)
+        factor = _pull(chain, self._links, self._loops, moment.dt, *terms)
         chain[_FELT] *= factor * factor
         moment.scale(self._row, factor)
 
@@ -95,10 +89,11 @@ class _Bath:
             return
         if self.keys.kind == "csvr":
             stream, heat = seed ^ self._row - 1, self.heat(timestep)
-            factor = stochastic_scale(stream, timestep, count, self._memory, heat, twice / 2)
+            memory = remaining(moment.dt, self.keys.damping)
+            factor = stochastic_scale(stream, timestep, count, memory, heat, twice / 2)
         else:
             excess = count * self.heat(timestep) / twice - 1
-            factor = math.sqrt(max(1 + self._stage.dt / self.keys.damping * excess, 0.0))
+            factor = math.sqrt(max(1 + moment.dt / self.keys.damping * excess, 0.0))
         moment.scale(self._row, factor)
 
     def _freedoms(self, moment: Moment) -> float:
@@ -113,7 +108,7 @@ class _Barostat:
         self._units, self._terms, self._coupled = UNITS[system.units], keys.terms, keys.coupled
         self._is_isotropic = len(self._coupled) == 3
         self._damping = min(damping for _, _, damping in self._terms.values())
-        self._drag = 1 - stage.dt * keys.drag / self._damping / keys.loops
+        self._drag = keys.drag / self._damping / keys.loops
         self._share = keys.mtk / (len(self._terms) * system.atoms)
         self._room_heat = 1.0 if system.units == "lj" else 300 * self._units.boltzmann
 
@@ -136,8 +131,8 @@ class _Barostat:
         heat, mass = heat or own[_HEAT], own[_HEAT] * self._damping**2
         twice = sum(self._mass(own, axis) * own[_RATES + axis] ** 2 for axis in self._terms)
         wanted = heat * (1 if self._is_isotropic else len(self._terms))
-        lengths = (keys.chain, keys.loops, self._stage.dt)
-        own[_RATES:_REFERENCE] *= _pull(own, *lengths, twice, wanted, mass, mass, heat, self._drag)
+        lengths = (keys.chain, keys.loops, moment.dt)
+        own[_RATES:_REFERENCE] *= _pull(own, *lengths, twice, wanted, mass, mass, heat, self._kept(moment))
 
     def push(self, moment: Moment, timestep: int) -> None:
         """Half a timestep of the pressure's effect on the strain rates."""
@@ -156,18 +151,21 @@ class _Barostat:
             force = (mean if axis in self._coupled else works[axis]) - hydrostatic * volume
             stretch = lengths[axis] / own[_REFERENCE + axis]
             force += felt * self._share - (target - hydrostatic) * own[_VOLUME] * stretch * stretch
-            rate = own[_RATES + axis] + force / self._mass(own, axis) * stage.dt / 2
-            own[_RATES + axis] = rate * self._drag
+            rate = own[_RATES + axis] + force / self._mass(own, axis) * moment.dt / 2
+            own[_RATES + axis] = rate * self._kept(moment)
 
     def squeeze(self, moment: Moment) -> None:
         """Half a timestep of the strain rates' effect on the velocities."""
         rates = moment.variables[self.span][_RATES:_REFERENCE]
-        exponents = (rates + rates.sum() * self._share) * (-self._stage.dt / 2)
+        exponents = (rates + rates.sum() * self._share) * (-moment.dt / 2)
         moment.scale((slice(None), 1), _exponentials(exponents))
 
     def growth(self, moment: Moment) -> Reals:
         """Of the lengths, in half a timestep."""
-        return _exponentials(moment.variables[self.span][_RATES:_REFERENCE] * (self._stage.dt / 2))
+        return _exponentials(moment.variables[self.span][_RATES:_REFERENCE] * (moment.dt / 2))
+
+    def _kept(self, moment: Moment) -> float:
+        return 1 - moment.dt * self._drag
 
     def _mass(self, own: Reals, axis: int) -> float:
         return float((self._atoms + 1) * own[_HEAT] * self._terms[axis][2] ** 2)
@@ -185,9 +183,9 @@ class Couplings:
         self._paired = next((each for each in self._baths if each.is_paired), None)
         self._barostat = stage.keys.barostat and _Barostat(stage.keys.barostat, stage, system)
         self._sums_at = _BAROSTAT + _SIZE + len(self._baths) * _CHAIN
-        self.sums = VIRIAL + (len(self._baths) + 1) * 2 * 4
+        self.sums = VIRIAL + (len(self._baths) + 1) * 2 * ROW
         """How many there are."""
-        self.needs_sums = bool(self._baths or self._barostat)
+        self.needs_sums = bool(self._baths or self._barostat or stage.keys.adaptive_dt)
         self._kept: list[tuple[slice, slice]] = []
         if earlier is not None:
             spans = {each.keys.acts_on: each.span for each in earlier._chains}
@@ -207,16 +205,18 @@ class Couplings:
             assert saved is not None
             variables[span] = saved[source]
         if is_new:
+            variables[DT] = self._stage.dt
             for axis in {0, 1, 2} - {*(self._barostat.keys.terms if self._barostat else ())}:
                 variables[_BAROSTAT + _RATES + axis] = 0
         variables[LENGTHS] = variables[SEEN] = variables[FRAME] = box.lengths
         variables[_FIRST], variables[_PADDING] = box.first, volume / math.prod(box.lengths)
+        variables[AHEAD] = box.ahead
         return variables
 
     def moment(self, variables: Reals, sums: Reals | None) -> Moment:
         variables = variables.copy()
         if sums is not None:
-            variables[self._sums_at :] = sums
+            variables[self._sums_at :] = sums[: self.sums]
         return Moment(variables, self._sums_at)
 
     def set_up(self, moment: Moment) -> None:
@@ -241,6 +241,7 @@ class Couplings:
             middle = lengths * (growth := barostat.growth(moment))
             lengths[:] = middle * growth
         moment.variables[SEEN] = lengths
+        moment.variables[AHEAD] += moment.dt - self._stage.dt
         return middle
 
     def end(self, moment: Moment, timestep: int) -> None:

@@ -10,9 +10,11 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md import charts, elementary, noise
+from lockstep.apps.md import charts, noise, pacing
+from lockstep.apps.md.anchors import SWERVE_GROWTH
+from lockstep.apps.md.box import DT, Box
 from lockstep.apps.md.charts import owns
-from lockstep.apps.md.couplings import FRAME, SEEN, VIRIAL, Couplings, Moment
+from lockstep.apps.md.couplings import FRAME, ROW, SEEN, VIRIAL, Couplings, Moment
 from lockstep.apps.md.groups import (
     ADDED,
     BATH,
@@ -22,9 +24,11 @@ from lockstep.apps.md.groups import (
     FRICTION,
     SQUEEZED,
     Roles,
+    felt,
     role_of,
+    row_of,
 )
-from lockstep.apps.md.integrator import BlowUp, Integrator, View, jolt_for, jolted
+from lockstep.apps.md.integrator import BlowUp, Integrator, View, jolt_for, jolted, remaining
 from lockstep.apps.md.kernel import (
     In1,
     In2,
@@ -43,7 +47,6 @@ from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.stages import Stage
 
 _SKIN_MIN = 0.03  # In cutoffs.
-_NOWHERE = np.empty((0, 0))
 
 
 class Dynamics(Integrator):
@@ -52,11 +55,11 @@ class Dynamics(Integrator):
     def __init__(self, system: System, stage: Stage, seed: int, couplings: Couplings) -> None:
         super().__init__(system, stage, seed)
         self._couplings, self._roles = couplings, Roles(stage)
-        self._frictions = [
-            (each, float(elementary.exp(-stage.dt / each.damping)))
-            for each in stage.keys.thermostats
-            if each.kind == "langevin"
-        ]
+        self._frictions = [each for each in stage.keys.thermostats if each.kind == "langevin"]
+        self._pacing: pacing.Pacing | None = None
+        if stage.keys.adaptive_dt:
+            self._pacing = pacing.Pacing(stage.keys.adaptive_dt, self._roles, self._inertia)
+            self.combine = pacing.combine
         self._changes_box = bool(stage.keys.changing_axes)
         self.rescales, self.measures = False, couplings.needs_sums
         self.needs_virial = stage.keys.barostat is not None
@@ -65,9 +68,15 @@ class Dynamics(Integrator):
         super().load()
         self._couplings.load()
         load_all(_move, _measure, _scale)
+        if self._pacing:
+            self._pacing.load()
+
+    def resume(self, saved: Reals | None, box: Box, volume: float, is_new: bool) -> Reals | None:
+        return self._couplings.resume(saved, box, volume, is_new)
 
     def set_up(self, shared: Any, sums: Any) -> Any:
         self._couplings.set_up(moment := self._couplings.moment(shared, sums))
+        self._pace(moment, sums)
         return moment.variables
 
     def start(self, atoms: Reals, forces: Reals, timestep: int, shared: Any) -> Any:
@@ -76,29 +85,27 @@ class Dynamics(Integrator):
     def advance(
         self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any
     ) -> tuple[Reals, Any]:
-        self._couplings.end(moment := self._couplings.moment(shared, sums), timestep)
-        return self._go_on(atoms, forces, timestep, moment, self.dt / 2)
+        return self._go_on(atoms, forces, timestep, self._end(timestep, shared, sums), shared[DT] / 2)
 
     def finish(self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any) -> Any:
-        self._couplings.end(moment := self._couplings.moment(shared, sums), timestep)
-        calm = np.tile([1.0, 0.0], (len(self._frictions) + 1, 1))
-        self._apply(atoms, forces, timestep, moment, (self.dt / 2, 0.0, np.zeros(3), calm, 0))
+        moment, calm = self._end(timestep, shared, sums), [[1.0, 0.0]] * (len(self._frictions) + 1)
+        terms = (shared[DT] / 2, 0.0, np.zeros(3), np.array(calm), 0, 0.0, 0.0)
+        self._apply(atoms, forces, timestep, moment, terms, shared[DT])
         return moment.variables
 
     def measure(
-        self, atoms: Reals, forces: Reals, chart: Reals | None, virial: Reals | None, is_level: bool
+        self, atoms: Reals, forces: Reals, chart: Reals, virial: Reals | None, shared: Any
     ) -> Reals:
         sums = np.zeros(self._couplings.sums)
         if virial is not None:
             sums[:VIRIAL] = virial[:VIRIAL]
-        roles, kick = (self._roles.bits, self._roles.table), 0.0 if is_level else self.dt / 2
-        where = _NOWHERE if chart is None else chart
-        _measure(atoms, forces, where, self._inertia, *roles, kick, sums[VIRIAL:])
-        return sums
+        roles, kick = (self._roles.bits, self._roles.table), 0.0 if shared is None else shared[DT] / 2
+        _measure(atoms, forces, chart, self._inertia, *roles, kick, sums[VIRIAL:])
+        return self._pacing.with_pacers(sums, atoms, forces, chart, kick) if self._pacing else sums
 
     def view(self, points: Reals, chart: Reals, timestep: int, shared: Any) -> View:
         if not self._changes_box:
-            return super().view(points, chart, timestep, shared)
+            return chart[charts.FRAME, charts.SKIN], shared[DT]
         scales, cutoff = shared[SEEN] / shared[FRAME], self._system.cutoff
         least = min(*scales.tolist(), 1.0)
         # The lists reach a fixed distance in the frame, so a box that shrinks uses up their skin.
@@ -109,7 +116,7 @@ class Dynamics(Integrator):
                 "give the barostat a longer damping, or the stage fewer timesteps_per_step"
             )
         _scale(points[:-1], chart, scales)
-        return skin, self.dt / least
+        return skin, shared[DT] / least
 
     def box(self, chart: Reals, shared: Any) -> Reals:
         corners = super().box(chart, shared)
@@ -117,18 +124,29 @@ class Dynamics(Integrator):
             _scale(corners := corners.copy(), chart, shared[SEEN] / shared[FRAME])
         return corners
 
+    def _end(self, timestep: int, shared: Any, sums: Any) -> Moment:
+        self._couplings.end(moment := self._couplings.moment(shared, sums), timestep)
+        if self._pacing and self._pacing.is_due(timestep):
+            self._pace(moment, sums)
+        return moment
+
+    def _pace(self, moment: Moment, sums: Reals) -> None:
+        if self._pacing:
+            moment.variables[DT] = moment.dt = self._pacing.choose(sums, moment.factors, moment.dt)
+
     def _go_on(
         self, atoms: Reals, forces: Reals, timestep: int, moment: Moment, behind: float
     ) -> tuple[Reals, Any]:
-        middle = self._couplings.begin(moment, timestep + 1)
-        frictions = [(1.0, 0.0)] + [
-            (memory, (1 - memory * memory) * self._thermal_energy(keys, timestep))
-            for keys, memory in self._frictions
-        ]
-        key = noise.key(self._seed, timestep) if self._frictions else 0
-        strides = moment.variables[FRAME] / middle * self.dt
-        terms = (behind, self.dt / 2, strides, np.array(frictions), key)
-        return self._apply(atoms, forces, timestep, moment, terms), moment.variables
+        middle, dt, frictions = self._couplings.begin(moment, timestep + 1), moment.dt, [(1.0, 0.0)]
+        for keys in self._frictions:
+            memory = remaining(dt, keys.damping)
+            frictions.append((memory, (1 - memory * memory) * self._thermal_energy(keys, timestep)))
+        key, leap = noise.key(self._seed, timestep) if self._frictions else 0, (0.0, 0.0)
+        if self._pacing and self._pacing.is_due(timestep + 1):
+            leap = self._pacing.leap(dt)
+        strides = moment.variables[FRAME] / middle * dt
+        terms = (behind, dt / 2, strides, np.array(frictions), key, *leap)
+        return self._apply(atoms, forces, timestep, moment, terms, dt), moment.variables
 
     def _apply(
         self,
@@ -136,11 +154,12 @@ class Dynamics(Integrator):
         forces: Reals,
         timestep: int,
         moment: Moment,
-        terms: tuple[float, float, Reals, Reals, int],
+        terms: tuple[float, float, Reals, Reals, int, float, float],
+        dt: float,
     ) -> Reals:
         rules = (self._inertia, self._roles.bits, self._roles.table, moment.factors, *terms)
-        swerves, runaway = _move(atoms, forces, *rules, self._longest / self.dt)
-        self._check(atoms, runaway, timestep)
+        swerves, runaway = _move(atoms, forces, *rules, self._longest / dt)
+        self._check(atoms, runaway, timestep, dt)
         return swerves
 
 
@@ -157,12 +176,14 @@ def _move(
     strides: In1,
     frictions: In2,
     key: int,
+    leap_time: float,
+    leap: float,
     speed_max: float,
 ) -> tuple[Reals, int]:
     """Kicks for the time that the velocities are `behind`, scales them, kicks `ahead`, and drifts.
 
-    A friction is a share of the velocity that stays, and a heat. The second result is the first
-    atom that is too fast, or -1.
+    A friction is a share of the velocity that stays, and a heat. The `leap`s are those of `Pacing`.
+    The second result is the first atom that is too fast, or -1.
     """
     swerves, kind, mask = np.empty(len(atoms)), -1.0, -1.0
     terms, bend, memory, jolt = np.empty((3, 5)), 0.0, 1.0, 0.0
@@ -193,6 +214,8 @@ def _move(
         if not (travel < limit) & (square < limit):
             return swerves, i
         swerves[i] = math.sqrt(pull) * bend
+        if leap:
+            swerves[i] += min(math.sqrt(square) * leap_time, leap) / SWERVE_GROWTH
     return swerves, -1
 
 
@@ -213,12 +236,10 @@ def _measure(
         if (atoms[i, TYPE] != kind) | (atoms[i, GROUPS] != mask):
             kind, mask = atoms[i, TYPE], atoms[i, GROUPS]
             role, mass = role_of(mask, bits), inertia[int(kind)]
-            at, push = int(roles[role, BATH] * 8 + roles[role, SQUEEZED] * 4), kick / mass
+            at, push = row_of(roles, role) * ROW, kick / mass
         weight = 1.0 if not len(chart) or owns(chart, atoms, i, ANCHOR) else 0.0
         for axis in range(3):
-            force = forces[i, axis] * roles[unsigned(role), FELT + axis]
-            force += roles[unsigned(role), ADDED + axis]
-            speed = atoms[i, VELOCITY + axis] + force * push
+            speed = atoms[i, VELOCITY + axis] + felt(forces[i, axis], roles, role, axis) * push
             sums[unsigned(at + axis)] += weight * mass * speed * speed
         sums[unsigned(at + 3)] += weight * roles[unsigned(role), COUNTS]
 

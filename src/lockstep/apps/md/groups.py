@@ -7,13 +7,14 @@ from numpy.typing import NDArray
 
 from lockstep import ProgramError
 from lockstep.apps.md.conditions import ALL, Group, Region
-from lockstep.apps.md.kernel import Indices, Reals, inlined
+from lockstep.apps.md.kernel import Indices, Reals, inlined, unsigned
 from lockstep.apps.md.stages import Stage
 
 Flags = NDArray[np.bool_]
 
 # The columns of a role. An atom's force is the potential's times `FELT`, plus `ADDED`.
-FELT, ADDED, DRIFTS, BATH, SQUEEZED, FRICTION, COUNTS, CLASHES, _ROLE = 0, 3, 6, 7, 8, 9, 10, 11, 12
+FELT, ADDED = 0, 3
+DRIFTS, BATH, SQUEEZED, FRICTION, COUNTS, PACES, CLASHES, _ROLE = range(6, 14)
 _ACTING_MAX = 14
 
 
@@ -87,7 +88,7 @@ class Roles:
         keys = stage.keys
         names = [*(keys.integrate or ()), *(keys.freeze or ()), *(keys.move or ())]
         names += [each.acts_on for each in keys.thermostats]
-        names += [each.group for each in (*(keys.forces or ()), keys.barostat) if each]
+        names += [each.group for each in (*(keys.forces or ()), keys.barostat, keys.adaptive_dt) if each]
         self.bits = np.array(sorted({*map(stage.bit, names)} - {0}), np.int32)
         if len(self.bits) > _ACTING_MAX:
             raise ProgramError(f"{stage} acts on more than {_ACTING_MAX} groups")
@@ -108,6 +109,17 @@ def role_of(mask: float, bits: Indices) -> int:
     for place in range(len(bits)):
         role |= (int(mask) & bits[place] != 0) << place
     return role
+
+
+@inlined
+def felt(force: float, roles: Reals, role: int, axis: int) -> float:
+    return float(force * roles[unsigned(role), FELT + axis] + roles[unsigned(role), ADDED + axis])
+
+
+@inlined
+def row_of(roles: Reals, role: int) -> int:
+    """Among the sums of `couplings`."""
+    return int(roles[role, BATH] * 2 + roles[role, SQUEEZED])
 
 
 def _table(stage: Stage, masks: Any) -> Reals:
@@ -132,4 +144,6 @@ def _table(stage: Stage, masks: Any) -> Reals:
         table[rows, column] = numbers[column]
     if keys.barostat:
         table[:, SQUEEZED] = integrated & members(masks, stage.bit(keys.barostat.group))
+    if keys.adaptive_dt:
+        table[:, PACES] = members(masks, stage.bit(keys.adaptive_dt.group))
     return table

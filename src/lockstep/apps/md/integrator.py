@@ -5,13 +5,17 @@ Langevin noise acts in the middle of the drift (the BAOAB splitting of Leimkuhle
 The global thermostat is the stochastic rescaling of Bussi, Donadio and Parrinello.
 """
 
+import functools
 import math
+import operator
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
 import lockstep
 from lockstep.apps.md import charts, elementary, noise
+from lockstep.apps.md.box import Box
 from lockstep.apps.md.conditions import Thermostat
 from lockstep.apps.md.kernel import (
     In1,
@@ -56,6 +60,12 @@ def freedoms(atoms: float) -> float:
     return max(3 * atoms - 3, 1)
 
 
+@functools.lru_cache(maxsize=64)
+def remaining(dt: float, damping: float) -> float:
+    """The share of a velocity that a thermostat leaves after a timestep."""
+    return float(elementary.exp(-dt / damping))
+
+
 def stochastic_scale(
     seed: int, timestep: int, count: float, memory: float, heat: float, kinetic: float
 ) -> float:
@@ -74,18 +84,28 @@ class Integrator:
     """
 
     measures = needs_virial = False
+    combine: Callable[[Any, Any], Any] = operator.add
+    """How two results of `measure` become one."""
 
     def __init__(self, system: System, stage: Stage, seed: int) -> None:
         self._system, self._stage, self._seed, self.dt = system, stage, seed, stage.dt
         self._units, self._longest = UNITS[system.units], MOVE_MAX * system.cutoff
         self._inertia = np.array(system.masses) * self._units.kinetic
         self._thermostat = thermostat = next(iter(stage.keys.thermostats), None)
-        self._memory = float(elementary.exp(-self.dt / thermostat.damping)) if thermostat else 1.0
+        self._memory = remaining(self.dt, thermostat.damping) if thermostat else 1.0
         self.rescales = thermostat is not None and thermostat.kind == "csvr"
 
     def load(self) -> None:
         load_all(_move, _kinetic)
         noise.load()
+
+    def resume(self, saved: Reals | None, box: Box, volume: float, is_new: bool) -> Reals | None:
+        """The variables that a step begins with, if it keeps any from step to step."""
+        return None
+
+    def is_done(self, shared: Any) -> bool:
+        """Whether further timesteps would change nothing."""
+        return False
 
     def set_up(self, shared: Any, sums: Any) -> Any:
         """Once the forces at the start of a stage are known."""
@@ -107,9 +127,12 @@ class Integrator:
         self._move(atoms, forces, timestep, (scale, self.dt / 2, 0.0, 1.0, 0.0, 0))
 
     def measure(
-        self, atoms: Reals, forces: Reals, chart: Reals | None, virial: Reals | None, is_level: bool
+        self, atoms: Reals, forces: Reals, chart: Reals, virial: Reals | None, shared: Any
     ) -> Reals:
-        """If it `measures`: the share of the atoms that the chart's box owns, or else of all."""
+        """If it `measures`: the share of the atoms that the chart's box owns, or all if it is empty.
+
+        Without `shared`, the velocities are level with the positions already.
+        """
         raise NotImplementedError
 
     def view(self, points: Reals, chart: Reals, timestep: int, shared: Any) -> View:
@@ -140,14 +163,14 @@ class Integrator:
         terms: tuple[float, float, float, float, float, int],
     ) -> Reals:
         swerves, runaway = _move(atoms, forces, self._inertia, *terms, self._longest / self.dt)
-        self._check(atoms, runaway, timestep)
+        self._check(atoms, runaway, timestep, self.dt)
         return swerves
 
-    def _check(self, atoms: Reals, runaway: int, timestep: int) -> None:
+    def _check(self, atoms: Reals, runaway: int, timestep: int, dt: float) -> None:
         if runaway >= 0:
             speed = math.hypot(*atoms[runaway, VELOCITY : VELOCITY + 3])
             what = (
-                f"would move by {speed * self.dt:.3g}, and the limit is {self._longest:.3g}"
+                f"would move by {speed * dt:.3g}, and the limit is {self._longest:.3g}"
                 if math.isfinite(speed)
                 else "feels a force that is not finite"
             )

@@ -8,7 +8,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md import groups, noise
-from lockstep.apps.md.conditions import Axes, Velocity
+from lockstep.apps.md.conditions import ALL, Axes, Velocity
 from lockstep.apps.md.integrator import freedoms
 from lockstep.apps.md.kernel import Indices, Reals
 from lockstep.apps.md.snapshot import GROUPS, IDS, POSITIONS, TYPES, VELOCITIES, System
@@ -48,7 +48,7 @@ class Opening:
             piece[GROUPS] = self._assign(
                 piece.get(GROUPS), *map(piece.get, (IDS, TYPES, POSITIONS))
             )
-        held = dict.fromkeys(keys.freeze or (), (0.0,) * 3)
+        held = dict.fromkeys((ALL,) if keys.minimize else keys.freeze or (), (0.0,) * 3)
         changes = [*(keys.velocities or ())] + [
             Velocity(group=name, set=Axes(x=x, y=y, z=z))
             for name, (x, y, z) in ((keys.move or {}) | held).items()

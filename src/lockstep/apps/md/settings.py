@@ -8,10 +8,12 @@ from msgspec import UNSET, Meta, UnsetType
 
 from lockstep.apps.md.analysis import AnalysisSettings
 from lockstep.apps.md.conditions import (
+    AdaptiveDt,
     Barostat,
     Count,
     Force,
     Group,
+    Minimize,
     NotNegative,
     Point,
     Positive,
@@ -102,6 +104,8 @@ class Settings(Table, frozen=True, kw_only=True):
     thermostat: Thermostat | tuple[Thermostat, ...] | None = None
     barostat: Barostat | None = None
     deform: dict[Literal["x", "y", "z"], Stretch] | None = None
+    adaptive_dt: AdaptiveDt | None = None
+    minimize: Minimize | None = None
     stages: tuple[Stage, ...] = ()
 
     pressure_tensor: bool = False

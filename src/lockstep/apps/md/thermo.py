@@ -8,9 +8,10 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md import groups, snapshot
-from lockstep.apps.md.box import Box
+from lockstep.apps.md.box import DT, Box
 from lockstep.apps.md.integrator import BlowUp, freedoms
 from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.minimizer import force_norm
 from lockstep.apps.md.snapshot import TENSOR, Sum, System
 from lockstep.apps.md.stages import Stage
 from lockstep.apps.md.units import UNITS
@@ -33,21 +34,24 @@ def declare(
         of_groups = step.reduce(np.add, _group_sums(system, box, len(stage.groups), *blocks))
     values = thermo(system, stage.time(timestep), timestep, sums, box)
     name = stage.keys.name or stage.number
-    return _with_more(values, system, box, works, name, stage.groups, of_groups)
+    values = _with_more(values, system, box, works, name, stage.groups, of_groups)
+    if stage.keys.adaptive_dt or stage.keys.minimize:
+        values = _with_progress(values, piece[snapshot.VARIABLES], bool(stage.keys.minimize))
+    return values
 
 
 @lockstep.task
 def thermo(
     system: System, time: float, timestep: int, sums: Reals, box: Reals | None
 ) -> dict[str, float]:
-    units = UNITS[system.units]
+    units, found = UNITS[system.units], Box.read(box, system)
     if sums[Sum.ATOMS] != system.atoms:
         raise BlowUp(f"timestep {timestep} has {sums[Sum.ATOMS]:.0f} atoms, not {system.atoms}")
     potential, kinetic = float(sums[Sum.POTENTIAL]), float(sums[Sum.KINETIC])
-    volume = math.prod(Box.read(box, system).reported(system)[1])
+    volume = math.prod(found.reported(system)[1])
     return {
         "timestep": timestep,
-        "time": time,
+        "time": time + found.ahead,
         "atoms": system.atoms,
         "potential_energy": potential,
         "kinetic_energy": kinetic,
@@ -111,6 +115,13 @@ def _with_more(
         described = (_of_group(row, units.boltzmann) for row in of_groups)
         values["groups"] = dict(zip(names, described, strict=True))
     return values
+
+
+@lockstep.task
+def _with_progress(values: dict[str, Any], variables: Reals, minimizes: bool) -> dict[str, Any]:
+    if minimizes:
+        return values | {"force_norm": force_norm(variables)}
+    return values | {"dt": float(variables[DT])}
 
 
 def _of_group(sums: Reals, boltzmann: float) -> dict[str, Any]:

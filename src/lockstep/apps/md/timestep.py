@@ -49,11 +49,11 @@ class Timestep:
         self, where: bytes, given: tuple[Any, ...], messages: list[Reals]
     ) -> tuple[Any, ...]:
         """The atoms, unless they are the same as before, their forces, and the domain's sums."""
-        before, block, renewed, _, _, virial, parts = given
+        before, block, renewed, shared, _, virial, parts = given
         chart = charts.read(where)
         merged, forces = _gather(chart, before, Lists.read(block), renewed, parts, messages)
         atoms = before if merged is None else merged
-        return merged, forces, self._integrator.measure(atoms, forces, chart, virial, False)
+        return merged, forces, self._integrator.measure(atoms, forces, chart, virial, shared)
 
     def advance(
         self,
