@@ -114,6 +114,39 @@ CASES = {
             barostat={"pressure": 2, "damping": 0.5, "group": "mid"},
         ),
     ),
+    "adaptive timestep": (
+        SLAB_COMMANDS
+        + """
+        group fast id 150
+        velocity fast set 40 25 10 units box
+        fix 1 all nve
+        fix 2 top temp/berendsen 0.9 0.9 0.2
+        fix 3 all dt/reset 2 0.0001 0.004 0.05 emax 6 units box
+        RUN""",
+        stage(
+            groups=SLAB | {"fast": {"ids": [[150, 150]]}},
+            velocities=[{"group": "fast", "set": {"x": 40, "y": 25, "z": 10}}],
+            thermostat=NVT | {"kind": "berendsen", "group": "top"},
+            adaptive_dt={"every": 2, "min": 0.0001, "max": 0.004, "move": 0.05, "energy": 6},
+        ),
+    ),
+    "adaptive timestep under npt, and then a fixed one": (
+        """
+        fix 1 all npt temp 0.9 0.9 0.2 iso 1 1 0.5
+        fix 2 all dt/reset 1 NULL NULL 0.03 units box
+        RUN
+        unfix 1
+        unfix 2
+        timestep 0.005
+        fix 1 all nve
+        RUN""",
+        stage(
+            thermostat=NVT,
+            barostat={"pressure": 1, "damping": 0.5},
+            adaptive_dt={"move": 0.03},
+            stages=[stage()],
+        ),
+    ),
     "stages": (
         """
         fix 1 all nve
@@ -151,7 +184,7 @@ CASES = {
         },
     ),
 }
-THERMO = ("pe", "ke", "press", "lx", "ly", "lz", "pxx", "pyy", "pzz", "pxy", "pxz", "pyz")
+THERMO = ("pe", "ke", "press", "lx", "ly", "lz", "pxx", "pyy", "pzz", "pxy", "pxz", "pyz", "time")
 
 
 def write_crystal(folder, spacing=1.62, speed=1.0, masses=(1.0, 2.5)):
@@ -185,7 +218,8 @@ def assert_agrees(last, totals, atoms, tolerance=1e-9):
     assert error(last.velocities, atoms[:, 3:]) < tolerance
     assert error([last.potential_energy, last.kinetic_energy], totals[:2]) < tolerance
     assert error(lengths, totals[3:6]) < tolerance
-    assert error([last.pressure, *tensor], [totals[2], *totals[6:]]) < tolerance
+    assert error([last.pressure, *tensor], [totals[2], *totals[6:-1]]) < tolerance
+    assert error(last.time, totals[-1]) < tolerance
 
 
 @pytest.mark.parametrize("name", CASES)
@@ -197,6 +231,24 @@ def test_the_dynamics_are_those_of_lammps(tmp_path, name):
     for division in (ONE_DOMAIN, MANY_DOMAINS):
         last = run(tmp_path, input=data, timesteps_per_step=20, **keys, **division)[-1]
         assert_agrees(last, totals, atoms)
+
+
+@pytest.mark.parametrize("timesteps_per_step", [1, 60])
+def test_a_minimum_is_that_of_lammps(tmp_path, timesteps_per_step):
+    data = write_crystal(tmp_path)
+    setup = f"boundary p p f\nread_data {data}\nchange_box all z final -3 13 units box\n"
+    setup += "pair_style lj/smooth/linear 2.0\npair_coeff * * 1 1"
+    commands = SLAB_COMMANDS + "fix 1 low setforce 0 0 0\nminimize 0 1e-6 1000 10000"
+    totals, atoms = reference(tmp_path, setup, commands, 0)
+    keys = {"input": data, "boundary": "p p f", "groups": SLAB, "freeze": ["low"], "units": "lj"}
+    keys |= {"pair_style": "lj/smooth/linear 2.0", "pair_coeff": "* * 1 1", "grid": [2, 1, 1]}
+    keys |= {"steps": 480 // timesteps_per_step, "timesteps_per_step": timesteps_per_step}
+    *_, before, last = run(tmp_path, **keys, domains=4, minimize={"force_tolerance": 1e-5})
+    assert 0 < last.force_norm <= 1e-5
+    assert (last.positions == before.positions).all()
+    assert last.kinetic_energy == 0
+    assert error(last.potential_energy, totals[0]) < 1e-12
+    assert error(last.positions + last.images * [*last.lengths.values()], atoms[:, :3]) < 1e-6
 
 
 @pytest.mark.parametrize("timesteps_per_step", [1, 2])
