@@ -117,12 +117,14 @@ def test_forces_energies_and_pressure(tmp_path, name, removed):
     keys["domains"] = 20 if removed > 0.5 else 1
     long = ("vashishta", "adp", "eim", "airebo", "pace", "morse")
     grid = [2, 1, 1] if name in long else [2, 2, 1]
-    [ours] = run(tmp_path, **keys, dt=INSTANT, grid=grid)
+    [ours] = run(tmp_path, **keys, dt=INSTANT, grid=grid, pressure_tensor=True)
     forces = ours.velocities / INSTANT * theirs.masses * 1.0364269e-4
     assert error(forces, theirs.forces) < 1e-9
     assert error(ours.energies, theirs.energies) < 1e-9
     assert ours.potential_energy == pytest.approx(theirs.potential_energy, rel=1e-9)
     assert ours.pressure == pytest.approx(theirs.pressure, rel=1e-9)
+    diagonal = [ours.pressure_tensor[each] for each in ("xx", "yy", "zz")]
+    assert np.mean(diagonal) == pytest.approx(theirs.pressure, rel=1e-9)
 
 
 @pytest.mark.parametrize(

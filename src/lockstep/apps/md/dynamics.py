@@ -231,24 +231,27 @@ def _measure(
     sums: Out1,
 ) -> None:
     """Over the atoms that the chart's box owns, or all if it is empty, as if after the kick."""
-    kind, mask, role, at, mass, push = -1.0, -1.0, 0, 0, 0.0, 0.0
-    for i in range(len(atoms)):
-        if (atoms[i, TYPE] != kind) | (atoms[i, GROUPS] != mask):
-            kind, mask = atoms[i, TYPE], atoms[i, GROUPS]
-            role, mass = role_of(mask, bits), inertia[int(kind)]
-            at, push = row_of(roles, role) * ROW, kick / mass
-        weight = 1.0 if not len(chart) or owns(chart, atoms, i, ANCHOR) else 0.0
-        for axis in range(3):
-            speed = atoms[i, VELOCITY + axis] + felt(forces[i, axis], roles, role, axis) * push
-            sums[unsigned(at + axis)] += weight * mass * speed * speed
-        sums[unsigned(at + 3)] += weight * roles[unsigned(role), COUNTS]
+    i = 0
+    while i < len(atoms):  # A run of atoms that are alike adds up in registers.
+        kind, mask = atoms[i, TYPE], atoms[i, GROUPS]
+        role, mass = role_of(mask, bits), inertia[int(kind)]
+        x = y = z = count = 0.0
+        push = kick / mass
+        while i < len(atoms) and (atoms[i, TYPE] == kind) & (atoms[i, GROUPS] == mask):
+            weight = 1.0 if not len(chart) or owns(chart, atoms, i, ANCHOR) else 0.0
+            x += weight * (atoms[i, VELOCITY] + felt(forces[i, 0], roles, role, 0) * push) ** 2
+            y += weight * (atoms[i, VELOCITY + 1] + felt(forces[i, 1], roles, role, 1) * push) ** 2
+            z += weight * (atoms[i, VELOCITY + 2] + felt(forces[i, 2], roles, role, 2) * push) ** 2
+            count, i = count + weight, i + 1
+        at = row_of(roles, role) * ROW
+        for column, value in enumerate((mass * x, mass * y, mass * z, count * roles[role, COUNTS])):
+            sums[at + column] += value
 
 
 @Kernel
 def _scale(points: Out2, chart: In2, scales: In1) -> None:
     """From the frame to the box, which has the same centre."""
-    for axis in range(3):
-        centre = (chart[charts.FRAME, axis] + chart[charts.FRAME, charts.HIGH + axis]) / 2
-        scale, shift = scales[axis], centre * (1 - scales[axis])
-        for i in range(len(points)):
-            points[i, axis] = points[i, axis] * scale + shift
+    shifts = (chart[charts.FRAME, :3] + chart[charts.FRAME, 3:6]) / 2 * (1 - scales)
+    for i in range(len(points)):
+        for axis in range(3):
+            points[i, axis] = points[i, axis] * scales[axis] + shifts[axis]
