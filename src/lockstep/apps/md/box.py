@@ -16,6 +16,9 @@ from lockstep.apps.md.snapshot import System, Vector
 
 _CLEARANCE = 1e-4  # Between a face that follows the atoms and the outermost one, as in LAMMPS.
 
+# The variables of a stage whose box or timestep changes begin with these.
+LENGTHS, DT, AHEAD, BOX_VARIABLES = slice(0, 3), 3, 4, 5
+
 
 class Box(NamedTuple):
     lengths: Reals
@@ -27,11 +30,13 @@ class Box(NamedTuple):
     low: Reals
     high: Reals
     """The atoms' extent along the open axes."""
+    ahead: float = 0.0
+    """How far the time is ahead of that of `Stage`, after timesteps that have adapted."""
 
     @classmethod
     def read(cls, block: Reals | None, system: System) -> "Box":
         if block is not None:
-            return cls(*block)
+            return cls(*block[:-1].reshape(-1, 3), float(block[-1]))
         lengths, origin = np.array(system.lengths), np.array(system.origin)
         return cls(lengths, lengths, lengths, origin, origin + lengths)
 
@@ -101,13 +106,15 @@ def _extent(positions: Reals) -> Reals:
 @lockstep.task
 def _next(box: Box, variables: Reals | None, extent: Reals | None) -> Reals:
     low, high = (box.low, box.high) if extent is None else (-extent[0], extent[1])
-    lengths = box.lengths if variables is None else variables[:3]
-    return np.array(Box(lengths, box.lengths, box.first, low, high))
+    lengths, ahead = box.lengths, box.ahead
+    if variables is not None:
+        lengths, ahead = variables[LENGTHS], variables[AHEAD]
+    return np.append([lengths, box.lengths, box.first, low, high], ahead)
 
 
 @lockstep.task
 def _leave_frame(system: System, box: Box, cell: int, positions: Reals, variables: Reals) -> Reals:
-    old, new = box.frame(system), box._replace(lengths=variables[:3]).frame(system)
+    old, new = box.frame(system), box._replace(lengths=variables[LENGTHS]).frame(system)
     positions, (low, high) = positions.copy(), new.bounds(cell)
     for axis in np.flatnonzero(box.lengths != new.lengths):
         x = (positions[:, axis] - old.origin[axis]) * (new.lengths[axis] / old.lengths[axis])

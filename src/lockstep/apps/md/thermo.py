@@ -84,7 +84,7 @@ def _group_sums(
 ) -> Reals:
     masses = np.take(system.masses, types - 1)[:, None]
     kinetic = (masses * velocities * velocities).sum(axis=1) * (UNITS[system.units].kinetic / 2)
-    moments = masses * (positions + images * Box(*box).lengths)
+    moments = masses * (positions + images * Box.read(box, system).lengths)
     columns = [np.ones(len(types)), kinetic, energies, masses, moments, masses * velocities, forces]
     table = np.column_stack(columns)
     return np.array([table[groups.members(masks, 1 << at)].sum(axis=0) for at in range(count)])
@@ -100,7 +100,7 @@ def _with_more(
     names: tuple[str, ...],
     of_groups: Reals | None,
 ) -> dict[str, Any]:
-    box, units = Box(*block), UNITS[system.units]
+    box, units = Box.read(block, system), UNITS[system.units]
     origin, lengths = box.reported(system)
     volume = math.prod(lengths)
     values = values | {
