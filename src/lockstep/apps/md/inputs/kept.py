@@ -61,7 +61,8 @@ def header_of(system: System, source: Source) -> Header:
 @lockstep.task
 def dated(header: Header, system: System, timestep: int, time: float, box: Reals | None) -> Any:
     """The block. Its box has all atoms inside."""
-    system = Box.read(box, system).enclosing(system)
+    found = Box.read(box, system)
+    system, time = found.enclosing(system), time + found.ahead
     header = msgspec.structs.replace(
         header,
         timestep=timestep,
