@@ -7,7 +7,6 @@ The global thermostat is the stochastic rescaling of Bussi, Donadio and Parrinel
 
 import functools
 import math
-import operator
 from collections.abc import Callable
 from typing import Any
 
@@ -84,8 +83,8 @@ class Integrator:
     """
 
     measures = needs_virial = False
-    combine: Callable[[Any, Any], Any] = operator.add
-    """How two results of `measure` become one."""
+    combine: Callable[[Any, Any], Any] | None = None
+    """How two results of `measure` become one, unless by their sum."""
 
     def __init__(self, system: System, stage: Stage, seed: int) -> None:
         self._system, self._stage, self._seed, self.dt = system, stage, seed, stage.dt
