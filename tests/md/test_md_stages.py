@@ -1,6 +1,8 @@
 """Stages, open boxes and boxes that change, through resumes, plans, files and mistakes."""
 
 import math
+import tomllib
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -14,6 +16,7 @@ from tests.md.harness import (
     error,
     jostled,
     load,
+    potential_file,
     read_configuration,
     run,
     run_file,
@@ -22,6 +25,7 @@ from tests.md.harness import (
 from tests.md.test_md_cluster import on_cluster
 from tests.md.test_md_export import command
 
+STUDIES = Path(__file__).parents[2] / "examples/md/studies"
 CRYSTAL = {"lattice": {"cells": [6, 5, 5], "density": 0.95}, "initial_temperature": 1.0}
 NVT = {"kind": "nose-hoover", "temperature": 1.0, "damping": 0.2}
 NPT = {"thermostat": NVT, "barostat": {"pressure": {"x": 2, "y": 2}, "damping": 0.5}}
@@ -37,9 +41,11 @@ def test_a_finished_run_goes_on_with_more_stages_and_changes_no_digit(tmp_path):
     held = NPT | {"groups": LOW, "freeze": ["low"]}
     pulled = {"timesteps": 20, "deform": {"z": {"scale": 1.03}}, "thermostat": NVT}
     files = [first, first | {"stages": [held | {"steps": 1}]}]
-    files.append(first | {"stages": [held | {"steps": 3}, pulled]})
+    paced = {"steps": 1, "adaptive_dt": {"move": 0.02}}
+    relaxed = {"steps": 1, "minimize": {"force_tolerance": 0}}
+    files.append(first | {"stages": [held | {"steps": 3}, pulled, paced, relaxed]})
     expected = [each.line for each in inline_results(run_file(tmp_path, **files[-1]))]
-    for keys, steps, shape in zip(files, (2, 3, 8), [(2, 1), (2, 2), (3, 1)], strict=True):
+    for keys, steps, shape in zip(files, (2, 3, 10), [(2, 1), (2, 2), (3, 1)], strict=True):
         code, log = on_cluster(run_file(tmp_path, **keys), tmp_path / "out", *shape)
         assert code == 0, log
         assert (tmp_path / "out/results.jsonl").read_bytes().splitlines() == expected[:steps]
@@ -109,6 +115,26 @@ def test_a_gas_may_shrink_by_much_and_says_when_it_is_too_fast(tmp_path):
     keys["barostat"]["pressure"] = 15
     with pytest.raises(BlowUp, match=r"shrunk by .* fewer timesteps_per_step"):
         run(tmp_path, **keys, timesteps_per_step=500)
+
+
+def test_a_timestep_that_leaps_misses_no_pair(tmp_path):
+    keys = CRYSTAL | {"groups": {"fast": {"ids": [[300, 300]]}}, "grid": [2, 2, 1], "domains": 8}
+    keys["velocities"] = [{"group": "fast", "set": {"x": 90, "y": 40, "z": 25}}]
+    steps = run(tmp_path, **keys, adaptive_dt={"move": 0.12, "every": 3}, steps=8, timesteps_per_step=30)
+    assert steps[-1].dt > 2 * steps[0].dt
+    for step in steps[1::3]:
+        assert error(step.energies, brute_force(step.positions, lengths_of(step), 2.5)[1]) < 1e-10
+
+
+@pytest.mark.parametrize("name", ["solidification", "tension", "impact"])
+def test_the_studies_run(tmp_path, name):
+    potential_file("")
+    keys = tomllib.loads((STUDIES / f"{name}.toml").read_text()) | {"timesteps_per_step": 2}
+    keys["stages"] = [stage | {"steps": 1} for stage in keys["stages"]]
+    keys["analysis"] |= {"width": 80, "height": 60}
+    steps = run(tmp_path, **keys, domains=1)
+    assert [each.stage for each in steps] == [each["name"] for each in keys["stages"]]
+    assert steps[-1].structures["fcc"] > 0.8 * steps[-1].atoms
 
 
 def test_groups_have_their_own_temperatures_and_totals(tmp_path):
@@ -198,6 +224,7 @@ def test_an_xyz_file_with_an_open_axis_keeps_the_atoms_beyond_its_faces(tmp_path
         ({"groups": {"a": {"radius": 2}}}, "both centre and radius"),
         ({"groups": LOW, "thermostat": [NVT, NVT | {"group": "low"}]}, "two thermostats"),
         ({"stages": [{"dt": 1}]}, r"one of steps and timesteps.*stages\[0\]|stages\[0\].*one of"),
+        ({"minimize": {"force_tolerance": 0}, "thermostat": NVT}, "either minimize or thermostat"),
         ({"keep_counting": True}, "needs a kept snapshot"),
     ],
 )
