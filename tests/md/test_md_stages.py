@@ -120,7 +120,9 @@ def test_a_gas_may_shrink_by_much_and_says_when_it_is_too_fast(tmp_path):
 def test_a_timestep_that_leaps_misses_no_pair(tmp_path):
     keys = CRYSTAL | {"groups": {"fast": {"ids": [[300, 300]]}}, "grid": [2, 2, 1], "domains": 8}
     keys["velocities"] = [{"group": "fast", "set": {"x": 90, "y": 40, "z": 25}}]
-    steps = run(tmp_path, **keys, adaptive_dt={"move": 0.04, "every": 3}, steps=8, timesteps_per_step=30)
+    steps = run(
+        tmp_path, **keys, adaptive_dt={"move": 0.04, "every": 3}, steps=8, timesteps_per_step=30
+    )
     assert steps[-1].dt > 2 * steps[0].dt
     for step in steps[1::3]:
         assert error(step.energies, brute_force(step.positions, lengths_of(step), 2.5)[1]) < 1e-10

@@ -8,7 +8,7 @@ In reading order:
     A step                        snapshot, box, start, staging, simulation
     Who computes what             domains, charts, balance, histogram_tree
     A timestep                    timestep, layout, halo, anchors, neighbour_lists, forces,
-                                  integrator, dynamics, couplings, noise
+                                  integrator, dynamics, couplings, pacing, minimizer, noise
     What is published             thermo, observer, analysis, first_shell
     Outside a run of md           exporting, rendering, toolkit
     Kernels and exact digits      kernel, kernel_cache, simd, rows, grouping, elementary,

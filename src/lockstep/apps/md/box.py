@@ -36,7 +36,7 @@ class Box(NamedTuple):
     @classmethod
     def read(cls, block: Reals | None, system: System) -> "Box":
         if block is not None:
-            return cls(*block[:-1].reshape(-1, 3), float(block[-1]))
+            return cls._make([*block[:-1].reshape(-1, 3), float(block[-1])])
         lengths, origin = np.array(system.lengths), np.array(system.origin)
         return cls(lengths, lengths, lengths, origin, origin + lengths)
 

@@ -22,7 +22,9 @@ from lockstep.apps.md.units import UNITS
 # The variables begin with those that `box` reads. The lengths follow as the forces last saw them,
 # as they were when the step began, and when the stage began.
 SEEN, FRAME, _FIRST = (slice(at, at + 3) for at in range(BOX_VARIABLES, BOX_VARIABLES + 9, 3))
-_PADDING = _FIRST.stop  # The volume for each unit of the lengths' product: 1 unless the box is open.
+_PADDING = (
+    _FIRST.stop
+)  # The volume for each unit of the lengths' product: 1 unless the box is open.
 _BAROSTAT = _PADDING + 1
 
 # A chain has its links' velocities, a zero, their accelerations, and twice the energy it feels.
@@ -132,7 +134,9 @@ class _Barostat:
         twice = sum(self._mass(own, axis) * own[_RATES + axis] ** 2 for axis in self._terms)
         wanted = heat * (1 if self._is_isotropic else len(self._terms))
         lengths = (keys.chain, keys.loops, moment.dt)
-        own[_RATES:_REFERENCE] *= _pull(own, *lengths, twice, wanted, mass, mass, heat, self._kept(moment))
+        own[_RATES:_REFERENCE] *= _pull(
+            own, *lengths, twice, wanted, mass, mass, heat, self._kept(moment)
+        )
 
     def push(self, moment: Moment, timestep: int) -> None:
         """Half a timestep of the pressure's effect on the strain rates."""

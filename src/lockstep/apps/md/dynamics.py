@@ -85,7 +85,9 @@ class Dynamics(Integrator):
     def advance(
         self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any
     ) -> tuple[Reals, Any]:
-        return self._go_on(atoms, forces, timestep, self._end(timestep, shared, sums), shared[DT] / 2)
+        return self._go_on(
+            atoms, forces, timestep, self._end(timestep, shared, sums), shared[DT] / 2
+        )
 
     def finish(self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any) -> Any:
         moment, calm = self._end(timestep, shared, sums), [[1.0, 0.0]] * (len(self._frictions) + 1)
@@ -99,7 +101,10 @@ class Dynamics(Integrator):
         sums = np.zeros(self._couplings.sums)
         if virial is not None:
             sums[:VIRIAL] = virial[:VIRIAL]
-        roles, kick = (self._roles.bits, self._roles.table), 0.0 if shared is None else shared[DT] / 2
+        roles, kick = (
+            (self._roles.bits, self._roles.table),
+            0.0 if shared is None else shared[DT] / 2,
+        )
         _measure(atoms, forces, chart, self._inertia, *roles, kick, sums[VIRIAL:])
         return self._pacing.with_pacers(sums, atoms, forces, chart, kick) if self._pacing else sums
 

@@ -88,7 +88,9 @@ class Roles:
         keys = stage.keys
         names = [*(keys.integrate or ()), *(keys.freeze or ()), *(keys.move or ())]
         names += [each.acts_on for each in keys.thermostats]
-        names += [each.group for each in (*(keys.forces or ()), keys.barostat, keys.adaptive_dt) if each]
+        names += [
+            each.group for each in (*(keys.forces or ()), keys.barostat, keys.adaptive_dt) if each
+        ]
         self.bits = np.array(sorted({*map(stage.bit, names)} - {0}), np.int32)
         if len(self.bits) > _ACTING_MAX:
             raise ProgramError(f"{stage} acts on more than {_ACTING_MAX} groups")

@@ -128,7 +128,7 @@ class Integrator:
     def measure(
         self, atoms: Reals, forces: Reals, chart: Reals, virial: Reals | None, shared: Any
     ) -> Reals:
-        """If it `measures`: the share of the atoms that the chart's box owns, or all if it is empty.
+        """If it `measures`: sums over the atoms that the chart's box owns, or all if it is empty.
 
         Without `shared`, the velocities are level with the positions already.
         """

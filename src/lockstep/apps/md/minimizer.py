@@ -126,7 +126,9 @@ def _descend(
         role, mass, square = role_of(atoms[i, GROUPS], bits), inertia[int(atoms[i, TYPE])], 0.0
         for axis in range(3):
             force = felt(forces[i, axis], roles, role, axis)
-            atoms[i, VELOCITY + axis] = speed = atoms[i, VELOCITY + axis] * kept + force * push / mass
+            atoms[i, VELOCITY + axis] = speed = (
+                atoms[i, VELOCITY + axis] * kept + force * push / mass
+            )
             square += speed * speed
         if not square < np.inf:
             return i

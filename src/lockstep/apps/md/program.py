@@ -108,8 +108,9 @@ def assemble(
         else:
             step.publish_all(values)
         if analyses:
-            enclosing = box.saved(step, system).enclosing(system)
-            analysis.declare_in(step, enclosing, system.periodic, *clock(stage, step.number))
+            found, (shown, time) = box.saved(step, system), clock(stage, step.number)
+            enclosing = found.enclosing(system)
+            analysis.declare_in(step, enclosing, system.periodic, shown, time + found.ahead)
 
     def warm_up() -> None:
         for staging in stagings:

@@ -4,8 +4,9 @@ cells collect the next piece.
 The piece keeps the forces at its positions, so a step evaluates them once for each timestep.
 """
 
+import functools
 import itertools
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -24,6 +25,7 @@ STATE = (snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, 
 
 _PIECE = (*STATE, snapshot.FORCES, snapshot.ENERGIES, snapshot.SUMS)
 _STATE = len(State._fields)
+_NO_CHART = np.empty((0, 0))
 
 Blocks = Sequence[Any]
 Piece = dict[str, Any]
@@ -87,7 +89,7 @@ class Simulation:
             self._measure(domain.chart, (*each[:_STATE],), inbox)
             for domain, each, inbox in zip(post.links.domains, state, inboxes, strict=True)
         ]
-        total = post.step.allsum([sums for _, _, sums in measured])
+        total = self._total(post.step, [sums for _, _, sums in measured])
         return [(atoms, forces, total) for atoms, forces, _ in measured]
 
     def _declare_return(
@@ -97,8 +99,9 @@ class Simulation:
         virials = [State(*each[:_STATE]).sums for each in state]
         piece = {snapshot.VIRIAL: add(virials)} if self._reports else {}
         if self._integrator.measures:
-            atoms, totals, own = self._arrive(returned, piece[snapshot.VIRIAL], timestep is None)
-            returned = [atoms, totals, post.step.allsum([own])]
+            shared = None if timestep is None else last.shared
+            atoms, totals, own = self._arrive(returned, piece[snapshot.VIRIAL], shared)
+            returned = [atoms, totals, self._total(post.step, [own])]
         if timestep is not None:
             last = last._replace(**self._kinetic(post.step, state))
         more = [name for name in (snapshot.GROUPS, snapshot.VARIABLES) if name in before]
@@ -135,6 +138,10 @@ class Simulation:
                 state[at][_STATE - 2 :] = go_on(domain.chart, cells[at], done, given, inboxes[at])
         return state
 
+    def _total(self, step: lockstep.Step, own: Blocks) -> Any:
+        combine = self._integrator.combine
+        return step.allreduce(combine, _fold(combine, own)) if combine else step.allsum(own)
+
     def _kinetic(self, step: lockstep.Step, state: list[Blocks]) -> dict[str, Any]:
         if not self._integrator.rescales:
             return {}
@@ -161,10 +168,10 @@ class Simulation:
         leaving = charts.routes(atoms, ANCHOR, chart, overlapping=True)
         return [shared, *halo.send(atoms, halo.NO_PARTS, halo.NO_ROUTES, leaving)]
 
-    def arrive(self, messages: list[Reals], virial: Reals, is_level: bool) -> tuple[Reals, ...]:
+    def arrive(self, messages: list[Reals], virial: Reals, shared: Any) -> tuple[Reals, ...]:
         """As `Timestep.measure`, for a cell."""
         atoms, totals = _unpack(messages)
-        return atoms, totals, self._integrator.measure(atoms, totals, None, virial, is_level)
+        return atoms, totals, self._integrator.measure(atoms, totals, _NO_CHART, virial, shared)
 
     def collect(
         self, messages: list[Reals], timestep: int | None, shared: Any, more: list[str]
@@ -249,6 +256,11 @@ class Post:
 @lockstep.task
 def add(values: list[Any]) -> Any:
     return sum(values)
+
+
+@lockstep.task
+def _fold(combine: Callable[[Any, Any], Any], values: list[Any]) -> Any:
+    return functools.reduce(combine, values)
 
 
 def _unpack(messages: list[Reals]) -> tuple[Reals, Reals]:

@@ -19,6 +19,7 @@ from lockstep.apps.md.domains import Division, Links
 from lockstep.apps.md.dynamics import Dynamics
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import BlowUp, Integrator
+from lockstep.apps.md.minimizer import Minimizer
 from lockstep.apps.md.opening import Opening
 from lockstep.apps.md.simulation import STATE, Piece, Post, Simulation
 from lockstep.apps.md.stages import Stage
@@ -46,11 +47,14 @@ class Staging:
         self._opening, self._earlier = Opening(system, stage, seed), earlier
         self._couplings: Couplings | None = None
         integrator = Integrator(system, stage, seed)
-        if not _is_plain(stage):
+        if stage.keys.minimize:
+            integrator = Minimizer(system, stage, seed)
+        elif not _is_plain(stage):
             self._couplings = Couplings(
                 system, stage, seed, earlier._couplings if earlier else None
             )
             integrator = Dynamics(system, stage, seed, self._couplings)
+        self._integrator = integrator
         self.simulation = Simulation(potential, integrator, self._reports)
         # Unless something is summed domain by domain, an exact potential leaves the domains free.
         is_exact = earlier is None and potential.round_exactly(force_max(division))
@@ -82,16 +86,18 @@ class Staging:
         piece: Piece = {name: step.previous(name) for name in names if name in step.names}
         if is_new:
             self._opening.declare(step, piece)
-        if self._couplings:
+        is_done = False
+        if not _is_plain(stage):
             has_them = snapshot.VARIABLES in step.names
             saved = step.previous(snapshot.VARIABLES).value if has_them else None
             volume = math.prod(before.reported(system)[1])
-            piece[snapshot.VARIABLES] = self._couplings.resume(saved, before, volume, is_new)
-        if snapshot.FORCES not in piece:
+            piece[snapshot.VARIABLES] = self._integrator.resume(saved, before, volume, is_new)
+            is_done = self._integrator.is_done(piece[snapshot.VARIABLES])
+        if snapshot.FORCES not in piece or is_done:
             piece = self.simulation.declare(post, piece, first, 0)
         seen = {}
         for timestep in (*pauses, last):
-            if timestep > first:
+            if timestep > first and not is_done:
                 piece = self.simulation.declare(post, piece, first, timestep - first)
             first, seen[timestep] = timestep, self.with_box(step, before, piece)
         return seen.pop(last), seen
@@ -100,7 +106,8 @@ class Staging:
         """From a piece in the step's frame to one in its own box."""
         if not self._reports:
             return piece
-        variables = piece[snapshot.VARIABLES] if self.stage.keys.changing_axes else None
+        keys = self.stage.keys
+        variables = piece[snapshot.VARIABLES] if keys.changing_axes or keys.adaptive_dt else None
         blocks = box.declare(step, self._system, before, piece[snapshot.POSITIONS], variables)
         return piece | dict(zip((snapshot.POSITIONS, snapshot.BOX), blocks, strict=True))
 
@@ -161,7 +168,7 @@ def _is_plain(stage: Stage) -> bool:
     if keys.forces or keys.integrate not in (None, (ALL,)) or keys.freeze or keys.move:
         return False
     return (
-        not keys.changing_axes
+        not (keys.changing_axes or keys.adaptive_dt or keys.minimize)
         and len(keys.thermostats) < 2
         and all(each.acts_on == ALL for each in keys.thermostats)
         and all(each.kind in ("langevin", "csvr") for each in keys.thermostats)
