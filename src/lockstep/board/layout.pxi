@@ -205,7 +205,7 @@ cdef struct Entry:  # A ready task, with all that a queue needs of it.
     double predicted_s
     bint shippable
     Task *task
-    Place *home  # Where its first input was made. That is mostly the state that it carries on.
+    Place *home
 
 
 cdef struct Ready:  # One program's short ready tasks, and the terms on which workers take them.

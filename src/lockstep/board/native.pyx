@@ -44,7 +44,7 @@ from xxhash import xxh3_128_digest
 
 cdef object Blob, Call, Packed, order_of
 from lockstep.protocol.arena import ALIGNMENT as PROTOCOL_ALIGNMENT
-from lockstep.protocol.graph import RANK_SHIFT, Blob, Hold, Packed, order_of
+from lockstep.protocol.graph import FORM_NONE, RANK_SHIFT, Blob, Hold, Packed, order_of
 from lockstep.protocol.work import Call
 
 

@@ -193,7 +193,7 @@ cdef int make_ready(State *state, Task *task) except -1 nogil:
     state.readied |= task.part.side == state.watched
     if kind.short and not task.agents_only:
         ready.serial += 1
-        entry.home = task.edges[0].cell.block.maker if task.input_count else NULL
+        entry.home = home_of(task)
         if kind.shippable_bytes >= 0 and not task.builtin:
             entry.shippable = input_bytes(task) <= kind.shippable_bytes
         return push(state, ready, entry)
@@ -202,6 +202,14 @@ cdef int make_ready(State *state, Task *task) except -1 nogil:
         ready.rival = entry
     ready.rivals += 1
     return 0
+
+
+cdef Place *home_of(Task *task) noexcept nogil:
+    """Where its first array was made. That is mostly the state that it carries on."""
+    for index in range(task.input_count):
+        if task.edges[index].cell.block.rows > 0:
+            return task.edges[index].cell.block.maker
+    return NULL
 
 
 cdef int64_t input_bytes(Task *task) noexcept nogil:

@@ -9,6 +9,7 @@ cdef enum:
     SHARED_BYTES = 64 << 10
     SHARED_FACTOR = 32
 
+cdef bytes NONE = FORM_NONE
 cdef bytes CANARY = xxh3_128_digest(b"canary") * (CANARY_BYTES_MAX // 16)
 
 
@@ -173,6 +174,8 @@ cdef class Values:
         return outputs
 
     cdef object value(self, Block *block, char *text):
+        if block.form_bytes == 1 and text[0] == (<char *>NONE)[0]:
+            return None
         cdef Span span = self.inputs.span(block.offset, block.nbytes)
         cdef Form form
         if block.nbytes < self.copied_below:
@@ -197,6 +200,9 @@ cdef class Values:
         """Returns what has the bytes: a contiguous array, or a list of buffers."""
         cdef Array *array = contiguous_array(value)
         cdef Form form
+        if value is None:
+            outputs.describe(at, NONE, -1, 0)
+            return None
         if array:
             for form in self.forms:
                 if form.fits(array):

@@ -37,8 +37,6 @@ def array_form(value: Any) -> tuple[bytes | None, bool]:
 
 def parts_of(value: Any) -> tuple[bytes, list[memoryview]]:
     """The form and the bytes of a value that has no `array_form`. Each part begins aligned."""
-    if value is None:
-        return FORM_NONE, []
     if type(value) is bytes:
         return FORM_BYTES, [memoryview(value)]
     if type(value) in (float, int):  # Making a pickler costs far more than these do.
