@@ -163,6 +163,16 @@ def test_groups_have_their_own_temperatures_and_totals(tmp_path):
     assert [*found["velocity"].values()] == pytest.approx(last.velocities[rod].mean(axis=0))
 
 
+def test_a_thermostat_on_an_empty_group_does_nothing(tmp_path):
+    keys = CRYSTAL | {"groups": {"none": {"z": [-2, -1]}}, "timesteps_per_step": 200}
+    keys["barostat"] = {"pressure": 2, "damping": 1}
+    [without] = run(tmp_path, **keys, grid=[1, 1, 1])
+    idle = NVT | {"group": "none", "damping": 0.002, "chain": 1}
+    [step] = run(tmp_path, **keys, grid=[1, 1, 1], thermostat=idle)
+    assert step.groups["none"]["atoms"] == 0
+    assert (step.velocities == without.velocities).all()
+
+
 def test_a_group_gets_new_velocities_at_exactly_its_temperature(tmp_path):
     keys = {"groups": LOW, "velocities": [{"group": "low", "temperature": 3.0}], "dt": 1e-30}
     [step] = run(tmp_path, lattice=CRYSTAL["lattice"], **keys, grid=[2, 2, 1])

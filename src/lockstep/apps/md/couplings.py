@@ -78,6 +78,8 @@ class _Bath:
         moment.variables[self.span.start + _FELT] = moment.twice[self._felt].sum()
 
     def half_step(self, moment: Moment, timestep: int) -> None:
+        if not moment.counts[self._row].any():  # With no atom to warm, a chain would run away.
+            return
         heat, count = self.heat(timestep), self._freedoms(moment)
         chain, mass = moment.variables[self.span], heat * self.keys.damping**2
         terms = (chain[_FELT], count * heat, count * mass, mass, heat, 1 - moment.dt * self._drag)
