@@ -238,17 +238,12 @@ class Step:
         return self._nodes[name]
 
     def _validity(self, steps: int) -> Validity | None:
+        answers, self._answers = self._answers, []  # A question may refer to this step.
         if self._knows_number:
             return None
         later = range(self._number + 1, min(self._number + 1 + REUSES_MAX, steps))
-        bits = sum(self._answers_hold(number) << at for at, number in enumerate(later))
+        bits = sum(_still_hold(answers, number) << at for at, number in enumerate(later))
         return Validity(bits, [name for name, block in self._given.items() if block._was_read()])
-
-    def _answers_hold(self, number: int) -> bool:
-        try:
-            return all(question(number) == answer for question, answer in self._answers)
-        except Exception:  # That step is then declared, and fails by itself if it must.
-            return False
 
     def _from_piece(self, name: str, step: int) -> Block:
         if name not in self._given:
@@ -342,6 +337,13 @@ class AnalysisStep(Step):
                 f"publish({name!r}) is given a block of one partition; "
                 "combine all partitions' blocks with reduce() or gather() first"
             )
+
+
+def _still_hold(answers: list[tuple[Callable[[int], Any], Any]], number: int) -> bool:
+    try:
+        return all(question(number) == answer for question, answer in answers)
+    except Exception:  # That step is then declared, and fails by itself if it must.
+        return False
 
 
 def _tree(partition: int, partitions: int) -> tuple[int | None, list[range]]:

@@ -64,6 +64,8 @@ def read(form: bytes, rows: int, data: Any) -> Any:
     if form.startswith(_SPLIT):
         index, count, whole = form[1:].split(b" ", 2)
         return _split(read(whole, -1, data), int(index), int(count))
+    if form.isalnum():  # One part, as of a number.
+        return pickle.loads(data)
     at, parts, view = 0, [], memoryview(data)
     for size in map(int, form[1:].split()):
         parts.append(view[at : at + size])

@@ -55,7 +55,8 @@ class Balancer:
         if self._domains == 1:
             return
         every = math.ceil(_TIMESTEPS_A_PLAN / self._system.timesteps_per_step)
-        if snapshot.DOMAINS in step.names and (step.number + 1) % every and not afresh:
+        is_due = step.when(lambda number: (number + 1) % every == 0)
+        if snapshot.DOMAINS in step.names and not is_due and not afresh:
             step.save(snapshot.DOMAINS, step.previous(snapshot.DOMAINS))
             return
         weights, own = self._weigh(step.partition, positions, types)

@@ -86,18 +86,20 @@ def assemble(
         timestep = stage.timestep(step)
         return observer.clock(step) if observer else (timestep, stage.time(timestep))
 
+    @lockstep.task
+    def dated(number: int, found: Any) -> Any:
+        stage = schedule[stages.place_of(schedule, number)]
+        return kept.dated(header, system, *clock(stage, number), found)
+
     def simulate(step: lockstep.SimulationStep) -> None:
-        staging = stagings[stages.place_of(schedule, step.number)]
+        staging = stagings[step.when(lambda number: stages.place_of(schedule, number))]
         piece, seen = staging.declare(step, observer.pauses(step.number) if observer else ())
         if observer:
             observer.save(step, system, staging.stage, seen)
         for name, block in piece.items():
             step.save(name, block)
         if step.partition == 0:
-            timestep, time = clock(staging.stage, step.number)
-            step.save(
-                kept.HEADER, kept.dated(header, system, timestep, time, piece.get(snapshot.BOX))
-            )
+            step.save(kept.HEADER, dated(step.counter, piece.get(snapshot.BOX)))
 
     def analyse(step: lockstep.AnalysisStep) -> None:
         stage = schedule[stages.place_of(schedule, step.number)]

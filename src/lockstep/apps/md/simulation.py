@@ -46,12 +46,13 @@ class Simulation:
         for part in (anchors, charts, grouping, halo, neighbour_lists, *parts):
             part.load()
 
-    def declare(self, post: "Post", piece: Piece, first: int, count: int) -> Piece:
+    def declare(self, post: "Post", piece: Piece, first: Any, count: int) -> Piece:
         """The piece `count` timesteps after the `first`. Both are in the frame of the step.
 
         With a `count` of 0, the forces are evaluated where the atoms are, as a stage's start needs.
         """
         links, step = post.links, post.step
+        second, last = _later(first, count)
         blocks = [
             *map(piece.get, (*STATE, snapshot.GROUPS)),
             piece[snapshot.FORCES] if count else None,
@@ -61,7 +62,7 @@ class Simulation:
         fresh = [State(shared=shared if snapshot.VARIABLES in piece else None)] * len(links.domains)
         state = self._declare_timestep(post, fresh, post.to_domains(dealt), first, 0, count <= 1)
 
-        def timestep(state: list[Blocks], first: int, turn: Any, is_last: bool) -> list[Blocks]:
+        def timestep(state: list[Blocks], first: Any, turn: Any, is_last: bool) -> list[Blocks]:
             inboxes = post.between_domains([each[_STATE:] for each in state])
             if self._integrator.measures:
                 inboxes = self._declare_measuring(post, state, inboxes)
@@ -76,11 +77,11 @@ class Simulation:
                 return [blocks[begin:end] for begin, end in itertools.pairwise(ends)]
 
             def body(blocks: Blocks, turn: Any) -> Blocks:
-                return _flat(timestep(by_domain(blocks), first + 1, turn, False))
+                return _flat(timestep(by_domain(blocks), second, turn, False))
 
             state = by_domain(step.repeat(count - 2, body, _flat(state)))
             state = timestep(state, first, count - 1, True)
-        return self._declare_return(post, piece, state, first + count if count else None)
+        return self._declare_return(post, piece, state, last if count else None)
 
     def _declare_measuring(
         self, post: "Post", state: list[Blocks], inboxes: list[Blocks]
@@ -93,7 +94,7 @@ class Simulation:
         return [(atoms, forces, total) for atoms, forces, _ in measured]
 
     def _declare_return(
-        self, post: "Post", before: Piece, state: list[Blocks], timestep: int | None
+        self, post: "Post", before: Piece, state: list[Blocks], timestep: Any
     ) -> Piece:
         returned, last = post.to_cells([each[_STATE:] for each in state]), State(*state[0][:_STATE])
         virials = [State(*each[:_STATE]).sums for each in state]
@@ -114,7 +115,7 @@ class Simulation:
         post: "Post",
         before: list[State],
         inboxes: list[Blocks],
-        first: int,
+        first: Any,
         turn: Any,
         is_last: bool,
     ) -> list[Blocks]:
@@ -251,6 +252,11 @@ class Post:
             ]
             for sources, target in wanted
         ]
+
+
+@lockstep.task(outputs=2)
+def _later(first: int, count: int) -> tuple[int, int]:
+    return first + 1, first + count
 
 
 @lockstep.task

@@ -2,7 +2,7 @@
 
 import dataclasses
 import math
-from collections.abc import Iterable
+from collections.abc import Collection
 from typing import Any
 
 import numpy as np
@@ -65,21 +65,22 @@ class Staging:
         reach = system.cutoff + division.skin
         self._planned = self._widened(system, reach * (_PLANNED_REACH - 1) * self._has_changed_box)
         self.balancer = Balancer(self._planned, potential)
+        self._reached = lockstep.task(self.reached)
 
     def warm_up(self) -> None:
         self.simulation.warm_up()
         self.balancer.load()
 
     def declare(
-        self, step: lockstep.SimulationStep, pauses: Iterable[int]
+        self, step: lockstep.SimulationStep, pauses: Collection[int]
     ) -> tuple[Piece, dict[int, Piece]]:
         """The step's piece, which is still to be saved, and those of some earlier timesteps."""
         stage, system = self.stage, self._system
-        first, last = stage.timestep(step.number - 1), stage.timestep(step.number)
-        is_new, before = step.number == stage.first_step, box.saved(step, system)
+        is_new, before = self._is_new(step), box.saved(step, system)
         before = before._replace(first=before.lengths) if is_new else before
         frame = before.frame(system)
-        post = Post(step, self._links(step, frame, self._shrink(before, first, last)))
+        shrink = step.when(lambda number: self._shrink(before, number))
+        post = Post(step, self._links(step, frame, shrink))
         self.plan(step, frame, *map(step.previous, (snapshot.POSITIONS, snapshot.TYPES)))
 
         names = (*STATE, snapshot.GROUPS, *(() if is_new else (snapshot.FORCES,)))
@@ -94,13 +95,21 @@ class Staging:
             piece[snapshot.VARIABLES] = self._integrator.resume(saved, before, volume, is_new)
             is_done = self._integrator.is_done(piece[snapshot.VARIABLES])
         if snapshot.FORCES not in piece or is_done:
-            piece = self.simulation.declare(post, piece, first, 0)
-        seen = {}
+            piece = self.simulation.declare(post, piece, self._reached(step.counter, 0), 0)
+        # Only pauses tie the graph to this step. Without them, timesteps count from its start.
+        first = stage.timestep(step.number - 1) if pauses else 0
+        last = first + step.when(lambda number: stage.timestep(number) - self.reached(number, 0))
+        seen, before_it = {}, first
         for timestep in (*pauses, last):
-            if timestep > first and not is_done:
-                piece = self.simulation.declare(post, piece, first, timestep - first)
-            first, seen[timestep] = timestep, self.with_box(step, before, piece)
+            if timestep > before_it and not is_done:
+                reached = self._reached(step.counter, before_it - first)
+                piece = self.simulation.declare(post, piece, reached, timestep - before_it)
+            before_it, seen[timestep] = timestep, self.with_box(step, before, piece)
         return seen.pop(last), seen
+
+    def reached(self, number: int, done: int) -> int:
+        """The timestep once so many of a step's are done."""
+        return self.stage.timestep(number - 1) + done
 
     def with_box(self, step: lockstep.Step, before: Box, piece: Piece) -> Piece:
         """From a piece in the step's frame to one in its own box."""
@@ -117,12 +126,16 @@ class Staging:
         """Plans are for the first box, and are scaled to that of their step."""
         if frame != self._system or not all(frame.periodic):
             positions = box.as_in_first_box(self._system, frame, positions)
-        is_new = self._earlier is not None and step.number == self.stage.first_step
+        is_new = self._earlier is not None and self._is_new(step)
         self.balancer.declare(step, positions, types, afresh=is_new)
 
-    def _shrink(self, before: Box, first: int, last: int) -> float:
+    def _is_new(self, step: lockstep.Step) -> bool:
+        return step.when(lambda number: number == self.stage.first_step)
+
+    def _shrink(self, before: Box, number: int) -> float:
         """The share by which the links of a step allow the box to shrink."""
         shrink, keys = 0.0, self.stage.keys
+        first, last = self.reached(number, 0), self.stage.timestep(number)
         if keys.barostat:
             change = float(np.abs(before.lengths / before.before - 1).max())
             is_unknown = first == self.stage.first_timestep or not self._division.skin
@@ -135,7 +148,7 @@ class Staging:
         return shrink
 
     def _links(self, step: lockstep.SimulationStep, frame: snapshot.System, shrink: float) -> Links:
-        system, is_new = self._system, step.number == self.stage.first_step
+        system, is_new = self._system, self._is_new(step)
         for axis, count in enumerate(frame.grid.shape):
             if count > 1 and frame.lengths[axis] < count * frame.cutoff:
                 raise BlowUp(
