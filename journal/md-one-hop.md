@@ -49,14 +49,15 @@ How many? On 2 x 16 cores, before the runtime's own overhead was cut, against th
 | SNAP | | | | 0.91 | 0.97 |
 
 I had expected two or more domains a core to hide the hop. They lost everywhere below 10 ms a task, because each message then cost the runtime 20 to 30 µs under one lock.
-Small systems therefore get one domain for each core of the lab's node, and their shape is chosen to have few partners: 8 x 4 x 1 columns have 8 where 4 x 4 x 2 bricks have 17,
+Once that was cheaper (97618f4), Tersoff reached 0.71 with 32 domains and 0.80 with 64, and MEAM 0.84 and 0.79.
+Small systems therefore get one domain for each core of the lab's node, or two if no work is repeated at borders and a task still takes a millisecond. Their shape is chosen to have few partners: 8 x 4 x 1 columns have 8 where 4 x 4 x 2 bricks have 17,
 and by count send the same bytes. MEAM keeps bricks, since it repeats work at borders.
 
 ## Who decides the digits
 
 | Way to free the decomposition | Verdict |
 |---|---|
-| Round every term to a fixed grid, so that sums are exact | Built for the bundled pair potentials. It costs one operation for each component. |
+| Round every term to a fixed grid, so that sums are exact | Built for the bundled pair potentials. It costs one operation for each component. The grid is sized for the largest force that does not stop the run, and the domains of an even system then follow the cores. Plans stay independent of the cluster, since they are part of a snapshot. |
 | Preload LAMMPS's force array with a large constant, which rounds each term as it is added | Ties round to even, so the result depends on the order after all. Directed rounding would fix that and bias everything else. Not built. |
 | Give each atom private copies of its neighbours, and round what LAMMPS leaves on them | It would work for Tersoff, SW and SNAP, and never for MEAM. Not built. |
 | Fixed domains, fine enough for the lab's grain | Kept for all many-body potentials. They fill any cluster down to 1,200 atoms a core, and cost a large Tersoff run on few cores about a tenth. |

@@ -31,7 +31,7 @@ _PARTITION_ATOMS = (250, 2_400, 20_000)  # The least among few, the least among 
 
 # Small systems buy parallelism with overhead: up to so many domains, of this cost and size or more.
 _Rule = tuple[float, float, float]
-_SMALL: list[_Rule] = [(32, 0.0002, 150), (64, 0.004, 60)]
+_SMALL: list[_Rule] = [(32, 0.0002, 150), (64, 0.0015, 500), (64, 0.004, 60)]
 _LARGE: list[_Rule] = [(math.inf, 0.003, 1_200), (1024, 0.02, 60), (math.inf, 0.04, 60)]
 _PAIR_DOMAIN_ATOMS, _DOMAIN_ATOMS_MIN = 10_000, 500
 _DOMAINS_A_PARTITION_MAX = 128
@@ -135,7 +135,7 @@ class _Job:
     def domains(self) -> int:
         if self.given_domains is not None:
             return self.given_domains
-        rules = _SMALL if self.potential.is_pairwise else _SMALL + _LARGE
+        rules = _SMALL[:1] if self.potential.is_pairwise else _SMALL + _LARGE
         if self.potential.ghost_work:
             rules = [_SMALL[0], (math.inf, 0.003, 1_200 * max(self.potential.ghost_work, 1) ** 3)]
         wanted = (min(most, self.timestep_s / s, self.atoms / size) for most, s, size in rules)

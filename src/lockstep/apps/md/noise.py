@@ -51,30 +51,46 @@ def normal_vectors(seed: int, ids: NDArray[np.int64]) -> Reals:
     return _box_muller(speeds, directions).reshape(-1, 3)
 
 
+@inlined
+def _uniform(start: int, index: int) -> float:
+    return float(((bits(unsigned(start), unsigned(index)) >> np.uint64(12)) + 0.5) / 2**52)
+
+
+@inlined
+def _normal(speed: float, direction: float) -> float:
+    """The method of Box and Muller."""
+    return float(math.sqrt(-2 * elementary.log(speed)) * elementary.cos(2 * math.pi * direction))
+
+
 def normal_and_gamma(seed: int, timestep: int, shape: float) -> tuple[float, float]:
     """Two independent variates. `shape` is 0, or at least 1."""
-    mode, first = shape - 1 / 3, 0
+    return _normal_and_gamma(key(seed, timestep), shape)
+
+
+@Kernel
+def _normal_and_gamma(start: int, shape: float) -> tuple[float, float]:
+    mode, at = shape - 1 / 3, 0
     while True:  # The rejection method of Marsaglia and Tsang.
-        drawn = uniform(seed, timestep, np.arange(first, first + 5))
-        normal, trial = _box_muller(drawn[:2], drawn[2:4]).tolist()
+        normal = _normal(_uniform(start, at), _uniform(start, at + 2))
+        trial = _normal(_uniform(start, at + 1), _uniform(start, at + 3))
         if shape == 0:
             return normal, 0.0
         root = 1 + trial / math.sqrt(9 * mode)
-        cube, first = root * root * root, first + len(drawn)
+        cube = root * root * root
         if cube > 0:
             bound = trial * trial / 2 + mode * (1 - cube + elementary.log(cube))
-            if elementary.log(drawn[4]) < bound:
+            if elementary.log(_uniform(start, at + 4)) < bound:
                 return normal, mode * cube
+        at += 5
 
 
 def load() -> None:
-    load_all(key, _box_muller)
+    load_all(key, _box_muller, _normal_and_gamma)
 
 
 @Kernel
 def _box_muller(speeds: In1, directions: In1) -> Reals:
     normals = np.empty(len(speeds))
     for i in range(len(speeds)):
-        length = math.sqrt(-2 * elementary.log(speeds[i]))
-        normals[i] = length * elementary.cos(2 * math.pi * directions[i])
+        normals[i] = _normal(speeds[i], directions[i])
     return normals

@@ -2,6 +2,7 @@
 // it makes its own ghosts whenever it builds a neighbour list. shim.py compiles and calls this.
 
 #include <algorithm>
+#include <cstdint>
 #include <deque>
 #include <numeric>
 #include <stdexcept>
@@ -31,7 +32,8 @@ using namespace LAMMPS_NS;
 struct Call {
   int owned, count, tally, is_last, is_local, answered;
   const double *positions;
-  const int *types, *tags;
+  const int *types;
+  const int64_t *ids;
   const int *firsts, *others;  // Every neighbour of each owned atom, or null.
   const double *box;
   double **answers;  // Of a reverse exchange, totals for the owned atoms; else values for ghosts.
@@ -43,6 +45,8 @@ struct Call {
 namespace {
 
 enum { NOTHING, FORWARD, REVERSE };
+// Styles add two tags in 32 bits. Atoms whose tags are equal are told apart by their positions.
+constexpr uint64_t TAGS = (1 << 30) - 2;
 std::string failure;
 
 // Some styles exchange values in the middle of `compute`. This answers the exchanges that it has
@@ -140,7 +144,7 @@ void place_atoms(LAMMPS *lammps, const Call *call) {
   atom->nghost = call->count - call->owned;
   std::copy_n(call->positions, 3 * call->count, atom->x[0]);
   std::copy_n(call->types, call->count, atom->type);
-  std::copy_n(call->tags, call->count, atom->tag);
+  for (int i = 0; i < call->count; i++) atom->tag[i] = uint64_t(call->ids[i] - 1) % TAGS + 1;
   std::fill_n(atom->mask, call->count, 1);
   std::copy_n(call->box, 3, lammps->domain->boxlo);
   std::copy_n(call->box + 3, 3, lammps->domain->boxhi);

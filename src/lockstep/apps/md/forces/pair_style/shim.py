@@ -27,10 +27,8 @@ from lockstep.apps.md.kernel import Reals
 
 _SOURCE = Path(__file__).with_name("shim.cpp")
 _FORWARD = 1
-# Styles add two tags in 32 bits. Atoms whose tags are equal are told apart by their positions.
-_TAGS = 2**30 - 2
 _NUMBERS = ("owned", "count", "tally", "is_last", "is_local", "answered")
-_GIVEN = ("positions", "types", "tags", "firsts", "others", "box", "answers")
+_GIVEN = ("positions", "types", "ids", "firsts", "others", "box", "answers")
 
 
 class StyleFailed(LockstepError):
@@ -83,7 +81,7 @@ class Shim:
 
     def forces(self, atoms: Atoms, answers: Sequence[Reals], is_local: bool) -> Forces:
         """A local call needs no answers, and is right only for styles that embed atoms."""
-        forces, energies = np.zeros_like(atoms.positions), np.zeros(len(atoms.positions))
+        forces, energies = np.zeros(atoms.positions.shape), np.zeros(len(atoms.positions))
         call = _Call(is_last=True, is_local=is_local, tally=atoms.tally)
         call.forces, call.energies = forces.ctypes.data, energies.ctypes.data
         return Forces(energies, forces, self._evaluate(atoms, answers, call).virial)
@@ -94,13 +92,13 @@ class Shim:
         return call
 
     def _call(self, function: Any, atoms: Atoms, answers: Sequence[Reals], call: _Call) -> Any:
-        tags = ((atoms.ids - 1) % _TAGS + 1).astype(np.int32)
-        answers = [np.ascontiguousarray(each) for each in answers]
-        pointers = (c_void_p * len(answers))(*(each.ctypes.data for each in answers))
-        call.owned, call.count, call.answered = atoms.owned, len(tags), len(answers)
+        if answers:
+            answers = [np.ascontiguousarray(each) for each in answers]
+            pointers = (c_void_p * len(answers))(*(each.ctypes.data for each in answers))
+            call.answers = ctypes.addressof(pointers)
+        call.owned, call.count, call.answered = atoms.owned, len(atoms.ids), len(answers)
         call.positions, call.types = atoms.positions.ctypes.data, atoms.types.ctypes.data
-        call.tags, call.box = tags.ctypes.data, atoms.box.ctypes.data
-        call.answers = ctypes.addressof(pointers)
+        call.ids, call.box = atoms.ids.ctypes.data, atoms.box.ctypes.data
         if self.lends_lists:
             firsts, others = atoms.neighbours()
             call.firsts, call.others = firsts.ctypes.data, others.ctypes.data
