@@ -136,10 +136,10 @@ def risks(story, host):
     return next(each.at_risk for each in replies[0].nodes if each.member.name == host.name)
 
 
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("costs_s", [(0.4, 0.1), (0.1, 0.4)])
 def test_after_a_power_cut_a_run_waits_for_a_machine_that_stays_off(costs_s, seed):
-    story = Story(nodes=16, costs_s=costs_s, seed=seed, steps=9).reach(2)
+    story = Story(nodes=32, costs_s=costs_s, seed=seed, steps=9).reach(2)
     story.wait(story.random.uniform(0, 0.5))
     cut_power(story, off := story.random.choice(story.hosts))
     story.wait(30)
@@ -147,6 +147,8 @@ def test_after_a_power_cut_a_run_waits_for_a_machine_that_stays_off(costs_s, see
     assert story.reason.startswith(off.name) and steps in story.reason
     assert risks(story, off) == [f"{steps} in run {RUN}"]
     story.spawn(story.request(client.Drain(off.name, give_up=True)))
+    story.wait(12)
+    assert story.record.phase is not Phase.RECOVERING, story.reason
     story.reach(8)
 
 
@@ -184,6 +186,8 @@ def test_after_a_clean_stop_it_does_not(costs_s, nodes, partitions, victim):
     story.wait(story.random.uniform(0, 0.5))
     suspend(story)
     cut_power(story, story.hosts[victim])
+    story.wait(12)
+    assert story.record.phase is not Phase.RECOVERING and not story.record.quiescent, story.reason
     story.reach(11)
 
 

@@ -125,14 +125,18 @@ def test_a_backup_that_looks_like_one_dead_machine_replaces_nothing(
     informed += [story.add_node("newcomer", 2)] if newcomer else []
     for host in others:
         story.begin(fault, 14, host, *["both"] * (fault is faults.cut_from_all))
+    before = story.record.published
     story.wait(10)
+    went_on = story.record.published > before + 1  # One result may have been under way.
     for host in informed:
         story.begin(faults.lose_power, 60, host)
     story.begin(faults.kill_controllers, 5)
     story.begin(faults.restore_ledger, 0.5, backup)
     story.wait(6)
     story.add_node("spare", 2)
-    story.wait(80)
+    story.wait(44)
+    assert not went_on or "may know a later state" in story.reason, story.reason
+    story.wait(36)
     story.finish()
     assert not story.audit.failures[RUN]
 
