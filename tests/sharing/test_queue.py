@@ -142,3 +142,19 @@ def test_fair_shares_waste_nothing_and_favour_nobody(runs):
         by_user[users[run]] += share
     for run, share in fair.items():
         assert share > wants[run] - 1e-6 or by_user[users[run]] > max(by_user.values()) - 1e-6
+
+
+@pytest.mark.parametrize("was_cut_off", [True, False])
+def test_a_run_keeps_the_seat_of_a_node_that_was_cut_off_before_the_run_gave_it_up(was_cut_off):
+    floor = Floor(4)
+    floor.submit("ann-1", 1000)
+    floor.play()
+    floor.submit("bob-1", 1000)
+    name, *_ = sorted(floor.nodes.keys() - floor.play(1)["ann-1"])
+    if not was_cut_off:
+        floor.nodes[name].heard_at = floor.now
+        floor.play(1)
+    node = floor.nodes.pop(name)
+    floor.play(5)
+    floor.nodes[name] = node
+    assert (name in floor.play(1)["ann-1"]) == was_cut_off

@@ -81,6 +81,7 @@ def test_a_recovery_and_a_new_leader_lose_no_time_from_the_account():
 def test_a_new_leader_gives_no_figure_for_a_delay_or_cost_that_it_did_not_see():
     world = world_with(lambda side, *_: 0.4 if side is Side.ANALYSIS else 0.05, steps=100)
     world.run_until(lambda: world.audit.published.get("run", -1) > 5)
+    world.run_until(lambda: world.audit.records["run"].saved > world.audit.published["run"])
     world.leader.alive = False
     world.run_until(lambda: world.audit.published["run"] > 20)
     steps = world.leader.core.leader.docket.runs["run"].accounts.history

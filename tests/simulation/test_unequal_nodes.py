@@ -72,3 +72,11 @@ def test_a_slow_node_looks_at_few_of_its_ready_tasks_for_each_that_it_ships(monk
     world.submit(RUN, Program(600, 1, lambda *_: 0.005, tasks=1), nodes_min=2)
     world.run_until(lambda: world.audit.published[RUN] == 0, every_s=0.2)
     assert len(pops) < 40 * 600
+
+
+def test_the_status_names_a_slow_cpu():
+    world = World(0, [2] * 4, controllers=1)
+    world.hosts[1].clock = 0.2
+    world.submit(RUN, Program(4, 1000, lambda *_: 0.2, tasks=2), "lend", nodes_min=4)
+    shares_after(world, 15)
+    assert world.owners[RUN].status.reason.startswith("slow node: node-1")

@@ -80,7 +80,8 @@ class Node:
         for run in self._live:
             if attempt := run.attempt:
                 if run.program == "loaded":
-                    attempt.shipping.settle(self.table.idle(lanes), now)
+                    is_done = not any(stage.computing for stage in attempt.stages())
+                    attempt.shipping.settle(self.table.idle(lanes), is_done, now)
                 attempt.note_waste(len(self.table.free), now)
                 limit = attempt.limit() if run.program == "loaded" else Use.RECOVERY
                 attempt.waits.observe(self.table, limit)

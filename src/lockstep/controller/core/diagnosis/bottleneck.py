@@ -39,7 +39,12 @@ class Bottleneck:
         self._nodes = nodes
         self._cores = cores
         self._layout = record.plan.layout(record.published)
-        speeds = {name: nodes[name].report.speed for name in window.nodes if name in nodes}
+        reports = {name: nodes[name].report for name in window.nodes if name in nodes}
+        usual = statistics.median_high([each.clock for each in reports.values()] or [1.0])
+        speeds = {  # An idle CPU can be nearly twice as fast as a busy one of the same kind.
+            name: each.speed * (each.clock / usual if each.clock < usual / 2 else 1)
+            for name, each in reports.items()
+        }
         typical = statistics.median_high(speeds.values() or [1.0])
         self._slow = {name: s / typical for name, s in speeds.items() if s / typical < _SLOW}
 
@@ -205,6 +210,8 @@ class Bottleneck:
         idle_s = sum(s for task, s in waits.items() if task.partition in hot)
         if idle_s <= _MOSTLY * sum(waits.values()) and not (uneven and owner == window.critical):
             return None
+        if owner in self._slow:  # A slow CPU makes its partitions look hot.
+            return self._slowness()
         more = f", and {len(hot) - 1:,} more cost over twice as much" * (len(hot) > 1)
         return Cause(
             f"hot partition: {first} on {owner} costs {hot[first]:.1f} times the others{more}",

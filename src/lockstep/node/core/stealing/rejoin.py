@@ -47,7 +47,8 @@ class Rejoin:
 
     def tick(self, record: RunRecord, speed: float, now: float) -> None:
         """Asks one owner after another. The program must be loaded."""
-        if self._homeless and now >= self._renew_at and speed >= _FIT_SPEED:
+        is_fit = speed >= _FIT_SPEED and not self._shipping.faster  # Or it holds up a round.
+        if self._homeless and now >= self._renew_at and is_fit:
             self._lacking, self._renew_at = list(Side), now + _RENEW_EVERY_S
         # Each owner gives its most urgent task, and would wait for all that is queued here.
         self._lacking = [side for side in self._lacking if not self._lanes[side].heap]

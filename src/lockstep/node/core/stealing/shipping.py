@@ -25,6 +25,11 @@ _FAR_FASTER = 2.5
 _BYTES_AVERSION = 4  # Bytes also hold up the two agents, and with them every halo behind.
 _JUMP, _SMOOTHING = 0.2, 0.2
 _ALIKE, _ALIKE_AT_FIRST = 1.05, 2.5  # The ratio up to which two loads count as equal.
+_UNEVEN, _UNEVEN_STEPS = 1.25, 8
+"""For so long after it has seen such a ratio, a node also trades with its equals.
+
+Guests delay a thief's own tasks, and moves leave backlogs, so equal loads then say little.
+"""
 
 _ASK_TIMEOUT_S = 0.3
 _REST_S = 0.02
@@ -95,14 +100,14 @@ class Shipping:
         self._told: dict[str, float] = {}  # The load in the last offer to each of the others.
         self._offers: dict[str, float] = {}  # The loads of peers that have a backlog.
         self._paces: dict[str, Pace] = {}  # As peers last gave them.
-        self._fast: list[str] = []
+        self.faster: list[str] = []  # Peers that are far faster than this node.
         self._asked: dict[str, tuple[int, float]] = {}
-        self._serial = -1
+        self._serial = self._saved = self._uneven_until = -1
         self._ahead = 1.0  # Falls towards 0 as tasks get longer than a round trip.
         self.update(record)
 
     def update(self, record: RunRecord) -> None:
-        plan = record.plan
+        plan, self._saved = record.plan, record.saved
         if plan.serial == self._serial:
             return
         self._serial = plan.serial
@@ -127,15 +132,19 @@ class Shipping:
 
     def push(self, now: float) -> None:
         """Serves far faster peers unasked, before this node's own cores hold everyone up."""
-        if self._fast and any(lane.all_shippable for lane in self._lanes):
+        if self.faster and any(lane.all_shippable for lane in self._lanes):
             busy = Counter(away.thief for away in self.away.values())
-            each = math.ceil(sum(lane.all_shippable for lane in self._lanes) / len(self._fast))
-            for node in sorted(self._fast, key=busy.__getitem__):
+            each = math.ceil(sum(lane.all_shippable for lane in self._lanes) / len(self.faster))
+            for node in sorted(self.faster, key=busy.__getitem__):
                 if items := self._pick(node, min(each, 2 * self._cores - busy[node])):
                     self.ship(node, items, now)
 
-    def settle(self, free: int, now: float) -> None:
-        """Offers or asks, as the queues stand now that every free core has had its pick."""
+    def settle(self, free: int, is_done: bool, now: float) -> None:
+        """Offers or asks, as the queues stand now that every free core has had its pick.
+
+        A node `is_done` when no step that it may begin has work left.
+        """
+        pace = Pace(self.pace.share, self.pace.clock) if is_done else self.pace
         if shippable := sum(lane.all_shippable for lane in self._lanes):
             task_s = self._ready_s() / shippable
             self._ahead = _ROUND_TRIP_S / max(task_s, _ROUND_TRIP_S)
@@ -143,10 +152,7 @@ class Shipping:
             for node in [node for node, after in self._untold.items() if after <= now]:
                 self._send(node, Offer(*self._head, [], self._offer_to(node)))
         wanted = 1
-        if (
-            self._steals
-            and max(self._offers.values(), default=0.0) > self.pace.load_s * self._alike
-        ):
+        if self._steals and max(self._offers.values(), default=0.0) > pace.load_s * self._alike:
             # Asking a little early hides the round trip, but a long task would only wait here.
             ready = sum(lane.waiting for lane in self._lanes)
             asked = sum(cores for cores, _ in self._asked.values())
@@ -155,7 +161,7 @@ class Shipping:
                 node = max(self._offers, key=self._offers.__getitem__)
                 del self._offers[node]
                 self._asked[node] = (wanted, now + _ASK_TIMEOUT_S)
-                self._send(node, Steal(*self._head, [], wanted, self.pace))
+                self._send(node, Steal(*self._head, [], wanted, pace))
         for lane in self._lanes:  # Or workers would run dry before the agent looks again.
             lane.low = lane.short.count + wanted if wanted <= 0 else 0
 
@@ -168,7 +174,7 @@ class Shipping:
             if self.pace.load_s > load_s * _ALIKE:
                 self._untold.setdefault(node, now)
         known = sorted(self._peers & self._paces.keys()) if self._ships else ()
-        self._fast = [n for n in known if self._speed(n) >= _FAR_FASTER * self.pace.share]
+        self.faster = [n for n in known if self._speed(n) >= _FAR_FASTER * self.pace.share]
 
     def lost(self, node: str, now: float) -> None:
         """The link to a node broke, or it has left the run."""
@@ -181,10 +187,11 @@ class Shipping:
 
     def on_offer(self, node: str, pace: Pace | None) -> None:
         if pace:
-            self._paces[node], self._offers[node] = pace, pace.load_s
+            self._hear(node, pace)
+            self._offers[node] = pace.load_s
 
     def on_steal(self, node: str, steal: Steal, now: float) -> None:
-        self._paces[node] = steal.pace
+        self._hear(node, steal.pace)
         items = self._pick(node, steal.cores) if node in self._peers else []
         offer = self._offer_to(node) if items and self._has_backlog() else None
         if not offer and node in self._peers:
@@ -237,7 +244,15 @@ class Shipping:
 
     @property
     def _alike(self) -> float:
-        return _ALIKE if self.is_sure else _ALIKE_AT_FIRST
+        """An owner's load must be above the thief's times this."""
+        if not self.is_sure:
+            return _ALIKE_AT_FIRST
+        return 1 / _UNEVEN if self._saved < self._uneven_until else _ALIKE
+
+    def _hear(self, node: str, pace: Pace) -> None:
+        self._paces[node], (low, high) = pace, sorted((pace.load_s, self.pace.load_s))
+        if self.is_sure and high > low * _UNEVEN > 0:
+            self._uneven_until = self._saved + _UNEVEN_STEPS
 
     @property
     def _in_waves(self) -> bool:
@@ -281,13 +296,14 @@ class Shipping:
             return []
         speed = self._speed(node)
         urgent = speed > here.share / 2  # A slow thief must stay off the critical path.
+        allowed = self._lanes if urgent else self._lanes[Side.ANALYSIS :]
         picked: list[OwnTask] = []
         passed: list[Item] = []
-        for lane in self._lanes:
+        for lane in allowed:
             lane.recall(count, urgent)
         queued_s = self._ready_s() / self._cores
         while len(picked) < count and len(passed) < 4 * self._cores:
-            lanes = [lane for lane in self._lanes if lane.shippable and lane.open]
+            lanes = [lane for lane in allowed if lane.shippable and lane.open]
             if not lanes:
                 break
             hurry = urgent and self._in_waves
