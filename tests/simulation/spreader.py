@@ -34,6 +34,9 @@ class Spreader:
     def filled(self, kept):
         return kept.plan.homes.serial, min(share.filled(kept) for share in self._of(kept.id))
 
+    def is_catching_up(self, kept):
+        return any(share.is_catching_up(kept) for share in self._of(kept.id))
+
     def vouches(self, key):
         vault = self._vault
         records = vault.disk.records.get(key.run), vault.latest.get(key.run)

@@ -313,3 +313,22 @@ def test_a_one_way_cut_does_not_make_a_stopped_run_search_again_and_again(nodes)
     assert len(story.audit.holders(piece)) == (2 if nodes > 2 else 1)
     story.network.heal(cut)
     story.finish()
+
+
+@pytest.mark.parametrize("ledger", ["kept", "lost", "backup of the stop", "older backup"])
+@pytest.mark.parametrize("seed", range(3))
+def test_runs_go_on_soon_after_a_clean_stop(ledger, seed):
+    story = Story(4, seed=seed, steps=400).reach(2)
+    backup = dict(story.ledger.keys)
+    story.reach(5)
+    suspend(story)
+    story.wait(1)
+    backup = dict(story.ledger.keys) if ledger == "backup of the stop" else backup
+    cut_power(story)
+    if ledger == "lost":
+        story.begin(faults.lose_ledger, 1)
+    elif ledger != "kept":
+        story.begin(faults.restore_ledger, 1, backup)
+    saved = story.record.saved
+    story.wait(30)
+    assert story.record.published > saved, story.reason

@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from lockstep.controller.core.diagnosis import summary
 from lockstep.controller.core.runs import edits
 from lockstep.protocol import client, replicas
 from lockstep.protocol.control import Disk
@@ -153,8 +154,31 @@ def test_an_emptied_disk_is_refilled_while_a_resumed_run_loads_its_program():
 def test_the_status_names_a_result_that_every_keeper_lacks():
     story = stopped(faults.pause_run)
     story.wait(3)  # Until the vaults have nothing new to say themselves.
-    for keeper in story.record.keepers:
-        assert story.reason == ""
+    first, _ = story.record.keepers
+    reasons = ["", f"its copies on {first} are being checked"]  # The other may have the last one.
+    for keeper, reason in zip(story.record.keepers, reasons, strict=True):
+        assert story.reason == reason
         story.host(keeper).agent.on_vault(DiskChanged(Disk(1 << 50, missing={RUN: 2})))
         story.wait(2)
     assert story.reason.startswith("result 2 has no good copy")
+
+
+@pytest.mark.parametrize("also", [None, faults.kill_controllers, faults.lose_ledger])
+@pytest.mark.parametrize("stop", [faults.pause_run, faults.cancel_run])
+def test_the_status_never_calls_a_run_whole_that_is_not(stop, also):
+    story = stopped(stop)
+    story.wait(5)
+    host = story.holders()[0]
+    host.drive.write_s = 1.0  # Large pieces take a while to fetch.
+    story.begin(faults.empty_disk, 4, host)
+    story.wait(3)
+    if also:
+        story.begin(also, 0.1)
+    silent = []
+    for _ in range(300):
+        story.wait(0.05)
+        leader = story.leader and story.leader.core.leader
+        if leader and RUN in leader.docket.runs and list(resting.single_copies(story)):
+            reason = summary.reason(leader.docket.runs[RUN], leader.roster, story.clock.now)
+            silent += [round(story.clock.now, 2)] * (not reason)
+    assert not silent, f"no word for {len(silent) * 0.05:.2f} s, from {silent[0]} to {silent[-1]}"

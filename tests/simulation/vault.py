@@ -406,6 +406,8 @@ class Vault(Process):
             for record in self.disk.records.values()
             if (copies := self._lacking(record)) or replicas.is_moving(record)
         }
+        records = self.disk.records.values()
+        searches["catching_up"] = tuple(r.id for r in records if self.spreader.is_catching_up(r))
         return Disk(1 << 50, full, archived=archived, filled=filled, lacking=lacking, **searches)
 
     def _tick(self):

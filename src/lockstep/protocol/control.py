@@ -122,6 +122,7 @@ class Disk(Struct, frozen=True):
     home_searches: dict[str, Search] = {}
     holder_searches: dict[str, Search] = {}
     lacking: dict[str, Lack] = {}  # By run, if it lacks any or the run's copies are moving.
+    catching_up: tuple[str, ...] = ()  # Runs whose results or kept pieces it has yet to check.
 
 
 class LongTask(Struct, frozen=True, array_like=True):

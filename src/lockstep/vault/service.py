@@ -236,6 +236,7 @@ class Service:
             self._as_home.searches.repeated.copy(),
             self._as_holder.searches.repeated.copy(),
             {run.id: lack for run in self._disk.runs() if (lack := run.lack)},
+            tuple(run.id for run in self._disk.runs() if run.is_catching_up()),
         )
 
     def _stir(self) -> None:

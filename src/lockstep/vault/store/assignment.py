@@ -21,6 +21,7 @@ class _Reviewed(NamedTuple):
     basis: object = None  # What the steps below were judged by.
     filled: int = -1  # Nothing is lacking up to this step.
     clean: int = -1  # Nothing at all is amiss up to this one.
+    caught_up: bool = False  # Since the first step was judged, it has once lacked nothing.
 
 
 class Share:
@@ -41,6 +42,10 @@ class Share:
     def is_due(self, kept: RunRecord) -> bool:
         return self._valid(kept).clean < homes.due_through(kept, self.kind)
 
+    def is_catching_up(self, kept: RunRecord) -> bool:
+        """Whether it may lack copies that it once had, and not just the latest ones."""
+        return homes.due_through(kept, self.kind) >= 0 and not self._valid(kept).caught_up
+
     def filled(self, kept: RunRecord) -> int:
         """The last published step up to which no copy is lacking."""
         filled = self._valid(kept).filled
@@ -48,11 +53,12 @@ class Share:
 
     def review(self, kept: RunRecord) -> Iterator[Stretch]:
         """The caller mends what it can of each. One that stays amiss holds up no later one."""
-        doubts, (_, filled, clean) = self._doubts, self._valid(kept)
+        doubts, (_, filled, clean, caught_up) = self._doubts, self._valid(kept)
         first, end = max(clean + 1, kept.first_result), homes.due_through(kept, self.kind)
         filled, clean = max(filled, first - 1), first - 1
         while True:
-            self._reviewed = _Reviewed(_basis(kept, doubts, filled), filled, clean)
+            caught_up |= filled >= end
+            self._reviewed = _Reviewed(_basis(kept, doubts, filled), filled, clean, caught_up)
             if first > end:
                 return
             last = min(first + _STRETCH_STEPS[self.kind] - 1, end)

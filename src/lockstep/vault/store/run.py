@@ -123,6 +123,11 @@ class Run:
             return None
         return kept.plan.homes.serial, min(share.filled(kept) for share in self.shares.values())
 
+    def is_catching_up(self) -> bool:
+        """For `Disk.catching_up`."""
+        kept = self.kept
+        return kept is not None and any(each.is_catching_up(kept) for each in self.shares.values())
+
     def has_left(self, record: RunRecord) -> bool:
         """Whether the homes that a record names have been replaced."""
         return self.latest is None or not rules.same_homes(self.latest, record)

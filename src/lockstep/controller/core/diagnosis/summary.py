@@ -15,7 +15,7 @@ _QUIET_S = 3 * REPORT_EVERY_S
 
 
 def reason(run: Coordinator, roster: Membership, now: float) -> str:
-    short = "" if roster.warming_up(now) else shortage.describe(run.record, roster)
+    short = shortage.describe(run.record, roster, now)
     setbacks = run.setbacks.describe(run.record) if run.record.phase.active else ""
     return "; ".join(filter(None, (_state(run, roster, now), setbacks, short)))
 

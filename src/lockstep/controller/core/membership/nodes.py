@@ -24,6 +24,7 @@ class NodeState:
     link: LinkId | None
     heard_at: float
     report: Report
+    greeted_at: float = 0.0
     usable_at: float = 0.0  # When it was last heard while it was not set aside.
     reported_at: float | None = None
     late_s: float = 0.0  # The recent mean, beyond the time between two reports.
@@ -112,7 +113,7 @@ class Membership:
             self._office.out.append(Note(f"refused a second node named {name}"))
             return False
         report = Report(0, 1.0, [], Disk(hello.disk_bytes))
-        self.nodes[name] = NodeState(hello, link, now, report, usable_at=now)
+        self.nodes[name] = NodeState(hello, link, now, report, greeted_at=now, usable_at=now)
         self._changed(f"{name} joined from {hello.member.machine} with {hello.cores} cores")
         if refusal := self.refusal(name):
             self._office.out.append(Note(f"refused {name}: {refusal}"))

@@ -18,19 +18,21 @@ class Suspension:
         """A leader that takes over in the middle of a stop keeps the run at rest."""
         self._roster = roster
         self._until = now + SUSPENDED_S if _is_suspended(record) else 0.0
+        self._members = record.plan.members if _is_suspended(record) else ()  # As of the stop.
 
     def begin(self, now: float) -> None:
-        self._until = now + SUSPENDED_S
+        self._until, self._members = now + SUSPENDED_S, ()
 
     def holds(self, record: RunRecord, now: float) -> bool:
         """Whether to leave the record alone, whichever nodes go."""
-        if now >= self._until or not record.at_rest:
+        if now >= self._until:
             return False
+        if _is_suspended(record):
+            self._members = record.plan.members
         up = self._roster.up
-        restarted = (m.name in up and up[m.name].member != m for m in record.plan.members)
-        if _is_suspended(record) and any(restarted):  # The cluster has been started again.
-            self._until = 0.0
-        return now < self._until
+        if any(m.name in up and up[m.name].member != m for m in self._members):
+            self._until = 0.0  # The cluster has been started again.
+        return now < self._until and record.at_rest
 
     def trouble(self, record: RunRecord, now: float) -> str:
         """Why a running run needs a recovery: to come to rest, or to go on from there."""

@@ -1,12 +1,16 @@
 """Compares the copies that a run's record wants with those that the disks report."""
 
 from collections.abc import Iterator
+from typing import Any
 
-from lockstep.controller.core.membership.nodes import Membership
+from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.placement.home_pairs import unfilled
 from lockstep.protocol import replicas
+from lockstep.protocol.control import REPORT_EVERY_S
 from lockstep.protocol.record import Phase, RunRecord
 from lockstep.words import few
+
+_LEARNING_S = 4 * REPORT_EVERY_S  # To get a record, look at the disk, and report.
 
 
 def unrestored(record: RunRecord, roster: Membership) -> list[str]:
@@ -24,26 +28,46 @@ def failed_searches(record: RunRecord, roster: Membership) -> Iterator[tuple[str
             yield name, search.failed
 
 
-def describe(record: RunRecord, roster: Membership) -> str:
-    """Which of a run's copies are not on two machines that are up, if any."""
+def describe(record: RunRecord, roster: Membership, now: float) -> str:
+    """Which of a run's copies may not be on two machines that are up. Silence means none."""
     if record.phase in (Phase.UPLOADING, Phase.DELETED):
         return ""
-    if record.phase is Phase.RUNNING:  # It recovers from any other loss.
-        rebuilding = not record.saving and not record.degraded
-        return "short of copies: its snapshots are being restored" if rebuilding else ""
     holders = sorted(replicas.all_holders(record))
-    stores = (*record.keepers, *record.plan.homes.nodes)
-    away = [name for name in dict.fromkeys((*holders, *stores)) if name not in roster.up]
-    behind = [name for name in holders if _lacking(record, roster, name)]
-    late = [name for name in _without_results(record, roster) if name in roster.up]
-    findings = (
-        record.degraded and "only one machine has its last snapshot",
-        away and f"it has copies on {few(away)}, out of reach",
-        behind and f"part of its last snapshot is missing on {few(behind)}",
-        late and f"results or the program are missing on {few(late)}",
-    )
-    found = ", and ".join(each for each in findings if each)
-    return found and f"short of copies: {found}"
+    stores = [*dict.fromkeys((*holders, *record.keepers, *record.plan.homes.nodes))]
+    if roster.warming_up(now):
+        return "its copies are being checked" * (record.published >= 0)
+    late = _without_results(record, roster)
+    findings: list[Any] = [
+        late and f"results, kept snapshots or the program are missing on {few(late)}"
+    ]
+    if record.phase is Phase.RUNNING:  # It recovers from any other loss.
+        findings += [not (record.saving or record.degraded) and "its snapshots are being restored"]
+    else:
+        away = [name for name in stores if name not in roster.up]
+        behind = [name for name in holders if _lacking(record, roster, name)]
+        findings += [
+            record.degraded and "only one machine has its last snapshot",
+            away and f"it has copies on {few(away)}, out of reach",
+            behind and f"part of its last snapshot is missing on {few(behind)}",
+        ]
+    if found := ", and ".join(each for each in findings if each):
+        return f"short of copies: {found}"
+    unsure = [
+        name for name in stores if name in roster.up and _is_unsure(record, roster.up[name], now)
+    ]
+    return f"its copies on {few(unsure)} are being checked" if unsure else ""
+
+
+def _is_unsure(record: RunRecord, node: NodeState, now: float) -> bool:
+    """A node that has just come may not know yet that it should have some."""
+    disk = node.report.disk
+    if record.published >= 0 and now - node.greeted_at < _LEARNING_S:
+        return True
+    if node.member.name in record.keepers and record.published >= 0:
+        wanted = -1 if record.phase is Phase.RUNNING else record.published  # Reports trail a run.
+        if disk.archived.get(record.id, -2) < wanted:
+            return True
+    return record.id in disk.catching_up
 
 
 def _lacking(record: RunRecord, roster: Membership, name: str) -> int | None:
@@ -54,7 +78,8 @@ def _lacking(record: RunRecord, roster: Membership, name: str) -> int | None:
 def _without_results(record: RunRecord, roster: Membership) -> list[str]:
     """Reports trail the record, so a lack counts only if every source was asked in vain."""
     if record.plan.homes.filling is not None and not record.phase.active:
-        return unfilled(record, roster, min(record.plan.homes.filling, record.published))
+        step = min(record.plan.homes.filling, record.published)
+        return [name for name in unfilled(record, roster, step) if name in roster.up]
     names = dict.fromkeys((*record.keepers, *record.plan.homes.nodes))
     disks = {name: roster.up[name].report.disk for name in names if name in roster.up}
     return [
