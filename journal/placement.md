@@ -1,5 +1,7 @@
 # Placement: compact regions, and moves within one step
 
+[Rates](rates.md) later replaced the ways of cutting anew and the gates on moves that are described here. The regions, the repair after a loss and the early moves stand.
+
 ## Consecutive numbers made slabs
 
 The leader knew only partition numbers, and gave each node a run of them. On a grid that is a thin slab. The leader cannot be

@@ -57,6 +57,22 @@ The gate on congested links, the gate that preferred shipping above 17 nodes, an
 The second had its use: under spots that jump every few steps, 32 nodes now move a thousand partitions in vain, and lose 2 to 3 points. Allowing more for stale cuts won back only one.
 Volunteering stays, since nothing else gives a healed node work within 30 s when steps take 15 s.
 
+## Workloads drawn at random
+
+In the simulation, `python -m benchmarks.balance 1001 56` plays eight workloads of each kind once, on 2 to 32 nodes. None of them was used for tuning.
+The figures in brackets are those of the old rules for moving and shipping. For one kind, the worst tenth is its worst run.
+
+| Kind | Mean efficiency | Worst tenth | Partitions moved | Tasks shipped |
+|---|---|---|---|---|
+| An even load on equal machines | 0.985 (0.986) | 0.974 (0.977) | 0 (0) | 11 (119) |
+| Unequal machines | 0.956 (0.956) | 0.906 (0.879) | 20 (3) | 1,259 (2,419) |
+| One slow or crowded node | 0.905 (0.870) | 0.678 (0.751) | 32 (14) | 2,572 (4,484) |
+| Skewed costs | 0.964 (0.964) | 0.922 (0.909) | 18 (8) | 2,605 (3,980) |
+| Moving spots | 0.960 (0.969) | 0.923 (0.939) | 29 (18) | 2,295 (2,931) |
+| Jumping spots | 0.924 (0.933) | 0.831 (0.857) | 70 (66) | 4,318 (4,377) |
+| Moving spots on unequal machines | 0.957 (0.955) | 0.913 (0.895) | 400 (10) | 12,482 (20,010) |
+| All | 0.950 (0.948) | 0.828 (0.828) | 81 (17) | 3,649 (5,474) |
+
 ## What did not help
 
 In `benchmarks.control` each task reads its partition's whole block of 750 MB. With one of 16 nodes at a tenth of its speed, a run publishes 18 steps in 150 s, against 16 before and 50 without the fault.
