@@ -138,3 +138,20 @@ The lead may have changed hands twice in those runs: the logs were read while th
 Its file held 30 to 60 s of history, and it kept five old log segments. It now compacts every 2 s and keeps only the segments that a restart needs.
 Memory still rises until step 6,000, by 20 MB a member: etcd 3.4 keeps its last 5,000 entries for slow followers, and has no flag for that.
 **Rejected:** comparing revisions in place of values, which would halve each entry. A ledger that was put back can repeat a revision.
+
+## 14. Work that grew with the partitions
+
+A program of 64,000 empty partitions on two nodes of one core had a healthy node evicted twice in its first minute. A profile showed two causes.
+A slow node sorted through its whole ready queue on every turn, for 0.25 s each time. That went with the new rule for [stealing](placement.md).
+And all of a node's partitions ended in the one turn in which the step's last graph was posted, which took 1.2 s of CPU time and up to 2.8 s on the clock.
+
+What an agent does for each partition, when a step ends, gets its credit or is restored, is now a queue of which a turn takes 500 (`chores.py`).
+The longest turn with 32,000 partitions on a node then took 0.26 s, and the program ended after 61 s, where it had not ended in 130 s. We did not time the two changes apart.
+Agents and controllers now log every stretch between two ticks that takes over 0.2 s of CPU time, so a real cluster shows its own long turns.
+
+**The lease** is renewed by a thread with its own link to the ledger. A leader whose loop is stuck must still be replaced, so the thread stops when the loop has not turned for 6 s.
+That is the price: a leader in an endless loop now holds office for 8 s instead of 2. One that is frozen, killed or cut off goes as fast as before.
+
+**The plan** has a key of its own, written in the record's transaction when it changes. The record's value fences both, so the plan is never sent for comparison either.
+Nodes were already sent a plan only when it changed. Each node still writes the whole record to its own disk on every commit.
+Splitting that needs two registers that stay consistent through torn writes, and was not built.
