@@ -51,6 +51,22 @@ The first rows are three alternating runs on 2 × 16 cores.
 | The same with 10 timesteps | 4.3 to 6.4 | 3.8 to 5.4 |
 | The same with 50 timesteps | 7.5 to 18.5 | 4.7 to 11.0 |
 
+## 807a752: MD on separate machines
+
+These ran on separate VMs of 7 cores. The melt has the range of four runs on different sets of VMs, and each other row is one run.
+
+| Scene | VMs | Between results, s | Share of the cores in tasks | True efficiency (goal 0.85) |
+|---|---|---|---|---|
+| Lennard-Jones melt of 19 million atoms, 1 timestep a step | 16 | 2.2 to 4.1 | | |
+| The same, 10 timesteps a step | 16 | 3.8 to 5.4 | | |
+| The same, 50 timesteps a step | 16 | 4.7 to 11.0 | | |
+| SNAP, 19,056,256 atoms, 16 steps | 64 | 6.3 (9.5 at most) | 0.67 | 0.47 **missed**, or 0.56 without the start |
+| SNAP, a quarter of that | 16 | | 0.875 | |
+| `drift`, a million atoms | 16 | | 0.53 | **missed** |
+
+The melt is bound by the network, of which a node gets about 80 MB/s. It **missed** the goal of halving the times of 0.2.0.
+On 64 VMs the cores waited for the slowest machines, and 2,407 moves of the 5,202 partitions did not even that out.
+
 ## Loose ends
 
 - The 19 million atoms started in 36.8 s (50.3) at 265d1bd, and in 21.3 s (32.7) at fd2f739 on another VM. Whether the machine or the code made the difference is not known.
