@@ -50,7 +50,8 @@ length, and none of them changed. Only the volume follows LAMMPS's rule.
 
 An atom's row has one more column, with a bit for each group. A stage has a table with a row for each combination of the
 groups that it acts on, so the kernel has no rule in it. Plain stages keep their own kernel, which also keeps the digits of
-earlier runs.
+earlier runs. On a busy machine, four runs of each gave 901 to 1,088 ns for an atom and timestep of EAM before the column and
+936 to 1,037 with it. Lennard-Jones gave 421 to 662, and 492 to 581. A cost of a few percent would not show in that.
 
 ## Adding a stage
 
