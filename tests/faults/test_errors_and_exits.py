@@ -133,6 +133,26 @@ def test_md_under_a_hail_of_kills_equals_an_undisturbed_run(tmp_path):
     assert not lockstep.verify(out).problems
 
 
+def test_vaults_that_are_killed_again_and_again_do_not_end_a_run(tmp_path):
+    program, killed = loads.write("random", tmp_path, 0.1), set()
+    process = start(program, out := tmp_path / "out")
+    eventually(lambda: lines(out))
+
+    def new_vaults():
+        with contextlib.suppress(psutil.Error):
+            family = process.children(recursive=True)
+            return {each for each in family if "lockstep.vault" in each.cmdline()} - killed
+
+    while len(killed) < 18:  # Six for each node.
+        eventually(lambda: process.poll() is not None or new_vaults())
+        assert process.poll() is None, process.communicate()[1]
+        send(vaults := new_vaults() or set(), signal.SIGKILL)
+        killed |= vaults
+    count = len(lines(out))
+    eventually(lambda: len(lines(out)) > count + 2)
+    process.kill()
+
+
 def test_kills_from_the_start_to_the_end_leave_one_trajectory(tmp_path):
     """Each attempt lives longer than the last, so kills hit the start, the upload and the end."""
     program, out, rng = loads.write("random", tmp_path, 0.1), tmp_path / "out", random.Random(0)

@@ -170,7 +170,7 @@ class Collector:
             return True
         if waited_s < PATIENCE_S:  # A cluster that is starting does not list all its nodes yet.
             return False
-        return not any(node.member.name in gap.silent for node in self._leader.survey().nodes)
+        return all(n.forgotten for n in self._leader.survey().nodes if n.member.name in gap.silent)
 
     def _require_given_up(self, gap: Gap) -> None:
         if not self._gives_up(gap, math.inf):

@@ -2,6 +2,8 @@
 
 import asyncio
 import itertools
+import logging
+import signal
 import time
 from collections.abc import Callable
 
@@ -14,6 +16,8 @@ from lockstep.node.config import NodeConfig
 from lockstep.node.core.node import Node
 from lockstep.protocol import vault
 from lockstep.protocol.graph import FORM_BYTES, Blob
+
+log = logging.getLogger(__name__)
 
 
 class VaultLink:
@@ -42,8 +46,12 @@ class VaultLink:
     async def watch(self) -> None:
         """A node without its vault can keep no promise, so it ends, to be started afresh."""
         await self._closed.wait()
-        fate = children.describe_exit(await children.reap(self.process))
-        raise LockstepError(f"this node's vault {fate}")
+        code = await children.reap(self.process)
+        trouble = f"this node's vault {children.describe_exit(code)}"
+        if code == -signal.SIGKILL:  # From outside, so a supervisor must not blame the node.
+            log.error("%s", trouble)
+            signal.raise_signal(signal.SIGKILL)
+        raise LockstepError(trouble)
 
     def ask(self, request: vault.Request) -> None:
         blobs = []

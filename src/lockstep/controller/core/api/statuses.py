@@ -35,10 +35,12 @@ def of_nodes(
     known: Mapping[str, Known], roster: Membership, runs: list[Coordinator]
 ) -> list[NodeStatus]:
     active = [run for run in runs if run.record.phase.active]
-    known = {**_awaited(runs), **known}
+    listed = {**_awaited(runs), **known}
     nodes = (
-        _of_node(name, roster, active, runs) if name in roster.nodes else _absent(name, known[name])
-        for name in sorted(known, key=lambda name: (len(name), name))
+        _of_node(name, roster, active, runs)
+        if name in roster.nodes
+        else _absent(name, listed[name], forgotten=name not in known)
+        for name in sorted(listed, key=lambda name: (len(name), name))
     )
     return [_with_risks(node, runs) if node.state == "silent" else node for node in nodes]
 
@@ -55,9 +57,10 @@ def _with_risks(node: NodeStatus, runs: list[Coordinator]) -> NodeStatus:
     return structs.replace(node, at_risk=[f"{steps} in run {run}" for run, steps in risks if steps])
 
 
-def _absent(name: str, known: Known) -> NodeStatus:
+def _absent(name: str, known: Known, forgotten: bool) -> NodeStatus:
     member = Member(name, known.machine, 0, "", 0, 0)
-    return NodeStatus(member, "silent", known.cores, (0, 0), 0.0, 0.0, 0.0, 0, 0, 0, [])
+    status = NodeStatus(member, "silent", known.cores, (0, 0), 0.0, 0.0, 0.0, 0, 0, 0, [])
+    return structs.replace(status, forgotten=forgotten)
 
 
 def _of_node(
