@@ -1,6 +1,6 @@
 """What users are shown of a run and of a node."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 from msgspec import structs
 
@@ -37,12 +37,10 @@ def of_nodes(
     active = [run for run in runs if run.record.phase.active]
     listed = {**_awaited(runs), **known}
     nodes = (
-        _of_node(name, roster, active, runs)
-        if name in roster.nodes
-        else _absent(name, listed[name], forgotten=name not in known)
-        for name in sorted(listed, key=lambda name: (len(name), name))
+        _of_node(name, roster, active, runs) if name in roster.nodes else _absent(name, each)
+        for name, each in sorted(listed.items(), key=lambda item: (len(item[0]), item[0]))
     )
-    return [_with_risks(node, runs) if node.state == "silent" else node for node in nodes]
+    return [_with_risks(node, runs, known) if node.state == "silent" else node for node in nodes]
 
 
 def _awaited(runs: list[Coordinator]) -> dict[str, Known]:
@@ -52,15 +50,15 @@ def _awaited(runs: list[Coordinator]) -> dict[str, Known]:
     return {each.name: Known(each.machine, 0) for run, each in named if run.at_risk(each.name)}
 
 
-def _with_risks(node: NodeStatus, runs: list[Coordinator]) -> NodeStatus:
+def _with_risks(node: NodeStatus, runs: list[Coordinator], known: Container[str]) -> NodeStatus:
     risks = ((run.record.id, run.at_risk(node.member.name)) for run in runs)
-    return structs.replace(node, at_risk=[f"{steps} in run {run}" for run, steps in risks if steps])
+    at_risk = [f"{steps} in run {run}" for run, steps in risks if steps]
+    return structs.replace(node, at_risk=at_risk, forgotten=node.member.name not in known)
 
 
-def _absent(name: str, known: Known, forgotten: bool) -> NodeStatus:
+def _absent(name: str, known: Known) -> NodeStatus:
     member = Member(name, known.machine, 0, "", 0, 0)
-    status = NodeStatus(member, "silent", known.cores, (0, 0), 0.0, 0.0, 0.0, 0, 0, 0, [])
-    return structs.replace(status, forgotten=forgotten)
+    return NodeStatus(member, "silent", known.cores, (0, 0), 0.0, 0.0, 0.0, 0, 0, 0, [])
 
 
 def _of_node(
