@@ -1,6 +1,6 @@
 """Draws the ratio to the ideal peer over the atoms a core, from what `grain --record` wrote.
 
-python -m benchmarks.md.scaling benchmarks/md/scaling.jsonl docs/images/scaling.png
+python -m benchmarks.md.scaling benchmarks/md/scaling.jsonl docs/images/grain.png
 """
 
 import json

@@ -180,7 +180,10 @@ def test_near_empty_steps(lab):
 
 @pytest.mark.parametrize(
     ("expected", "task", "unfolding"),
-    [("unfolding", "return x", "time.sleep(0.3)"), ("blocked tasks", "time.sleep(0.3)", "pass")],
+    [
+        ("unfolding", "return x", "step.number, time.sleep(0.3)"),  # So that every step unfolds.
+        ("blocked tasks", "time.sleep(0.3)", "pass"),
+    ],
 )
 def test_a_program_that_waits_by_itself(lab, expected, task, unfolding):
     first_verdict(submit(lab, PROGRAM.format(task=task, unfolding=unfolding))).blames(expected)
@@ -226,12 +229,12 @@ def test_a_slow_disk(tmp_path, monkeypatch):
         first_verdict(submit(lab, costs(4, 0.01, 0.01))).blames("disk-bound: node-")
 
 
-def test_lammps_on_two_nodes(lab):
+def test_a_lammps_script_that_stays_on_one_of_two_nodes(lab):
     pytest.importorskip("lammps")
     (lab.folder / "in.melt").write_text(
         "lattice fcc 0.8442\nregion box block 0 12 0 12 0 12\ncreate_box 1 box\n"
         "create_atoms 1 box\nmass 1 1\nvelocity all create 1.4 7\npair_style lj/cut 2.5\n"
-        "pair_coeff 1 1 1 1\nfix 1 all nve\nrun 1000000\n"
+        "pair_coeff 1 1 1 1\nfix 1 all nve/limit 1\nrun 1000000\n"
     )
     text = 'app = "lammps"\ninput = "in.melt"\ntimesteps_per_step = 100\n'
     first_verdict(submit(lab, text)).blames("wide task: run_lammps runs on one node")
