@@ -37,6 +37,8 @@ Results that steer the script keep it on one node.
 | What | Result |
 |---|---|
 | Set-up of 18,966,528 copper atoms, to a packed bundle | 39 s, once, on a busy machine |
+| 108,000 copper atoms, 1,500 timesteps, 2 x 4 cores | Script 21.8, 21.2 and 21.5 s; run file 23.5, 20.8 and 21.5 s; script with `thermo 10`, once, 22.0 s |
+| The same on an overloaded machine | Script 41.6 and 43.6 s; run file 39.6 s twice; `thermo 10` 49.3 s. The script used no more CPU time. |
 | LAMMPS's examples, first list | 7 of 81 |
 | With `neigh_modify once no`, summed stresses, fixes without effect, and a mended count | 32 of 81 |
 

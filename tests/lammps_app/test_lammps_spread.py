@@ -144,6 +144,22 @@ SCRIPTS = {
     velocity mobile scale 100
     run 5
     """,
+    "a timestep that adapts": BULK
+    + """
+    group one id 300
+    velocity one set 30 60 -90 units box
+    reset_timestep 3
+    fix 1 all nve
+    fix 2 all dt/reset 4 NULL 0.002 0.02 emax 5
+    thermo_style custom step dt time pe ke
+    thermo 5
+    run 22
+    run 10
+    print "$(time) $(dt)" file clock.txt
+    unfix 2
+    timestep 0.0001
+    run 10
+    """,
     "any pair style": """
     units metal
     lattice diamond 5.431
@@ -205,6 +221,7 @@ STAYING = [  # A script's last lines, and the one that keeps it on one node.
     (RUN + "write_restart end", "write_restart"),
     (RUN + 'if "$(temp) < 1.9" then "run 10"', "if "),
     (RUN + "variable a equal v_b\nvariable b equal temp\nfix 2 all addforce $a 0 0", "fix 2"),
+    ("fix 2 all dt/reset 1 NULL 1 0.01\n" + RUN + "unfix 2\nrun 7", "run 7"),
     ("fix 1 all nve\nrun 10 start 0 stop 20", "run 10 start"),
     ('fix 1 all nve\nrun 10 every 5 "velocity all scale 1"', "run 10 every"),
 ]

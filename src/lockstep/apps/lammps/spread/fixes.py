@@ -13,6 +13,7 @@ YES = ("yes", "on", "true", "1")
 RANDOM = ("langevin", "temp/csvr")
 _KINDS = {"langevin": "langevin", "temp/csvr": "csvr", "temp/berendsen": "berendsen"}
 _WITHOUT_EFFECT = ("print", "balance", "property/atom")
+_BESIDE_RANDOM = ("nve", "addforce", "deform", "dt/reset")
 _NOSE_HOOVER = {
     **dict.fromkeys(("temp", "iso", "aniso", "x", "y", "z"), 3),
     **dict.fromkeys(("couple", "tchain", "pchain", "tloop", "ploop", "mtk", "drag", "dilate"), 1),
@@ -93,6 +94,16 @@ def _add(stage: Stage, fix: Fix, duration: float) -> None:
             is_scaled = options(rest[3:], units="lattice box")["units"] == "lattice"
             velocity = vector(rest[:3], fix.spacing if is_scaled else (1, 1, 1))
             stage.setdefault("move", {})[fix.group] = [*velocity.values()]
+        case "dt/reset", [every, least, most, move, *rest] if "adaptive_dt" not in stage:
+            given = dict(keywords(rest, {"emax": 1, "units": 1}))
+            scale = 1 if given.get("units") == ["box"] else fix.spacing[0]
+            limits = {"min": least, "max": most, "energy": given.get("emax", ["NULL"])[0]}
+            stage["adaptive_dt"] = {
+                **{key: number(word) for key, word in limits.items() if word != "NULL"},
+                "every": int(every),
+                "move": number(move) * scale,
+                "group": fix.group,
+            }
         case "deform", ["1", *rest] if fix.group == "all":
             stage["deform"] = _deform(fix, rest, duration)
         case style, _ if style not in _WITHOUT_EFFECT:
@@ -165,7 +176,7 @@ def _refuse_interplay(fix: Fix, fixes: list[Fix], overlap: Callable[[str, str], 
     if all(each.style != "nve" or overlap(fix.group, f"!{each.group}") for each in others):
         raise Unfit("md needs a `fix nve` on all atoms of this thermostat")
     for each in others:
-        if each.style not in ("nve", "addforce", "deform") and overlap(fix.group, each.group):
+        if each.style not in _BESIDE_RANDOM and overlap(fix.group, each.group):
             raise Unfit(f"md cannot combine it with `fix {each.style}` on the same atoms")
 
 
@@ -219,7 +230,7 @@ def region_of(words: list[str], spacing: Spacing) -> dict[str, Any]:
 
 def groups_named(stage: Stage) -> Iterator[str]:
     yield from (*stage["integrate"], *stage.get("move", ()))
-    tables = [stage.get("barostat", {})]
+    tables = [stage.get(key, {}) for key in ("barostat", "adaptive_dt")]
     for key in ("thermostat", "forces", "velocities"):
         tables += stage.get(key, ())
     yield from (each["group"] for each in tables if "group" in each)

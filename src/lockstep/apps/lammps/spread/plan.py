@@ -87,6 +87,11 @@ class Run(Struct, kw_only=True):
     periodic: list[Periodic] = []
     after: list[Output] = []  # What the script writes up to its next run.
 
+    @property
+    def duration(self) -> float:
+        """Like `time`, as if no timestep had adapted. md adds the difference."""
+        return (self.last - self.first) * self.dt
+
     def due(self, timestep: int) -> Iterator[Output]:
         for each in self.periodic:
             if timestep == self.first:

@@ -142,6 +142,10 @@ class Translator(Interpreter):
                 vocabulary.variables.pop(name, None)
                 if style not in _CONSTANT or "$" in "".join(rest):
                     vocabulary.variables[name] = rest[0] if style == "equal" else None
+            case ["timestep", _]:
+                vocabulary.knows_dt = True
+            case ["reset_timestep", *_] if not vocabulary.knows_time:
+                raise Unfit("md has no equivalent of this command after `fix dt/reset`")
             case ["log", file, *_]:
                 self._log = None if file == "none" else reports.file_name(file)
             case ["region", name, *rest]:
@@ -290,6 +294,10 @@ class Translator(Interpreter):
         active, timesteps = [*self._fixes.values()], run.last - run.first
         stage = fixes.stage_of(active, timesteps * dt, self._overlap)
         stage |= self._opening | {"timesteps": timesteps, "dt": dt}
+        if "adaptive_dt" in stage:
+            vocabulary.knows_time = vocabulary.knows_dt = False
+        elif not vocabulary.knows_dt:
+            raise Obstacle.at(run.line, "md needs a `timestep` command after `fix dt/reset`")
         for fix in active:
             if self._has_restarted and fix.style in ("nvt", "npt", "nph"):
                 raise Obstacle.at(fix.line, "md cannot take its state from a restart file")

@@ -58,7 +58,10 @@ def perform(
     for entry in translator.script:
         if isinstance(entry, Run):
             most = _TIMESTEPS if len(outcomes) < _FULL_RUNS else 1
+            earlier = [each.run for each in outcomes]
             outcomes.append(_run(player, entry, min(most, entry.last - entry.first)))
+            if any("adaptive_dt" in each.stage for each in earlier):
+                outcomes[-1].run.time = earlier[-1].time + earlier[-1].duration
         elif isinstance(entry, Data):
             _copy_tables(player, entry)
         elif entry[0] != "unfix" or lammps.has_id("fix", unquoted(entry[1])):

@@ -3,7 +3,7 @@
 import re
 from typing import Any, NamedTuple
 
-from lockstep.apps.lammps.result_dependence import CLOCK, FORESEEN, NAME
+from lockstep.apps.lammps.result_dependence import FORESEEN, NAME
 from lockstep.apps.lammps.spread import formulas
 from lockstep.apps.lammps.spread.formulas import Unknown
 from lockstep.apps.lammps.spread.plan import Formula
@@ -50,12 +50,13 @@ class Vocabulary:
         self.fixes: dict[str, Defined] = {}
         self.norm: bool | None = None
         self.thermometer = "thermo_temp"
-        self.has_fixed_box = True
+        self.has_fixed_box = self.knows_time = self.knows_dt = True
 
     def is_foreseen(self, text: str, within: frozenset[str] = frozenset()) -> bool:
         """Whether LAMMPS knows a formula's value without having done the runs."""
-        known = FORESEEN | CLOCK | {"atoms", "xlat", "ylat", "zlat"}
-        known |= {*_BOX} if self.has_fixed_box else set()
+        known = FORESEEN | {"step", "atoms", "xlat", "ylat", "zlat"}
+        known.update([*_BOX] * self.has_fixed_box)
+        known.update(["time"] * self.knows_time, ["dt"] * self.knows_dt)
         for name in NAME.findall(re.sub(r"\bcount\(\w+\)", "1", text)):
             if name.startswith("v_") and name[2:] in self.variables:
                 inner = self.variables[name[2:]]

@@ -36,6 +36,7 @@ class Writer(Observer):
         lengths = [run.last - run.first for run in plan.runs]
         self._firsts = [*itertools.accumulate((-(-n // self._pace) for n in lengths), initial=0)]
         self._counted = [*itertools.accumulate(lengths, initial=0)]
+        self._times = [*itertools.accumulate((run.duration for run in plan.runs), initial=0.0)]
         self.steps = self._firsts[-1]
         parts = (part for each in plan.formulas() for part in formulas.parts(each))
         self._kept = {p[1] for p in parts if isinstance(p, list) and p[0] == formulas.AFTER}
@@ -123,11 +124,11 @@ class Writer(Observer):
             "origin": dict(zip("xyz", origin, strict=True)),
             "lengths": dict(zip("xyz", lengths, strict=True)),
             "volume": math.prod(lengths),
+            "dt": run.dt,
             **of_md[counted],
             "timestep": timestep,
             "elapsed": timestep - run.first,
-            "time": run.time + (timestep - run.first) * run.dt,
-            "dt": run.dt,
+            "time": run.time + (of_md[counted]["time"] - self._times[number]),
         }
 
     def compose(
