@@ -3,6 +3,9 @@
 import pytest
 
 import lockstep
+from lockstep.client import folder, stores
+from lockstep.net.vault_client import Unavailable
+from tests.client.test_shared_cluster import running
 from tests.md.harness import load, read_configuration, run, run_file
 from tests.md.test_md_export import command
 
@@ -47,3 +50,18 @@ def test_a_stopped_run_exports_its_last_saved_step_until_it_goes_on(tmp_path):
 def test_a_run_may_leave_its_last_step_on_the_nodes(tmp_path):
     list(lockstep.run(run_file(tmp_path, **MELT, keep_last=False), out=tmp_path / "out", **CLUSTER))
     assert lockstep.kept_steps(tmp_path / "out") == []
+
+
+def test_the_last_step_comes_although_no_keeper_gave_the_program(tmp_path, monkeypatch):
+    def refuse(leader, run):
+        raise Unavailable("no node that keeps it is up")
+
+    out = tmp_path / "out"
+    with running(tmp_path / "state", 2):
+        submitted = lockstep.connect().submit(run_file(tmp_path, **MELT, steps=3))
+        with monkeypatch.context() as patch:
+            patch.setattr(stores, "download_bundle", refuse)
+            submitted.fetch(out, follow=True)
+        assert lockstep.kept_steps(out) == [2]
+        submitted.fetch(out)
+    assert folder.read_provenance(out).versions[-1].manifest.keep_last

@@ -83,10 +83,10 @@ class Collector:
     def keep_last(self, leader: Leader) -> None:
         """Gets the snapshot at which the run has ended or stopped, if its program wants that."""
         record = self.status.record
-        if not (self._manifest and self._manifest.keep_last and record.phase.stopped):
+        if not (record.spec.keep_last and record.phase.stopped):
             return
         try:
-            last_snapshot.download(leader, record.id, self._output.path, self._go_on)
+            last_snapshot.download(leader, record, self._output.path, self._go_on)
         except LockstepError as error:
             if record.phase is Phase.FINISHED:
                 raise Incomplete(f"{error}. Every result is in {self._output.path}") from None
@@ -250,6 +250,8 @@ def describe(
     versions = before.versions if before and output.last else ()
     if not versions or versions[-1].bundle != spec.bundle.hex():
         versions += (Version(output.next_step, spec.bundle.hex(), manifest),)
+    elif versions[-1].manifest is None:  # No keeper gave the program to an earlier fetch.
+        versions = (*versions[:-1], msgspec.structs.replace(versions[-1], manifest=manifest))
     fields: Mapping[str, Any] = {"first_step": before.first_step if before else 0} | more
     return Provenance(
         run=run,

@@ -15,7 +15,6 @@ from lockstep.client.leader import PATIENCE_S, Leader
 from lockstep.client.snapshots import Writer
 from lockstep.errors import LockstepError
 from lockstep.protocol.bulk import Damaged
-from lockstep.protocol.client import Inspect
 from lockstep.protocol.record import Key, Kind, Member, Phase, RunRecord
 
 _KEYS_AT_ONCE = 256
@@ -27,13 +26,14 @@ class Missing(LockstepError):
     """No node that answers has some piece."""
 
 
-def download(leader: Leader, run: str, out: Path, say: Callable[[str], object]) -> None:
+def download(leader: Leader, record: RunRecord, out: Path, say: Callable[[str], object]) -> None:
     """Waits for silent nodes only if the run has finished. The caller holds the folder's lock."""
-    record = leader.ask(Inspect(run)).record
-    last = next((each for each in record.live if each.step == record.saved), None)
-    if last is None or not record.phase.stopped:
-        return
     finished = record.phase is Phase.FINISHED
+    last = next((each for each in record.live if each.step == record.saved), None)
+    if last is None:
+        if finished:
+            raise Missing(f"the nodes no longer hold the snapshot of step {record.saved}")
+        return
     path = snapshots.path_of(out, last.step, stopped=not finished)
     if not (path.exists() or snapshots.path_of(out, last.step).exists()):
         with snapshots.writing(out, last.step, stopped=not finished) as writer:

@@ -80,6 +80,7 @@ class Packed:
             snapshot_bytes=self.manifest.snapshot_bytes,
             sleeping=self.manifest.sleeping,
             keep_every=self.manifest.keep_every,
+            keep_last=self.manifest.keep_last,
             **choices,
         )
 

@@ -74,6 +74,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     identity: dict[str, str] = {}
     snapshot_bytes: int = 0
     keep_every: int = 0
+    keep_last: bool = False
     sleeping: bool = False
     trace: bool = False
     nodes_min: int = 1  # The run waits for this many before it starts or resumes.
