@@ -5,7 +5,7 @@ import random
 
 from lockstep.board import Board
 from lockstep.net.dial import SILENCE_S
-from lockstep.node.core import effects
+from lockstep.node.core import effects, events
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.node import TICK_S, Node
 from lockstep.protocol import control
@@ -27,6 +27,7 @@ class Agent(Shell):
         super().__init__(world.clock, host.machine)
         self.host = host
         self.pools = {}
+        self.log = []
         self.vault = Vault(world, host, self, port + 1)
         incarnation = self.clock.random.getrandbits(48)
         me = Member(host.name, host.machine, incarnation, host.machine, port, port + 1)
@@ -50,12 +51,15 @@ class Agent(Shell):
         end.on_message = functools.partial(self._on_parcel, end, caller.host.name)
         end.on_close = lambda: None
 
+    def tell(self, event):
+        self.node.handle(event, self.now)
+
     def on_answer(self, request, reply):
-        self.node.on_answer(request, reply, self.now)
+        self.tell(events.VaultAnswered(request, reply))
         self.wake()
 
     def on_vault(self, message):
-        self.node.on_vault(message)
+        self.tell(events.FromVault(message))
         self.wake()
 
     def settle(self):
@@ -85,6 +89,8 @@ class Agent(Shell):
                 case effects.StopProgram(run):
                     if pool := self.pools.pop(run, None):
                         pool.stop()
+                case effects.Log(text):
+                    self.log.append(text)
                 case effects.SettleAgain():
                     self.after(0.001, self.wake)
                 case _:
@@ -95,9 +101,9 @@ class Agent(Shell):
             link.send(Parcel(peer.incarnation, messages))
 
     def _tick(self):
-        self.node.on_tick(self.now)
+        self.tell(events.Tick())
         self.wake()
-        self.node.table.validate()
+        self.node.validate()
         self.after(TICK_S, self._tick)
 
     def _connect(self, name):
@@ -116,13 +122,13 @@ class Agent(Shell):
             self.after(_PRESENT_EVERY_S, self._be_present, link)
 
     def _on_controller_lost(self, name):
-        self.node.on_controller_lost(name)
+        self.tell(events.ControllerLost(name))
         self.after(self.clock.random.uniform(0.05, 0.4), self._connect, name)
 
     def _on_control(self, name, message):
         host, refused = self.host, self.node.follower.grants_refused
         before = self.node.table.owned.copy()
-        self.node.on_control(name, message, self.now)
+        self.tell(events.FromController(name, message))
         if isinstance(message, control.Grant) and self.node.follower.grants_refused == refused:
             host.cores_moved += (before - self.node.table.owned).total()
             granted = sum(self.node.table.owned.values())
@@ -138,12 +144,12 @@ class Agent(Shell):
 
     def _on_peer_lost(self, peer):
         del self._peers[peer]
-        self.node.on_link_broken(peer, self.now)
+        self.tell(events.LinkBroken(peer))
         self.wake()
 
     def _probe(self, peer):
         if self._network.listener(self, (peer.host, peer.port)):
-            self.node.on_peer_reached(peer)
+            self.tell(events.PeerReached(peer))
             self.wake()
 
     def _probe_speed(self, seconds):
@@ -151,7 +157,7 @@ class Agent(Shell):
         host, noise = self.host, self._probe_noise
         share = min(1.0, host.speed * noise.uniform(0.8, 1.3))
         clock = host.clock * self._probe_bias * noise.lognormvariate(0, 0.15)
-        self.node.speedometer.on_probed(seconds, share, clock)
+        self.tell(events.SpeedProbed(seconds, share, clock))
 
     def _on_parcel(self, end, sender, parcel):
         if isinstance(parcel, HaloHello):
@@ -162,5 +168,5 @@ class Agent(Shell):
             return
         now = self.now
         for message in parcel.messages:
-            self.node.on_peer(sender, message, now)
+            self.node.handle(events.FromPeer(sender, message), now)
         self.wake()

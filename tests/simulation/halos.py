@@ -3,6 +3,7 @@
 import functools
 
 from lockstep.net.dial import SILENCE_S
+from lockstep.node.core import events
 from lockstep.protocol.peer import HaloHello
 
 
@@ -65,5 +66,5 @@ class HaloLinks:
                 self._agent.wake()
 
     def _on_ended(self, end):
-        self._agent.node.on_halo_link_ended(self._sending.pop(end), whole=False)
+        self._agent.tell(events.HaloLinkEnded(self._sending.pop(end), whole=False))
         self._agent.wake()

@@ -12,6 +12,7 @@ from msgspec import structs
 from lockstep.controller.core.consensus.election import LEASE_S
 from lockstep.errors import LockstepError
 from lockstep.node import cpus
+from lockstep.node.core import events
 from lockstep.node.core.fencing import Follower
 from lockstep.protocol import client
 from lockstep.protocol.control import GRANT_VALID_S, Grant, Order, Share
@@ -105,7 +106,12 @@ def test_rule_05_a_cut_off_node_keeps_its_grant_and_obeys_no_old_epoch():
     story.begin(faults.pause_leader, 4)
     story.wait(3.9)
     node = host.agent.node
-    node.on_control(old.machine, Order(1, structs.replace(story.record, phase=Phase.DELETED)), 0)
+    node.handle(
+        events.FromController(
+            old.machine, Order(1, structs.replace(story.record, phase=Phase.DELETED))
+        ),
+        0,
+    )
     assert node.runs[RUN].record.phase is Phase.RUNNING
     story.begin(faults.kill_node, 0, host)
     story.wait(0)

@@ -1,5 +1,6 @@
 """A simulated vault. It keeps the contract of `protocol.vault`, by the real `vault.rules`."""
 
+from lockstep.node.core import events
 from lockstep.protocol import homes, replicas
 from lockstep.protocol import vault as messages
 from lockstep.protocol.control import Disk, Lack
@@ -227,7 +228,7 @@ class Vault(Process):
         if request.failure:
             self._answer(request, reply)
         else:  # The real agent is not woken for it either.
-            agent.after(0.0001, lambda: agent.node.on_answer(request, reply, agent.now))
+            agent.after(0.0001, agent.tell, events.VaultAnswered(request, reply))
 
     def _keep_term(self, request):
         if not (yield from self._persist()):

@@ -1,6 +1,7 @@
 """One run's simulated processes on a node. It mirrors `lockstep.node.pool` and the worker."""
 
 from lockstep.board import WorkerHandle, pack
+from lockstep.node.core import events
 from lockstep.protocol.graph import Side
 from lockstep.protocol.work import Called, Raised, Serve, Served, Unfold, Unfolded, Usage
 from tests.simulation.program import code_of
@@ -46,17 +47,17 @@ class Pool:
     def kill_server(self):
         if not self._stopped:
             self._stopped = True
-            self._agent.node.on_program_died(self._run, "was killed")
+            self._agent.tell(events.ProgramDied(self._run, "was killed"))
             self._bury_all()
 
     def kill(self, worker, blame="was killed"):
         if worker.effect:
             self._agent.host.interrupted += 1
-            self._agent.node.on_crashed(self._release(worker), blame, self._agent.now)
+            self._agent.tell(events.WorkerDied(self._release(worker), blame))
 
     def _on_loaded(self):
         if not self._stopped:
-            self._agent.node.on_program_loaded(self._run)
+            self._agent.tell(events.ProgramLoaded(self._run))
             self._agent.wake()
 
     def _bury_all(self):
@@ -109,7 +110,7 @@ class Pool:
             self._reply(worker, Served([]))
 
     def _reply(self, worker, reply):
-        self._agent.node.on_finished(self._release(worker), reply, self._agent.now)
+        self._agent.tell(events.WorkerReplied(self._release(worker), reply))
         self._agent.wake()
 
     def _release(self, worker):

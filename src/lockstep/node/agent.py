@@ -21,13 +21,14 @@ from lockstep.node import cpus, probe
 from lockstep.node.boards import Boards
 from lockstep.node.children import Watchdog
 from lockstep.node.config import NodeConfig
-from lockstep.node.core import effects
+from lockstep.node.core import effects, events
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.node import TICK_S, Node
 from lockstep.node.halo_links import HaloLinks
 from lockstep.node.peers import Peers
 from lockstep.node.pool import Host, Pool
 from lockstep.node.vault_link import VaultLink
+from lockstep.node.virtual_pool import virtual_pool
 from lockstep.protocol import control, vault
 from lockstep.protocol.record import Member
 from lockstep.release import release
@@ -93,9 +94,8 @@ class Agent:
                 tasks.create_task(self._stay_connected(host, port))
             tasks.create_task(self._keep_house())
             async for now in service.ticks(TICK_S):
-                self._node.memory_bytes = self._boards.share_out(self._node.boards().values())
-                self._node.services_cpu_s = self._services_cpu_s()
-                self._node.on_tick(now)
+                memory_bytes = self._boards.share_out(self._node.boards().values())
+                self._node.handle(events.Tick(memory_bytes, self._services_cpu_s()), now)
                 self._wake()
 
     def _make_node(self, port: int, opened: vault.Opened) -> Node:
@@ -148,6 +148,8 @@ class Agent:
             case effects.StopProgram():
                 if pool := self._pools.pop(effect.run, None):
                     pool.stop()
+            case effects.Log():
+                log.warning("%s", effect.text)
             case effects.SettleAgain():
                 self._wake()
 
@@ -157,14 +159,15 @@ class Agent:
             share, clock = await asyncio.to_thread(probe.run, order.seconds)
         elif order.seconds and not order.sleeping:  # Virtual cores have no clock of their own.
             share, _ = await asyncio.to_thread(probe.run, order.seconds)
-        self._node.speedometer.on_probed(order.seconds, share, clock)
+        self._node.handle(events.SpeedProbed(order.seconds, share, clock), time.monotonic())
 
     def _start_program(self, start: effects.StartProgram) -> None:
         host = Host(self._config, self._node, self._rows, self._core_locks, self._tasks, self._wake)
         try:
-            self._pools[start.run] = Pool(host, start)
+            self._pools[start.run] = (virtual_pool if self._config.virtual else Pool)(host, start)
         except OSError as error:
-            self._node.on_program_died(start.run, f"could not be started ({error})")
+            died = events.ProgramDied(start.run, f"could not be started ({error})")
+            self._node.handle(died, time.monotonic())
             self._wake()
 
     async def _stay_connected(self, host: str, port: int) -> None:
@@ -184,7 +187,7 @@ class Agent:
                     closed.clear()
                 link.close()
                 log.info("lost the link to the controller at %s", name)
-            self._node.on_controller_lost(name)
+            self._node.handle(events.ControllerLost(name), time.monotonic())
             # A thousand nodes that have a leader need not hammer a dead standby.
             hurry = self._node.follower.leader is None
             await asyncio.sleep(random.uniform(*(_REDIAL_S if hurry else _REDIAL_AT_EASE_S)))
@@ -197,7 +200,7 @@ class Agent:
                 self._release,
                 message.version or "an earlier one",
             )
-        self._node.on_control(controller, message, time.monotonic())
+        self._node.handle(events.FromController(controller, message), time.monotonic())
         self._wake()
 
     async def _keep_house(self) -> None:

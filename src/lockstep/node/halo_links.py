@@ -21,6 +21,7 @@ from lockstep.net import streams, tls
 from lockstep.net.credentials import Credential, Role, WrongPeer
 from lockstep.net.dial import HANDSHAKE_S, SIDE_DOOR, SILENCE_S
 from lockstep.net.frames import HEADER, Codec, frame
+from lockstep.node.core import events
 from lockstep.node.core.effects import CarryHalos
 from lockstep.node.core.node import Node
 from lockstep.protocol.peer import HaloHello
@@ -179,7 +180,7 @@ class HaloLinks:
                 del self._sockets[connection]
 
     def _on_ended(self, order: CarryHalos, whole: bool) -> None:
-        self.node.on_halo_link_ended(order, whole)
+        self.node.handle(events.HaloLinkEnded(order, whole), time.monotonic())
         self._wake()
 
     def _on_nudge(self, nudges: int) -> None:

@@ -13,6 +13,7 @@ from lockstep.net.frames import Codec
 from lockstep.net.link import Link
 from lockstep.net.tls import Address
 from lockstep.node.children import Tasks
+from lockstep.node.core import events
 from lockstep.node.core.node import Node
 from lockstep.protocol.peer import Parcel, PeerMessage
 from lockstep.protocol.record import Member
@@ -74,7 +75,7 @@ class Peers:
         link = Link(_CODEC)
         if await dial.dial(link, self._credential, peer.host, peer.port, Role.NODE, _PROBE_S):
             link.close()
-            self.node.on_peer_reached(peer)
+            self.node.handle(events.PeerReached(peer), time.monotonic())
             self._wake()
 
     def _open(self, peer: Member) -> Link[Parcel]:
@@ -110,7 +111,7 @@ class Peers:
 
     def _on_closed(self, peer: Member) -> None:
         self._forget(peer)
-        self.node.on_link_broken(peer, time.monotonic())
+        self.node.handle(events.LinkBroken(peer), time.monotonic())
         self._wake()
 
     def _admit(self, link: Link[Parcel], identity: Identity) -> None:
@@ -134,5 +135,5 @@ class Peers:
     def _deliver(self, sender: str, parcel: Parcel) -> None:
         now = time.monotonic()
         for message in parcel.messages:
-            self.node.on_peer(sender, message, now)
+            self.node.handle(events.FromPeer(sender, message), now)
         self._wake()

@@ -19,6 +19,7 @@ from lockstep.net.frames import Codec, frame
 from lockstep.net.link import Link
 from lockstep.node import children
 from lockstep.node.config import NodeConfig
+from lockstep.node.core import events
 from lockstep.node.core.effects import Execute, StartProgram
 from lockstep.node.core.node import Node
 from lockstep.node.core.scheduling.ready_queue import (
@@ -30,12 +31,12 @@ from lockstep.node.core.scheduling.ready_queue import (
 )
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
-from lockstep.protocol.graph import COUNTER, DIGEST, Side
+from lockstep.protocol.graph import COUNTER, DIGEST
 
 _FROM_WORKER: Codec[work.FromWorker] = Codec(work.FromWorker)
 _FROM_SERVER: Codec[work.FromServer] = Codec(work.FromServer)
 
-_TIMER_STEP_S = 0.001  # The loop's timers may be this early, and no task may end early.
+TIMER_STEP_S = 0.001  # The loop's timers may be this early, and no task may end early.
 _DOZE_S = 0.0002  # Ample for a worker that has a CPU to get from its reply to sleep.
 _FORKS_ASKED_MAX = 64  # The server's socket holds some 270 requests, fewer than a large node makes.
 
@@ -65,11 +66,11 @@ class Host:
     wake: Callable[[], None]
 
 
-class _Worker:
-    def __init__(self, number: int, place: tuple[int, int], cpu: int | None) -> None:
+class Worker:
+    def __init__(self, number: int, place: int, cpu: int | None) -> None:
         self.number = number
         self.place = place
-        self.cpu = cpu  # None on virtual cores.
+        self.cpu = cpu  # None if it is not pinned.
         self.link: Link[work.FromWorker] = Link(_FROM_WORKER)
         self.pid = 0
         self.thread: linux.Thread | None = None  # Once it is forked, on a real core.
@@ -89,24 +90,24 @@ class _Worker:
 
 
 class Pool:
+    mode = "real"  # For the fork server.
+
     def __init__(self, host: Host, start: StartProgram) -> None:
         self._host = host
         self._run = start.run
-        self._timers = host.config.virtual and start.spec.sleeping
         self._numbers = itertools.count()
-        self._workers: dict[int, _Worker] = {}
-        self._placed: dict[tuple[int, int], _Worker] = {}
-        self._outbox: defaultdict[_Worker, list[work.ToWorker]] = defaultdict(list)
+        self._workers: dict[int, Worker] = {}
+        self._placed: dict[int, Worker] = {}
+        self._outbox: defaultdict[Worker, list[work.ToWorker]] = defaultdict(list)
         self._unasked: deque[tuple[work.Fork, socket.socket]] = deque()
         self._forks_asked = 0
         self._loaded = self._stopping = False
         self._last_words = ""
         self._server_fate: str | None = None
-        mode = "timers" if self._timers else "real"
         with Path(start.files.output_log).open("ab") as log:
             self._server, connection = children.spawn(
                 "lockstep.worker",
-                [start.files.folder, mode],
+                [start.files.folder, self.mode],
                 host.core_locks,
                 cwd=start.files.folder,
                 env=os.environ | _ENVIRONMENT,
@@ -118,12 +119,7 @@ class Pool:
         host.tasks.create_task(children.attach(self._link, connection))
 
     def execute(self, effect: Execute) -> None:
-        row = effect.rows[0]
-        if self._timers:  # One worker serves all rows, and a long unfolding must not hold it up.
-            slow = isinstance(effect.message, work.Unfold) and effect.side is Side.SIMULATION
-            worker = self._worker(slow, 0)
-        else:
-            worker = self._worker(False, row)
+        row, worker = effect.rows[0], self._worker(self._place_of(effect))
         worker.rows.append(row)
         board = self._item(row).lane.board
         if worker.source != board.source:
@@ -151,12 +147,18 @@ class Pool:
             if worker.pid and worker.rows and now - rows[worker.rows[0]].started_at > 1:
                 yield worker.pid
 
-    def _worker(self, kind: int, row: int) -> _Worker:
-        place = (kind, row)
+    def _place_of(self, effect: Execute) -> int:
+        """Which worker is to do it."""
+        return effect.rows[0]
+
+    def _cpu_of(self, place: int) -> int | None:
+        return self._host.cpus[place]
+
+    def _worker(self, place: int) -> Worker:
         if worker := self._placed.get(place):
             return worker
-        cpu = None if self._host.config.virtual else self._host.cpus[row]
-        worker = self._placed[place] = _Worker(next(self._numbers), place, cpu)
+        cpu = self._cpu_of(place)
+        worker = self._placed[place] = Worker(next(self._numbers), place, cpu)
         self._workers[worker.number] = worker
         worker.link.on_message = functools.partial(self._on_worker, worker)
         worker.link.on_close = functools.partial(self._on_worker_closed, worker)
@@ -177,19 +179,14 @@ class Pool:
                     self._link.close()  # The server is dead. The worker ends with it.
 
     def _on_server(self, message: work.FromServer) -> None:
-        node = self._host.node
         match message:
             case work.Loaded():
-                self._loaded = True
-                if self._timers:  # Any other worker starts on the row of its first task.
-                    for slow in (False, True):
-                        self._worker(slow, 0)
-                node.on_program_loaded(self._run)
+                self._on_loaded()
             case work.Raised(error) if self._loaded:
                 self._last_words = f" after {error}"
             case work.Raised(error):
                 self.stop()
-                node.on_program_failed(self._run, error)
+                self._tell(events.ProgramFailed(self._run, error))
             case work.Forked(number, pid):
                 worker = self._workers[number]
                 worker.pid, worker.thread = pid, None if worker.cpu is None else linux.Thread(pid)
@@ -202,6 +199,10 @@ class Pool:
                 self._bury(worker)
         self._host.wake()
 
+    def _on_loaded(self) -> None:
+        self._loaded = True
+        self._tell(events.ProgramLoaded(self._run))
+
     def _on_server_closed(self) -> None:
         self._host.tasks.create_task(self._bury_server())
 
@@ -210,18 +211,18 @@ class Pool:
         self._ask_for_forks()  # In vain, which closes their sockets.
         self._server_fate = children.describe_exit(await children.reap(self._server))
         if not self._stopping:
-            self._host.node.on_program_died(self._run, self._server_fate + self._last_words)
+            self._tell(events.ProgramDied(self._run, self._server_fate + self._last_words))
         for worker in list(self._workers.values()):
             self._bury(worker)
         self._host.wake()
 
-    def _on_worker_closed(self, worker: _Worker) -> None:
+    def _on_worker_closed(self, worker: Worker) -> None:
         if worker.pid:  # It may live on, if it has sent nonsense.
             with contextlib.suppress(ProcessLookupError):
                 os.kill(worker.pid, signal.SIGKILL)
         self._bury(worker)
 
-    def _bury(self, worker: _Worker) -> None:
+    def _bury(self, worker: Worker) -> None:
         """Frees a worker's rows once its socket is closed, which shows that it runs no more."""
         if self._placed.get(worker.place) is worker and worker.link.closed:
             del self._placed[worker.place]
@@ -231,14 +232,14 @@ class Pool:
             while worker.rows:
                 row = worker.rows.popleft()
                 self._item(row).lane.board.claim(row, [])
-                self._host.node.on_crashed(row, worker.fate, time.monotonic())
+                self._tell(events.WorkerDied(row, worker.fate))
             self._host.wake()
 
-    def _on_worker(self, worker: _Worker, message: work.FromWorker) -> None:
+    def _on_worker(self, worker: Worker, message: work.FromWorker) -> None:
         if isinstance(message, work.Nudge):
             self._host.wake()
         elif isinstance(message, work.Marked) and worker.rows:
-            self._host.node.on_marked(worker.rows[0], message)
+            self._tell(events.TaskMarked(worker.rows[0], message))
         elif isinstance(message, work.Reply) and worker.rows and self._accepts(worker, message):
             self._on_reply(worker, worker.rows.popleft(), message)
         else:
@@ -246,35 +247,25 @@ class Pool:
             log.warning("run %s: a worker is ended, since its %s fits no request", self._run, name)
             worker.link.close()
 
-    def _accepts(self, worker: _Worker, reply: work.Reply) -> bool:
+    def _accepts(self, worker: Worker, reply: work.Reply) -> bool:
         """Workers run user code, so the cores get only replies that fit what they asked."""
         item = self._item(row := worker.rows[0])
         outputs = reply.outputs if isinstance(reply, work.Called) else []
         return _answers(item, row, reply) and item.lane.board.claim(row, outputs)
 
-    def _on_reply(self, worker: _Worker, row: int, message: work.Reply) -> None:
-        owed_s = 0.0
-        if isinstance(message, work.Called):
-            owed_s = message.usage.owed_s * self._host.config.slowdown
-            message.usage.wall_s += owed_s - message.usage.owed_s
-        if isinstance(message, work.Called) and owed_s:
-            # From when it got its row: a real core would not have queued for a shared worker.
-            due = self._host.node.table.rows[row].started_at + message.usage.wall_s
-            asyncio.get_running_loop().call_at(due + _TIMER_STEP_S, self._finish, row, message)
-        else:
-            self._finish_once_asleep(worker, row, message)
-
-    def _finish_once_asleep(self, worker: _Worker, row: int, reply: work.Reply) -> None:
-        """Until then the worker keeps its row, or two threads would want one core."""
-        if worker.cpu is None or worker.link.closed or worker.falls_asleep():
+    def _on_reply(self, worker: Worker, row: int, reply: work.Reply) -> None:
+        """The worker keeps its row until it sleeps, or two threads would want one core."""
+        if worker.link.closed or worker.falls_asleep():
             self._finish(row, reply)
         else:
-            again = functools.partial(self._finish_once_asleep, worker, row, reply)
-            asyncio.get_running_loop().call_later(_TIMER_STEP_S, again)
+            asyncio.get_running_loop().call_later(TIMER_STEP_S, self._on_reply, worker, row, reply)
 
     def _finish(self, row: int, reply: work.Reply) -> None:
-        self._host.node.on_finished(row, reply, time.monotonic())
+        self._tell(events.WorkerReplied(row, reply))
         self._host.wake()
+
+    def _tell(self, event: events.Event) -> None:
+        self._host.node.handle(event, time.monotonic())
 
     def _item(self, row: int) -> Item:
         item = self._host.node.table.rows[row].item

@@ -13,6 +13,7 @@ from lockstep.net.frames import Codec
 from lockstep.net.link import Link
 from lockstep.node import children
 from lockstep.node.config import NodeConfig
+from lockstep.node.core import events
 from lockstep.node.core.node import Node
 from lockstep.protocol import vault
 from lockstep.protocol.graph import FORM_BYTES, Blob
@@ -77,9 +78,9 @@ class VaultLink:
             if isinstance(message.reply, vault.Read):
                 for blob in message.reply.blobs.values():
                     blob.hold = blobs[0].hold
-            self._node.on_answer(request, message.reply, time.monotonic())
+            self._node.handle(events.VaultAnswered(request, message.reply), time.monotonic())
             if request != vault.Check():  # A routine check sets nothing off.
                 self._wake()
         else:
-            self._node.on_vault(message)
+            self._node.handle(events.FromVault(message), time.monotonic())
             self._wake()

@@ -5,5 +5,9 @@ From the top down. Each line imports only from the lines below it.
     node, run, attempt               The whole, one run on it, and one generation of that run
     replication/ stealing/ metrics/  Copies on two machines; tasks on other nodes; measuring
     scheduling/                      Which task gets a core
+    events                           What the shell tells the node
     effects, fencing, hardware       What the shell must do; whom the node obeys; what it has
+
+An object changes only its own fields, and those of the plain records that it made. Each `validate`
+states the invariants of its class, and the simulation calls `Node.validate` ten times a second.
 """

@@ -8,7 +8,7 @@ A recovery throws the whole attempt away, so nothing here has to undo anything.
 import functools
 import itertools
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from lockstep.board import Board
 from lockstep.node.core.effects import CarryHalos, Effect, SettleAgain, ToPeer
@@ -19,12 +19,13 @@ from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.migration import Handovers
 from lockstep.node.core.scheduling.chores import Chores
 from lockstep.node.core.scheduling.partition_graph import Part
-from lockstep.node.core.scheduling.priority import Backfill
+from lockstep.node.core.scheduling.priority import Backfill, arrange, is_overdue
 from lockstep.node.core.scheduling.ready_queue import (
     Item,
     OwnTask,
     ReadyQueue,
     StolenTask,
+    Tenant,
     Unfolding,
 )
 from lockstep.node.core.scheduling.speed import Speedometer
@@ -38,6 +39,7 @@ from lockstep.protocol.record import Copy, Key, Kind, Member, RunRecord
 from lockstep.protocol.result import Receipt
 from lockstep.protocol.uses import Use
 from lockstep.protocol.work import Called, Unfolded
+from lockstep.words import count
 
 _KIND_OF = {Side.SIMULATION: Kind.PIECE, Side.ANALYSIS: Kind.CARRY}
 _STORY_LINES = 3
@@ -132,6 +134,21 @@ class Attempt:
             is_sure = self.analysis.computed_through() >= max(self._first_step, 0)
             self.shipping.set_pace(peer.Pace(meter.share, meter.clock, load_s), is_sure)
         self.shipping.tick(now)
+
+    def arrange(self, owned: Mapping[Tenant, int]) -> None:
+        """Before cores are given out: settles which program wins one that both want."""
+        behind = self.simulation.computed_through() - self.analysis.computed_through()
+        circumstances = (bool(self.shipping.away), self.reserve.wanted, is_overdue(self.record))
+        is_open, loan = arrange(self.lanes, self.record.spec.policy, behind, owned, *circumstances)
+        for lane, sign in zip(self.lanes, (1, -1), strict=True):
+            lane.steer(is_open[lane.side], sign * loan, lane.side in self.homecoming.volunteers)
+
+    def trade(self, idle: int, now: float) -> None:
+        """After cores have been given out: offers tasks to other nodes, or asks for theirs."""
+        is_done = not any(stage.computing for stage in self.stages())
+        spare = self.shipping.settle(idle, is_done, now)
+        for lane in self.lanes:
+            lane.warn_after(spare)
 
     def ready_for(self, node: str, message: peer.PeerMessage) -> bool:
         """A peer may have heard of a credit or a newcomer first. Its messages wait for ours."""
@@ -255,6 +272,33 @@ class Attempt:
         waits = (line for stage in ordered for line in stage.flow.waits())
         return "\n".join(itertools.islice(waits, _STORY_LINES))
 
+    def state_of(self, step: int) -> list[str]:
+        lines = []
+        for pipeline in self.pipelines:
+            side, stage = pipeline.lane.side, pipeline.stages.get(step)
+            if stage is None:
+                state = "is over" if step < pipeline.next_step else "may not begin yet"
+                lines.append(f"its {side} {state}")
+            else:
+                left = f"{stage.computing} to compute and {stage.storing} to store"
+                lines.append(f"its {side} has {count(len(stage.partitions), 'partition')}: {left}")
+                lines += itertools.islice(stage.flow.waits(), _STORY_LINES)
+        return [*lines, f"idle cores count under {self.limit().name.lower()}"]
+
+    def validate(self, running: Sequence[Item]) -> None:
+        """`running` is what holds the node's rows."""
+        record = self.record
+        for pipeline in self.pipelines:
+            pipeline.validate()
+            for step, stage in pipeline.stages.items():
+                assert step <= record.last_placed, f"step {step} began without its credit"
+                assert all(self._owns(step, partition) for partition in stage.tallies)
+        assert sum(lane.loan for lane in self.lanes) == 0, "a loan made cores"
+        assert self.copies.requests >= 0, "the vault answered twice"
+        items = [*running, *(entry[2] for lane in self.lanes for entry in lane.heap)]
+        if not self.board.broken:
+            self.shipping.validate([item for item in items if item.lane in self.lanes])
+
     def _awaits_placement(self) -> bool:
         """Whether only the saving of an earlier step keeps the simulation from going on."""
         record = self.record
@@ -375,17 +419,14 @@ class Attempt:
         if (made := part.close()) is None:
             return
         (blobs, result), stage = made, pipeline.stages[step]
-        tally = stage.tallies[partition]
-        tally.done, tally.nbytes = True, sum(blob.nbytes for blob in blobs.values())
-        stage.computing -= 1
-        stage.computed_at = now
-        pipeline.lane.finished = step == self.record.last_step and not stage.computing
+        nbytes = sum(blob.nbytes for blob in blobs.values())
+        stage.computed(partition, digest_of(step, partition, blobs), nbytes, now)
+        pipeline.lane.finish(step == self.record.last_step and not stage.computing)
         if step != START:
-            stage.digests.append(digest_of(step, partition, blobs))
             self.copies.store(self.record.key(_KIND_OF[stage.flow.side], step, partition), blobs)
             self._part_done(stage, partition)
         if stage.flow.side is Side.SIMULATION:
-            self._lookahead.on_piece(step, partition, tally.nbytes)
+            self._lookahead.on_piece(step, partition, nbytes)
             self._analyse(step, partition, blobs)
             self._start(step + 1, partition, blobs)
         else:
@@ -400,7 +441,7 @@ class Attempt:
         else:
             pipeline = self.simulation if key.kind is Kind.PIECE else self.analysis
             stage = pipeline.stages[key.step]
-            stage.storing -= 1
+            stage.stored()
             self.has_news |= not stage.storing
             self.handovers.on_stored(key)
 

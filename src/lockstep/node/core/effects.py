@@ -1,4 +1,4 @@
-"""What a node's cores ask the shell to do."""
+"""What a node's core asks the shell to do."""
 
 from dataclasses import dataclass
 
@@ -76,6 +76,11 @@ class SettleAgain:
 
 
 @dataclass(slots=True)
+class Log:
+    text: str
+
+
+@dataclass(slots=True)
 class Execute:
     """Gives a task to the program's worker on `rows[0]`."""
 
@@ -96,5 +101,6 @@ Effect = (
     | StartProgram
     | StopProgram
     | SettleAgain
+    | Log
     | Execute
 )

@@ -1,28 +1,29 @@
-"""A whole node, without I/O. The shell calls an `on_` method for each event, then `settle`."""
+"""A whole node, without I/O. The shell calls `handle` for each event, and then `settle`."""
 
 from collections import defaultdict
 
 from msgspec import structs
 
 from lockstep.board import Board
+from lockstep.node.core import events
 from lockstep.node.core.effects import (
     AskVault,
-    CarryHalos,
     Effect,
     Execute,
     HangUp,
+    Log,
     ProbePeer,
     ProbeSpeed,
     ToController,
 )
 from lockstep.node.core.fencing import Follower
 from lockstep.node.core.hardware import Hardware
+from lockstep.node.core.metrics import story
 from lockstep.node.core.metrics.long_tasks import LongTaskWatch
 from lockstep.node.core.replication.disk_watch import DiskWatch
 from lockstep.node.core.replication.retries import Retries, run_of
 from lockstep.node.core.run import Run
 from lockstep.node.core.scheduling.core_table import CoreTable
-from lockstep.node.core.scheduling.priority import arrange, is_overdue
 from lockstep.node.core.scheduling.ready_queue import OwnTask, ReadyQueue, WorkerLease
 from lockstep.node.core.scheduling.speed import IDLE_PROBE_S, Speedometer
 from lockstep.protocol import control, drains, lineage, vault
@@ -44,8 +45,7 @@ class Node:
         self.follower = Follower(opened.term, len(hardware.cpus), me.incarnation)
         self.speedometer = Speedometer()
         self.runs: dict[str, Run] = {}
-        self.memory_bytes = 0  # In blocks. The shell keeps it current.
-        self.services_cpu_s: Amounts = ()  # The same, since it started.
+        self._measured = events.Tick()
         self._hardware = hardware
         self._disk = opened.disk
         self._revoked = set(opened.revoked)
@@ -64,6 +64,53 @@ class Node:
         for record in opened.records:
             self._add_run(record)
 
+    def handle(self, event: events.Event, now: float) -> None:
+        match event:
+            case events.WorkerReplied():  # The most frequent come first.
+                self._on_finished(event.row, event.reply, now)
+            case events.VaultAnswered():
+                self._note(event, now)
+                self._on_answer(event.request, event.reply, now)
+            case events.FromPeer(node, message):
+                self._note(event, now)
+                if run := self.runs.get(message.run):
+                    run.on_peer(node, message, now)
+                else:
+                    self._unclaimed[message.run].append((node, message))
+            case events.FromVault(vault.Arrived(copy)) if copy.key.run in self.runs:
+                self._note(event, now)
+                self.runs[copy.key.run].on_arrived(copy)
+            case events.FromVault(vault.DiskChanged(disk)):
+                self._disk = disk
+            case events.FromController():
+                self._on_control(event.controller, event.message, now)
+            case events.Tick():
+                self._measured = event
+                self._on_tick(now)
+            case events.TaskMarked():
+                self._on_marked(event.row, event.mark)
+            case events.SpeedProbed():
+                self.speedometer.on_probed(event.seconds, event.share, event.clock)
+            case events.ControllerLost():
+                self.follower.lost(event.controller)
+            case events.PeerReached():
+                self._tell_leader(control.Reached(event.peer.name))
+            case events.LinkBroken():
+                for each in self._live:
+                    each.on_link_broken(event.peer, now)
+            case events.HaloLinkEnded(link, whole) if link.run in self.runs:
+                self.runs[link.run].on_halo_link_ended(link, whole, now)
+            case events.ProgramLoaded(name) if name in self.runs:
+                self.runs[name].on_program_loaded()
+                self._report_at = 0.0
+            case events.ProgramFailed(name, error) if name in self.runs:
+                self.runs[name].on_program_failed(error)
+            case events.ProgramDied(name, cause) if name in self.runs:
+                self.runs[name].story.mishap(f"the program's process {cause}", now)
+                self.runs[name].on_program_died(cause)
+            case events.WorkerDied():
+                self._on_crashed(event.row, event.cause, now)
+
     def settle(self, now: float) -> list[Effect]:
         """Gives out free cores, and returns everything that the shell should now do."""
         for run in self._live:
@@ -80,8 +127,7 @@ class Node:
         for run in self._live:
             if attempt := run.attempt:
                 if run.program == "loaded":
-                    is_done = not any(stage.computing for stage in attempt.stages())
-                    attempt.shipping.settle(self.table.idle(lanes), is_done, now)
+                    attempt.trade(self.table.idle(lanes), now)
                 attempt.note_waste(len(self.table.free), now)
                 limit = attempt.limit() if run.program == "loaded" else Use.RECOVERY
                 attempt.waits.observe(self.table, limit)
@@ -95,7 +141,10 @@ class Node:
             self._report(now)
         effects = self._out[:]
         self._out.clear()
-        self._disk_watch.requests += sum(type(each) is AskVault for each in effects)
+        for effect in effects:
+            if type(effect) is not Execute:
+                self._disk_watch.count(type(effect) is AskVault)
+                self._note(effect, now)
         return effects
 
     def boards(self) -> dict[tuple[str, int], Board]:
@@ -103,7 +152,23 @@ class Node:
         live = ((run.record, run.board) for run in self._live)
         return {(record.id, record.generation): board for record, board in live if board}
 
-    def on_tick(self, now: float) -> None:
+    def relies_on(self, peer: Member) -> bool:
+        """Whether a step that is not yet published needs something that was sent to a peer."""
+        return any(run.attempt.relies_on(peer) for run in self._live if run.attempt)
+
+    def validate(self) -> None:
+        self.table.validate()
+        assert {*self._live} == {run for run in self.runs.values() if run.active}
+        running = [row.item for row in self.table.rows if row.item]
+        assert all(item.lane.tenant[0] in self.runs for item in running), "a run left too early"
+        for run in self.runs.values():
+            run.validate(running)
+
+    def _note(self, entry: events.Event | Effect, now: float) -> None:
+        if (line := story.describe(entry)) and (run := self.runs.get(line[0])):
+            run.story.note(line[1], line[2], now)
+
+    def _on_tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - (self._ticked_at or now), now
         self._out += map(AskVault, self._retries.due(now))
         if check := self._disk_watch.tick(bool(self._live), elapsed_s, now):
@@ -112,19 +177,22 @@ class Node:
             self._leaving.remove(name)
             self._retries.forget(name)
             del self.runs[name]
-        self.table.expecting.clear()
+        expecting = set()
         for run in self._live:
+            if run.story.is_due(now):
+                self._out.append(Log(run.tell(now)))
             if attempt := run.attempt:
                 cores = sum(self.table.owned[lane.tenant] for lane in attempt.lanes)
                 attempt.tick(self.speedometer, cores or len(self.table.rows) or 1, now)
                 if run.program == "loaded":
                     attempt.homecoming.tick(run.record, self.speedometer.share, now)
                 if attempt.held_back():
-                    run.paused_s += elapsed_s
+                    run.count(paused_s=elapsed_s)
                 elif attempt.simulation.computed_through() < run.record.last_step:
-                    self.table.expecting.add(run.record.id)
+                    expecting.add(run.record.id)
+        self.table.expect(expecting)
 
-    def on_control(self, controller: str, message: control.ToNode, now: float) -> None:
+    def _on_control(self, controller: str, message: control.ToNode, now: float) -> None:
         if isinstance(message, control.Leading):
             self._on_leading(controller, message, now)
         elif isinstance(message, control.Grant):
@@ -133,33 +201,9 @@ class Node:
         elif self.follower.obeys(controller, message):
             self._obey(message, now)
 
-    def on_controller_lost(self, controller: str) -> None:
-        self.follower.lost(controller)
-
-    def on_peer(self, node: str, message: PeerMessage, now: float) -> None:
-        if run := self.runs.get(message.run):
-            run.on_peer(node, message, now)
-        else:
-            self._unclaimed[message.run].append((node, message))
-
-    def on_link_broken(self, peer: Member, now: float) -> None:
-        for run in self._live:
-            run.on_link_broken(peer, now)
-
-    def on_halo_link_ended(self, link: CarryHalos, whole: bool) -> None:
-        if run := self.runs.get(link.run):
-            run.on_halo_link_ended(link, whole)
-
-    def relies_on(self, peer: Member) -> bool:
-        """Whether a step that is not yet published needs something that was sent to a peer."""
-        return any(run.attempt.relies_on(peer) for run in self._live if run.attempt)
-
-    def on_peer_reached(self, peer: Member) -> None:
-        self._tell_leader(control.Reached(peer.name))
-
-    def on_answer(self, request: vault.Request, reply: vault.Reply, now: float) -> None:
+    def _on_answer(self, request: vault.Request, reply: vault.Reply, now: float) -> None:
         name = run_of(request)
-        self._disk_watch.requests -= 1
+        self._disk_watch.count(-1)
         if name and name not in self.runs:  # It has been deleted meanwhile.
             return
         self._retries.note(request, reply, now)
@@ -178,29 +222,10 @@ class Node:
                 if isinstance(reply, vault.Done) and self.follower.kept(term):
                     self._greet(now)
 
-    def on_vault(self, message: vault.Arrived | vault.DiskChanged) -> None:
-        if isinstance(message, vault.DiskChanged):
-            self._disk = message.disk
-        elif run := self.runs.get(message.copy.key.run):
-            run.on_arrived(message.copy)
-
-    def on_program_loaded(self, run: str) -> None:
-        if run in self.runs:
-            self.runs[run].on_program_loaded()
-            self._report_at = 0.0
-
-    def on_program_failed(self, run: str, error: str) -> None:
-        if run in self.runs:
-            self.runs[run].on_program_failed(error)
-
-    def on_program_died(self, run: str, cause: str) -> None:
-        if run in self.runs:
-            self.runs[run].on_program_died(cause)
-
-    def on_finished(self, row: int, reply: Reply, now: float) -> None:
+    def _on_finished(self, row: int, reply: Reply, now: float) -> None:
         item, held_s = self.table.release(row, now)
         run = self.runs[item.lane.tenant[0]]
-        run.busy_s += held_s
+        run.count(busy_s=held_s)
         if isinstance(reply, Called):
             self.speedometer.add(reply.usage)
         if item.lane.traced:
@@ -216,15 +241,15 @@ class Node:
             assert not isinstance(reply, Served)
             run.attempt.on_done(ended, reply)
 
-    def on_crashed(self, row: int, cause: str | None, now: float) -> None:
-        """A row's worker has ended. `cause` is None if its task is not to blame."""
+    def _on_crashed(self, row: int, cause: str | None, now: float) -> None:
         item, _ = self.table.release(row, now)
         run = self.runs[item.lane.tenant[0]]
         ended = item.end(row) if isinstance(item, WorkerLease) else item
         if ended is not None and run.is_current(ended):
+            run.story.note(ended.step, f"the worker of {ended.name} {cause or 'ended'}", now)
             run.on_crashed(ended, cause)
 
-    def on_marked(self, index: int, mark: Marked) -> None:
+    def _on_marked(self, index: int, mark: Marked) -> None:
         item = self.table.rows[index].item
         assert item is not None
         run = self.runs[item.lane.tenant[0]]
@@ -320,12 +345,8 @@ class Node:
         lanes = []
         for run in self._live:
             if run.attempt and run.program == "loaded":
-                attempt, policy = run.attempt, run.record.spec.policy
-                behind = attempt.simulation.computed_through() - attempt.analysis.computed_through()
-                helped, reserve = bool(attempt.shipping.away), attempt.reserve.wanted
-                overdue = is_overdue(run.record)
-                arrange(attempt.lanes, policy, behind, self.table.owned, helped, reserve, overdue)
-                lanes += attempt.lanes
+                run.attempt.arrange(self.table.owned)
+                lanes += run.attempt.lanes
         return lanes
 
     def _report(self, now: float) -> None:
@@ -336,11 +357,11 @@ class Node:
                     self.speedometer.add(usage)
         self.speedometer.update()
         meters = [self._meter(run, now) for run in self._live]
-        self._reported_cpu_s = dict.fromkeys(self._live, self.services_cpu_s)
+        self._reported_cpu_s = dict.fromkeys(self._live, self._measured.services_cpu_s)
         nonce, refused = self.follower.ask(now), self.follower.grants_refused
         speed, clock = self.speedometer.share, self.speedometer.clock
         failing = self._retries.failing or self._disk_watch.hung
-        state = (self._disk, self.memory_bytes, refused, failing)
+        state = (self._disk, self._measured.memory_bytes, refused, failing)
         long_tasks = self._long_tasks.look(self.table, now)
         self._tell_leader(control.Report(nonce, speed, meters, *state, long_tasks, clock))
         self._probe_speed()
@@ -372,7 +393,7 @@ class Node:
             attempt.repeated_s,
             run.paused_s,
             attempt.shipping.tasks_shipped,
-            attempt.shipping.bytes_moved + attempt.copies.bytes_moved,
+            sum(each.bytes_moved for each in (attempt.shipping, attempt.copies, attempt.handovers)),
         )
         stuck = None if any(running) else run.stuck()
         simulated = attempt.simulation.computed_through()
@@ -383,7 +404,7 @@ class Node:
     def _spent(self, run: Run, now: float) -> Spent:
         """The node's runs count equal parts of its services' time."""
         assert run.attempt is not None
-        cpu_s, before_s = self.services_cpu_s, self._reported_cpu_s.get(run, ())
+        cpu_s, before_s = self._measured.services_cpu_s, self._reported_cpu_s.get(run, ())
         shares = tuple((a - b) / len(self._live) for a, b in zip(cpu_s, before_s, strict=False))
         self._reported_cpu_s[run] = cpu_s
         spent = run.attempt.waits.report(self.table, shares, now)

@@ -1,6 +1,7 @@
 """One run on one node, across generations: its record, its program, its copies and its attempt."""
 
-from collections.abc import Callable
+import functools
+from collections.abc import Callable, Sequence
 from typing import Literal
 
 from msgspec import structs
@@ -10,6 +11,7 @@ from lockstep.node.core.attempt import Attempt
 from lockstep.node.core.effects import AskVault, CarryHalos, Effect, StartProgram, StopProgram
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.logs import RunLogs
+from lockstep.node.core.metrics.story import Story
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.repair import Duplication, Rebuild
 from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask, Unfolding
@@ -50,6 +52,7 @@ class Run:
         # It lasts for the generation: a node can leave and come back, and halos may come first.
         self.board: Board | None = None
         self.logs = RunLogs(record.id, out)
+        self.story = Story()
         self.program: Literal["absent", "unpacking", "loading", "loaded"] = "absent"
         self.busy_s = self.paused_s = 0.0
         self._me = me
@@ -79,6 +82,7 @@ class Run:
         old, self.record = self.record, record
         fresh = not self._ordered or record.generation != old.generation
         self._ordered = True
+        self.story.follow(record, now)
         self._out.append(AskVault(vault.KeepRecord(record)))
         if fresh or not record.phase.active:
             self.attempt, self._rebuild, self._surveyed, self._news = None, None, False, []
@@ -108,6 +112,25 @@ class Run:
                 cause = "lost a worker in the middle of its bookkeeping"
                 self._announce(Broken(self.record.id, self.record.generation, cause=cause))
 
+    def count(self, busy_s: float = 0.0, paused_s: float = 0.0) -> None:
+        self.busy_s += busy_s
+        self.paused_s += paused_s
+
+    def tell(self, now: float) -> str:
+        """What has happened here to the next step to be published, and where it stands."""
+        step = self.record.published + 1
+        head = f"run {self.record.id} has long waited for step {step}, and on this node:"
+        state = self.attempt.state_of(step) if self.attempt else ["it has not begun"]
+        lines = [*self.story.tell(step, now), f"the program is {self.program}", *state]
+        return "\n  ".join([head, *lines])
+
+    def validate(self, running: Sequence[Item]) -> None:
+        assert self.active or self.program == "absent", "a stopped run keeps its workers"
+        if self.attempt:
+            assert self.active and self._named() and self._surveyed
+            assert self.attempt.record is self.record and self.attempt.board is self.board
+            self.attempt.validate(running)
+
     def repeat_news(self, now: float) -> None:
         for message in self._news:
             self._tell_leader(message)
@@ -133,15 +156,16 @@ class Run:
 
     def on_link_broken(self, peer: Member, now: float) -> None:
         if self.attempt:
+            self.story.mishap(f"the link to {peer.name} broke", now)
             self.attempt.shipping.lost(peer.name, now)
             if peer in self.attempt.relied_on and peer.name in self.record.plan.holders:
                 self._announce(Broken(self.record.id, self.record.generation, peer.name))
 
-    def on_halo_link_ended(self, link: CarryHalos, whole: bool) -> None:
-        """It is `whole` if it was closed for lack of use."""
+    def on_halo_link_ended(self, link: CarryHalos, whole: bool, now: float) -> None:
         if self.board and link.generation == self.record.generation:
             self.board.unlink(link.peer.name, whole)
             if self.attempt and not whole and link.peer.name in self.record.plan.holders:
+                self.story.mishap(f"the halo link to {link.peer.name} broke", now)
                 self._announce(Broken(self.record.id, link.generation, link.peer.name))
 
     def on_arrived(self, copy: Copy) -> None:
@@ -227,7 +251,7 @@ class Run:
 
     def on_crashed(self, item: Item, cause: str | None) -> None:
         """`cause` is None for a task that was only waiting in the worker that died."""
-        item.crashes += cause is not None
+        item.crashed(to_blame=cause is not None)
         if isinstance(item, StolenTask) or item.crashes >= TRIES_MAX:
             self.on_raised(item, f"its worker {cause}, {TRIES_MAX} times")
         else:
@@ -329,10 +353,9 @@ class Run:
                 self._lookahead,
                 self._held,
                 self._out,
-                self.logs.part_done,
+                functools.partial(self.logs.part_done, record.generation),
             )
             self.attempt.update(record)
-            self.logs.generation = record.generation
             self._rebuild = None if record.saving else Rebuild(self._me.name, record)
         self._report_rebuilt()
         early, self._early = self._early, []

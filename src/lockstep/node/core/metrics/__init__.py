@@ -1,4 +1,4 @@
 """Measures where a node's time goes, for people to read.
 
-In reading order: idle_time, long_tasks, logs.
+In reading order: idle_time, long_tasks, logs, story.
 """

@@ -16,16 +16,15 @@ _encoder = msgspec.json.Encoder()
 
 class RunLogs:
     def __init__(self, run: str, out: list[Effect]) -> None:
-        self.generation = 0
         self._run = run
         self._out = out
         self._lines: defaultdict[str, list[object]] = defaultdict(list)
 
-    def part_done(self, stage: Stage, partition: int) -> None:
+    def part_done(self, generation: int, stage: Stage, partition: int) -> None:
         tally = stage.tallies[partition]
         self._lines["costs"].append(
             {
-                "generation": self.generation,
+                "generation": generation,
                 "side": stage.flow.side,
                 "step": stage.flow.step,
                 "partition": partition,

@@ -13,7 +13,7 @@ _MEMORY_S = 3600.0
 
 class DiskWatch:
     def __init__(self) -> None:
-        self.requests = 0  # With the vault now.
+        self._requests = 0  # With the vault now.
         self._waited_s: float | None = None  # For the check that is under way.
         self._due_at = 0.0
         self._patience_s = _PATIENCE_S
@@ -23,11 +23,15 @@ class DiskWatch:
     def hung(self) -> bool:
         return self._waited_s is not None and self._waited_s > self._patience_s
 
+    def count(self, requests: int) -> None:
+        """So many more are with the vault, or fewer."""
+        self._requests += requests
+
     def tick(self, in_use: bool, elapsed_s: float, now: float) -> vault.Check | None:
         """Returns the next check, if one is due. A disk that nothing uses is left in peace."""
         if self._waited_s is not None:
             self._waited_s += min(elapsed_s, 1.0)  # Beyond that, this process was held up itself.
-        elif not (in_use or self.requests):
+        elif not (in_use or self._requests):
             self._due_at = now + _EVERY_S
         elif now >= self._due_at:
             self._waited_s = 0.0

@@ -16,6 +16,7 @@ from lockstep.protocol.record import Key, Kind, RunRecord
 class Handovers:
     def __init__(self, copies: Copies, send: Callable[[str, PeerMessage, int], None]) -> None:
         """`send` also takes the last step that needs the message."""
+        self.bytes_moved = 0
         self._copies = copies
         self._send = send
         self._untold: dict[Key, str] = {}
@@ -43,7 +44,7 @@ class Handovers:
 
     def take(self, handover: Handover) -> Blobs:
         self._in_flight[handover.step] -= 1
-        self._copies.bytes_moved += sum(blob.nbytes for blob in handover.blobs)
+        self.bytes_moved += sum(blob.nbytes for blob in handover.blobs)
         if handover.side is Side.SIMULATION:
             key = self._copies.record.key(Kind.PIECE, handover.step - 1, handover.partition)
             self._copies.saving_elsewhere(key)

@@ -58,7 +58,7 @@ class CoreTable:
         self.free = self.rows[::-1]
         self.owned: Counter[Tenant] = Counter()
         self.running: Counter[Tenant] = Counter()
-        self.expecting: set[str] = set()  # Runs whose simulation will want its cores back soon.
+        self._expecting: set[str] = set()
         self._shifts: Counter[ReadyQueue] = Counter()
         self._typical_s = 0.0  # The mean of recent tasks.
         # For runs with wide tasks: the analysis's core-seconds before the latest one, and since.
@@ -66,6 +66,10 @@ class CoreTable:
 
     def grant(self, shares: Iterable[Share]) -> None:
         self.owned = Counter({(s.run, side): s.cores[side] for s in shares for side in Side})
+
+    def expect(self, runs: set[str]) -> None:
+        """These runs' simulations will want their cores back soon."""
+        self._expecting = runs
 
     def assign(self, lanes: Sequence[ReadyQueue], now: float) -> Iterator[tuple[Row, Item]]:
         """Gives out free rows: to owners first, then on loan."""
@@ -141,10 +145,10 @@ class CoreTable:
         """Counts the rows that have gone over to their run's other program."""
         for lane in [each for seated in self._shifts for each in seated.siblings]:
             for index in lane.short.arrivals():
-                if (item := self.rows[index].item) is not None and item.lane is not lane:
+                if isinstance(item := self.rows[index].item, WorkerLease) and item.lane is not lane:
                     self._shifts += Counter({lane: 1, item.lane: -1})
                     self.running.update({lane.tenant: 1, item.lane.tenant: -1})
-                    item.lane = lane
+                    item.follow(lane)
 
     def _terms(
         self, lane: ReadyQueue, sharing: Sequence[ReadyQueue], lanes: Sequence[ReadyQueue]
@@ -230,7 +234,7 @@ class CoreTable:
         if lane.side is Side.ANALYSIS and lane.head().predicted_s > LONG_GUEST_S:
             # One of the simulation's cores stays free, so that its neighbours are not held up.
             own = self.running[lane.tenant] < self.owned[lane.tenant]
-            return own or run not in self.expecting or len(self.free) > 1
+            return own or run not in self._expecting or len(self.free) > 1
         return True
 
     def _owed(self, sharing: Sequence[ReadyQueue], spare: int, others: Sequence[ReadyQueue]) -> int:

@@ -72,6 +72,9 @@ class Tally:
         self.cost_s += cost_s
         self.useful_s += useful_s
 
+    def close(self, nbytes: int) -> None:
+        self.done, self.nbytes = True, nbytes
+
     def has(self, name: str) -> bool:
         return name in self._weights
 

@@ -70,39 +70,38 @@ def arrange(
     owned: Mapping[Tenant, int],
     helped: bool,
     reserve: bool,
-    overdue: bool = False,
-) -> None:
-    """`behind` counts the steps that this node has simulated and not yet analysed.
+    overdue: bool,
+) -> tuple[tuple[bool, bool], int]:
+    """Whether each program's tasks may start, and how many cores the simulation borrows.
 
+    `behind` counts the steps that this node has simulated and not yet analysed.
     `helped` says that other nodes are running some of its tasks. `reserve` is `Backfill.wanted`,
     and `overdue` is `is_overdue`.
     """
     simulation, analysis = lanes
     if policy.name == "turns":
         # A guest runs in the turn of its owner.
-        simulation.open = behind <= 0 or _has_guest(simulation)
-        analysis.open = behind > 0 or _has_guest(analysis)
-        return
+        return (behind <= 0 or _has_guest(simulation), behind > 0 or _has_guest(analysis)), 0
     late = behind >= (1 if overdue else 2)
     if policy.name != "auto" or not policy.lends:
         # An analysis that owns no core here would otherwise wait for the lag limit.
         starved = late and analysis.waiting and not owned[analysis.tenant]
-        simulation.loan = -min(1, owned[simulation.tenant]) if starved else 0
+        loan = -min(1, owned[simulation.tenant]) if starved else 0
     elif late:
         # Even while others help: the analysis may own no core here, and wait for the lag limit.
-        simulation.loan = -owned[simulation.tenant]
+        loan = -owned[simulation.tenant]
     elif behind <= (1 if reserve else 0):
         # Analysis that is not yet due goes slowly, and so is left to fill the simulation's waits.
-        simulation.loan = (owned[analysis.tenant] + 1) // 2
+        loan = (owned[analysis.tenant] + 1) // 2
     elif helped:
-        simulation.loan = 0  # Others run the analysis, while this node feeds its neighbours.
+        loan = 0  # Others run the analysis, while this node feeds its neighbours.
     else:
         # The simulation keeps some cores, or its neighbours would run out of halos.
-        simulation.loan = -((owned[simulation.tenant] + 1) // 2)
+        loan = -((owned[simulation.tenant] + 1) // 2)
     if _has_guest(analysis) and owned[simulation.tenant] + owned[analysis.tenant]:
         # A node without partitions is never behind, and would keep it waiting for good.
-        simulation.loan = min(simulation.loan, owned[analysis.tenant] - 1)
-    analysis.loan = -simulation.loan
+        loan = min(loan, owned[analysis.tenant] - 1)
+    return (True, True), loan
 
 
 def _has_guest(lane: ReadyQueue) -> bool:

@@ -42,6 +42,9 @@ class Item:
     def message(self) -> Work:
         raise NotImplementedError
 
+    def crashed(self, to_blame: bool) -> None:
+        self.crashes += to_blame
+
 
 class Unfolding(Item):
     __slots__ = ("cores", "partition", "piece")
@@ -79,6 +82,9 @@ class OwnTask(Item):
     def message(self) -> Call:
         return self.job.call()
 
+    def keep_at_home(self) -> None:
+        self.ship_s, self.taken_back = math.inf, True
+
 
 class StolenTask(Item):
     """A task that another node shipped here. That node waits for it, so it goes early."""
@@ -112,6 +118,9 @@ class WorkerLease(Item):
 
     def message(self) -> Serve:
         return Serve(self.seat, self.lane.traced)
+
+    def follow(self, lane: "ReadyQueue") -> None:
+        self.lane = lane
 
     def end(self, row: int) -> OwnTask | None:
         """The task that the worker left unfinished."""
@@ -152,6 +161,21 @@ class ReadyQueue:
     @property
     def all_shippable(self) -> int:
         return self.shippable + self.short.shippable
+
+    def steer(self, is_open: bool, loan: int, supervised: bool) -> None:
+        self.open, self.loan, self.supervised = is_open, loan, supervised
+
+    def warn_after(self, tasks: int | None) -> None:
+        """The agent is to hear when workers have taken more than so many short tasks."""
+        self.low = 0 if tasks is None else self.short.count - tasks
+
+    def finish(self, finished: bool) -> None:
+        self.finished = finished
+
+    def validate(self) -> None:
+        items = [entry[2] for entry in self.heap]
+        assert len({*items}) == len(items), "a task is queued twice"
+        assert self.shippable == sum(item.ship_s < math.inf for item in items)
 
     def push(self, item: Item) -> None:
         heapq.heappush(self.heap, (item.priority, next(self._order), item))

@@ -27,6 +27,15 @@ class Stage:
         self.storing = len(partitions)
         self.computed_at = 0.0
 
+    def computed(self, partition: int, digest: bytes, nbytes: int, now: float) -> None:
+        self.tallies[partition].close(nbytes)
+        self.digests.append(digest)
+        self.computing -= 1
+        self.computed_at = now
+
+    def stored(self) -> None:
+        self.storing -= 1
+
     def work(self, now: float) -> Work:
         tallies = [self.tallies[partition] for partition in self.partitions]
         return Work(
@@ -95,6 +104,14 @@ class Pipeline:
                 self.harvest(part)
         found, self._unreported = self._unreported, []
         return found
+
+    def validate(self) -> None:
+        self.lane.validate()
+        assert [*self.stages] == [*range(self.next_step - len(self.stages), self.next_step)]
+        for stage in self.stages.values():
+            done = sum(tally.done for tally in stage.tallies.values())
+            assert stage.computing + done == len(stage.partitions), "a partition ran twice"
+            assert stage.computing <= stage.storing, "a piece was stored before it was made"
 
     def _learn(
         self, part: Part, name: str, count: int, nbytes: int, cost_s: float, useful_s: float

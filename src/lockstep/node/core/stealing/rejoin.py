@@ -78,6 +78,5 @@ class Rejoin:
                     break
                 lane.pop()
                 self._shipping.ship(nodes.pop(0), [item], now)
-            lane.supervised = bool(nodes)
             if not nodes:
                 del self.volunteers[side]

@@ -139,10 +139,11 @@ class Shipping:
                 if items := self._pick(node, min(each, 2 * self._cores - busy[node])):
                     self.ship(node, items, now)
 
-    def settle(self, free: int, is_done: bool, now: float) -> None:
+    def settle(self, free: int, is_done: bool, now: float) -> int | None:
         """Offers or asks, as the queues stand now that every free core has had its pick.
 
-        A node `is_done` when no step that it may begin has work left.
+        A node `is_done` when no step that it may begin has work left. If it means to ask
+        later, it returns how many more tasks may start before then.
         """
         pace = Pace(self.pace.share, self.pace.clock) if is_done else self.pace
         if shippable := sum(lane.all_shippable for lane in self._lanes):
@@ -162,8 +163,7 @@ class Shipping:
                 del self._offers[node]
                 self._asked[node] = (wanted, now + _ASK_TIMEOUT_S)
                 self._send(node, Steal(*self._head, [], wanted, pace))
-        for lane in self._lanes:  # Or workers would run dry before the agent looks again.
-            lane.low = lane.short.count + wanted if wanted <= 0 else 0
+        return -wanted if wanted <= 0 else None
 
     def tick(self, now: float) -> None:
         self._asked = {node: ask for node, ask in self._asked.items() if ask[1] > now}
@@ -242,6 +242,13 @@ class Shipping:
         self._paces[away.thief] = returned.pace
         return away.item
 
+    def validate(self, here: Sequence[Item]) -> None:
+        """`here` are the tasks that wait or run on this node."""
+        assert self.guests == sum(isinstance(item, StolenTask) for item in here), "a guest is lost"
+        assert {away.item for away in self.away.values()}.isdisjoint(here), (
+            "a task is in two places"
+        )
+
     @property
     def _alike(self) -> float:
         """An owner's load must be above the thief's times this."""
@@ -270,7 +277,7 @@ class Shipping:
 
     def _take_back(self, number: int) -> None:
         item = self.away.pop(number).item
-        item.ship_s, item.taken_back = math.inf, True
+        item.keep_at_home()
         item.lane.push(item)
 
     def _ready_s(self) -> float:

@@ -1,0 +1,125 @@
+"""What the shell tells a node's core. With `effects`, this is all that passes between the two."""
+
+from dataclasses import dataclass
+
+from lockstep.node.core.effects import CarryHalos
+from lockstep.protocol import control, vault, work
+from lockstep.protocol.peer import PeerMessage
+from lockstep.protocol.record import Member
+from lockstep.protocol.uses import Amounts
+
+
+@dataclass(slots=True)
+class Tick:
+    memory_bytes: int = 0  # In blocks.
+    services_cpu_s: Amounts = ()  # Since the node started.
+
+
+@dataclass(slots=True)
+class SpeedProbed:
+    seconds: float  # As long as the probe was asked to last.
+    share: float
+    clock: float
+
+
+@dataclass(slots=True)
+class FromController:
+    controller: str
+    message: control.ToNode
+
+
+@dataclass(slots=True)
+class ControllerLost:
+    controller: str
+
+
+@dataclass(slots=True)
+class FromPeer:
+    node: str
+    message: PeerMessage
+
+
+@dataclass(slots=True)
+class PeerReached:
+    peer: Member
+
+
+@dataclass(slots=True)
+class LinkBroken:
+    peer: Member
+
+
+@dataclass(slots=True)
+class HaloLinkEnded:
+    link: CarryHalos
+    whole: bool  # It was closed for lack of use, and has lost nothing.
+
+
+@dataclass(slots=True)
+class VaultAnswered:
+    request: vault.Request
+    reply: vault.Reply
+
+
+@dataclass(slots=True)
+class FromVault:
+    message: vault.Arrived | vault.DiskChanged
+
+
+@dataclass(slots=True)
+class ProgramLoaded:
+    run: str
+
+
+@dataclass(slots=True)
+class ProgramFailed:
+    """Loading it raised an exception."""
+
+    run: str
+    error: str
+
+
+@dataclass(slots=True)
+class ProgramDied:
+    run: str
+    cause: str
+
+
+@dataclass(slots=True)
+class WorkerReplied:
+    """It has finished what `Execute` gave it, and its row is free."""
+
+    row: int
+    reply: work.Reply
+
+
+@dataclass(slots=True)
+class WorkerDied:
+    row: int
+    cause: str | None  # None if its task is not to blame.
+
+
+@dataclass(slots=True)
+class TaskMarked:
+    row: int
+    mark: work.Marked
+
+
+Event = (
+    Tick
+    | SpeedProbed
+    | FromController
+    | ControllerLost
+    | FromPeer
+    | PeerReached
+    | LinkBroken
+    | HaloLinkEnded
+    | VaultAnswered
+    | FromVault
+    | ProgramLoaded
+    | ProgramFailed
+    | ProgramDied
+    | WorkerReplied
+    | WorkerDied
+    | TaskMarked
+)
