@@ -143,12 +143,13 @@ def lammps(folder, setup, timesteps=0):
         neigh_modify every 1 delay 0 check yes
         fix nve all nve
         compute e all pe/atom
-        compute sum all reduce sum c_e
-        thermo_style custom step pe ke temp press c_sum
+        compute s all stress/atom NULL
+        compute sum all reduce sum c_e c_s[1]
+        thermo_style custom step pe ke temp press c_sum[*]
         thermo_modify norm no
         run {timesteps}
         print "$(pe:%.17g) $(ke:%.17g) $(temp:%.17g) $(press:%.17g)" file totals.txt
-        write_dump all custom atoms.txt xu yu zu vx vy vz fx fy fz c_e mass &
+        write_dump all custom atoms.txt xu yu zu vx vy vz fx fy fz c_e mass c_s[*] &
             modify sort id format float %.17g
         """,
     )
@@ -160,7 +161,8 @@ def lammps(folder, setup, timesteps=0):
         velocities=atoms[:, 3:6],
         forces=atoms[:, 6:9],
         energies=atoms[:, 9],
-        masses=atoms[:, 10:],
+        masses=atoms[:, 10:11],
+        stresses=atoms[:, 11:],
     )
 
 

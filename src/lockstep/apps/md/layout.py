@@ -17,5 +17,6 @@ FORCE = 3
 ENERGY = 3
 VIRIAL = 4
 TALLY = 5
+FULL_TALLY = 11  # With the six components of the virial tensor, for each atom's stress.
 
 ID_MAX = 2**53 - 1

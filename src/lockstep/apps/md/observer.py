@@ -16,6 +16,7 @@ _VALUES = "values at pauses"
 class Observer(ABC):
     analyses = True
     """Whether the run also has the usual frames and measurements."""
+    needs_virials = False
 
     @abstractmethod
     def pauses(self, step: int) -> Mapping[int, Collection[str]]:

@@ -81,6 +81,8 @@ def assemble(
     analysis = Analysis(system, with_gap(settings.analysis, system, gap))
 
     analyses = observer is None or observer.analyses
+    if snapshot.VIRIALS in analysis.needs or (observer and observer.needs_virials):
+        choice.potential.tally_stresses()
 
     def clock(stage: Stage, step: int) -> tuple[int, float]:
         timestep = stage.timestep(step)

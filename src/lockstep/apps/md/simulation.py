@@ -106,6 +106,7 @@ class Simulation:
         if timestep is not None:
             last = last._replace(**self._kinetic(post.step, state))
         more = [name for name in (snapshot.GROUPS, snapshot.VARIABLES) if name in before]
+        more += [snapshot.VIRIALS] * (self._potential.tally_width > TALLY)
         collect = self._collect.options(outputs=len(_PIECE) + len(more))
         blocks = collect(returned, timestep, last.shared, more)
         return piece | dict(zip((*_PIECE, *more), blocks, strict=True))
@@ -171,7 +172,7 @@ class Simulation:
 
     def arrive(self, messages: list[Reals], virial: Reals, shared: Any) -> tuple[Reals, ...]:
         """As `Timestep.measure`, for a cell."""
-        atoms, totals = _unpack(messages)
+        atoms, totals = self._unpack(messages)
         return atoms, totals, self._integrator.measure(atoms, totals, _NO_CHART, virial, shared)
 
     def collect(
@@ -181,7 +182,7 @@ class Simulation:
         if self._integrator.measures:
             atoms, totals, sums = messages[0].copy(), *messages[1:]
         else:
-            (atoms, totals), sums = _unpack(messages), None
+            (atoms, totals), sums = self._unpack(messages), None
         if timestep is None:
             shared = self._integrator.set_up(shared, sums)
         else:
@@ -198,7 +199,12 @@ class Simulation:
             np.array([len(atoms), totals[:, ENERGY].sum(), kinetic, totals[:, VIRIAL].sum()]),
             *([atoms[:, layout.GROUPS].astype(np.int32)] if snapshot.GROUPS in more else []),
             *([shared] if snapshot.VARIABLES in more else []),
+            *([totals[:, TALLY:]] if snapshot.VIRIALS in more else []),
         )
+
+    def _unpack(self, messages: list[Reals]) -> tuple[Reals, Reals]:
+        atoms, width = halo.arrivals(packed := halo.joined(messages)), self._potential.tally_width
+        return atoms, halo.add_up(packed, width, halo.NO_PARTS, 0, atoms, *halo.NO_ROUTES)
 
 
 class Post:
@@ -267,11 +273,6 @@ def add(values: list[Any]) -> Any:
 @lockstep.task
 def _fold(combine: Callable[[Any, Any], Any], values: list[Any]) -> Any:
     return functools.reduce(combine, values)
-
-
-def _unpack(messages: list[Reals]) -> tuple[Reals, Reals]:
-    atoms = halo.arrivals(packed := halo.joined(messages))
-    return atoms, halo.add_up(packed, TALLY, halo.NO_PARTS, 0, atoms, *halo.NO_ROUTES)
 
 
 def _flat(lists: Iterable[Blocks]) -> list[Any]:

@@ -11,6 +11,7 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 | `images`     | int32   | (n, 3) | Unwrapped position = position + image * `System.lengths`      |
 | `forces`     | float64 | (n, 3) | At these positions; absent in the initial state and in 0.2.0  |
 | `energies`   | float64 | (n,)   | Each atom's share of the potential energy                     |
+| `virials`    | float64 | (n, 6) | Each atom's share of the virial `TENSOR`, if something asks   |
 | `sums`       | float64 | (4,)   | Totals over these atoms, indexed by `Sum`                     |
 | `groups`     | int32   | (n,)   | A bit for each of `Stage.groups`; absent if there are none    |
 | `box`        | float64 | (16,)  | A `box.Box`; absent if the run file has no use for it         |
@@ -40,6 +41,7 @@ VELOCITIES = "velocities"
 IMAGES = "images"
 FORCES = "forces"
 ENERGIES = "energies"
+VIRIALS = "virials"
 SUMS = "sums"
 DOMAINS = "domains"
 GROUPS = "groups"

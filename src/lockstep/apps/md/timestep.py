@@ -16,7 +16,7 @@ from lockstep.apps.md.charts import LENGTHS, PLACE, Routes
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import Integrator
 from lockstep.apps.md.kernel import In2, Indices, IndicesIn, Kernel, Out2, Reals, load_all, signed
-from lockstep.apps.md.layout import ANCHOR, ATOM, FORCE, ID, TALLY
+from lockstep.apps.md.layout import ANCHOR, ATOM, FORCE, ID
 from lockstep.apps.md.neighbour_lists import Lists
 from lockstep.apps.md.rows import copy
 
@@ -134,7 +134,8 @@ class Timestep:
             parts = lists.by_atom(values, values.shape[1], len(atoms))
             return sums if done else None, parts, *halo.send(atoms, parts, lists.routes)
         values = self._potential.forces(points, sums, tally=cells is not None)
-        parts = lists.by_atom(values, FORCE if cells is None else TALLY, len(atoms))
+        width = FORCE if cells is None else self._potential.tally_width
+        parts = lists.by_atom(values, width, len(atoms))
         virial = None
         if self._integrator.needs_virial or (self._reports and cells is not None):
             virial = _virial(rows, values)

@@ -8,7 +8,16 @@ import numpy as np
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis import clusters, custom, dump, far_pairs, halo, pairs, structure
+from lockstep.apps.md.analysis import (
+    clusters,
+    custom,
+    dump,
+    far_pairs,
+    halo,
+    mechanics,
+    pairs,
+    structure,
+)
 from lockstep.apps.md.analysis.centrosymmetry import centrosymmetry_of
 from lockstep.apps.md.analysis.custom import UserFunction, Workshop
 from lockstep.apps.md.analysis.displacement import declare_displacement
@@ -27,6 +36,10 @@ from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System, Vector
 
 _CLUSTER_ARRAYS = ("cluster", "cluster_size")
+_MADE_OF = {
+    "kinetic_energies": (mechanics.kinetic_energies, ("masses", snapshot.VELOCITIES)),
+    "stresses": (mechanics.stresses, ("masses", snapshot.VELOCITIES, snapshot.VIRIALS)),
+}
 
 
 class Analysis:
@@ -66,6 +79,7 @@ class Analysis:
         self.needs.update(
             *(each.needs for each in self._views), ["structure"] * settings.structures
         )
+        self.needs.update(*(_MADE_OF[name][1] for name in self.needs & _MADE_OF.keys()))
         self._depth = max(distances.halo, *(each.depth for each in self._views))
         self._furthest = max(
             distances.rdf * distances.rdf_is_far, distances.reach * bool(own.files)
@@ -107,6 +121,9 @@ class Analysis:
         values[custom.REGION] = Region.of(system, step.partition, self._distances.reach)
         if "masses" in self.needs:
             values["masses"] = masses_of(values[snapshot.TYPES], system.masses)
+        for name in sorted(self.needs & _MADE_OF.keys()):
+            make, parts = _MADE_OF[name]
+            values[name] = make(*(values[part] for part in parts), system.units)
 
         ids, positions = values[snapshot.IDS], values[snapshot.POSITIONS]
         bounds = system.bounds(step.partition).tolist()

@@ -19,7 +19,7 @@ from lockstep.apps.md.kernel import Array
 PER_ATOM = (
     *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.IMAGES),
     *(snapshot.ENERGIES, "masses", "coordination", "cluster", "cluster_size", "displacement"),
-    *(snapshot.FORCES, "structure", "centrosymmetry"),
+    *(snapshot.FORCES, "structure", "centrosymmetry", "kinetic_energies", "stresses"),
 )
 CONSTANTS = ("origin", "lengths", "periodic", "step", "timestep")
 REGION = "region"

@@ -10,17 +10,30 @@ import numpy as np
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import snapshot
+from lockstep.apps.md.analysis import mechanics
 from lockstep.apps.md.analysis.custom import UserFunction, Workshop
 from lockstep.apps.md.kernel import Array
 
-_LENGTH = -1
+Part = int | Callable[[Array], Array] | None
+"""Of an array's rows: a column, something that is made of them, or all that they have."""
+
+
+def _length(vectors: Array) -> Array:
+    x, y, z = np.square(vectors).T
+    return np.asarray(np.sqrt(x + y + z))
+
+
 _MEASURED = ("coordination", "cluster", "cluster_size", "displacement")
-_BUILT_IN: dict[str, tuple[str, int | None]] = {
+_BUILT_IN: dict[str, tuple[str, Part]] = {
     "type": (snapshot.TYPES, None),
     **{name: (name, None) for name in ("structure", "centrosymmetry", *_MEASURED)},
     "energy": (snapshot.ENERGIES, None),
-    "speed": (snapshot.VELOCITIES, _LENGTH),
-    "force": (snapshot.FORCES, _LENGTH),
+    "speed": (snapshot.VELOCITIES, _length),
+    "force": (snapshot.FORCES, _length),
+    "kinetic_energy": ("kinetic_energies", None),
+    **{f"s{name}": ("stresses", at) for at, name in enumerate(snapshot.TENSOR)},
+    "mean_stress": ("stresses", mechanics.mean_stress),
+    "von_mises": ("stresses", mechanics.von_mises),
     "id": (snapshot.IDS, None),
     "mass": ("masses", None),
     **{
@@ -40,13 +53,12 @@ class Column(NamedTuple):
 
     name: str
     array: Any
-    part: int | None
+    part: Part
 
     def numbers(self) -> Array:
         array: Array = self.array
-        if self.part == _LENGTH:
-            x, y, z = np.square(array).T
-            return np.asarray(np.sqrt(x + y + z))
+        if callable(self.part):
+            return self.part(array)
         if array.ndim == 1 and (self.part is None or np.isnan(array).all()):
             return array  # What a snapshot lacks is one NaN for each atom.
         if array.ndim != 2 or self.part is None or self.part >= array.shape[1]:
@@ -90,7 +102,7 @@ class Quantity:
         return Column(self.name, values[self._array], self._part)
 
 
-def _locate(key: str, name: str, arrays: Container[str]) -> tuple[str, int | None]:
+def _locate(key: str, name: str, arrays: Container[str]) -> tuple[str, Part]:
     if name in _BUILT_IN:
         return _BUILT_IN[name]
     if (match := re.fullmatch(r"(\w+)(?:\[([1-9]\d{0,5})\])?", name)) and match[1] in arrays:
@@ -118,5 +130,5 @@ def one_each(name: str, result: Any, ids: Array) -> Array:
 @lockstep.task
 def unknown(ids: Array, name: str) -> Array:
     """In place of an array that the snapshot lacks."""
-    is_vector = name in (snapshot.FORCES, snapshot.VELOCITIES)
-    return np.full((len(ids), 3) if is_vector else len(ids), np.nan)
+    widths = {snapshot.FORCES: [3], snapshot.VELOCITIES: [3], snapshot.VIRIALS: [6]}
+    return np.full((len(ids), *widths.get(name, ())), np.nan)

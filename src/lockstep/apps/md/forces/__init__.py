@@ -12,7 +12,7 @@ import numpy as np
 from lockstep.apps.md.forces import atoms, columns
 from lockstep.apps.md.forces.atoms import Atoms, Sample
 from lockstep.apps.md.kernel import Indices, Reals
-from lockstep.apps.md.layout import ENERGY, FORCE, TALLY, VIRIAL
+from lockstep.apps.md.layout import ENERGY, FORCE, FULL_TALLY, TALLY, VIRIAL
 
 
 class Cost(NamedTuple):
@@ -47,10 +47,11 @@ class Potential(ABC):
     """How many times it needs `partial_sums` added up before it can give forces."""
     ghost_work = 0.0
     """The work that it repeats at a border, as the thickness of a layer of atoms, in cutoffs."""
+    tally_width = TALLY
 
     @abstractmethod
     def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
-        """A row for each point, of at least `FORCE` columns, or `TALLY` when tallying.
+        """A row for each point, of at least `FORCE` columns, or `tally_width` when tallying.
 
         `sums` has a row for each atom, with the totals of the rounds.
         """
@@ -58,6 +59,10 @@ class Potential(ABC):
     def partial_sums(self, points: Points, sums: Reals) -> Reals:
         """A row for each point."""
         raise NotImplementedError
+
+    def tally_stresses(self) -> None:
+        """From now on, tallies share out the virial tensor as LAMMPS's `stress/atom` does."""
+        self.tally_width = FULL_TALLY
 
     def round_exactly(self, force_max: float) -> bool:
         """Makes all sums of its terms exact, if it can do that for forces up to this."""
@@ -78,6 +83,8 @@ class Forces(NamedTuple):
     forces: Reals
     virial: float | None = None
     """The sum of r . f, which by default is taken from the forces."""
+    virials: Reals | None = None
+    """For each position, once `tally_stresses` has been called."""
 
 
 class ManyBody(Potential):
@@ -99,15 +106,17 @@ class ManyBody(Potential):
 
     def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
         if not len(points.owned):
-            return np.zeros((len(points.sources), TALLY))
+            return np.zeros((len(points.sources), self.tally_width))
         given = self._atoms(points, sums, tally)
-        energies, forces, virial = self.forces_on(given)
+        energies, forces, virial, virials = self.forces_on(given)
         if not tally:
             return np.ascontiguousarray(forces, float)
-        values = np.zeros((len(forces), TALLY))
+        values = np.zeros((len(forces), self.tally_width))
         values[:, :FORCE], values[: len(energies), ENERGY] = forces, energies
         arms = given.positions - given.positions[0]  # Short arms lose fewer digits.
         values[0, VIRIAL] = (arms * values[:, :FORCE]).sum() if virial is None else virial
+        if virials is not None:
+            values[:, TALLY:] = virials
         return values
 
     def partial_sums(self, points: Points, sums: Reals) -> Reals:

@@ -12,7 +12,8 @@ from lockstep.apps.md.exact_numpy import exact_numpy
 from lockstep.apps.md.forces import Cost, Points, Potential
 from lockstep.apps.md.forces.pairwise import WIDTH
 from lockstep.apps.md.kernel import Reals
-from lockstep.apps.md.layout import TYPE
+from lockstep.apps.md.layout import TALLY, TYPE
+from lockstep.apps.md.snapshot import TENSOR
 
 
 class CustomPair(Potential):
@@ -44,7 +45,9 @@ class CustomPair(Potential):
             np.bincount(j, f, size) - np.bincount(i, f, size) for f in (push * d for d in apart)
         ]
         if tally:
-            shared = (energy, force * r)
+            shared = [energy, force * r]
+            if self.tally_width > TALLY:
+                shared += [apart[a] * apart[b] * push for a, b in TENSOR.values()]
             rows += [
                 (np.bincount(i, each, size) + np.bincount(j, each, size)) / 2 for each in shared
             ]

@@ -57,7 +57,7 @@ class EmbeddedAtom(pairwise.Pairwise):
         return out
 
     def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
-        tables, out = self._tables, pairwise.no_forces(len(points.rows), tally)
+        tables, out = self._tables, self.no_forces(len(points.rows), tally)
         sloped, energies = _embed(
             points.rows, sums, points.sources, self._embedding, tables.drho, tables.rho_max
         )
@@ -177,3 +177,4 @@ def _forces(
         pairwise.add_forces(out, i, others, at, (dx, dy, dz), push, force_rounder)
         if tally:
             pairwise.add_tallies(out, i, others, at, product * per_r, push * r2, energy_rounder)
+            pairwise.add_virials(out, i, others, at, (dx, dy, dz), push, energy_rounder)

@@ -26,7 +26,7 @@ class LennardJones(pairwise.Pairwise):
         _forces.load()
 
     def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
-        out = pairwise.no_forces(len(points.rows), tally)
+        out = self.no_forces(len(points.rows), tally)
         _forces(points.rows, points.firsts, points.others, self._terms, *self._rounders, out)
         return out
 
@@ -57,3 +57,4 @@ def _forces(
         if tally:
             energy = simd.fma(attraction, per_r6, work) * (1 / 12)
             pairwise.add_tallies(out, i, others, at, energy, work, energy_rounder)
+            pairwise.add_virials(out, i, others, at, (dx, dy, dz), work * per_r2, energy_rounder)

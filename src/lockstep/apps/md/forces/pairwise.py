@@ -13,7 +13,7 @@ import numpy as np
 from lockstep.apps.md import simd
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.kernel import Indices, Reals, inlined
-from lockstep.apps.md.layout import ENERGY
+from lockstep.apps.md.layout import ENERGY, FULL_TALLY, TALLY
 
 WIDTH = simd.DOUBLES
 
@@ -39,9 +39,9 @@ class Pairwise(Potential):
         """For forces, and for energies and virials."""
         return is_possible
 
-
-def no_forces(count: int, tally: bool) -> Reals:
-    return np.zeros((count, 8 if tally else 4))
+    def no_forces(self, count: int, tally: bool) -> Reals:
+        """Kernels add to four columns at a time."""
+        return np.zeros((count, 4 if not tally else 8 if self.tally_width == TALLY else 16))
 
 
 @inlined
@@ -81,3 +81,17 @@ def add_tallies(
     energy, virial = rounded(energy, 0.5, rounder), rounded(virial, 0.5, rounder)
     nothing = simd.doubles(0.0)
     simd.add_to_rows(out, ENERGY, out.shape[1], others, at, i, 1, energy, virial, nothing, nothing)
+
+
+@inlined
+def add_virials(
+    out: Reals, i: int, others: Indices, at: int, apart: Any, push: Any, rounder: float
+) -> None:
+    """Each end gets half of the pair's virial tensor, if `out` has room for it."""
+    if out.shape[1] >= FULL_TALLY:
+        (x, y, z), half, width, nothing = apart, push * 0.5, out.shape[1], simd.doubles(0.0)
+        xx, yy = rounded(x * x, half, rounder), rounded(y * y, half, rounder)
+        zz, xy = rounded(z * z, half, rounder), rounded(x * y, half, rounder)
+        xz, yz = rounded(x * z, half, rounder), rounded(y * z, half, rounder)
+        simd.add_to_rows(out, TALLY, width, others, at, i, 1, xx, yy, zz, xy)
+        simd.add_to_rows(out, TALLY + 4, width, others, at, i, 1, xz, yz, nothing, nothing)

@@ -50,6 +50,12 @@ class UserPotential(ManyBody):
             )
         return Forces(*result)
 
+    def tally_stresses(self) -> None:
+        raise ProgramError(
+            f"{self.name} does not say which atom a term's virial belongs to, so there is no "
+            "stress for each atom; lj, eam, force and pair_style have it"
+        )
+
     def _positive(self, name: str, default: float | None) -> float:
         value = getattr(self._potential, name, default)
         if not isinstance(value, Real) or not 0 < float(value) < math.inf:

@@ -21,6 +21,7 @@ from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.room import Room
 from lockstep.apps.md.forces.pair_style.shim import Shim, StyleFailed
 from lockstep.apps.md.kernel import Indices, Reals
+from lockstep.apps.md.layout import TALLY
 
 _NO_MASS = 1e-9
 _SIDE = 100.0  # Of the box before there are atoms.
@@ -75,7 +76,8 @@ class PairStyle(ManyBody):
         if self._room and (larger := self._room.to_make_for(atoms)):
             answers = [np.zeros((larger.owned, each.width)) for each in self._exchanges]
             self._shim.forces(larger, answers, self._is_local)
-        return self._shim.forces(atoms, self._answers(atoms), self._is_local)
+        has_virials = atoms.tally and self.tally_width > TALLY
+        return self._shim.forces(atoms, self._answers(atoms), self._is_local, has_virials)
 
     def sums_of(self, atoms: Atoms) -> Reals:
         answers = self._answers(atoms)

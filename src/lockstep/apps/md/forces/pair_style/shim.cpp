@@ -38,6 +38,7 @@ struct Call {
   const double *box;
   double **answers;  // Of a reverse exchange, totals for the owned atoms; else values for ghosts.
   double *question, *forces, *energies;
+  double *virials;  // Six for each atom, or null.
   double virial;
   int asked, width;
 };
@@ -187,12 +188,15 @@ void compute(LAMMPS *lammps, Call *call, Share share, double sign) {
   double *forces = lammps->atom->f[0];
   std::fill_n(forces, 3 * call->count, 0.0);
   neighbor->ago = 0;
-  pair->compute(call->tally ? ENERGY_GLOBAL | ENERGY_ATOM : 0, call->tally ? VIRIAL_FDOTR : 0);
+  const int virial_flags = VIRIAL_FDOTR | (call->virials ? VIRIAL_ATOM : 0);
+  pair->compute(call->tally ? ENERGY_GLOBAL | ENERGY_ATOM : 0, call->tally ? virial_flags : 0);
   if (!call->is_last) return;
   for (int i = 0; i < 3 * call->count; i++) call->forces[i] += sign * forces[i];
   if (!call->tally) return;
   for (int i = 0; i < call->count; i++) call->energies[i] += sign * pair->eatom[i];
   call->virial += sign * (pair->virial[0] + pair->virial[1] + pair->virial[2]);
+  if (!call->virials) return;
+  for (int i = 0; i < 6 * call->count; i++) call->virials[i] += sign * pair->vatom[0][i];
 }
 
 // For styles whose energy is a term for each pair plus each atom's embedding in its neighbours'

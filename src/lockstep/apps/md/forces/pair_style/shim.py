@@ -47,7 +47,7 @@ class Question(NamedTuple):
 class _Call(ctypes.Structure):
     _fields_ = (
         *((name, c_int) for name in _NUMBERS),
-        *((name, c_void_p) for name in (*_GIVEN, "question", "forces", "energies")),
+        *((name, c_void_p) for name in (*_GIVEN, "question", "forces", "energies", "virials")),
         *(("virial", c_double), ("asked", c_int), ("width", c_int)),
     )
 
@@ -79,12 +79,16 @@ class Shim:
         rows = values[: count * call.width].reshape(count, call.width)
         return Question(call.asked == _FORWARD, rows) if call.asked else None
 
-    def forces(self, atoms: Atoms, answers: Sequence[Reals], is_local: bool) -> Forces:
+    def forces(
+        self, atoms: Atoms, answers: Sequence[Reals], is_local: bool, has_virials: bool = False
+    ) -> Forces:
         """A local call needs no answers, and is right only for styles that embed atoms."""
         forces, energies = np.zeros(atoms.positions.shape), np.zeros(len(atoms.positions))
         call = _Call(is_last=True, is_local=is_local, tally=atoms.tally)
         call.forces, call.energies = forces.ctypes.data, energies.ctypes.data
-        return Forces(energies, forces, self._evaluate(atoms, answers, call).virial)
+        virials = np.zeros((len(forces), 6)) if has_virials else None
+        call.virials = None if virials is None else virials.ctypes.data
+        return Forces(energies, forces, self._evaluate(atoms, answers, call).virial, virials)
 
     def _evaluate(self, atoms: Atoms, answers: Sequence[Reals], call: _Call) -> _Call:
         if failure := self._call(self._native.lockstep_evaluate, atoms, answers, call):
