@@ -79,8 +79,7 @@ def test_stresses_change_no_digit_of_the_run_and_none_with_the_domains(tmp_path)
     keys = {"lattice": {"cells": 7, "density": 0.85}, "initial_temperature": 1.0, "steps": 2}
     plain = run(tmp_path, **keys)
     one, many = (
-        run(tmp_path, **keys, grid=grid, analysis=dumping(*TENSOR))
-        for grid in ([1, 1, 1], [3, 2, 2])
+        run(tmp_path, **keys, domains=domains, analysis=dumping(*TENSOR)) for domains in (2, 12)
     )
     assert np.array_equal(plain[-1].positions, many[-1].positions)
     assert np.array_equal(table(one[-1].dump), table(many[-1].dump))
