@@ -117,6 +117,17 @@ def test_a_gas_may_shrink_by_much_and_says_when_it_is_too_fast(tmp_path):
         run(tmp_path, **keys, timesteps_per_step=500)
 
 
+@pytest.mark.parametrize(
+    "squeeze",
+    [{"deform": {"x": {"scale": 0.25}}}, {"barostat": {"pressure": 1.0, "damping": 0.5}}],
+)
+def test_the_default_grid_leaves_room_for_a_box_that_shrinks(tmp_path, squeeze):
+    keys = {"lattice": {"cells": 8, "density": 0.05}, "thermostat": NVT} | squeeze
+    *_, last = run(tmp_path, **keys, steps=60, timesteps_per_step=10)
+    assert last.strain["x"] < -0.5
+    assert last.ids.tolist() == [*range(1, 2049)]
+
+
 def test_a_timestep_that_leaps_misses_no_pair(tmp_path):
     keys = CRYSTAL | {"groups": {"fast": {"ids": [[300, 300]]}}, "grid": [2, 2, 1], "domains": 8}
     keys["velocities"] = [{"group": "fast", "set": {"x": 90, "y": 40, "z": 25}}]

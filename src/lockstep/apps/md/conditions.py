@@ -7,6 +7,8 @@ import msgspec
 import numpy as np
 from msgspec import UNSET, Meta, UnsetType
 
+from lockstep.apps.md import elementary
+
 Positive = Annotated[float, Meta(gt=0, le=1e100)]
 NotNegative = Annotated[float, Meta(ge=0, le=1e100)]
 Finite = Annotated[float, Meta(ge=-1e100, le=1e100)]
@@ -166,6 +168,14 @@ class Stretch(Sparse, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         _require_one(self, "rate", "true_rate", "velocity", "scale", "length")
 
+    def length_after(self, first: float, done: int, timesteps: int, dt: float) -> float:
+        """When so many of its stage's `timesteps` are `done`."""
+        if self.true_rate is not None:
+            return first * float(elementary.exp(self.true_rate * done * dt))
+        if last := self.length or first * (self.scale or 0):
+            return first + (last - first) * done / timesteps
+        return first + (self.velocity or first * (self.rate or 0)) * done * dt
+
 
 class AdaptiveDt(Sparse, frozen=True, kw_only=True):
     move: Positive
@@ -217,6 +227,16 @@ class Stage(Sparse, frozen=True, kw_only=True):
     def thermostats(self) -> tuple[Thermostat, ...]:
         given = self.thermostat or ()
         return given if isinstance(given, tuple) else (given,)
+
+    @property
+    def hottest(self) -> float:
+        """The highest temperature that it names."""
+        named = [each.temperature or each.scale_to or 0.0 for each in self.velocities or ()]
+        for each in self.thermostats:
+            given = each.temperature
+            named += [at[1] for at in given] if isinstance(given, tuple) else [given]
+            named.append(each.final_temperature or 0.0)
+        return max(named, default=0.0)
 
     @property
     def stretches(self) -> dict[int, Stretch]:

@@ -270,13 +270,9 @@ class Couplings:
     def stretched(self, first: float, axis: int, timestep: int) -> float:
         """The length of a deformed axis, which began the stage with the `first`."""
         stage, keys = self._stage, self._stretches[axis]
-        done = timestep - stage.first_timestep
-        if keys.true_rate is not None:
-            length = first * float(elementary.exp(keys.true_rate * done * stage.dt))
-        elif last := keys.length or first * (keys.scale or 0):
-            length = first + (last - first) * done / stage.timesteps
-        else:
-            length = first + (keys.velocity or first * (keys.rate or 0)) * done * stage.dt
+        length = keys.length_after(
+            first, timestep - stage.first_timestep, stage.timesteps, stage.dt
+        )
         if not length > 0:
             raise BlowUp(f"deform leaves the box no length at timestep {timestep}")
         return length

@@ -22,8 +22,10 @@ from lockstep.apps.md.units import UNITS
 WIDTH_MIN = 1.5
 """The least width of a cell, in cutoffs, along an axis that is divided."""
 
+_SHRUNK_WIDTH_MIN = 1.2  # The same, in the smallest box that the stages can lead to.
 _IMAGES_MAX = 8
 _SKIN, _SKIN_RANGE = 0.4, (0.1, 0.35)  # In spacings, and in cutoffs.
+_SKIN_MOVES = 25  # Half of it holds an atom of six times the thermal speed that turns right round.
 
 _FEW_PARTITIONS, _PARTITIONS_MAX = 8, 4096
 _PARTITION_STEPS = ((64, 0.3), (math.inf, 0.7))  # Up to so many, with these core-seconds a step.
@@ -55,6 +57,8 @@ def choose_grid(
         return lockstep.Grid(given)
     if earlier := lockstep.earlier_identity().get("grid"):  # Perhaps by another release's rule.
         return lockstep.Grid(tuple(json.loads(earlier)))
+    for axis, least in enumerate(_least_lengths(source, units, settings)):
+        most[axis] = min(most[axis], max(int(least / (_SHRUNK_WIDTH_MIN * cutoff)), 1))
     job = _Job(atoms, lengths, potential, units, settings.timesteps_per_step, settings.domains)
     tiny, small, large = (atoms / each for each in _PARTITION_ATOMS)
     step_s = job.timestep_s * settings.timesteps_per_step
@@ -66,9 +70,29 @@ def choose_grid(
     return lockstep.Grid(_halve(lengths, finest, most, wanted))
 
 
-def divide(system: System, potential: Potential, settings: Settings) -> Division:
-    timesteps, given = system.timesteps_per_step, settings.domains
-    job = _Job(system.atoms, system.lengths, potential, system.units, timesteps, given)
+def _least_lengths(source: Source, units: str, settings: Settings) -> list[float]:
+    """A barostat is taken to squeeze the atoms into a solid."""
+    lengths, least, spacing = list(source.lengths), list(source.lengths), UNITS[units].spacing
+    for keys in settings.all_stages:
+        each = keys.timesteps_per_step or settings.timesteps_per_step
+        count, dt = keys.timesteps or each * (keys.steps or 0), keys.dt or settings.dt
+        for axis, stretch in keys.stretches.items():
+            lengths[axis] = stretch.length_after(lengths[axis], count, count, dt or UNITS[units].dt)
+        axes = keys.barostat.terms if keys.barostat else ()
+        for axis in axes:
+            filled = source.count * spacing * spacing * spacing / math.prod(least)
+            lengths[axis] *= min(filled, 1) ** (1 / len(axes))
+        least = [max(min(pair), spacing) for pair in zip(least, lengths, strict=True)]
+    return least
+
+
+def divide(
+    system: System, potential: Potential, settings: Settings, dt: float = 0.0, hottest: float = 0.0
+) -> Division:
+    """Hot, light atoms and a long timestep need a thicker skin."""
+    timesteps, given, units = system.timesteps_per_step, settings.domains, UNITS[system.units]
+    move = dt * math.sqrt(units.boltzmann * hottest / (units.kinetic * min(system.masses)))
+    job = _Job(system.atoms, system.lengths, potential, system.units, timesteps, given, move)
     count = max(round(job.domains / system.grid.size), 1)
     if given is None:
         count = min(_power_of_two(count), _DOMAINS_A_PARTITION_MAX)
@@ -83,11 +107,11 @@ def for_cores(division: Division, cores: int) -> Division:
     return replace(division, count=count)
 
 
-def force_max(division: Division) -> float:
+def force_max(division: Division, dt: float) -> float:
     """A greater force would throw any atom out of the lists' skin, and so stop the run."""
     system = division.system
     inertia = max(system.masses) * UNITS[system.units].kinetic
-    return division.skin * inertia / system.dt / system.dt if division.skin else math.inf
+    return division.skin * inertia / dt / dt if division.skin else math.inf
 
 
 def margins_for(potential: Potential, reach: float) -> Margins:
@@ -103,6 +127,8 @@ class _Job:
     units: str
     timesteps_per_step: int
     given_domains: int | None
+    thermal_move: float = 0.0
+    """Along one axis in one timestep, at the root mean square speed."""
 
     @property
     def timestep_s(self) -> float:
@@ -117,7 +143,8 @@ class _Job:
         if self.timesteps_per_step == 1:
             return 0.0  # A list would serve only once.
         low, high = (share * self.potential.cutoff for share in _SKIN_RANGE)
-        return min(max(_SKIN * UNITS[self.units].spacing, low), high)
+        usual = min(max(_SKIN * UNITS[self.units].spacing, low), high)
+        return max(usual, min(_SKIN_MOVES * self.thermal_move, self.potential.cutoff))
 
     @property
     def margins(self) -> Margins:

@@ -145,10 +145,13 @@ def _stagings(
     """What a stage does and publishes never depends on later ones."""
     stagings: list[Staging] = []
     whole, known = divide(system, potential, settings), source.groups
+    hottest = settings.initial_temperature or 0.0
     for stage in schedule:
         groups.check(stage, known, len(system.masses))
         paced = dataclasses.replace(system, timesteps_per_step=stage.timesteps_per_step)
-        division = dataclasses.replace(divide(paced, potential, settings), count=whole.count)
+        hottest = max(hottest, stage.keys.hottest)
+        division = divide(paced, potential, settings, stage.dt, hottest)
+        division = dataclasses.replace(division, count=whole.count)
         reports = settings.pressure_tensor or not all(system.periodic) or bool(stage.groups)
         reports |= stage.number > 1 or settings.steps is None
         earlier, known = stagings[-1] if stagings else None, stage.groups

@@ -57,7 +57,7 @@ class Staging:
         self._integrator = integrator
         self.simulation = Simulation(potential, integrator, self._reports)
         # Unless something is summed domain by domain, an exact potential leaves the domains free.
-        is_exact = earlier is None and potential.round_exactly(force_max(division))
+        is_exact = earlier is None and potential.round_exactly(force_max(division, stage.dt))
         is_summed = self._reports or integrator.rescales
         self._follows_cores = is_exact and not (is_summed or division.is_given)
         self._has_changed_box: bool = bool(stage.keys.changing_axes)
