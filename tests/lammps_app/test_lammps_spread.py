@@ -12,10 +12,8 @@ import pytest
 import lockstep
 from benchmarks.lammps import spreading
 from lockstep.apps.lammps import outputs
-from lockstep.apps.lammps.spread import fixes, translator, trial
+from lockstep.apps.lammps.spread import fixes, translator, trial, vocabulary
 from lockstep.model import loading
-
-pytestmark = pytest.mark.xdist_group("lammps spread")
 
 LIQUID = """
 lattice fcc 0.8442
@@ -45,6 +43,34 @@ neigh_modify check no
 """
 BULK, SLAB = COPPER.format("p p p"), COPPER.format("p p s")
 ALL_COLUMNS = "step elapsed dt time atoms temp press pe ke etotal enthalpy evdwl emol vol density"
+
+PAIRS_DATA = """title
+
+4 atoms
+2 atom types
+
+0 20 xlo xhi
+0 20 ylo yhi
+0 20 zlo zhi
+
+Masses
+
+1 1
+2 1
+
+PairIJ Coeffs # lj/cut
+
+1 1 1 1 2.5
+1 2 1 1 1.122
+2 2 1 1 2.5
+
+Atoms # atomic
+
+1 1 5 5 5
+2 1 5 6.1 5
+3 2 9 5 5
+4 2 9 6.1 5
+"""
 
 SCRIPTS = {
     "two runs and their files": LIQUID
@@ -176,6 +202,48 @@ SCRIPTS = {
     """,
     "a shifted potential, at rest": LIQUID.replace("velocity all create 2 1", "")
     + "pair_modify shift yes mix arithmetic\nfix 1 all nve\nrun 20 post no",
+    "results after commands that change their meaning": LIQUID
+    + """
+    region half block INF INF INF INF INF 2.3
+    group half region half
+    group one id 7
+    compute half half temp
+    compute one one temp
+    fix 1 all nve
+    thermo_modify temp half
+    fix p all print 5 "$(c_thermo_press) $(c_one) $(xcm(all,x)) $(vcm(all,y))" file p screen off
+    variable a equal temp+step+dt*temp
+    variable a index 3
+    run 20
+    thermo_modify norm no
+    print "$(pe)" file pe.txt
+    reset_timestep 5
+    timestep 0.001
+    print "${a}" file a.txt
+    run 10
+    """,
+    "coefficients from a data file": """
+    pair_style lj/cut 2.5
+    read_data pairs.data
+    replicate 7 7 7
+    neigh_modify check no
+    group thrown type 2
+    velocity thrown set -3 0 0
+    fix 1 all nve
+    run 160
+    """,
+    "a style that is stated again": LIQUID
+    + """
+    pair_modify shift yes
+    pair_style lj/cut 2.5
+    pair_coeff * * 1 1
+    compute pe all pe/atom
+    dump 1 all custom 10 all.dump id c_pe
+    dump_modify 1 sort id
+    thermo_style custom step temp
+    fix 1 all nve
+    run 10
+    """,
 }
 
 
@@ -195,6 +263,7 @@ def run_file(folder, script, **keys):
 
 @pytest.mark.parametrize("name", SCRIPTS)
 def test_it_gives_the_numbers_and_files_of_lammps(name, tmp_path, any_size):
+    (tmp_path / "pairs.data").write_text(PAIRS_DATA)
     program = loading.load(run_file(tmp_path, SCRIPTS[name]))
     assert "runs across nodes" in program.description
     assert program.partitions > 1
@@ -222,6 +291,14 @@ STAYING = [  # A script's last lines, and the one that keeps it on one node.
     (RUN + 'if "$(temp) < 1.9" then "run 10"', "if "),
     (RUN + "variable a equal v_b\nvariable b equal temp\nfix 2 all addforce $a 0 0", "fix 2"),
     ("fix 2 all dt/reset 1 NULL 1 0.01\n" + RUN + "unfix 2\nrun 7", "run 7"),
+    (RUN + HALF + "run 10\nfix 2 half addforce $(100/count(half)) 0 0\nrun 10", "fix 2 half"),
+    ('fix p all print 5 "$(temp)"\nfix 2 all temp/csvr 1 1 1 1\n' + RUN, "fix p all"),
+    ("pair_style lj/cut 2.5\npair_coeff 1 1 1 1\n" + RUN, "pair_style lj"),
+    ("fix 2 all addforce 1 0 0\n" + RUN + "unfix 2\nwrite_dump all custom d fx", "write_dump"),
+    (
+        "fix 2 all setforce 0 0 1\n" + HALF + RUN + "fix 2 half setforce 0 0 0\nprint $(f_2[1])",
+        "pri",
+    ),
     ("fix 1 all nve\nrun 10 start 0 stop 20", "run 10 start"),
     ('fix 1 all nve\nrun 10 every 5 "velocity all scale 1"', "run 10 every"),
 ]
@@ -252,6 +329,30 @@ def test_a_wrong_translation_is_caught_in_any_run(cells, tmp_path, any_size):
         with mock.patch.object(fixes, "vector", lambda *_: {"x": 0.0011}):
             description = loading.load(run_file(tmp_path, script)).description
     assert "(run 20): md's first timesteps differ" in description
+
+
+@pytest.mark.parametrize(
+    ("ending", "line"),
+    [
+        ('fix p all print 50 "$(c_k)"\n' + RUN, "fix p all"),
+        (RUN + "print $(c_k)", "print "),
+        ("thermo_style custom c_k\n" + RUN, "run 10"),
+    ],
+)
+def test_a_wrong_value_is_caught_wherever_it_is_written(ending, line, tmp_path, any_size):
+    path = run_file(tmp_path, LIQUID + "compute k all ke\n" + ending)
+    assert "runs across nodes" in loading.load(path).description
+    with mock.patch.object(vocabulary.Vocabulary, "_compute", lambda *_: "temperature"):
+        description = loading.load(path).description
+    assert re.search(rf"\({line}.*md's first timesteps differ: c_k is", description)
+
+
+def test_a_trial_on_a_part_knows_the_density_of_that_part(tmp_path, any_size):
+    script = LIQUID + "thermo_style custom density\n" + RUN
+    with mock.patch.object(trial, "_ATOMS", (300, 300)):
+        program = loading.load(run_file(tmp_path, script))
+    assert "runs across nodes" in program.description
+    assert spreading.differences(tmp_path / "in.test", program) == []
 
 
 @pytest.mark.parametrize("style", ["langevin 0.5 0.5 0.05 7", "temp/csvr 0.5 0.5 0.05 7"])

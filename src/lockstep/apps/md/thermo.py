@@ -129,7 +129,7 @@ def _of_group(sums: Reals, boltzmann: float) -> dict[str, Any]:
     moment, momentum, force = sums[4:].reshape(3, 3)
     return {
         "atoms": round(atoms),
-        "temperature": 2 * kinetic / (freedoms(atoms) * boltzmann),
+        "temperature": 2 * kinetic / (freedoms(atoms) * boltzmann) * (atoms > 1),
         "kinetic_energy": kinetic,
         "potential_energy": potential,
         "centre": _named("xyz", moment / (mass or 1)),

@@ -13,6 +13,7 @@ YES = ("yes", "on", "true", "1")
 RANDOM = ("langevin", "temp/csvr")
 _KINDS = {"langevin": "langevin", "temp/csvr": "csvr", "temp/berendsen": "berendsen"}
 _WITHOUT_EFFECT = ("print", "balance", "property/atom")
+AT_END_OF_STEP = ("temp/berendsen", "temp/csvr", "deform", "dt/reset")
 _BESIDE_RANDOM = ("nve", "addforce", "deform", "dt/reset")
 _NOSE_HOOVER = {
     **dict.fromkeys(("temp", "iso", "aniso", "x", "y", "z"), 3),

@@ -93,6 +93,22 @@ def evaluate(formula: Formula, values: Values, ends: Mapping[int, Values]) -> An
     return formula
 
 
+def magnitude(formula: Formula, floor: float) -> Formula:
+    """What its rounding errors are relative to: no terms cancel, and no value is under `floor`."""
+    match formula:
+        case str():
+            return ["+", ["abs", formula], floor]
+        case [name, run, inner] if name == AFTER:
+            return [AFTER, run, magnitude(inner, floor)]
+        case ["+" | "-" | "*" as sign, a, b]:
+            return [sign.replace("-", "+"), magnitude(a, floor), magnitude(b, floor)]
+        case ["/", a, b]:
+            return ["/", magnitude(a, floor), ["abs", b]]
+        case list():
+            return ["+", ["abs", formula], floor]
+    return abs(formula)
+
+
 def parts(formula: Formula) -> Iterator[Formula]:
     yield formula
     if isinstance(formula, list):

@@ -116,6 +116,7 @@ class Start(Struct):
     summary: Any  # Of its atoms.
     groups: list[str]
     last_id: int
+    mass: float
     members_at: int
     pieces_at: int
 

@@ -1,6 +1,8 @@
 """Says a script's pair style in the keys of `md`, whose own kernels take the commonest ones."""
 
+import gzip
 import itertools
+import re
 import shlex
 from collections.abc import Callable
 from pathlib import Path
@@ -13,17 +15,40 @@ from lockstep.apps.lammps.spread.plan import Obstacle
 from lockstep.apps.md.forces.pair_style import styles
 
 _PAIRS = 30  # For each atom of a solid.
+_SECTION = re.compile(rb"\s*Pair(IJ)? Coeffs")
 
 
 class Potential:
     """The commands since the last `pair_style`."""
 
-    def __init__(self, line: Line, style: list[str]) -> None:
+    def __init__(self, line: Line, style: list[str], before: "Potential | None") -> None:
         self.line, self.style = line, [each.removesuffix("/opt") for each in style]
         self.coefficients: list[list[str]] = []
         self.modifiers: list[tuple[Line, list[str]]] = []
+        self._inherited: list[list[str]] = []  # Pairs of types.
+        if before and before.style[0] == self.style[0]:  # LAMMPS goes on with the same object.
+            self.modifiers = before.modifiers
+            self._inherited = [*before._inherited, *(each[:2] for each in before.coefficients)]
+
+    def read_coefficients(self, path: Path, keywords: list[str]) -> None:
+        """Those of a data file."""
+        if "nocoeff" in keywords:
+            return
+        if path.suffix in (".bz2", ".zst", ".xz", ".lzma", ".lz4"):
+            raise Unfit("md cannot look for pair coefficients in this kind of compressed file")
+        with gzip.open(path) if path.suffix == ".gz" else path.open("rb") as lines:
+            for found in filter(None, map(_SECTION.match, lines)):
+                if "offset" in keywords:
+                    raise Unfit("md has no equivalent of `offset` for pair coefficients")
+                next(lines)
+                for line in itertools.takewhile(bytes.strip, lines):
+                    words = line.decode().partition("#")[0].split()
+                    self.coefficients.append(words if found[1] else [words[0], *words])
 
     def check(self) -> None:
+        given = [each[:2] for each in self.coefficients]
+        if ["*", "*"] not in given and any(each not in given for each in self._inherited):
+            raise Obstacle.at(self.line, "md needs every `pair_coeff` again after this line")
         if reason := styles.refusal(self.style):
             raise Obstacle.at(self.line, reason)
         for line, words in self.modifiers:

@@ -123,7 +123,7 @@ class Thermo:
                 if key == "norm":
                     vocabulary.norm = values[0] in YES
                 elif key == "temp":
-                    vocabulary.thermometer = values[0]
+                    vocabulary.measure_with(values[0])
                 elif key == "format":
                     self.float_format = values[1]
 
@@ -154,16 +154,18 @@ def column_of(word: str, vocabulary: Vocabulary) -> Formula:
 
 def printed(
     fix: Fix, vocabulary: Vocabulary, marks: Marks, log: str | None, first: int
-) -> list[Periodic]:
-    every, text, *rest = fix.arguments
+) -> tuple[list[Periodic], dict[str, Formula]]:
+    """What it writes, and the formulas in that, by the script's words for them."""
+    (every, text, *rest), found = fix.arguments, {}
     given = dict(keywords(rest, dict.fromkeys(("file", "append", "screen", "title"), 1)))
     for start, end, formula, form in [*formulas.substitutions(text, in_quotes=True)][::-1]:
         if text[start + 1] != "(" and formula[2:] not in vocabulary.variables:  # A constant.
             value = vocabulary.lammps.expand(text[start:end])
         else:
-            value = marks.add(vocabulary.parse(formula), form)
+            found[formula] = vocabulary.parse(formula)
+            value = marks.add(found[formula], form)
         text = text[:start] + value + text[end:]
     files = [file_name(given[key][0]) for key in ("file", "append") if key in given]
-    files += [log] if log and given.get("screen") != ["no"] else []
-    at_first = first % period(every) == 0
-    return [Periodic(int(every), at_first, Text(file, f"{text}\n".encode())) for file in files]
+    files += [log] if log and given.get("screen", YES)[0] in YES else []
+    at_first, row = first % period(every) == 0, f"{text}\n".encode()
+    return [Periodic(int(every), at_first, Text(file, row)) for file in files], found

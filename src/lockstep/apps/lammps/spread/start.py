@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.spread.plan import Start
+from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
 from lockstep.apps.md.inputs.configuration import Configuration
 from lockstep.apps.md.inputs.conversion import GROUP_ATOMS, convert
 from lockstep.apps.md.inputs.frame import Batch, Columns, Frame
@@ -31,7 +32,7 @@ def members_of(lammps: Any, groups: list[str]) -> Members:
     members, order = np.zeros((2, len(ids)), _MEMBER), np.argsort(ids, kind="stable")
     members[0], masks, known = ids[order], masks[order], lammps.available_ids("group")
     for at, group in enumerate(groups):
-        members[1] |= (masks >> known.index(group) & 1) << at
+        members[1] |= (masks >> known.index("all" if group == EVERY_ATOM else group) & 1) << at
     return members
 
 
@@ -71,7 +72,8 @@ def write(
         pieces_at = file.tell()
         file.write(msgspec.msgpack.encode(pieces))
     described = msgspec.to_builtins(summary, str_keys=True)
-    return Start(described, groups, int(ids.max()), members_at, pieces_at)
+    mass = float(np.take(masses, types - 1).sum())
+    return Start(described, groups, int(ids.max()), mass, members_at, pieces_at)
 
 
 class SetUp(Configuration):

@@ -13,22 +13,16 @@ from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path, PurePath
 from typing import Any, TypeVar
 
-import msgspec
-import numpy as np
-
-import lockstep
 from lockstep import LockstepError
 from lockstep.apps.lammps import image, interpreter
 from lockstep.apps.lammps.inputs import Inputs
-from lockstep.apps.lammps.spread import fixes, formulas, program, start, trial
+from lockstep.apps.lammps.spread import comparison, fixes, formulas, start, trial
 from lockstep.apps.lammps.spread.plan import Frame, Job, Obstacle, Plan
 from lockstep.apps.lammps.spread.translator import Translator
-from lockstep.apps.lammps.spread.trial import Outcome, Trial
+from lockstep.apps.lammps.spread.trial import Trial
+from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
 
 T = TypeVar("T")
-
-_RELATIVE, _COLUMN_NOISE, _SPEED_NOISE = 1e-8, 1e-7, 1e-10
-"""Rounding is all that there is of the stresses and speeds in a crystal at rest."""
 
 
 def make_plan(job: Job, target: Path) -> Plan:
@@ -38,7 +32,7 @@ def make_plan(job: Job, target: Path) -> Plan:
         with tempfile.NamedTemporaryFile(prefix="lockstep-trial-") as file:
             sample = Path(file.name)
             plan, tried, has_minimised = _in_child(_translate, job, target, sample, minimises)
-            _in_child(_compare, job, plan, tried, sample)
+            _in_child(comparison.compare, job, plan, tried, sample)
         if minimises or not has_minimised:
             break
         print(f"{job.script}: LAMMPS minimises, before the run begins", file=sys.stderr, flush=True)
@@ -91,6 +85,7 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
 def _groups(translator: Translator) -> list[str]:
     """Those that LAMMPS has filled and that the runs need. A bit of `all` is of no use to md."""
     wanted = [formula for formula, _ in translator.marks]
+    wanted += translator.results
     names: list[str] = []
     for run in translator.runs:
         wanted += run.columns.values()
@@ -99,32 +94,6 @@ def _groups(translator: Translator) -> list[str]:
         names += fixes.groups_named(run.stage)
     values = (part for each in wanted for part in formulas.parts(each) if isinstance(part, str))
     names += [each.split(".")[1] for each in values if each.startswith("groups.")]
-    if unknown := [name for name in names if not translator.lammps.has_id("group", name)]:
-        raise Obstacle(f"there is no group {unknown[0]}")
+    if unknown := {*names} - {*translator.lammps.available_ids("group"), EVERY_ATOM}:
+        raise Obstacle(f"there is no group {min(unknown)}")
     return sorted({*names} - translator.late - {"all"})
-
-
-def _compare(job: Job, plan: Plan, tried: Trial, sample: Path) -> None:
-    program.assemble(job, plan, None)  # It may refuse the potential, or the analysis's distances.
-    runs = [each.run for each in tried.outcomes]
-    short = msgspec.structs.replace(plan, start=tried.start, runs=runs)
-    results = lockstep.run_inline(program.for_trial(job, short, sample))
-    for outcome, result in zip(tried.outcomes, results, strict=True):
-        if difference := _difference(outcome, result, plan.boundary):
-            raise Obstacle.at(outcome.run.line, f"md's first timesteps differ: {difference}")
-
-
-def _difference(expected: Outcome, result: dict[str, Any], boundary: str) -> str | None:
-    for name, value in expected.columns.items():
-        found = result[name]
-        if found is None or not np.isclose(found, value, _RELATIVE, _COLUMN_NOISE):
-            return f"{name} is {found}, and {value} in LAMMPS"
-    table = np.frombuffer(result[program.ATOMS]).reshape(-1, 6)
-    gaps, lengths = table[:, :3] - expected.positions, np.array(result[program.LENGTHS])
-    gaps -= np.rint(gaps / lengths) * lengths * [face == "p" for face in boundary]
-    if not (gap := np.abs(gaps).max()) <= _RELATIVE:
-        return f"an atom is {gap:.2g} from where LAMMPS has it"
-    gap, speed = (np.abs(v).max() for v in (table[:, 3:] - expected.velocities, table[:, 3:]))
-    if not gap <= _RELATIVE * speed + _SPEED_NOISE:
-        return f"a velocity is {gap:.2g} from LAMMPS's"
-    return None

@@ -6,15 +6,15 @@ still follows the script, for its variables and loops, but its atoms no longer m
 
 import copy
 import re
+from pathlib import Path
 from typing import Any
-
-import numpy as np
 
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.image import Image, Instance, Piece
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.script import Line, unquoted, words_of
 from lockstep.apps.lammps.spread import fixes, formulas, plan, reports
+from lockstep.apps.lammps.spread.checks import Probe, Shot, Watched
 from lockstep.apps.lammps.spread.fixes import Fix, Unfit, keywords, options
 from lockstep.apps.lammps.spread.formulas import Unknown
 from lockstep.apps.lammps.spread.plan import Data, Obstacle, Periodic, Text
@@ -54,7 +54,7 @@ class Translator(Interpreter):
     def __init__(self, instance: Instance, minimises: bool) -> None:
         super().__init__(instance, Cursor([]), ())
         self.runs: list[plan.Run] = []
-        self.script: list[list[str] | plan.Run | Data] = []
+        self.script: list[list[str] | Watched | Data | Probe | Shot] = []
         self.marks, self.has_minimised = Marks(), False
         self.notes: dict[str, None] = {}
         self.pieces: list[Piece] = []  # What the set-up wrote.
@@ -63,7 +63,8 @@ class Translator(Interpreter):
         self._minimises = minimises
         self._vocabulary, self._line = Vocabulary(), Line("", 0, "")
         self._log: str | None = "log.lammps"
-        self.late: set[str] = set()  # Groups that follow from where a run has left the atoms.
+        self.late = self._vocabulary.late
+        self._ran: dict[str, Fix] = {}  # The fixes of the last run.
         self._opening: dict[str, Any] = {}  # Keys for the next stage.
         self._commands = self._set_ups = 0
         self._clear()
@@ -78,6 +79,10 @@ class Translator(Interpreter):
         self._lists = {"every": "1", "delay": "0"}
         self._has_restarted = False
         self._vocabulary.clear()
+
+    @property
+    def results(self) -> list[plan.Formula]:
+        return [*self._vocabulary.results.values()]
 
     def translate(self, script: str) -> None:
         self._vocabulary.lammps = self.lammps
@@ -138,14 +143,19 @@ class Translator(Interpreter):
             case ["boundary" | "change_box", *_] if "boundary" in words:
                 faces = words[words.index("boundary") + 1 :][:3]
                 self.boundary = "".join(each[0] if each[0] == each[-1] else "?" for each in faces)
+            case ["variable", name, "index" | "loop", *_] if vocabulary.variables.get(name):
+                pass  # As LAMMPS does, since the variable exists.
             case ["variable", name, style, *rest]:
                 vocabulary.variables.pop(name, None)
                 if style not in _CONSTANT or "$" in "".join(rest):
                     vocabulary.variables[name] = rest[0] if style == "equal" else None
-            case ["timestep", _]:
-                vocabulary.knows_dt = True
+            case ["timestep", dt]:
+                vocabulary.knows_dt, vocabulary.reset["dt"] = True, float(dt)
             case ["reset_timestep", *_] if not vocabulary.knows_time:
                 raise Unfit("md has no equivalent of this command after `fix dt/reset`")
+            case ["reset_timestep", *_]:
+                vocabulary.reset["step"] = float(self.instance.timestep)
+                vocabulary.reset["time"] = atoms.read_time(self.lammps)
             case ["log", file, *_]:
                 self._log = None if file == "none" else reports.file_name(file)
             case ["region", name, *rest]:
@@ -153,7 +163,9 @@ class Translator(Interpreter):
             case ["group", _, "dynamic", *_]:
                 raise Unfit("md has no dynamic groups")
             case ["pair_style", *style]:
-                self.potential = Potential(line, style)
+                self.potential = Potential(line, style, self.potential)
+            case ["read_data", file, *rest] if self.potential:
+                self.potential.read_coefficients(self.instance.files.find(file) or Path(file), rest)
             case ["pair_coeff", *rest] if self.potential:
                 self.potential.coefficients.append(rest)
             case ["pair_modify", *rest] if self.potential:
@@ -208,8 +220,10 @@ class Translator(Interpreter):
         is_print = words[0] == "print" and "$" not in "".join(words[2:])
         if not (is_variable or is_print) or self._opening:
             raise Unfit("it depends on the results of a run")
+        self.script.append(probe := Probe(line, {}))
         for start, end, formula, form in taken[::-1]:
             value = [formulas.AFTER, len(self.runs) - 1, vocabulary.parse(formula)]
+            probe.formulas[formula] = value
             if is_print:
                 name = self.marks.add(value, form)
             elif form in ("%.15g", "%.20g"):
@@ -247,6 +261,7 @@ class Translator(Interpreter):
             frame = self._checked(dump.frame(self._vocabulary))
             frame.opens_at = self.runs[-1].last
             self.runs[-1].after.append(frame)
+            self.script.append(Shot(self._line, frame))
         if self.instance.timestep != self.runs[-1].last:
             raise Unfit("md writes atoms only at the timestep at which a run has left them")
 
@@ -291,6 +306,8 @@ class Translator(Interpreter):
             raise Obstacle.at(run.line, f"md takes at most {_RUNS_MAX} runs")
         if keyword := next((key for key in run.options if key != "post"), None):
             raise Obstacle.at(run.line, f"md has no equivalent of the keyword {keyword}")
+        vocabulary.begin_run()
+        self._ran = dict(self._fixes)
         active, timesteps = [*self._fixes.values()], run.last - run.first
         stage = fixes.stage_of(active, timesteps * dt, self._overlap)
         stage |= self._opening | {"timesteps": timesteps, "dt": dt}
@@ -313,27 +330,33 @@ class Translator(Interpreter):
             stage=stage,
             random=[name for name, fix in self._fixes.items() if fix.style in fixes.RANDOM],
         )
-        self._add_reports(made, box_changes or any(fix.style == "balance" for fix in active))
+        shows_volume = box_changes or any(fix.style == "balance" for fix in active)
+        self.script.append(self._add_reports(made, shows_volume))
         for text in (each.output for each in made.periodic if isinstance(each.output, Text)):
             if not self.instance.files.go_on_with(text.file) and self.runs:
                 self.runs[-1].after.append(Text(text.file, b"", continues=False))
         self.runs.append(made)
-        self.script.append(made)
         self._fixes = {name: fix._replace(has_run=True) for name, fix in self._fixes.items()}
         self._opening = {}
         if self._lists["every"] != "1" or self._lists["delay"] not in ("0", "1"):
             self.notes["Neighbour lists are rebuilt when needed, whatever neigh_modify says"] = None
 
-    def _add_reports(self, run: plan.Run, box_changes: bool) -> None:
+    def _add_reports(self, run: plan.Run, box_changes: bool) -> Watched:
         vocabulary, thermo, log, line = self._vocabulary, self._thermo, self._log, self._line
+        watched = Watched(run, {}, [])
         try:
-            for fix in (each for each in self._fixes.values() if each.style == "print"):
-                line = fix.line
-                run.periodic += reports.printed(fix, vocabulary, self.marks, log, run.first)
+            for name, fix in self._fixes.items():
+                if fix.style == "print":
+                    line = fix.line
+                    written, found = reports.printed(fix, vocabulary, self.marks, log, run.first)
+                    run.periodic += written
+                    watched.printed[name] = Probe(line, found)
+                elif fix.style in fixes.AT_END_OF_STEP and watched.printed:
+                    raise Unfit(f"md prints after `fix {fix.style}` has acted: swap the two lines")
             for dump in self._dumps.values():
                 line = dump.line
                 run.periodic.append(dump.periodic(vocabulary, run.first, run.last))
-                self._checked(run.periodic[-1].output)
+                watched.dumps.append(Shot(line, self._checked(run.periodic[-1].output)))
             line, every = self._thermo_every[0], reports.period(self._thermo_every[1])
             for modifier in thermo.modifiers:
                 line = modifier[0]
@@ -350,9 +373,10 @@ class Translator(Interpreter):
             run.periodic.append(Periodic(0, True, Text(log, b"")))  # The trial names the columns.
             run.periodic.append(Periodic(every, True, Text(log, row), at_last=True))
             run.after.append(Text(log, end.encode()))
+        return watched
 
     def _checked(self, frame: Any) -> Any:
-        changes_forces = any(f.style.endswith(("force", "langevin")) for f in self._fixes.values())
+        changes_forces = any(f.style.endswith(("force", "langevin")) for f in self._ran.values())
         if changes_forces and {"fx", "fy", "fz"}.intersection(frame.columns):
             raise Unfit("md's forces are those of the potential, without those of fixes")
         return frame
@@ -381,14 +405,16 @@ class Translator(Interpreter):
         is_costly = count >= least and count * self.atom_s >= timestep_s
         if count < ATOMS_MIN and not is_costly:
             raise Obstacle.at(line, f"{count:,} atoms are too few to gain from more nodes")
-        masses = np.array(atoms.read_masses(lammps))
-        self._vocabulary.mass = float(masses[atoms.read(lammps, "type") - 1].sum())
         self.saved = self.instance.save(list), copy.deepcopy(self.cursor)
 
     def _take_pieces(self) -> None:
         pieces = self.instance.files.take_pieces()
         if self.runs:
-            self.runs[-1].after += [Text(each.name, each.data, each.continues) for each in pieces]
+            # LAMMPS has counted them where the atoms were before the first run.
+            counts = re.compile(rf"(?m)^\d+ atoms in group ({'|'.join(self.late)})\n".encode())
+            self.runs[-1].after += [
+                Text(each.name, counts.sub(b"", each.data), each.continues) for each in pieces
+            ]
         else:
             self.pieces = pieces
 

@@ -16,23 +16,32 @@ from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.interpreter import Interpreter
 from lockstep.apps.lammps.script import unquoted
 from lockstep.apps.lammps.spread import fixes, start
+from lockstep.apps.lammps.spread.checks import Probe, Shot, Watched
 from lockstep.apps.lammps.spread.plan import Data, Obstacle, Run, Start, Text
 from lockstep.apps.lammps.spread.translator import Translator
-from lockstep.apps.lammps.spread.vocabulary import WHOLE_NUMBERS
+from lockstep.apps.lammps.spread.vocabulary import TIMINGS, WHOLE_NUMBERS
 
 _TIMESTEPS, _FULL_RUNS = 5, 10  # Later runs get one timestep, or chaos would begin to show.
 _TIMESTEP_S, _ATOMS = 0.1, (400, 40_000)
 _PARTS_MAX = 24
 _REST, _DATA = "lockstep_rest", "lockstep.data"
+_ENERGY, _ROWS, _LOG = "lockstep_energy", "lockstep.rows.", "lockstep.log"
+_THERMO = re.compile(r"^Per MPI rank memory.*?\n(.*?)^Loop time", re.DOTALL | re.MULTILINE)
 _HEAD = re.compile(r"([^\n]*?), timestep = .*? zlo zhi\n(.*?)Atoms # atomic\n", re.DOTALL)
 _TABLE = "Per MPI rank memory allocation (min/avg/max) = 0 | 0 | 0 Mbytes\n"
+
+
+class Expected(NamedTuple):
+    source: Probe | Shot
+    rows: NDArray[np.float64]
+    is_periodic: bool  # A row for each timestep. Otherwise it is of the run's end.
 
 
 class Outcome(NamedTuple):
     """Of a shortened run. Atoms are in the order of their ids."""
 
     run: Run
-    columns: dict[str, float]
+    expected: list[Expected]
     positions: NDArray[np.float64]
     velocities: NDArray[np.float64]
 
@@ -56,12 +65,17 @@ def perform(
     begun = start.write(lammps, translator.boundary, groups, members, [], target)
     outcomes: list[Outcome] = []
     for entry in translator.script:
-        if isinstance(entry, Run):
+        if isinstance(entry, Watched):
             most = _TIMESTEPS if len(outcomes) < _FULL_RUNS else 1
             earlier = [each.run for each in outcomes]
-            outcomes.append(_run(player, entry, min(most, entry.last - entry.first)))
+            outcomes.append(_run(player, entry, min(most, entry.run.last - entry.run.first)))
             if any("adaptive_dt" in each.stage for each in earlier):
                 outcomes[-1].run.time = earlier[-1].time + earlier[-1].duration
+        elif isinstance(entry, Probe):
+            rows = np.array([lammps.expand(_dollars(entry)).split()], float)
+            outcomes[-1].expected.append(Expected(entry, rows, False))
+        elif isinstance(entry, Shot):
+            outcomes[-1].expected.append(_dumped(player, entry))
         elif isinstance(entry, Data):
             _copy_tables(player, entry)
         elif entry[0] != "unfix" or lammps.has_id("fix", unquoted(entry[1])):
@@ -89,16 +103,67 @@ def _cut(lammps: Any, size: int, members: start.Members) -> start.Members:
     return members[:, np.searchsorted(members[0], np.sort(ids[is_kept]))]
 
 
-def _run(player: Interpreter, run: Run, timesteps: int) -> Outcome:
-    lammps, first = player.lammps, player.instance.timestep
+def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
+    lammps, first, run = player.lammps, player.instance.timestep, watched.run
     time, stop = lammps.get_thermo("time"), first + run.last - run.first
     lammps.commands_list([f"unfix {name}" for name in run.random if lammps.has_id("fix", name)])
+    energy = Probe(run.line, {"c_thermo_pe": "potential_energy"})
+    printed = {name: each for name, each in watched.printed.items() if each.formulas}
+    for name, probe in (printed := printed | {_ENERGY: energy}).items():
+        # A fix that is defined again keeps its place among the others.
+        lammps.command(f'fix {name} all print 1 "{_dollars(probe)}" screen no file {_ROWS}{name}')
+    for name in lammps.available_ids("dump"):
+        lammps.command(f"dump_modify {name} delay {stop + 1}")
+    lammps.commands_list([f"log {_LOG}", "thermo 1", "thermo_modify format float %.17g"])
     lammps.command("neigh_modify every 1 delay 0 check no")
-    lammps.command(f"run {timesteps} start {first} stop {stop} post no")
-    found, columns = lammps.last_thermo(), player.cursor.columns
-    if len(found) != len(run.columns):
+    atoms.ask_for_energies(lammps, first + timesteps)
+    lammps.commands_list([f"run {timesteps} start {first} stop {stop} post no", "log none"])
+    lammps.command(f"unfix {_ENERGY}")
+
+    stage, order = fixes.shortened(run.stage, timesteps), np.argsort(atoms.read(lammps, "id"))
+    changes = {"first": first, "last": first + timesteps, "time": time, "stage": stage}
+    short = msgspec.structs.replace(run, periodic=[], after=[], columns={}, **changes)
+    outcome = Outcome(short, [], *(atoms.read(lammps, name)[order] for name in "xv"))
+    table = _THERMO.findall(Path(_LOG).read_text(errors="replace"))[0].splitlines()
+    rows = np.loadtxt([row for row in table if "WARNING" not in row][1:], ndmin=2)
+    if rows.shape[1] != len(run.columns):
         raise Obstacle.at(run.line, "md does not know LAMMPS's thermo columns")
-    places = columns.values({name: at for at, name in enumerate(found)})
+    columns = {word: each for word, each in run.columns.items() if word not in TIMINGS}
+    is_kept = [word in columns for word in run.columns]
+    outcome.expected.append(Expected(Probe(run.line, columns), rows[:, is_kept], True))
+    for name, probe in printed.items():
+        outcome.expected.append(Expected(probe, np.loadtxt(f"{_ROWS}{name}", ndmin=2), True))
+    outcome.expected.extend(_dumped(player, each) for each in watched.dumps)
+    _name_columns(player, run)
+    return outcome
+
+
+def _dollars(probe: Probe) -> str:
+    return " ".join(f"$({words}:%.17g)" for words in probe.formulas)
+
+
+def _dumped(player: Interpreter, shot: Shot) -> Expected:
+    """Only the columns that say more than the positions and velocities do."""
+    pairs = zip(shot.frame.headings, shot.frame.columns, strict=True)
+    columns = {"id": "id"} | {word: each for word, each in pairs if re.match("[fc]|v_", word)}
+    frame = msgspec.structs.replace(
+        shot.frame,
+        style="custom",
+        headings=[*columns],
+        columns=[*columns.values()],
+        row=" ".join(["%.17g"] * len(columns)) + "\n",
+    )
+    dump = f"write_dump {frame.group} custom {_ROWS} {' '.join(columns)}"
+    player.lammps.command(f"{dump} modify sort id format float %.17g")
+    numbers = np.array(Path(_ROWS).read_text().split("\n", 9)[9].split(), float)
+    return Expected(Shot(shot.line, frame), numbers.reshape(-1, len(columns)), False)
+
+
+def _name_columns(player: Interpreter, run: Run) -> None:
+    found, formulas = player.lammps.last_thermo(), [*run.columns.values()]
+    if len(found) != len(formulas):
+        raise Obstacle.at(run.line, "md does not know LAMMPS's thermo columns")
+    places = player.cursor.columns.values({name: at for at, name in enumerate(found)})
     names = dict(enumerate(found)) | {at: name for name, at in places.items()}
     if run.heading is not None:
         words = zip(run.columns, names.values(), strict=True)
@@ -106,13 +171,7 @@ def _run(player: Interpreter, run: Run, timesteps: int) -> Outcome:
         output = run.periodic[run.heading].output
         assert isinstance(output, Text)
         output.text = f"run {run.last - run.first}\n{_TABLE}{heading}\n".encode()
-    formulas = [*run.columns.values()]
     run.columns = {name: formulas[at] for name, at in places.items()}
-
-    stage, order = fixes.shortened(run.stage, timesteps), np.argsort(atoms.read(lammps, "id"))
-    changes = {"first": first, "last": first + timesteps, "time": time, "stage": stage}
-    short = msgspec.structs.replace(run, periodic=[], after=[], **changes)
-    return Outcome(short, columns.values(found), *(atoms.read(lammps, n)[order] for n in "xv"))
 
 
 def _copy_tables(player: Interpreter, data: Data) -> None:

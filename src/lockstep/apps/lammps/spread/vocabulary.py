@@ -23,6 +23,8 @@ _BOX: dict[str, Formula] = {
 _ZERO = ("emol", "ebond", "eangle", "edihed", "eimp", "ecoul", "elong", "etail", "xy", "xz", "yz")
 _OF_GROUPS = {"xcm": "centre", "vcm": "velocity"}
 _AVOGADRO_E24 = 0.602214129  # LAMMPS's.
+EVERY_ATOM = "every atom"
+"""A group in place of `all`, for the values that md has only of groups."""
 
 
 class Defined(NamedTuple):
@@ -38,7 +40,8 @@ class Vocabulary:
         self.variables: dict[str, str | None] = {}  # `None` unless it is equal-style. No constants.
         self.results: dict[str, Formula] = {}  # What `$` took from a run, by made-up names.
         self.lammps: Any = None
-        self.mass = 0.0
+        self.late: set[str] = set()  # Groups that follow from where a run has left the atoms.
+        self.reset: dict[str, Formula] = {}  # What commands have set anew since the last run.
         self.clear()
 
     def clear(self) -> None:
@@ -49,15 +52,25 @@ class Vocabulary:
         }
         self.fixes: dict[str, Defined] = {}
         self.norm: bool | None = None
+        self.normalises = False  # LAMMPS applies `norm` when a run begins.
         self.thermometer = "thermo_temp"
         self.has_fixed_box = self.knows_time = self.knows_dt = True
+
+    def begin_run(self) -> None:
+        self.reset, self.normalises = {}, self._units == "lj" if self.norm is None else self.norm
+
+    def measure_with(self, thermometer: str) -> None:
+        """The pressure keeps it, even after a new `thermo_style`."""
+        self.thermometer = thermometer
+        self.computes["thermo_press"] = Defined("all", "pressure", [thermometer])
 
     def is_foreseen(self, text: str, within: frozenset[str] = frozenset()) -> bool:
         """Whether LAMMPS knows a formula's value without having done the runs."""
         known = FORESEEN | {"step", "atoms", "xlat", "ylat", "zlat"}
         known.update([*_BOX] * self.has_fixed_box)
         known.update(["time"] * self.knows_time, ["dt"] * self.knows_dt)
-        for name in NAME.findall(re.sub(r"\bcount\(\w+\)", "1", text)):
+        counted = re.sub(r"\bcount\((\w+)\)", lambda m: m[0] if m[1] in self.late else "1", text)
+        for name in NAME.findall(counted):
             if name.startswith("v_") and name[2:] in self.variables:
                 inner = self.variables[name[2:]]
                 if inner is None or name in within or not self.is_foreseen(inner, within | {name}):
@@ -106,6 +119,7 @@ class Vocabulary:
             case [group] if name == "count":
                 return _of_group(group, "atoms")
             case [group, "x" | "y" | "z" as axis] if name in _OF_GROUPS:
+                group = EVERY_ATOM if group == "all" else group
                 return f"groups.{group}.{_OF_GROUPS[name]}.{axis}"
             case []:
                 return self._keyword(name)
@@ -151,14 +165,15 @@ class Vocabulary:
 
     def _keyword(self, name: str) -> Formula:
         plain = {**WHOLE_NUMBERS, **_BOX, **dict.fromkeys(_ZERO, 0.0)}
-        plain |= {"time": "time", "dt": "dt", "PI": 3.141592653589793}
+        plain |= {"time": "time", "dt": "dt", "PI": 3.141592653589793} | self.reset
         if name in plain:
             return plain[name]
         if name == "density":
-            return ["/", self.mass / (1 if self._units == "lj" else _AVOGADRO_E24), "volume"]
+            return ["/", "mass", ["*", 1.0 if self._units == "lj" else _AVOGADRO_E24, "volume"]]
         if name in ("pe", "epair", "evdwl"):
             return self._normalised("potential_energy")
         group = self._measured_by(self.thermometer)
+        [felt] = self.computes["thermo_press"].arguments
         total = ["+", "potential_energy", kinetic := _of_group(group, "kinetic_energy")]
         match name:
             case "temp":
@@ -168,11 +183,11 @@ class Vocabulary:
             case "etotal":
                 return self._normalised(total)
             case "press":
-                return self._pressure(self.thermometer)
+                return self._pressure(felt)
             case "enthalpy":
-                work = ["*", self._pressure(self.thermometer), "volume"]
+                work = ["*", self._pressure(felt), "volume"]
                 return self._normalised(["+", total, ["/", work, UNITS[self._units].pressure]])
-            case _ if name[0] == "p" and name[1:] in _TENSOR and group == "all":
+            case _ if name[0] == "p" and name[1:] in _TENSOR and self._measured_by(felt) == "all":
                 return f"pressure_tensor.{name[1:]}"
         raise Unknown(name)
 
@@ -189,8 +204,7 @@ class Vocabulary:
         return ["-", "pressure", ["/", ["*", rest, 2 / 3 * UNITS[self._units].pressure], "volume"]]
 
     def _normalised(self, formula: Formula) -> Formula:
-        norm = self._units == "lj" if self.norm is None else self.norm
-        return ["/", formula, "atoms"] if norm else formula
+        return ["/", formula, "atoms"] if self.normalises else formula
 
     @property
     def _units(self) -> str:

@@ -125,6 +125,7 @@ class Writer(Observer):
             "lengths": dict(zip("xyz", lengths, strict=True)),
             "volume": math.prod(lengths),
             "dt": run.dt,
+            "mass": self._plan.start.mass,
             **of_md[counted],
             "timestep": timestep,
             "elapsed": timestep - run.first,

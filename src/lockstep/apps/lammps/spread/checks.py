@@ -1,0 +1,24 @@
+"""What a script writes, as the trial has both LAMMPS and `md` compute it."""
+
+from typing import NamedTuple
+
+from lockstep.apps.lammps.script import Line
+from lockstep.apps.lammps.spread.plan import Formula, Frame, Run
+
+
+class Probe(NamedTuple):
+    """The results that a line takes, each by the script's own words for it."""
+
+    line: Line | str
+    formulas: dict[str, Formula]
+
+
+class Shot(NamedTuple):
+    line: Line
+    frame: Frame
+
+
+class Watched(NamedTuple):
+    run: Run
+    printed: dict[str, Probe]  # By the id of the fix.
+    dumps: list[Shot]
