@@ -27,6 +27,22 @@ An attempt now begins only with word from two of the run's machines. A new leade
 The arbiter is part of a layout, because a layout takes effect only after the old holders have heard of it. A list of voters that a leader could change alone would not overlap with a backup's.
 The prices are that the arbiter's death costs a recovery, and that a run which loses all but one of three machines at once no longer publishes its last three results meanwhile.
 
+## A result is its own witness
+
+An audit on real processes wiped a disk and restored the ledger. Two results were then published although their snapshots had never been shown to have two copies.
+The analysis runs ahead of the saving, so keepers held results of unsaved steps. After a lost ledger, a recovery must publish a stored result that a reader may have seen,
+and must not publish one whose step was never saved. With a wiped disk, both look the same.
+
+| Option | Outcome |
+|---|---|
+| Pledge such results, and publish them once their snapshots have two copies again | Not built. It needs a new state in the record, and cannot decide a step whose snapshot is gone. |
+| Store a result only once the record says that its step is saved | Built first, in four lines. With no leader, no result is stored, so six tests lost a step whose result used to stand in for its snapshot. It also adds a commit to every step. |
+| **An owner adds a piece's digest to the result only once that piece is on both holders** | Chosen. Every result already needs every digest, so no message is added, no leader is needed, and the recovery is unchanged. |
+
+The program's own analysis tasks do not wait, unless they read the state that the step before carries. But the result's fsync now follows the second copies, where it used to overlap them.
+That shows only when a step is shorter than a write: in the simulation, with writes of 0.3 s and 0.16 s of work, a step takes 0.57 s instead of 0.35 s.
+The simulation now checks, whenever a result reaches a disk, that its snapshot has been on two machines.
+
 ## What a power cut costs
 
 After a power cut there is no witness. These are simulated cuts at random moments after which one machine stays off, and how many needed an operator:

@@ -155,8 +155,8 @@ class Play(Program):
 
     _ahead = []  # noqa: RUF012  # The task that feeds the chunks that were made last.
 
-    def _analyse(self, step, partition, piece):
-        graph = super()._analyse(step, partition, piece)
+    def _analyse(self, step, partition):
+        graph = super()._analyse(step, partition)
         graph.slots += 2 * self._ahead[0].outputs
         graph.tasks[:0] = self._ahead
         return graph

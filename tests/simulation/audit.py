@@ -45,6 +45,8 @@ class Audit:
         self._lives = 0
         self._world = world
         self._machines = defaultdict(set)  # That have ever had a copy, by key.
+        # By run and step, and then by generation: the partitions whose pieces have had two.
+        self._doubled = defaultdict(lambda: defaultdict(set))
         self._lines = {}  # By the key of each result.
         self._written_to = {}  # By run and mark: the ledger that took that record.
         self._last_in = {}  # By run and ledger.
@@ -75,10 +77,13 @@ class Audit:
         key = copy.key
         self._machines[key].add(host.machine)
         if key.kind is Kind.PIECE:
+            if len(self._machines[key]) > 1:
+                self._doubled[key.run, key.step][key.generation].add(key.partition)
             where = (host.machine, host.name, copy.digest.hex())
             self._world.note(Stored, key.run, key.step, key.partition, key.generation, *where)
         elif key.kind is Kind.RESULT:
             self._lines[key] = value_of(host.disk.results[key].blobs["result"])
+            assert self._was_saved(key), f"{key} was stored before its step was saved"
 
     def deleted(self, host, key):
         """No later record of the ledger that allowed it may need the copy."""
@@ -124,6 +129,10 @@ class Audit:
             for host in self._world.hosts
             if (file := host.disk.files.get(key) or host.disk.results.get(key)) and not file.corrupt
         }
+
+    def _was_saved(self, key):
+        versions = self._doubled[key.run, key.step].values()
+        return self.records[key.run].spec.partitions in map(len, versions)
 
     def _committed(self, record):
         world, run = self._world, record.id
@@ -187,14 +196,14 @@ class Audit:
     def _check_copies(self, old, record):
         """Nothing is committed before it is on two machines."""
         partitions, keys = range(record.spec.partitions), []
-        if record.saved > old.saved and (not record.degraded or old.phase is Phase.RUNNING):
+        if record.saved > old.saved:
             keys += [record.key(Kind.PIECE, record.saved, each) for each in partitions]
         if record.published > old.published and not old.degraded:
             keys += [record.key(Kind.CARRY, record.published, each) for each in partitions]
             keys.append(record.key(Kind.RESULT, record.published, 0))
         # A recovery publishes stored results as it finds them, with a way back, if a forgotten
         # ledger may have shown them or what they were made from is gone. So may a lone machine,
-        # which publishes with one copy in any case.
+        # which publishes with one copy in any case. Neither excuses a snapshot.
         lost = (key.step for key in self.lost if key.run == record.id)
         gone = any(old.published <= step <= record.published for step in lost)
         cause = self.ledgers or record.degraded or gone
@@ -202,7 +211,7 @@ class Audit:
         for key in keys:
             if found and key.kind is Kind.CARRY and record.phase.stopped != old.phase.stopped:
                 continue  # The run ends with this result, so nothing follows from the state.
-            least = 1 if found and old.published < key.step <= record.published else 2
+            least = 1 if found and key.kind is not Kind.PIECE else 2
             assert len(self._machines[key]) >= least, f"{key} was committed with one copy"
 
     def _check_loss(self, old, record):

@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from lockstep.protocol.graph import (
+    DIGEST,
+    FORM_LITERAL,
     FORM_NONE,
     START,
     Blob,
@@ -19,7 +21,6 @@ from lockstep.protocol.graph import (
     Side,
     Task,
     add_digests,
-    digest_of,
 )
 from lockstep.protocol.result import Receipt
 from tests.promises.history import Line
@@ -44,6 +45,8 @@ def code_of(call):
 
 
 def _load(blob):
+    if blob.form.startswith(FORM_LITERAL):
+        return blob.form.removeprefix(FORM_LITERAL)
     return 0 if blob.form == FORM_NONE else pickle.loads(blob.form)
 
 
@@ -85,7 +88,7 @@ class Program:
 
     def unfold(self, request):
         if request.side is Side.ANALYSIS:
-            return self._analyse(request.step, request.partition, request.piece)
+            return self._analyse(request.step, request.partition)
         if request.step == START:
             task = _task("start", Code(_mix, 0.001, request.partition), [], 0, 1, 0)
             return Graph(1, [task], kept={"state": 0})
@@ -149,23 +152,22 @@ class Program:
             kept={"state": 1, "parent": 2},
         )
 
-    def _analyse(self, step, partition, piece):
+    def _analyse(self, step, partition):
         first = partition * _FAN_IN + 1
         children = list(range(first, min(first + _FAN_IN, self.partitions)))
-        state, parent, carried, carry, sums, receipt, result, imported = 0, 1, 2, 3, 4, 5, 6, 8
+        state, parent, digest, carried, carry, sums, receipt, result, _, imported = range(10)
         first = imported + len(children)
         tasks = self._chunk_tasks(Side.ANALYSIS, step, partition, [state], first)
         inputs = [carried, *(task.output for task in tasks)]
         tasks.append(_task("tally", Code(_tally, 0.001), inputs, carry, 1, 1, hashed=[0]))
-        code = Code(_reduce, 0.0005, digest_of(step, partition, piece))
-        inputs = [state, parent, carry, carried, *range(imported, first)]
-        tasks.append(_task("reduce", code, inputs, sums, 1, 2, urgent=True))
+        inputs = [state, parent, digest, carry, carried, *range(imported, first)]
+        tasks.append(_task("reduce", Code(_reduce, 0.0005), inputs, sums, 1, 2, urgent=True))
         graph = Graph(
             first + self.tasks,
             tasks,
             imports=[Imports(imported, 0, 0, "the sums")],
             groups=[children, [(partition - 1) // _FAN_IN]],
-            given={"state": state, "parent": parent},
+            given={"state": state, "parent": parent, DIGEST: digest},
             carried={"carry": carried},
             kept={"carry": carry},
         )
@@ -193,8 +195,8 @@ def _tally(_, inputs):
     return _mix(0, inputs)
 
 
-def _reduce(digest, inputs):
-    state, parent, carry, carried, *children = inputs
+def _reduce(_, inputs):
+    state, parent, digest, carry, carried, *children = inputs
     parts = [Sums(state + carry, parent + carried, digest), *children]
     snapshot = add_digests(*(each.snapshot for each in parts))
     return [Sums(sum(p.state for p in parts), sum(p.parent for p in parts), snapshot)]

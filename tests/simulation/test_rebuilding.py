@@ -83,7 +83,9 @@ def test_a_former_holder_that_falls_silent_is_not_taken_for_lost():
     story.finish()
 
 
-def test_a_new_partner_that_missed_the_whole_attempt_is_still_a_witness():
+def test_a_new_partner_that_missed_the_whole_attempt_is_still_a_witness(monkeypatch):
+    # The recovery must end before the spare is evicted, however long ago it last reported.
+    monkeypatch.setattr("lockstep.controller.core.recovery.round.INVENTORY_WAIT_S", 1.5)
     story = Story(nodes=2, costs_s=(0.4, 0.1)).reach(3)
     first, second = story.hosts
     spare = story.add_node("machine-2", 0)

@@ -127,7 +127,8 @@ class PostedGraph:
         """Posts about that many more words. Returns how many, and whether they were the last."""
 
     def conclude(self, blobs: dict[int, Blob]) -> None:
-        """Fills the carried slots. The posting ends only after this call, and its last task."""
+        """Fills slots late. The posting ends only after its last task, one call for the carried
+        slots, and one for each given block that the piece lacked."""
 
     def predict(self, name: str, predicted_s: float, short: bool, shippable_bytes: int) -> None: ...
     def harvest(self) -> list[tuple[str, int, int, tuple[float, float, float]]]:

@@ -15,12 +15,13 @@ cdef class PostedGraph:
 
     def __init__(self, Board board not None, owner, graph, where, tail, list routes, piece):
         self.board, self.owner = board, owner
-        self.given = {slot: piece[name] for name, slot in graph.given.items()}
+        self.given = {slot: piece[name] for name, slot in graph.given.items() if name in piece}
+        late = [slot for name, slot in graph.given.items() if name not in piece]
         self.names, self.named = list(graph.counts), {}
         self.kinds = {name: index for index, name in enumerate(self.names)}
         if board.lock():
             try:
-                self.lay_out(graph, where, tail, routes)
+                self.lay_out(graph, where, tail, routes, late)
                 board.postings[<size_t>self.part] = self
             except Broken:
                 self.part = NULL
@@ -145,7 +146,7 @@ cdef class PostedGraph:
     cdef Kind *kind(self, name) except NULL:
         return &self.part.kinds[<int>self.kinds[name]]
 
-    cdef int lay_out(self, graph, where, tail, list routes) except -1:
+    cdef int lay_out(self, graph, where, tail, list routes, list late) except -1:
         cdef State *state = self.board.state
         cdef bytes words = graph.words, text = graph.text
         cdef size_t index, kinds = len(self.names), slots = graph.slots
@@ -153,7 +154,7 @@ cdef class PostedGraph:
         nbytes += sum([len(nodes) for _, nodes in routes]) * sizeof(Outbox *)
         cdef Part *part = <Part *>allocate(state, nbytes + len(words) + len(text))
         part.side, part.step, part.partition = where
-        part.tail, part.left = tail, 2  # It ends only after `post` and `conclude`.
+        part.tail, part.left = tail, 2 + len(late)  # For `post`, and each `conclude`.
         part.kinds, part.kind_count = <Kind *>(part + 1), kinds
         part.routes, part.route_count = <Route *>(part.kinds + kinds), len(routes)
         cdef Outbox **outbox = <Outbox **>(part.routes + part.route_count)
@@ -169,7 +170,7 @@ cdef class PostedGraph:
         cells = <Cell **>allocate(state, slots * sizeof(Cell *))
         self.part = part
         self.reader = Reader(state, part, NULL, NULL, cells, slots, 0, part.word_count, 0, 0)
-        for slot in {*graph.carried.values(), *graph.kept.values(), graph.result} - {None}:
+        for slot in {*late, *graph.carried.values(), *graph.kept.values(), graph.result} - {None}:
             self.named[slot] = <size_t>use(cell_at(&self.reader, slot))
         return 0
 

@@ -120,7 +120,9 @@ class _Runner(context.Context):
         }
         check_pairing(graphs)
         for partition, graph in graphs.items():
-            Part(flow, partition, pack_graph(graph), pieces[partition]).post(sys.maxsize)
+            part = Part(flow, partition, pack_graph(graph), pieces[partition])
+            part.post(sys.maxsize)
+            part.release_digest()
         for partition, blobs in carries.items():
             flow.parts[partition].carry(blobs)
         ready: list[Job] = []

@@ -253,12 +253,14 @@ class Attempt:
             return Use.WAIT_TASK if self.simulation.lane.open else Use.WAIT_POLICY
         if self._lookahead.steps == 1 and not ended:  # With room for two, the programs overlap.
             return Use.WAIT_MEMORY
-        # An analysis that is further on will be done before its copies are.
-        analysed = self.analysis.computed_through()
-        behind = analysed < simulated and (ended or analysed <= record.published + 1)
+        # An analysis that is further on will be done before its copies are. One whose step is not
+        # saved cannot end.
+        analysed, due = self.analysis.computed_through(), min(simulated, record.saved)
+        behind = analysed < due and (ended or analysed <= record.published + 1)
         if behind and not self.copies.keeping:
             return Use.WAIT_ANALYSIS
-        return self.copies.delay(record.published + 1) or Use.WAIT_COMMIT
+        delay = self.copies.delay(record.published + 1) or self.copies.delay(record.saved + 1)
+        return delay or Use.WAIT_COMMIT
 
     def stages(self) -> list[Stage]:
         return [stage for pipeline in self.pipelines for stage in pipeline.stages.values()]
@@ -268,7 +270,15 @@ class Attempt:
         busy = self.copies.busy or self.shipping.away or self._unposted or self._chores
         if busy or any(one.waiting for one in lanes if one.open):
             return None
-        ordered = sorted(self.stages(), key=lambda stage: (stage.flow.step, stage.flow.side))
+        # The analysis of a step that may not be saved yet waits for that, which is no stall.
+        record = self.record
+        due = (
+            each
+            for n, each in self.analysis.stages.items()
+            if n <= record.saved or record.may_copy(n)
+        )
+        stages = (*self.simulation.stages.values(), *due)
+        ordered = sorted(stages, key=lambda stage: (stage.flow.step, stage.flow.side))
         waits = (line for stage in ordered for line in stage.flow.waits())
         return "\n".join(itertools.islice(waits, _STORY_LINES))
 
@@ -367,8 +377,11 @@ class Attempt:
         pipeline, at = self.pipelines[item.lane.side], (item.step, item.partition)
         part = pipeline.add(pipeline.stages[item.step], item.partition, graph, item.piece)
         self._unposted.append(part)
-        if pipeline is self.analysis and at in self._carries:
-            part.carry(self._carries.pop(at))
+        if pipeline is self.analysis:
+            # So a result proves that its step was saved, to a recovery that has no other proof.
+            self.copies.when_doubled(*at, part.release_digest)
+            if at in self._carries:
+                part.carry(self._carries.pop(at))
 
     def _carry(self, step: int, partition: int, blobs: Blobs) -> None:
         stage = self.analysis.stages.get(step)
@@ -385,7 +398,7 @@ class Attempt:
 
     def _take_over(self, handover: peer.Handover) -> None:
         step, partition, blobs = handover.step, handover.partition, self.handovers.take(handover)
-        self.waits.explain(Use.WAIT_COPY)
+        self.waits.explain(Use.WAIT_HALO)  # For another node's tasks, and not for any disk.
         if handover.side is Side.SIMULATION:
             self._lookahead.on_piece(step - 1, partition, sum(b.nbytes for b in handover.blobs))
             self._start(step, partition, blobs)

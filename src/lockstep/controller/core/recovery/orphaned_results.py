@@ -2,7 +2,8 @@
 
 A recovery publishes them as they are if a ledger that was lost may have shown them to a reader,
 or if their snapshots are gone. They may be down to one copy, so the run keeps a way back, as it
-does on a lone machine.
+does on a lone machine. Their steps were saved, since nodes make a result only after that. Release
+0.2.0 did not wait, so witnesses are still heard on it.
 """
 
 import itertools

@@ -50,6 +50,7 @@ class Copies:
         self._early: list[Key] = []
         self._turns: dict[tuple[str, int], deque[Key]] = {}  # By target and partition.
         self._keeping: dict[Key, Callable[[], None]] = {}
+        self._doubling: dict[Key, Callable[[], None]] = {}
         self._unsaved: list[tuple[Key, Blobs]] = []  # Pieces to keep, once their step is saved.
 
     @property
@@ -74,6 +75,14 @@ class Copies:
         key = self.record.key(Kind.KEPT, step, partition)
         self._keeping[key] = then
         self.store(key, blobs)
+
+    def when_doubled(self, step: int, partition: int, then: Callable[[], None]) -> None:
+        """Calls `then` once a piece that is analysed here is known to be on two machines."""
+        key = self.record.key(Kind.PIECE, step, partition)
+        if key in self._saving or self.record.saved < step <= self.record.reach:
+            self._doubling[key] = then
+        else:
+            then()
 
     def store(self, key: Key, blobs: Blobs) -> None:
         record = self.record
@@ -158,11 +167,15 @@ class Copies:
                 if key.kind is Kind.KEPT:
                     self._keeping.pop(key)()
                     return
+                if then := self._doubling.pop(key, None):
+                    then()
                 self._stored(key)
                 self._double_if_allowed(_shifted(key, 1))
 
     def update(self, record: RunRecord) -> None:
         self.record = record
+        for key in [key for key in self._doubling if key.step <= record.saved]:
+            self._doubling.pop(key)()
         self._elsewhere = {key for key in self._elsewhere if key.step > record.saved}
         self._awaited = {key for key in self._awaited if not record.is_obsolete(key)}
         early, self._early = self._early, []

@@ -38,8 +38,10 @@ class Part:
             _tail_of(graph, partition, any(nodes for _, nodes in routes)),
         )
         given = {**piece, COUNTER: Blob(FORM_INTEGER + b"%d" % flow.step, -1, 0, 0)}
+        self._digest: dict[int, Blob] = {}
         if DIGEST in graph.given:
-            given[DIGEST] = Blob(FORM_LITERAL + digest_of(flow.step, partition, piece), -1, 0, 0)
+            digest = FORM_LITERAL + digest_of(flow.step, partition, piece)
+            self._digest[graph.given[DIGEST]] = Blob(digest, -1, 0, 0)
         self.posting = PostedGraph(flow.board, self, graph, where, tail, routes, given)
         flow.parts[partition] = self
 
@@ -55,6 +57,11 @@ class Part:
     def carry(self, blobs: Mapping[str, Blob]) -> None:
         """Hands an analysis what the step before kept. It ends only after that, in any case."""
         self.posting.conclude({at: blobs.get(name, NOTHING) for name, at in self._carried.items()})
+
+    def release_digest(self) -> None:
+        """A result needs the digest of every piece, so it waits for this call on every part."""
+        if self._digest:
+            self.posting.conclude(self._digest)
 
     def close(self) -> tuple[dict[str, Blob], Blob | None] | None:
         """What it has kept, and its result. None if the board is broken."""
