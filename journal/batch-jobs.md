@@ -72,9 +72,16 @@ The tests had three `slurmd` on one host, where no host can die. They now give e
 | Two other hosts ask Slurm every 20 s, and requeue the job | Chosen. They start before anything else, and no timeout of ours decides. |
 
 A live host that is set DOWN behaves differently: Slurm kills the script, and the job has failed 80 ms later. The sentinels get SIGTERM then, and can still requeue it.
+To tell that from any other SIGKILL they first asked `sinfo`, which `PrivateData=nodes` refuses. The job's own details show as well that the host has left it.
 
-A host that is only cut off keeps the output folder's lock, and every queued job failed on it. Breaking the lock is unsafe, as a writer cuts `results.jsonl` back to its own cursor.
-So the next job asks Slurm whether the holder has ended, and leaves it a notice. A host that is frozen and keeps its locks still stops the chain, with an error that says so.
+A host that is cut off or frozen keeps the output folder's lock, and every queued job failed on it. The next job first asks Slurm whether the holder has ended. Then:
+
+| Option | Verdict |
+|---|---|
+| Break the lock | Unsafe: a writer that wakes cuts `results.jsonl` back to its own cursor. |
+| Leave a notice on which the holder exits | Built first. A frozen host never reads it, so the chain of jobs stopped until someone rebooted that host. |
+| A lease that the writer checks | It can freeze between the check and the write. |
+| Write through a symbolic link that the next job removes, and copy the files that may be open | Chosen. The file system refuses the old writer, wherever it was stopped. The copies cost one pass over the lines, after a kill only. |
 
 ## The grace time, and the time limit
 

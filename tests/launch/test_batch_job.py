@@ -179,6 +179,34 @@ def test_a_job_takes_over_the_copies_on_its_hosts(site, monkeypatch, hosts):
     assert [path.name for path in batch.data.glob("*/*")] == ([] if "n1" in hosts else ["n1"])
 
 
+def test_a_frozen_job_is_fenced_off_and_harms_nothing_when_it_wakes(site, monkeypatch):
+    batch = Batch(site)
+    frozen = begin(batch, 100_000, "--checkpoint-every=0.3")
+    eventually(lambda: batch.checkpointed() or frozen.poll() is not None, 240)
+    [own] = site.glob("my out.jobs/writer-*/out")
+    frozen.send_signal(signal.SIGSTOP)
+    kill([each for each in processes_in(site) if each.pid != frozen.pid])
+    batch.note_a_kill()
+    (site / "job").write_text("JobId=1\n JobState=RUNNING Restarts=1")
+    (site / "sitecustomize.py").write_text(
+        "import sys\n"
+        "if 'job' in sys.orig_argv:\n"
+        "    from lockstep.cluster import job_lock\n"
+        "    job_lock.PATIENCE_S = 1\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(site))
+    with (own / "results.jsonl").open("ab", buffering=0) as in_mid_write:
+        process = begin(batch, 100_000, restarts=1)
+        eventually(lambda: "goes on from" in batch.said() or process.poll() is not None, 240)
+        in_mid_write.write(b"a line of the frozen job\n")
+    assert not own.exists()
+    frozen.send_signal(signal.SIGCONT)
+    assert frozen.wait(60) == 1
+    process.send_signal(signal.SIGUSR1)
+    assert process.wait(240) == 0, batch.said()
+    assert batch.check_that_it_went_on() == []
+
+
 def test_copies_that_are_out_of_date_are_not_taken_over(site):
     batch, old = Batch(site), site / "old disks"
     process = begin(batch, 100_000, "--checkpoint-every=0.3")

@@ -82,14 +82,18 @@ def test_jobs_go_on_after_a_preemption_a_cancel_and_a_failed_host(slurm, tmp_pat
     assert f"{len(nodes)} nodes" in batch.said() and not list(batch.data.glob("*/*"))
 
 
-def test_a_job_that_loses_its_first_host_goes_on_from_the_copies_on_the_others(slurm, tmp_path):
-    """The host is only cut off, so the job's process lives on and holds the output folder."""
+@pytest.mark.parametrize("is_cut_off", [True, False])
+def test_a_job_that_loses_its_first_host_goes_on_from_the_copies_on_the_others(
+    slurm, tmp_path, is_cut_off
+):
+    """Cut off, the job's process lives on and holds the output folder. Otherwise Slurm kills it."""
     batch = Batch(tmp_path)
     batch.data = slurm.disk
     command = batch.command(100_000, "--checkpoint-every=1000")
     job = slurm("sbatch", "--parsable", f"--output={batch.log}", "--nodes=2-3", *command)
     eventually(lambda: len(batch.lines()) >= 5, 240)
-    slurm.cut("n1")
+    if is_cut_off:
+        slurm.cut("n1")
     slurm("scontrol", "update", "NodeName=n1", "State=DOWN", "Reason=test")
     batch.note_a_kill()
     eventually(batch.said, 240, lambda said: "goes on from" in said or "Error" in said)
@@ -98,4 +102,4 @@ def test_a_job_that_loses_its_first_host_goes_on_from_the_copies_on_the_others(s
     fields = slurm("scontrol", "show", "job", job).split()
     assert {"JobState=COMPLETED", "Restarts=1", "NodeList=n[2-3]"} <= set(fields), batch.said()
     assert batch.check_that_it_went_on() == [] and not (batch.out / "superseded").exists()
-    assert "is now told to exit" in batch.said()
+    assert "is now told to exit" in batch.said() or not is_cut_off

@@ -44,6 +44,7 @@ _HEAD = "checkpoint.json"
 _BUNDLE = "bundle.zip"
 _STEP = re.compile(r"step-(\d+)")
 _DRAFT = ".draft-"
+_LOCK = ".lock"
 _STREAMS = 8
 _LOCAL_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
 
@@ -109,6 +110,11 @@ def keep_newest(folder: Path, number: int) -> None:
     with _writing(folder):
         for path in saved_in(folder)[number:]:
             shutil.rmtree(path.rename(folder / f"{_DRAFT}{path.name}"))
+
+
+def fence(folder: Path) -> None:
+    """Takes the lock from an earlier writer, whose draft the next one removes."""
+    (folder / _LOCK).unlink(missing_ok=True)
 
 
 Ready = Callable[[int], None]
@@ -181,7 +187,7 @@ def _write(
 def _writing(folder: Path) -> Iterator[None]:
     """Waits for any other writer. So a draft that is left is that of one who was killed."""
     folder.mkdir(parents=True, exist_ok=True)
-    path = folder / ".lock"
+    path = folder / _LOCK
     while True:
         with path.open("ab") as lock:
             flock(lock.fileno(), fcntl.LOCK_EX, folder)

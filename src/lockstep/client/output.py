@@ -270,6 +270,15 @@ class Output:
                 )
 
 
+def fence(path: Path) -> None:
+    """Makes the lock and the open files of an earlier writer harmless, by copying the files."""
+    lines = [path / name for name in (folder.RESULTS, folder.VALUES)]
+    for each in [*lines, *(path / folder.HIDDEN).rglob("*")]:
+        if each.is_file() and not each.match(durable.DRAFTS):
+            with each.open("rb") as file:
+                durable.replace_file(each, file)
+
+
 def _merged(*paths: Path) -> Iterator[bytes]:
     """The files' lines in step order. Of several for one step, the first file's counts."""
     numbered = (((folder.step_of(line), line) for line in folder.whole_lines(p)) for p in paths)

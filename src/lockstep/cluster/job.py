@@ -13,7 +13,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from msgspec import structs
@@ -73,15 +73,21 @@ class Job:
 
     @property
     def checkpoints(self) -> Path:
-        return Path(f"{self.out}.checkpoints")
+        return job_lock.checkpoints_of(self.out)
 
     def run(self) -> None:
         """Returns if the run has finished, or has a checkpoint of its last published step."""
-        state = Path(f"{self.out}.jobs") / remote.slurm_start()
-        with self._attending(state.parent), job_lock.alone(state.parent, self.say):
+        jobs, own = job_lock.jobs_of(self.out), job_lock.own_path(self.out)
+
+        def shown(text: str) -> str:
+            return text.replace(str(own), str(self.out))
+
+        job = replace(self, out=own, say=lambda text: self.say(shown(text)))
+        with self._attending(jobs), job_lock.alone(self.out, own, self.say):
             try:
-                finished = self._go_on(state)
+                finished = job._go_on(jobs / remote.slurm_start())
             except LockstepError as error:
+                error.args = (shown(str(error)),)
                 if isinstance(error, RunFailed) or not self._requeue_if_preempted(f"{error}. "):
                     raise
             else:

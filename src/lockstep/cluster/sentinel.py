@@ -12,7 +12,7 @@ import subprocess
 import threading
 from pathlib import Path
 
-from lockstep.cluster import remote, slurm
+from lockstep.cluster import remote
 from lockstep.cluster.slurm import Start
 
 SENTINELS = 2
@@ -27,7 +27,7 @@ def watch(first_host: str) -> None:
         if remote.lost_to_slurm({first_host}) and (state := start.state()):
             (start.requeue if state.can_requeue else start.cancel)()
         signal.sigtimedwait([signal.SIGTERM], _ASK_EVERY_S)
-    if start.was_killed() and slurm.is_down(first_host):
+    if start.was_killed() and start.has_lost(first_host):
         start.requeue()
 
 

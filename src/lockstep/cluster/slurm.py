@@ -61,6 +61,18 @@ class Start(Struct, frozen=True):
         failing = fields.get("JobState") in ("COMPLETING", "FAILED") and self._is_this(fields)
         return failing and fields.get("ExitCode") == f"0:{signal.SIGKILL:d}"
 
+    def has_lost(self, host: str) -> bool:
+        """Asks about the job, as `PrivateData=nodes` hides the hosts' states.
+
+        While a job ends, `NodeList` has only the hosts that are still busy, and the details all.
+        """
+        worked, text = remote.call(["scontrol", "--details", "show", "job", self.job])
+        lists = re.findall(r"^ +Nodes=(\S+)", text, re.M) or re.findall(r" NodeList=(\S+)", text)
+        if worked and lists:
+            worked, names = remote.call(["scontrol", "show", "hostnames", ",".join(lists)])
+            return worked and host not in names.split()
+        return False
+
     def requeue(self) -> bool:
         return remote.call(["scontrol", "requeue", self.job])[0]
 
@@ -84,13 +96,6 @@ class Start(Struct, frozen=True):
 
     def _is_this(self, fields: dict[str, str]) -> bool:
         return fields.get("Restarts") == str(self.restarts)
-
-
-def is_down(host: str) -> bool:
-    """Never under `PrivateData=nodes`."""
-    query = ["sinfo", "--noheader", "--all", f"--nodes={host}", "--states=down", "--format=%N"]
-    worked, names = remote.call(query)
-    return worked and host in names.split()
 
 
 def _seconds(duration: str) -> float | None:
