@@ -94,6 +94,7 @@ def test_a_job_that_loses_its_first_host_goes_on_from_the_copies_on_the_others(
     eventually(lambda: len(batch.lines()) >= 5, 240)
     if is_cut_off:
         slurm.cut("n1")
+    slurm("scontrol", "update", "NodeName=n1", "State=DRAIN", "Reason=test")  # It must stay out.
     slurm("scontrol", "update", "NodeName=n1", "State=DOWN", "Reason=test")
     batch.note_a_kill()
     eventually(batch.said, 240, lambda said: "goes on from" in said or "Error" in said)

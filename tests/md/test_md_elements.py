@@ -72,6 +72,7 @@ def test_the_order_of_named_atoms_is_derived(tmp_path, names, keys):
         (["Ge"], style("sw", "* * Si.sw Si"), "named Ge, but pair_coeff makes it Si"),
         (["W", "He"], TUNGSTEN | {"type_names": ["He", "W"]}, "named He, but pair_coeff"),
         (["W", "He"], TUNGSTEN | {"masses": [4.0026, 183.84]}, "gives it the mass of He"),
+        (["Ni", "Cu"], {"eam": ["CuNi.eam.alloy"], "groups": {"a": {"types": [1]}}}, "type_names"),
         (["Cu"], {}, "the atoms are Cu, so choose a potential"),
     ],
 )
@@ -147,8 +148,11 @@ def test_a_resume_notices_a_change_in_a_module_that_the_potential_imports(tmp_pa
         continuing.require_same_inputs(*manifests)
 
 
-@pytest.mark.parametrize("path", ["Path(__file__).with_name('weights.txt')", "'{}/weights.txt'"])
-def test_a_file_that_the_potential_opens_travels_and_must_not_change(tmp_path, path):
+@pytest.mark.parametrize(
+    "path", ["Path(__file__).with_name('weights.txt')", "'{}/weights.txt'", "'weights.txt'"]
+)
+def test_a_file_that_the_potential_opens_travels_and_must_not_change(tmp_path, path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
     (tmp_path / "soft.py").write_text(
         f"from pathlib import Path\nW = float(open({path.format(tmp_path)}).read())\n"
         "def soft(r):\n    return W * (2 - r), W + 0 * r\n"

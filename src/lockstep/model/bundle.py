@@ -41,6 +41,11 @@ BUNDLE_BYTES_MAX = 4 << 30
 _PICKLE_NAME = "program.pickle"
 
 
+def entry_of(folder: Path) -> Path:
+    """The program's own file, in an unzipped bundle."""
+    return folder / read_manifest((folder / MANIFEST_NAME).read_bytes()).entry
+
+
 def load(folder: Path) -> Program:
     """Runs the user's code in an unzipped bundle, if this machine has what it needs."""
     manifest = read_manifest((folder / MANIFEST_NAME).read_bytes())

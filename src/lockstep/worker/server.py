@@ -51,6 +51,7 @@ def serve(agent: socket.socket, folder: Path, mode: str, preload: bool) -> None:
 
 
 def _load(folder: Path) -> Program:
+    os.chdir(bundle.entry_of(folder).parent)  # Users open a file beside it by its bare name.
     program = bundle.load(folder)
     with bundle.users_errors():
         program.warm_up()

@@ -33,7 +33,8 @@ def number_types(settings: Settings, source: Source, claims: Claims) -> None:
     """Gives their order to types that the input only names."""
     if source.numbered or settings.type_names is not None or source.types == 1:
         return
-    if not claims.by_number and settings.masses is None:
+    groups = [each for stage in settings.all_stages for each in (stage.groups or {}).values()]
+    if not (claims.by_number or settings.masses or any(each.types for each in groups)):
         return
     names, kinds = [*source.type_names.values()], range(1, source.types + 1)
     weighed, elements = _elements_of(dict(enumerate(settings.masses or (), 1))), claims.elements

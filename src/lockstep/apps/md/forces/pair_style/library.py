@@ -37,14 +37,21 @@ def load() -> Any:
         raise ProgramError(
             f"LAMMPS {lammps.__version__} is too old; 22 Jul 2025 or later is needed"
         )
-    with contextlib.suppress(importlib.metadata.PackageNotFoundError):
-        # The wheel of LAMMPS does not find the MPI library of the wheel that it depends on.
-        for file in importlib.metadata.files("mpich") or ():
-            if file.name in ("libmpi.so.12", "libmpi.12.dylib"):
-                for name, value in _ENVIRONMENT.items():
-                    os.environ.setdefault(name, value)
-                ctypes.CDLL(str(file.locate()), ctypes.RTLD_GLOBAL)
+    # The wheel of LAMMPS does not find the MPI library of the wheel that it depends on.
+    if mpi := mpich_file("libmpi.so.12", "libmpi.12.dylib"):
+        for name, value in _ENVIRONMENT.items():
+            os.environ.setdefault(name, value)
+        ctypes.CDLL(str(mpi), ctypes.RTLD_GLOBAL)
     return lammps
+
+
+def mpich_file(*names: str) -> Path | None:
+    """Of MPICH's wheel, which `pip install --user` puts outside `sys.prefix`."""
+    with contextlib.suppress(importlib.metadata.PackageNotFoundError):
+        for file in importlib.metadata.files("mpich") or ():
+            if file.name in names:
+                return Path(str(file.locate())).resolve()
+    return None
 
 
 def shared_folder() -> Path:

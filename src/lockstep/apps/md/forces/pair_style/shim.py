@@ -116,6 +116,8 @@ def _load(lammps: Any) -> ctypes.CDLL:
     for prefix in (Path(library.load().__file__).parent, Path(sys.prefix)):
         # The second is for mpi.h, and comes after CPATH because other libraries have an atom.h too.
         options += [f"-I{prefix / 'include/lammps'}", f"-isystem{prefix / 'include'}"]
+    if header := library.mpich_file("mpi.h"):
+        options.append(f"-idirafter{header.parent}")
     options.append(f"-idirafter{_SOURCE.parent}")  # For json_fwd.h.
     sources = [path.read_text() for path in sorted(_SOURCE.parent.glob("*.cpp"))]
     built_for = (options, build_of(lammps.lib.lammps_version), sources)
