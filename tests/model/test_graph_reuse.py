@@ -56,6 +56,7 @@ def run(folder, extra, more=""):
     [
         ("0", ""),
         ("step.when(lambda number: number % 20 == 7)", ""),
+        ("sum([step.when(lambda number: number % n == 7) for n in (20, 900)])", ""),
         ("step.previous('slow').value", ""),
         ("len(step.names)", "if step.when(lambda number: number > 30): step.save('late', 1)"),
     ],

@@ -40,7 +40,8 @@ class Step:
         partitions: int,
         neighbours: Sequence[int],
         piece: Piece,
-        cores: int = 1,
+        cores: int,
+        steps: int,
     ) -> None:
         self._number = number
         self.partition = partition
@@ -56,7 +57,8 @@ class Step:
         self._collectives = 0
         self._scope = ""
         self._knows_number = False
-        self._answers: list[tuple[Callable[[int], Any], Any]] = []
+        self._alike: Sequence[int] = range(number + 1, min(number + 1 + REUSES_MAX, steps))
+        """The later steps that have given the same answers to `when`."""
         # Made now, since a slot that is made in the body of a loop is the body's.
         self._nodes = dict(zip((COUNTER, DIGEST), builder.blocks(2, reduced=True), strict=True))
 
@@ -73,7 +75,9 @@ class Step:
 
     def when(self, question: Callable[[int], Answer]) -> Answer:
         """`question(step.number)`. The graph may serve later steps that give an equal answer."""
-        self._answers.append((question, answer := question(self._number)))
+        answer = question(self._number)
+        if not self._knows_number:  # At once, for a question's variables may change, as in a loop.
+            self._alike = [each for each in self._alike if _gives(question, each, answer)]
         return answer
 
     def exchange(
@@ -237,12 +241,10 @@ class Step:
         self._builder.graph.given[name] = self._nodes[name].slot
         return self._nodes[name]
 
-    def _validity(self, steps: int) -> Validity | None:
-        answers, self._answers = self._answers, []  # A question may refer to this step.
+    def _validity(self) -> Validity | None:
         if self._knows_number:
             return None
-        later = range(self._number + 1, min(self._number + 1 + REUSES_MAX, steps))
-        bits = sum(_still_hold(answers, number) << at for at, number in enumerate(later))
+        bits = sum(1 << (each - self._number - 1) for each in self._alike)
         return Validity(bits, [name for name, block in self._given.items() if block._was_read()])
 
     def _from_piece(self, name: str, step: int) -> Block:
@@ -339,9 +341,9 @@ class AnalysisStep(Step):
             )
 
 
-def _still_hold(answers: list[tuple[Callable[[int], Any], Any]], number: int) -> bool:
+def _gives(question: Callable[[int], Any], number: int, answer: Any) -> bool:
     try:
-        return all(question(number) == answer for question, answer in answers)
+        return bool(question(number) == answer)
     except Exception:  # That step is then declared, and fails by itself if it must.
         return False
 

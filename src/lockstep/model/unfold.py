@@ -19,7 +19,7 @@ def unfold(
     """`piece` is the previous piece for the simulation, and this step's for the analysis."""
     builder.active = recorder = Builder()
     around = program.neighbours_of(partition)
-    arguments = (recorder, step, partition, program.partitions, around, piece, cores)
+    arguments = (recorder, step, partition, program.partitions, around, piece, cores, program.steps)
     try:
         if side is Side.SIMULATION:
             declared: Step = (simulation := SimulationStep(*arguments))
@@ -32,7 +32,7 @@ def unfold(
             _add_result(recorder, analysis)
         _copy_borrowed(recorder)
         if step != START:
-            recorder.graph.validity = declared._validity(program.steps)
+            recorder.graph.validity = declared._validity()
         return recorder.finish()
     finally:
         builder.active = None
