@@ -19,6 +19,7 @@ class ControllerProcess(Shell):
         self._world = world
         self._links = {}
         self._renewals = []
+        self._ticked = False
         self._ids = itertools.count()
         world.network.listeners[name, PORT] = self
         self.after(self.clock.random.uniform(0, TICK_S), self._tick)
@@ -49,6 +50,9 @@ class ControllerProcess(Shell):
                     world.ledger.call(self, effect)
                 case effects.Note():
                     world.log(f"{self.machine}: {effect.text}")
+        if self._ticked:
+            self._ticked = False
+            self.core.validate()
 
     def _scramble(self, end, grant):
         """Delivers a grant late, twice and out of order, as no single link would."""
@@ -59,6 +63,7 @@ class ControllerProcess(Shell):
 
     def _tick(self):
         self.core.on_tick(self.now)
+        self._ticked = True
         self._renewals += filter(None, [self.core.election.renewal(self.now)])
         self.wake()
         self.after(TICK_S, self._tick)

@@ -247,3 +247,23 @@ def test_settings_of_the_first_format_keep_their_drains():
     story.begin(faults.lose_ledger, 1)
     story.wait(15)
     assert story.leader.core.leader.roster.draining == {"node-4"}
+
+
+def test_a_node_that_a_first_start_waits_for_is_asked_when_it_returns_drained_and_empty():
+    story = Story(nodes=0, partitions=5)
+    for index in range(5):
+        story.add_node(f"machine-{index}", 2).load_s = 1000
+    story.run_until(lambda: all(RUN in host.disk.records for host in story.hosts))
+    voters = {*story.record.keepers, story.record.plan.arbiter}
+    away = next(host for host in story.hosts if host.name not in voters)
+    story.spawn(story.request(client.Drain(away.name)), 3)
+    story.begin(faults.empty_disk, 30, away)
+    story.wait(5)
+    assert story.record.plan.away == (away.name,) and not story.record.plan.layouts
+    for host in story.hosts:
+        host.load_s = 0.3
+        story.begin(faults.kill_node, 1, host)
+    story.begin(faults.lose_ledger, 0.5)
+    story.wait(15)
+    assert f"{away.name} may know a later state" in story.reason
+    story.finish()

@@ -115,6 +115,12 @@ class Steps:
         self._receipts.pop(record.published, None)
         self.computed_at.pop(record.published, None)
 
+    def validate(self, record: RunRecord) -> None:
+        """Nothing is kept of a step that has been committed, so memory does not grow with a run."""
+        done = {Side.SIMULATION: record.saved, Side.ANALYSIS: record.published}
+        assert all(step > done[side] for side, step in self.works)
+        assert all(step > record.published for step in (*self._receipts, *self.computed_at))
+
     def _is_rebuilt(self, record: RunRecord, step: int) -> bool:
         holders, rebuilt = record.plan.layout(step).all_holders, self._rebuilt[step]
         return len(rebuilt) >= len(holders) and rebuilt >= holders

@@ -45,6 +45,12 @@ class Controller:
         self._out.clear()
         return effects
 
+    def validate(self) -> None:
+        """Checks the invariants, which hold after `settle`."""
+        if self.leader is not None:
+            assert self.leader.office.term == self.election.term, "it acts for a term that is over"
+            self.leader.validate()
+
     def on_tick(self, now: float) -> None:
         heard = {name for name, at in self._nodes.values() if now - at < _REACH_WINDOW_S}
         self.election.reach = len(heard)
@@ -88,6 +94,6 @@ class Controller:
         self._loading = None
         if ledger is not None and term == self.election.term:
             office = LeaderContext(term, self._out, self.election.deposed, self._unix_offset_s)
-            self.leader = Leader(self._name, self._version, office, self._users, ledger, now)
-            self.leader.roster.present_at = self._present_at
+            links = (self._users, self._present_at)
+            self.leader = Leader(self._name, self._version, office, *links, ledger, now)
             self._out += [Tell(link, control.Leading(term, self._version)) for link in self._nodes]

@@ -1,13 +1,11 @@
 """One term in office: greets nodes, routes what they say, and answers reports with grants."""
 
-import functools
 from collections.abc import Mapping
 
 from lockstep.controller.core.api.requests import ClientApi, User
 from lockstep.controller.core.api.tombstones import DELETIONS_KEY, Tombstones
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import Close, LinkId
-from lockstep.controller.core.grants import Split
 from lockstep.controller.core.membership.admin import SETTINGS_KEY, Settings
 from lockstep.controller.core.membership.known_nodes import CENSUS_KEY, KnownNodes
 from lockstep.controller.core.membership.nodes import Membership, NodeState
@@ -23,11 +21,12 @@ class Leader:
         version: str,
         office: LeaderContext,
         users: Mapping[LinkId, User],
+        present_at: Mapping[str, float],
         ledger: Mapping[str, bytes],
         now: float,
     ) -> None:
         self.office = office
-        self.roster = Membership(office, version, now)
+        self.roster = Membership(office, version, present_at, now)
         self.docket = RunRegistry(office, self.roster, now)
         self._settings = Settings(office, self.roster, ledger.get(SETTINGS_KEY))
         self._census = KnownNodes(office, self.roster, ledger.get(CENSUS_KEY))
@@ -35,7 +34,6 @@ class Leader:
         parts = (self.roster, self.docket, self._settings, self._census, self._tombstones)
         self.desk = ClientApi(name, office, *parts, users)
         self.docket.on_phase = self.desk.on_phase
-        self._names: dict[LinkId, str] = {}
         for key, value in sorted(ledger.items()):
             if key.startswith(RUNS_PREFIX):
                 self.docket.add(read_record(ledger, key.removeprefix(RUNS_PREFIX)), value, now)
@@ -43,8 +41,7 @@ class Leader:
     def on_node(self, link: LinkId, message: control.FromNode, may_grant: bool, now: float) -> None:
         if isinstance(message, control.Hello):
             self._on_hello(link, message, now)
-        node = self.roster.nodes.get(self._names.get(link, ""))
-        if node is None or node.link != link:
+        if (node := self.roster.on_link(link)) is None:
             return
         if self.roster.refusal(node.member.name):
             self.roster.heard(node, now)
@@ -65,18 +62,14 @@ class Leader:
                     self.docket.touch(run)
             case control.Recalled(record=record) if not self._tombstones.covers(record):
                 run = self.docket.runs.get(record.id) or self.docket.add(record, None, now)
-                run.audience.nodes.setdefault(node.member.name, record.spec.steps)
-                node.plans.pop(record.id, None)
-                run.edit(functools.partial(run.recall, node.member.name, record))
+                run.on_recalled(node.member.name, record)
                 self.docket.touch(run)
             case control.Reached(peer=peer):
                 self.roster.reached(node, peer)
 
     def on_closed(self, link: LinkId) -> None:
         self.desk.on_closed(link)
-        node = self.roster.nodes.get(self._names.pop(link, ""))
-        if node is not None and node.link == link:
-            node.link = None
+        self.roster.closed(link)
 
     def tick(self, now: float) -> None:
         self.roster.tick(now)
@@ -92,12 +85,15 @@ class Leader:
         self._tombstones.settle()
         self.docket.settle(now)
 
+    def validate(self) -> None:
+        self.roster.validate()
+        self.docket.validate()
+
     def _on_hello(self, link: LinkId, hello: control.Hello, now: float) -> None:
         name, epoch = hello.member.name, self.office.term.epoch
         if not self.roster.join(link, hello, now):
             self.office.out.append(Close(link))
             return
-        self._names[link] = name
         if self.roster.refusal(name):
             return
         self._settings.greet(hello)
@@ -124,12 +120,7 @@ class Leader:
         shares = []
         counts = self.docket.queue.divide(node.cores, [r.record.id for r in tenants], report.nonce)
         for run, cores in zip(tenants, counts, strict=True) if name in self.roster.up else ():
-            spec, splits = run.record.spec, run.accounts.splits
-            if name not in splits or splits[name].cores != cores:
-                splits[name] = Split.first(spec.policy, cores)
-            split = splits[name]
-            moved = split.steer(spec.policy, meters[run.record.id].gauges, spec.steps, now)
-            run.accounts.add("cores_moved", moved)
+            split = run.accounts.steer(name, cores, run.record.spec, meters[run.record.id], now)
             shares.append(
                 control.Share(run.record.id, (split.simulation, cores - split.simulation))
             )

@@ -33,7 +33,6 @@ class NodeState:
     resting_until: float = 0.0  # It is set aside because its disk keeps failing.
     strikes: list[float] = field(default_factory=list)
     disk_strikes: list[float] = field(default_factory=list)
-    plans: dict[str, int] = field(default_factory=dict)  # Serials sent on this link, by run.
 
     @property
     def member(self) -> Member:
@@ -45,15 +44,19 @@ class NodeState:
 
 
 class Membership:
-    def __init__(self, office: LeaderContext, version: str, now: float) -> None:
+    def __init__(
+        self, office: LeaderContext, version: str, present_at: Mapping[str, float], now: float
+    ) -> None:
+        """The controller keeps `present_at`, also from before it led."""
         self.nodes: dict[str, NodeState] = {}
         self.up: dict[str, NodeState] = {}  # The nodes that runs may use, in order of name.
         self.draining: frozenset[str] = frozenset()
         self.given_up: frozenset[str] = frozenset()  # Those of `draining` that are gone for good.
         self.changes = 0  # Counts changes of `up` and `draining`.
-        self.expected = 0  # The most nodes that any record names.
         self.late_s = 0.0  # Of the median node.
-        self.present_at: Mapping[str, float] = {}  # Also from before this controller led.
+        self._expected = 0  # The most nodes that any record names.
+        self._present_at = present_at
+        self._names: dict[LinkId, str] = {}
         self._office = office
         self._version = version
         self._began_at = self._ticked_at = self._probe_at = now
@@ -61,7 +64,7 @@ class Membership:
 
     @property
     def silence_s(self) -> float:
-        return SILENCE_S + _SILENCE_PER_NODE_S * max(len(self.nodes), self.expected)
+        return SILENCE_S + _SILENCE_PER_NODE_S * max(len(self.nodes), self._expected)
 
     @property
     def starved(self) -> bool:
@@ -74,7 +77,7 @@ class Membership:
 
     def awaits_hello(self, now: float) -> bool:
         """No node has said hello, or one that seems alive has yet to."""
-        alive = (name for name, at in self.present_at.items() if now - at < self.silence_s)
+        alive = (name for name, at in self._present_at.items() if now - at < self.silence_s)
         return not self.nodes or any(name not in self.nodes for name in alive)
 
     def is_lost(self, member: Member, now: float) -> bool:
@@ -106,7 +109,7 @@ class Membership:
         name = hello.member.name
         old = self.nodes.get(name)
         if old is not None and old.member == hello.member:
-            old.hello, old.link, old.plans = hello, link, {}
+            old.hello, old.link, self._names[link] = hello, link, name
             self.heard(old, now)
             return True
         if old is not None and old.link is not None and now - old.heard_at < 1:
@@ -114,10 +117,24 @@ class Membership:
             return False
         report = Report(0, 1.0, [], Disk(hello.disk_bytes))
         self.nodes[name] = NodeState(hello, link, now, report, greeted_at=now, usable_at=now)
+        self._names[link] = name
         self._changed(f"{name} joined from {hello.member.machine} with {hello.cores} cores")
         if refusal := self.refusal(name):
             self._office.out.append(Note(f"refused {name}: {refusal}"))
         return True
+
+    def on_link(self, link: LinkId) -> NodeState | None:
+        """The node that has said hello on a link, unless it has a newer one."""
+        node = self.nodes.get(self._names.get(link, ""))
+        return node if node is not None and node.link == link else None
+
+    def closed(self, link: LinkId) -> None:
+        if node := self.on_link(link):
+            node.link = None
+        self._names.pop(link, None)
+
+    def expect(self, nodes: int) -> None:
+        self._expected = max(self._expected, nodes)
 
     def refusal(self, name: str) -> str:
         """A node of another release is listed, but is neither told nor believed anything."""
@@ -219,6 +236,14 @@ class Membership:
             names = sorted(self.nodes, key=lambda name: (len(name), name))
             self.up = {name: self.nodes[name] for name in names if not self.trouble(name)}
 
+    def validate(self) -> None:
+        usable = {name: node for name, node in self.nodes.items() if not self.trouble(name)}
+        assert self._stale or self.up == usable, "a change of the usable nodes was not counted"
+        assert self.given_up <= self.draining
+        for name, node in self.nodes.items():
+            assert node.link is None or self._names[node.link] == name
+            assert node.cut_from is None or node.cut_from in self.nodes.keys() - {name}
+
     def trouble(self, name: str) -> str:
         """Why a node cannot be used, if so."""
         node = self.nodes[name]
@@ -245,8 +270,8 @@ class Membership:
 
     def _rest_are_silent(self, since: float) -> bool:
         """A standby listens too, so a node that died with the last leader costs no second wait."""
-        rest = [at for name, at in self.present_at.items() if name not in self.nodes]
-        knows_all = 0 < self.expected <= len(self.present_at)
+        rest = [at for name, at in self._present_at.items() if name not in self.nodes]
+        knows_all = 0 < self._expected <= len(self._present_at)
         return knows_all and 0 < len(rest) < len(self.nodes) and max(rest) < since
 
     def _evict(self, node: NodeState) -> None:

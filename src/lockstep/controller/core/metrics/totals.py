@@ -1,7 +1,7 @@
 """A run's figures for people: totals, and one line of statistics for each published step."""
 
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from msgspec import structs
 
@@ -10,7 +10,7 @@ from lockstep.controller.core.metrics.breakdown import Breakdown
 from lockstep.protocol import uses
 from lockstep.protocol.client import StepStats
 from lockstep.protocol.control import Counters, Meter, Work
-from lockstep.protocol.record import RunRecord, Totals
+from lockstep.protocol.record import RunRecord, RunSpec, Totals
 from lockstep.protocol.uses import Amounts, Spent, Use
 
 _HISTORY_STEPS = 2000
@@ -38,6 +38,16 @@ class Accounts:
     def cores(self) -> tuple[int, int]:
         simulation = sum(split.simulation for split in self.splits.values())
         return simulation, sum(split.cores for split in self.splits.values()) - simulation
+
+    def steer(self, node: str, cores: int, spec: RunSpec, meter: Meter, now: float) -> Split:
+        """How a node is to divide the run's `cores`, after this report."""
+        if node not in self.splits or self.splits[node].cores != cores:
+            self.splits[node] = Split.first(spec.policy, cores)
+        self.add("cores_moved", self.splits[node].steer(spec.policy, meter.gauges, spec.steps, now))
+        return self.splits[node]
+
+    def keep_splits(self, workers: Set[str]) -> None:
+        self.splits = {name: each for name, each in self.splits.items() if name in workers}
 
     def step_s(self) -> float | None:
         """The recent time between results."""

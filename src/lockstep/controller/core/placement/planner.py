@@ -32,7 +32,6 @@ _TABLES_MAX = 8  # Layouts and restores in one record. Each has two bytes for ea
 class Planner:
     def __init__(self, roster: Membership, partitions: int) -> None:
         self.costs = Costs(partitions)
-        self.tended: object = None  # What a stopped run's homes last needed no change for.
         self._roster = roster
         self._balancer: balance.Balancer | None = None
         self._clocks: dict[str, float] = {}  # Also of nodes that have gone.
@@ -54,7 +53,9 @@ class Planner:
         # A silent holder may return with an empty disk, and must still be asked what it has.
         silent = (restore.silent for restore in plan.restores)
         stores = (*record.archives, plan.arbiter, *plan.homes.nodes, *plan.homes.former)
-        names = sorted(plan.holders.union(plan.crew, stores, *silent))
+        # Without a layout, any node that was once chosen may know of an attempt.
+        chosen = plan.crew if plan.layouts else (*plan.crew, *plan.away)
+        names = sorted(plan.holders.union(chosen, stores, *silent))
         # A holder keeps its incarnation until a recovery: its return is no reason to trust it.
         running = record.phase is Phase.RUNNING
         fixed = record.plan.holders.union(record.writes_to) if running else ()

@@ -1,4 +1,4 @@
-"""Keeps a run's results on two machines, and says which snapshots that makes needless."""
+"""Says which snapshots a run can do without, and which nodes."""
 
 from collections.abc import Mapping
 
@@ -6,15 +6,11 @@ from msgspec import structs
 
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.placement.home_pairs import archived, last_sent, unarchived, unfilled
-from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.repair import shortage
 from lockstep.protocol import replicas
 from lockstep.protocol.control import Meter
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
 from lockstep.words import few
-
-GRACE_S = 5.0
-"""How long a node may be away before a stopped run's copies are made elsewhere."""
 
 _COPYING = "its results or kept snapshots have yet to reach "
 
@@ -26,39 +22,6 @@ def release(record: RunRecord, roster: Membership) -> RunRecord:
     if record.thin >= 0 or record.fallback:
         return record
     return structs.replace(record, released=min(record.published, record.saved - 1))
-
-
-def tend(record: RunRecord, roster: Membership, planner: Planner, now: float) -> RunRecord:
-    """Replaces an idle run's keeper or home that is draining, or has been away for long."""
-    record = _tend_keepers(record, roster, planner, now)
-    homes = record.plan.homes
-    if roster.warming_up(now) or planner.tended == _state(record, roster):
-        return record
-    absent = (name for name in homes.nodes if name not in roster.up)
-    waits = any(roster.absent_s(name, now) < GRACE_S for name in absent)
-    stays = waits or not homes.pairs
-    tended = record if stays else planner.end_filling(planner.with_homes(record))
-    tended = planner.amend(tended)  # Vaults find each other by the addresses in the record.
-    if tended is record and not waits and homes.filling is None:
-        planner.tended = _state(record, roster)
-    return tended
-
-
-def _state(record: RunRecord, roster: Membership) -> tuple[int, int]:
-    return roster.changes, record.plan.serial
-
-
-def _tend_keepers(record: RunRecord, roster: Membership, planner: Planner, now: float) -> RunRecord:
-    absent = [name for name in record.keepers if name not in roster.up]
-    if any(roster.absent_s(name, now) < GRACE_S for name in absent):
-        return planner.amend(record)  # The other may be looking for results, at old addresses.
-    if archived(record, roster) >= record.published and not (
-        absent or len(record.keepers) < 2 or roster.draining.intersection(record.keepers)
-    ):
-        return record
-    kept = planner.with_keepers(record)
-    changed = len(kept.keepers) == 2 and set(kept.keepers) != set(record.keepers)
-    return planner.amend(kept if changed else record)
 
 
 def need(

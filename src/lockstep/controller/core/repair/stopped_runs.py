@@ -12,12 +12,15 @@ from msgspec import structs
 
 from lockstep.controller.core.commit import with_saved
 from lockstep.controller.core.membership.nodes import Membership, machines
+from lockstep.controller.core.placement.home_pairs import archived
 from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.recovery.round import InventoryRound, describe
 from lockstep.controller.core.repair import drain, shortage
-from lockstep.controller.core.repair.retention import GRACE_S
 from lockstep.protocol.control import Duplicate, Duplicated
 from lockstep.protocol.record import Phase, RunRecord
+
+GRACE_S = 5.0
+"""How long a node may be away before a stopped run's copies are made elsewhere."""
 
 COPYING = "its snapshots are being copied to other nodes"
 
@@ -34,6 +37,9 @@ class Repairer:
         self._copying: set[str] = set()  # The draining nodes that are sending their copies.
         self._freed: frozenset[str] | None = None  # Set once they have been told to.
         self._retry_at = 0.0
+        self._tended: tuple[int, int] | None = (
+            None  # The homes were right for this roster and plan.
+        )
 
     def need(self, holder: str) -> str:
         """Why a draining holder cannot go yet. After a salvage it can, though it stays listed."""
@@ -41,6 +47,21 @@ class Repairer:
         if not current or self._freed is None or self._copying:
             return COPYING
         return "" if holder in self._freed else self.waiting or COPYING
+
+    def tend(self, record: RunRecord, now: float) -> RunRecord:
+        """Replaces a keeper or a home that is draining, or has been away for long."""
+        roster, planner = self._roster, self._planner
+        record = self._tend_keepers(record, now)
+        homes, state = record.plan.homes, (roster.changes, record.plan.serial)
+        if roster.warming_up(now) or self._tended == state:
+            return record
+        waits = self._may_return(homes.nodes, now)
+        stays = waits or not homes.pairs
+        tended = record if stays else planner.end_filling(planner.with_homes(record))
+        tended = planner.amend(tended)  # Vaults find each other by the addresses in the record.
+        if tended is record and not waits and homes.filling is None:
+            self._tended = state
+        return tended
 
     def is_due(self, record: RunRecord, now: float) -> bool:
         """Whether to raise the generation, and `begin`."""
@@ -57,7 +78,7 @@ class Repairer:
             for name in record.plan.holders
             if name not in stores or record.restarts.get(name, 0) > record.attempt
         ]
-        if any(name not in roster.up and roster.absent_s(name, now) < GRACE_S for name in doubtful):
+        if self._may_return(doubtful, now):
             return False
         interrupted = record.plan.restores or record.generation > record.attempt
         in_vain = any(shortage.failed_searches(record, roster))
@@ -114,6 +135,21 @@ class Repairer:
                 self._roster.blame_link(node, message.unreachable, now)
             if not message.complete:  # The record still has the draining node.
                 self._round = None
+
+    def _may_return(self, names: Iterable[str], now: float) -> bool:
+        absent = (name for name in names if name not in self._roster.up)
+        return any(self._roster.absent_s(name, now) < GRACE_S for name in absent)
+
+    def _tend_keepers(self, record: RunRecord, now: float) -> RunRecord:
+        roster, planner = self._roster, self._planner
+        if self._may_return(record.keepers, now):
+            return planner.amend(record)  # The other may be looking for results, at old addresses.
+        staying = [n for n in record.keepers if n in roster.up and n not in roster.draining]
+        if len(staying) == 2 and archived(record, roster) >= record.published:
+            return record
+        kept = planner.with_keepers(record)
+        changed = len(kept.keepers) == 2 and set(kept.keepers) != set(record.keepers)
+        return planner.amend(kept if changed else record)
 
     def _unblock(self, record: RunRecord, now: float) -> None:
         """A holder that cannot get a copy has a bad link, or the copy has gone since the search."""

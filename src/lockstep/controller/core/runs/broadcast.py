@@ -12,17 +12,32 @@ class Broadcaster:
         # Every node that has a record of the run, with the last step of which it may hold copies.
         self.nodes: dict[str, int] = {}
         self.told: set[str] = set()  # By this leader.
-        self.strays: set[str] = set()  # They hear nothing more of this generation.
+        self._strays: set[str] = set()
+        self._plans: dict[str, int] = {}  # By node: the serial of the plan that it was last sent.
         self._roster = roster
         self._epoch = epoch
 
+    def add(self, node: str, record: RunRecord) -> None:
+        """For a node that has a record already, and needs none until the next change."""
+        self.nodes.setdefault(node, record.spec.steps)
+        self._plans.pop(node, None)
+
+    def remove(self, node: str) -> None:
+        self.nodes.pop(node, None)
+        self._plans.pop(node, None)
+
+    def shut_out(self, node: str) -> None:
+        """It hears nothing more of this generation."""
+        self._strays.add(node)
+
     def welcome(self, node: str, record: RunRecord) -> None:
         self.nodes[node] = record.published + LAG_STEPS_MAX + 1
+        self._plans.pop(node, None)
         self._send([node], record)
 
     def announce(self, old: RunRecord | None, record: RunRecord) -> None:
         if old is None or old.generation != record.generation or not record.phase.active:
-            self.strays.clear()
+            self._strays.clear()
         last_step = record.published + LAG_STEPS_MAX + 1
         self.nodes.update(dict.fromkeys(record.plan.member, last_step))
         if old is None or (old.phase, old.generation) != (record.phase, record.generation):
@@ -36,7 +51,7 @@ class Broadcaster:
         whole = Order(self._epoch, record)
         brief = Order(self._epoch, structs.replace(record, plan=Plan()), serial)
         for name in names:
-            if (node := self._roster.nodes.get(name)) and name not in self.strays:
-                self._roster.tell(name, brief if node.plans.get(record.id) == serial else whole)
-                node.plans[record.id] = serial
+            if name in self._roster.nodes and name not in self._strays:
+                self._roster.tell(name, brief if self._plans.get(name) == serial else whole)
+                self._plans[name] = serial
                 self.told.add(name)

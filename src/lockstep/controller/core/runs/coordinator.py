@@ -24,7 +24,7 @@ from lockstep.controller.core.recovery.round import InventoryRound, describe
 from lockstep.controller.core.recovery.suspension import Suspension
 from lockstep.controller.core.repair import retention
 from lockstep.controller.core.repair.stopped_runs import Repairer
-from lockstep.controller.core.runs import edits
+from lockstep.controller.core.runs import edits, invariants
 from lockstep.controller.core.runs.broadcast import Broadcaster
 from lockstep.controller.core.runs.setbacks import Setbacks
 from lockstep.controller.core.runs.stalls import StallWatch
@@ -105,6 +105,9 @@ class Coordinator:
     ) -> None:
         self._edits.append((edit, done))
 
+    def assign(self, crew: Sequence[str], rationed: str = "") -> None:
+        self.crew, self.rationed = crew, rationed
+
     def erase(self, landed: Callable[[float], None]) -> None:
         """Takes a deleted run's record out of the ledger, unless a change of it is under way."""
         if not (self._edits or self._entry.busy):
@@ -116,15 +119,15 @@ class Coordinator:
         if self.mender is not None:
             self.mender.interrupt()  # A new link may stand for lost messages.
         if not self.exists or (theirs is None and node not in record.plan.member):
-            audience.nodes.pop(node, None)  # If it ever had copies, it has lost them.
+            audience.remove(node)  # If it ever had copies, it has lost them.
             return
         if theirs and node not in audience.told and self._is_ahead(theirs):
             # The ledger was put back, so this generation now has two histories.
             self._generation.trouble = f"{node} was ahead of the ledger"
-            audience.strays.add(node)
+            audience.shut_out(node)
             self.edit(split_brain.doubt)
         if theirs == record.mark and not record.phase.active:
-            audience.nodes.setdefault(node, record.spec.steps)
+            audience.add(node, record)
         else:
             audience.welcome(node, record)
 
@@ -155,6 +158,10 @@ class Coordinator:
             case Broken() if record.phase.active:
                 self._on_broken(node, message, now)
 
+    def on_recalled(self, node: str, theirs: RunRecord) -> None:
+        self.audience.add(node, theirs)
+        self.edit(functools.partial(self._recall, node, theirs))
+
     def on_meter(self, node: str, meter: Meter, now: float) -> None:
         if meter.generation == self.record.generation:
             self.accounts.metered(node, meter, len(self.record.plan.workers), now)
@@ -180,7 +187,15 @@ class Coordinator:
             if record is not self.record:
                 self._commit(record, now)
 
-    def recall(self, node: str, theirs: RunRecord, ours: RunRecord) -> RunRecord:
+    def validate(self) -> None:
+        record = self.record
+        invariants.check(record)
+        self._generation.steps.validate(record)
+        assert self.mender is None or not record.phase.active, "a running run is being mended"
+        workers = record.plan.workers if record.phase.active else frozenset()
+        assert self.accounts.splits.keys() <= workers, "a node has a grant and no work"
+
+    def _recall(self, node: str, theirs: RunRecord, ours: RunRecord) -> RunRecord:
         """An edit: takes in a record that a node will not exchange for the ledger's."""
         if theirs.mark <= ours.mark and self.exists:
             return (
@@ -236,7 +251,7 @@ class Coordinator:
     def _preserve(self, record: RunRecord, now: float) -> RunRecord:
         if self.mender is None:
             self.mender = Repairer(self._roster, self.planner, self._office.term.epoch)
-        if (tended := retention.tend(record, self._roster, self.planner, now)) is not record:
+        if (tended := self.mender.tend(record, now)) is not record:
             return tended
         if self.mender.is_due(record, now):
             return self.mender.begin(self._next_generation(record), now)
@@ -418,6 +433,8 @@ class Coordinator:
             if record.phase is not old.phase:
                 self._checked = -1
                 self._office.out.append(Note(f"run {record.id} is {record.phase}"))
+            if record.plan.serial != old.plan.serial or not record.phase.active:
+                self.accounts.keep_splits(record.plan.workers if record.phase.active else set())
             self._generation.steps.forget_through(record)
             self.audience.announce(old if self.exists else None, record)
             self.exists = True

@@ -45,8 +45,6 @@ class RunRegistry:
             run.settle(now)  # Answers the requests that came meanwhile.
             run.on_commit = lambda old, now: None  # A cycle would wait for a rare full collection.
             del self.runs[run.record.id], self.deleted[run.record.id]
-            for node in self._roster.nodes.values():
-                node.plans.pop(run.record.id, None)
 
         run.erase(landed)
 
@@ -81,14 +79,17 @@ class RunRegistry:
         while self._touched:
             self._touched.popitem()[1].settle(now)
 
+    def validate(self) -> None:
+        phases = {name: run.record.phase for name, run in self.runs.items() if run.exists}
+        assert self.deleted.keys() == {n for n, each in phases.items() if each is Phase.DELETED}
+        assert self.open.keys() == {n for n, each in phases.items() if _is_open(each)}
+        for run in self.runs.values():
+            run.validate()
+
     def _on_commit(self, run: Coordinator, old: RunRecord, now: float) -> None:
         record = run.record
         if record.phase is not old.phase or record.id not in self.open:
             self._file(run)
-        if record.plan.serial != old.plan.serial or not record.phase.active:
-            workers = record.plan.workers if record.phase.active else frozenset()
-            for name in run.accounts.splits.keys() - workers:
-                del run.accounts.splits[name]
         self.touch(run)
         if record.phase is not old.phase:
             self.on_phase(now)
@@ -97,15 +98,15 @@ class RunRegistry:
         record = run.record
         if record.phase is Phase.DELETED:
             self.deleted[record.id] = run
-        is_open = record.phase.active or record.phase is Phase.QUEUED
+        is_open = _is_open(record.phase)
         if is_open != (record.id in self.open):
             self._allocated = None
         if is_open:
             self.open[record.id] = run
-            self._roster.expected = max(self._roster.expected, len(record.plan.members))
+            self._roster.expect(len(record.plan.members))
         else:
             self.open.pop(record.id, None)
-            run.crew = ()
+            run.assign(())
 
     def _allocate(self, now: float) -> None:
         roster, runs = self._roster, self.open
@@ -117,6 +118,9 @@ class RunRegistry:
         entrants = [queue.Candidate(run.record, run.accounts, run.crew) for run in runs.values()]
         chosen = self.queue.allocate(entrants, willing or usable, now)
         for run_id, run in runs.items():
-            run.crew = chosen.get(run_id, ())
-            run.rationed = self.queue.rationed.get(run_id, "")
+            run.assign(chosen.get(run_id, ()), self.queue.rationed.get(run_id, ""))
             self.touch(run)
+
+
+def _is_open(phase: Phase) -> bool:
+    return phase.active or phase is Phase.QUEUED
