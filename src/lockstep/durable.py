@@ -1,9 +1,12 @@
 """Writes that a crash leaves whole or absent."""
 
 import contextlib
+import io
 import os
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+
+from lockstep.file_system import CREATE, LOCAL, REPLACE, FileSystem
 
 Data = bytes | Iterable[bytes | bytearray | memoryview]
 
@@ -11,38 +14,35 @@ DRAFTS = "*.partial"
 """What a crash may leave beside a file."""
 
 
-def sync(path: Path) -> None:
-    """Makes a file's bytes, or a folder's names, durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+sync = LOCAL.sync
 
 
 def begin_file(path: Path, data: bytes) -> None:
     """Starts the write to disk, so that several files can be on their way before any `sync`."""
-    with path.open("wb") as file:
-        file.write(data)
-        file.flush()
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    with LOCAL.open(path, REPLACE) as file:
+        file.write_at(data, 0)
+        file.uncache()
 
 
-def write_file(path: Path, data: Data, mode: int = 0o666, synced: bool = True) -> None:
+def write_file(
+    path: Path, data: Data, mode: int = 0o666, synced: bool = True, fs: FileSystem = LOCAL
+) -> None:
     """A new file. Its bytes are durable on return, and its name once its folder is synced."""
-    with open(path, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
-        file.writelines([data] if isinstance(data, bytes) else data)
-        file.flush()
+    with fs.open(path, CREATE, mode) as file, io.BufferedWriter(file) as writer:
+        writer.writelines([data] if isinstance(data, bytes) else data)
+        writer.flush()
         if synced:
-            os.fsync(file.fileno())
+            file.sync()
 
 
-def replace_file(path: Path, data: Data, mode: int = 0o666, racing: bool = False) -> None:
+def replace_file(
+    path: Path, data: Data, mode: int = 0o666, racing: bool = False, fs: FileSystem = LOCAL
+) -> None:
     """After any crash, `path` is whole or as it was. `racing` allows several writers at once."""
-    with _draft(path, racing) as draft:
-        write_file(draft, data, mode)
-        draft.replace(path)
-    sync(path.parent)
+    with _draft(path, racing, fs) as draft:
+        write_file(draft, data, mode, fs=fs)
+        fs.rename(draft, path)
+    fs.sync(path.parent)
 
 
 def write_private(path: Path, content: bytes, durable: bool = True, replace: bool = True) -> None:
@@ -55,11 +55,11 @@ def write_private(path: Path, content: bytes, durable: bool = True, replace: boo
 
 
 @contextlib.contextmanager
-def _draft(path: Path, racing: bool) -> Iterator[Path]:
+def _draft(path: Path, racing: bool, fs: FileSystem = LOCAL) -> Iterator[Path]:
     """A lone writer always uses the same name, and so clears what its last crash left."""
     draft = path.with_name(f".{os.urandom(8).hex() if racing else path.name}.partial")
-    draft.unlink(missing_ok=True)
+    fs.remove(draft)
     try:
         yield draft
     finally:
-        draft.unlink(missing_ok=True)
+        fs.remove(draft)

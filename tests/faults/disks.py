@@ -12,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
+from lockstep.file_system import LOCAL
 from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.record import RunRecord
 from lockstep.vault.util.files import Register
@@ -40,7 +41,7 @@ def copies(disk, shelf="pieces"):
 
 def published(disk, run):
     """According to the record that the node keeps."""
-    record = Register(disk / "records" / run, RunRecord).load()
+    record = Register(LOCAL, disk / "records" / run, RunRecord).load()
     return -1 if record is None else record.published
 
 

@@ -4,26 +4,26 @@ stall-SUFFIX   fsyncs of files with that suffix wait; `stalled` says that one do
 fail-SUFFIX    one such fsync fails
 slow           writes of bulk data wait
 bad-INODE      the first sector of that file cannot be read
-ruined-NAME    the file of that name cannot be touched
+ruined-NAME    the file of that name cannot be opened
 scrubbing      if it is there at the start, days pass in moments
 no-libssl      if it is there at the start, no OpenSSL library can be loaded
 synced         a folder that gets each file as it was when its last fsync began
 """
 
 import errno
-import io
 import os
 import sys
 import time
 from pathlib import Path
 
+from lockstep.file_system import File, FileSystem
 from lockstep.net import streams
 from lockstep.vault import service
 from lockstep.vault.__main__ import main
 from lockstep.vault.store import scrub
 
 real_sync, real_write, real_read = os.fdatasync, os.pwrite, os.pread
-real_open, real_touch = Path.open, Path.touch
+real_open = FileSystem.open
 
 
 def fault(name):
@@ -63,22 +63,16 @@ def read(fd, nbytes, offset):
     return real_read(fd, nbytes, offset)
 
 
-def touch(path):
+def open_file(fs, path, *more):
     if fault(f"ruined-{path.name}").exists():
         raise OSError(errno.EUCLEAN, "Structure needs cleaning")
-    real_touch(path)
+    return Zip(path) if path.suffix == ".zip" else real_open(fs, path, *more)
 
 
-class Zip(io.FileIO):
+class Zip(File):
     def read(self, nbytes=-1):
         read(self.fileno(), 0, self.tell())
         return super().read(nbytes)
-
-
-def open_path(path, mode="r", *more, **options):
-    if (path.suffix, mode) == (".zip", "rb"):
-        return Zip(path)
-    return real_open(path, mode, *more, **options)
 
 
 if fault("scrubbing").exists():
@@ -87,5 +81,5 @@ if fault("scrubbing").exists():
 if fault("no-libssl").exists():
     streams.lib = None
 os.fdatasync, os.pwrite, os.pread = sync, write, read
-Path.open, Path.touch = open_path, touch
+FileSystem.open = open_file
 main(sys.argv[1:])

@@ -143,8 +143,7 @@ def test_a_program_travels_down_a_tree_of_workers(lab):
     keeper.process.send_signal(signal.SIGSTOP)
     with workers[4].client() as client:
         assert isinstance(workers[4].call(v.Unpack(RUN, BUNDLE_DIGEST)), v.Unpacked)
-        client.download_bundle(RUN, BUNDLE_DIGEST, lab.folder / "copy.zip", patient=True)
-    assert (lab.folder / "copy.zip").read_bytes() == BUNDLE
+        assert b"".join(client.open_bundle(RUN, BUNDLE_DIGEST, patient=True)) == BUNDLE
 
 
 @pytest.mark.parametrize("phase", [Phase.DELETED, Phase.RUNNING])

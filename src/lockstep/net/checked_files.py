@@ -8,6 +8,7 @@ from typing import BinaryIO
 import msgspec
 import xxhash
 
+from lockstep.file_system import LOCAL, FileSystem
 from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest
 
 _COPY_MAGIC = b"LSCOPY01"
@@ -22,10 +23,10 @@ def read_chunks(file: BinaryIO, nbytes: int) -> Iterator[bytes]:
         yield chunk
 
 
-def file_digest(path: Path) -> bytes:
+def file_digest(path: Path, fs: FileSystem = LOCAL) -> bytes:
     """The xxh3-128 that names a bundle."""
     state = xxhash.xxh3_128()
-    with path.open("rb") as file:
+    with fs.open(path) as file:
         while chunk := file.read(CHUNK_BYTES):
             state.update(chunk)
     return state.digest()

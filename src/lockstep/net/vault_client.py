@@ -6,6 +6,7 @@ store. Any other `LockstepError` is final. After an exception or a `follow`, ope
 
 import itertools
 import os
+import socket
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -23,7 +24,7 @@ from lockstep.net.checked_files import (
     read_chunks,
     read_manifest,
 )
-from lockstep.net.credentials import Credential, Role, identity_of
+from lockstep.net.credentials import Credential, Identity, Role, identity_of
 from lockstep.net.frames import Channel, Codec, ProtocolError
 from lockstep.protocol import bulk
 from lockstep.protocol.bulk import CHUNK_BYTES, Alive, Chunk, Damaged, LogPart, Manifest, Verdict
@@ -47,8 +48,7 @@ class VaultClient:
     def __init__(self, credential: Credential, member: Member, timeout_s: float = 10.0) -> None:
         self.member = member
         self._timeout_s = timeout_s
-        connection = tls.connect(credential, member.host, member.vault_port, Role.NODE, timeout_s)
-        self.peer = identity_of(connection)
+        connection, self.peer = self._connect(credential)
         self._channel = Channel(connection, _REPLIES)
         try:
             check_welcome(self._channel.receive(), member)
@@ -114,13 +114,17 @@ class VaultClient:
             self._upload(bulk.PutBundle(run, digest, nbytes), read_chunks(file, nbytes), path)
         return digest
 
-    def download_bundle(self, run: str, digest: bytes, path: Path, patient: bool = False) -> None:
+    def download_bundle(self, run: str, digest: bytes, path: Path) -> None:
+        chunks = self.open_bundle(run, digest)
+        with self._checking():
+            durable.replace_file(path, checked_bundle(chunks, digest))
+
+    def open_bundle(self, run: str, digest: bytes, patient: bool = False) -> Iterator[Chunk]:
+        """The caller reads all its chunks, and checks them."""
         self._send(bulk.GetBundle(run, digest, patient))
         while isinstance(reply := self._channel.receive(), Alive):
             pass
-        nbytes = self._expect(bulk.Bundle, reply).nbytes
-        with self._checking():
-            durable.replace_file(path, checked_bundle(self._chunks(nbytes), digest))
+        return self._chunks(self._expect(bulk.Bundle, reply).nbytes)
 
     def download_copy(self, key: Key, path: Path) -> Copy:
         """Writes a copy to a checksummed, fsynced file, in a folder that is itself a draft."""
@@ -146,6 +150,11 @@ class VaultClient:
             manifest = Manifest(key, old.blobs)
             self._upload(bulk.PutCopy(manifest), read_chunks(file, manifest.nbytes), path)
         return manifest.copy
+
+    def _connect(self, credential: Credential) -> tuple[socket.socket, Identity]:
+        host, port = self.member.host, self.member.vault_port
+        connection = tls.connect(credential, host, port, Role.NODE, self._timeout_s)
+        return connection, identity_of(connection)
 
     def _send(self, request: bulk.Request, timeout_s: float = 0.0) -> None:
         self._channel.socket.settimeout(max(timeout_s, self._timeout_s))

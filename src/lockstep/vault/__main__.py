@@ -12,8 +12,11 @@ from typing import NoReturn
 
 from lockstep import linux
 from lockstep.errors import LockstepError
+from lockstep.file_system import LOCAL
 from lockstep.net.credentials import Credential
+from lockstep.vault.process import Process
 from lockstep.vault.service import Service
+from lockstep.vault.transfer.network import Network
 
 log = logging.getLogger("lockstep.vault")
 
@@ -41,7 +44,8 @@ def main(arguments: list[str]) -> NoReturn:
     try:
         agent = socket.socket(fileno=int(socket_fd))
         agent.setblocking(True)
-        Service(agent, Path(folder), Credential(credential), (host, int(port)), node).serve()
+        process, network = Process(agent), Network(Credential(credential), (host, int(port)))
+        process.serve(Service(process, LOCAL, network, Path(folder), node))
     except Exception as error:
         die(error)
     os._exit(0)

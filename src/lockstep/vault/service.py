@@ -2,22 +2,16 @@
 
 import contextlib
 import functools
-import gc
-import socket
-import threading
-import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Protocol
 
 from msgspec import structs
 
-from lockstep import linux
 from lockstep.board import Window
-from lockstep.net.credentials import Credential
-from lockstep.net.frames import Channel, Codec
-from lockstep.net.tls import Address
+from lockstep.file_system import FileSystem
 from lockstep.protocol import vault as messages
-from lockstep.protocol.arena import Source, aligned
+from lockstep.protocol.arena import aligned
 from lockstep.protocol.bulk import Damaged, Manifest, describe
 from lockstep.protocol.control import Disk
 from lockstep.protocol.graph import Blob
@@ -31,14 +25,13 @@ from lockstep.vault.transfer.dispatch import Dispatcher
 from lockstep.vault.transfer.fetcher import Fetcher
 from lockstep.vault.transfer.job import Job
 from lockstep.vault.transfer.links import Dialer
+from lockstep.vault.transfer.network import Network
 from lockstep.vault.transfer.repair import HolderRepair, HomeRepair, KeeperRepair
 from lockstep.vault.transfer.sender import Outlet
 from lockstep.vault.transfer.server import Server
-from lockstep.vault.util.affinity import CpuAffinity
-from lockstep.vault.util.arenas import Arenas
-from lockstep.vault.util.batch_pool import BatchPool, spawn
+from lockstep.vault.util import threads
+from lockstep.vault.util.batch_pool import BatchPool
 from lockstep.vault.util.meter import Meter
-from lockstep.vault.util.outbox import Outbox
 
 _TICK_S = 0.5
 _IDLE_TICK_S = 5.0
@@ -49,32 +42,37 @@ Chore = tuple[Callable[[], Reply], Respond]
 Loading = tuple[messages.Load, Respond, Window | None]
 
 
+class Shell(Protocol):
+    """The process that the service runs in. None of these may wait."""
+
+    def tell(self, message: messages.FromVault) -> None: ...
+
+    def count(self, nbytes: int) -> None:
+        """A copy of that size is being written or read."""
+
+    def tick(self) -> None: ...
+
+    def rest(self, runs_forgotten: bool) -> None:
+        """The service has nothing to do."""
+
+
 class Service:
     def __init__(
-        self,
-        agent: socket.socket,
-        folder: Path,
-        credential: Credential,
-        address: Address,
-        node: str,
+        self, shell: Shell, fs: FileSystem, network: Network, folder: Path, node: str
     ) -> None:
-        self._channel: Channel[messages.Ask] = Channel(agent, Codec(messages.Ask))
-        self._outbox = Outbox(agent)
-        self._tell = self._outbox.tell
-        self._arenas = Arenas()
-        self._huddle = CpuAffinity()
-        self._stirred = threading.Event()
+        self._shell = shell
+        self._stirred = threads.event()
         self._revoked: set[str] = set()
-        dialer = Dialer(credential, self._revoked)
+        dialer = Dialer(network, self._revoked)
         self._fetcher = Fetcher(dialer, node)
         self._as_holder = HolderRepair(dialer, node)
         self._as_keeper = KeeperRepair(dialer, node, self._fetcher)
         self._as_home = HomeRepair(dialer, node)
         self._repairs = (self._as_holder, self._as_keeper, self._as_home)
-        self._disk = disk = DataFolder(folder, node, self._mend)
+        self._disk = disk = DataFolder(fs, folder, node, self._mend)
         self._revoked.update(disk.revoked.load() or ())
-        self._outlet = Outlet(credential, self._revoked, Meter())
-        self._server = Server(address, credential, disk, self._revoked, self._announce, self._stir)
+        self._outlet = Outlet(network, self._revoked, Meter())
+        self._server = Server(network, disk, self._revoked, self._announce, self._stir)
         self._scrubber = Scrubber(disk.runs)
         self._dispatcher = Dispatcher(self._outlet, node)
         self._registering: BatchPool[Chore] = BatchPool(_do_chores)
@@ -83,8 +81,8 @@ class Service:
             self._load_all, _LOAD_LANES, lambda item: (item[0].copy.key.step, item[0].copy.nbytes)
         )
 
-    def serve(self) -> None:
-        """Returns when the agent has gone."""
+    def start(self) -> None:
+        """Its first message is `Opened`."""
         disk = self._disk
         disk.space.lay_ballast()
         for run in disk.runs():
@@ -98,43 +96,35 @@ class Service:
         state = self._state()
         term, drains = disk.term.load() or Term(), disk.drains.load() or {}
         opened = messages.Opened(self._server.port, term, records, state, sorted(self._revoked))
-        self._tell(structs.replace(opened, drains=drains, deletions=disk.deletions))
-        spawn(self._outbox.serve)
-        spawn(self._server.serve)
-        spawn(self._watch, state)
-        spawn(_tidy_in_turn, disk.runs())
-        while True:
-            try:
-                ask = self._channel.receive()
-            except (ConnectionResetError, BrokenPipeError):
-                return
-            self._stir()
-            self._route(ask.request, ask.arena, functools.partial(self._answer, ask.ticket))
+        self._shell.tell(structs.replace(opened, drains=drains, deletions=disk.deletions))
+        threads.spawn(self._server.serve)
+        threads.spawn(self._watch, state)
+        threads.spawn(_tidy_in_turn, disk.runs())
 
-    def _route(self, request: messages.Request, source: Source | None, respond: Respond) -> None:
-        run, window = self._disk.run, self._arenas.window
+    def ask(self, request: messages.Request, arena: Window | None, respond: Respond) -> None:
+        """`arena` is where the request's blobs lie, or are to be read to."""
+        self._stir()
+        run = self._disk.run
         match request:
             case messages.Write(key, blobs):
-                job = Job(key, blobs, respond, window(key.run, source))
+                job = Job(key, blobs, respond, arena)
                 self._dispatcher.write(run(key.run), job)
-                self._huddle.count(job.nbytes)
+                self._shell.count(job.nbytes)
             case messages.Send(key, generation, target, blobs):
-                job = Job(key, blobs, respond, window(key.run, source))
+                job = Job(key, blobs, respond, arena)
                 self._dispatcher.send(run(key.run), generation, target, job)
             case messages.KeepRecord(record):
-                if not record.phase.active:
-                    self._arenas.forget(record.id)
                 run(record.id).keep(record, respond)
                 self._dispatcher.obey(run(record.id))
             case messages.Load():
-                self._huddle.count(request.copy.nbytes)
-                self._loading.put((request, respond, window(request.copy.key.run, source)))
+                self._shell.count(request.copy.nbytes)
+                self._loading.put((request, respond, arena))
             case messages.Survey(name, generation):
-                spawn(_survey, run(name), generation, respond)
+                threads.spawn(_survey, run(name), generation, respond)
             case messages.Unpack(name, bundle):
-                spawn(lambda: respond(self._fetcher.unpack(run(name), bundle)))
+                threads.spawn(lambda: respond(self._fetcher.unpack(run(name), bundle)))
             case messages.Check():
-                spawn(_do_chores, [(self._check, respond)])
+                threads.spawn(_do_chores, [(self._check, respond)])
             case messages.Append(name, log_name, data):
                 self._logging.put((lambda: _append(run(name), log_name, data), respond))
             case messages.KeepTerm(term):
@@ -197,12 +187,12 @@ class Service:
     def _watch(self, told: Disk) -> None:
         space = self._disk.space
         while True:
-            time.sleep(_TICK_S)
+            threads.sleep(_TICK_S)
             busy = self._dispatcher.tick() | (not self._disk.forget_deleted())
             for repair in self._repairs:
                 busy |= repair.tick()
             self._server.evict()
-            self._huddle.tick()
+            self._shell.tick()
             self._scrubber.tick()
             space.lay_ballast()
             starved = space.starved()
@@ -211,12 +201,10 @@ class Service:
                 run.look_after(bool(starved))
             state = self._state()
             if _differs(state, told):
-                self._tell(messages.DiskChanged(told := state))
+                self._shell.tell(messages.DiskChanged(told := state))
             elif not (busy or state.full or state.write_busy or state.send_busy):
-                if self._disk.forgotten:
-                    self._disk.forgotten = 0
-                    gc.collect()  # A run's parts refer to each other.
-                linux.return_freed_memory()
+                forgotten, self._disk.forgotten = self._disk.forgotten, 0
+                self._shell.rest(bool(forgotten))
                 self._stirred.wait(_IDLE_TICK_S)
             self._stirred.clear()
 
@@ -243,20 +231,17 @@ class Service:
         if not self._stirred.is_set():
             self._stirred.set()
 
-    def _answer(self, ticket: int, reply: Reply) -> None:
-        self._tell(messages.Answer(ticket, reply))
-
     def _announce(self, copies: list[Copy]) -> None:
         for copy in copies:
-            self._tell(messages.Arrived(copy))
-            self._huddle.count(copy.nbytes)
+            self._shell.tell(messages.Arrived(copy))
+            self._shell.count(copy.nbytes)
 
 
 def _tidy_in_turn(runs: list[Run]) -> None:
     """Each takes a thread or two for a second, and a disk may hold thousands of stopped runs."""
     for run in runs:
         run.tidy()
-        time.sleep(_TIDY_EVERY_S)
+        threads.sleep(_TIDY_EVERY_S)
 
 
 def _do_chores(chores: list[Chore]) -> None:

@@ -15,7 +15,7 @@ from typing import Any
 import msgspec
 import xxhash
 
-from lockstep import durable
+from lockstep.file_system import FileSystem
 from lockstep.protocol import homes
 from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest, describe
 from lockstep.protocol.record import Key, Kind, RunRecord
@@ -54,17 +54,19 @@ class Archive(Store[Row | Draft]):
 
     def __init__(
         self,
+        fs: FileSystem,
         folder: Path,
         make_folder: Callable[[Path], None],
         space: Space,
         on_loss: Callable[[], None],
     ) -> None:
         self.complete = -1  # A keeper has every result that it must up to here, as of `advance`.
+        self._fs = fs
         self._space = space
         self._on_loss = on_loss
         path = folder / f"{folder.name}.db"
-        self._database = Database(path, make_folder, self._on_open, lambda: self._lose(0))
-        self._files = LargeFiles(folder, make_folder)
+        self._database = Database(fs, path, make_folder, self._on_open, lambda: self._lose(0))
+        self._files = LargeFiles(fs, folder, make_folder)
         self._file_bytes = 0
         self._lock = self._database.lock
         self._progress_read = False
@@ -77,7 +79,7 @@ class Archive(Store[Row | Draft]):
         """Archives only grow, so a large one stops its own run before it starves the others."""
         spare = 0
         with contextlib.suppress(FileNotFoundError):
-            share = (self._database.path.stat().st_size + self._file_bytes) // 8
+            share = (self._fs.size(self._database.path) + self._file_bytes) // 8
             spare = share + min(share, JOURNAL_BYTES)  # A checkpoint adds that much at once.
             self._space.demand(manifest.nbytes + spare, urgency)
         if manifest.nbytes <= ROW_BYTES_MAX:
@@ -91,7 +93,7 @@ class Archive(Store[Row | Draft]):
     def commit(self, slots: Sequence[Row | Draft]) -> None:
         drafts = [slot for slot in slots if isinstance(slot, Draft)]
         for draft in drafts:
-            durable.sync(draft.path)
+            self._fs.sync(draft.path)
         with self._database.transaction() as database:
             keys = [draft.manifest.key for draft in drafts]
             replaced = sum(map(self._files.nbytes, keys))
@@ -132,7 +134,7 @@ class Archive(Store[Row | Draft]):
 
     def listed(self, run: str, kind: Kind, first: int, last: int) -> list[Key]:
         """What it has of a stretch of steps, in order and unchecked."""
-        if not self._database.path.exists():
+        if not self._database.exists():
             return []
         with self._database.transaction() as database:
             query = "SELECT step, generation, partition FROM results WHERE step BETWEEN ? AND ?"
@@ -166,7 +168,7 @@ class Archive(Store[Row | Draft]):
     def advance(self, kept: RunRecord) -> bool:
         """Moves `complete` on, and returns whether it has reached the published step."""
         with self._lock:
-            if not self._progress_read and self._database.path.exists():
+            if not self._progress_read and self._database.exists():
                 with self._database.transaction():
                     pass
             self.complete = min(self.complete, kept.published)
@@ -256,7 +258,7 @@ class Archive(Store[Row | Draft]):
             return row
 
     def _select(self, key: Key) -> Row | None:
-        if not self._database.path.exists():
+        if not self._database.exists():
             return None
         with self._database.transaction() as database:
             query = f"SELECT checksum, manifest, data FROM results {WHERE_KEY}"
@@ -268,7 +270,7 @@ class Archive(Store[Row | Draft]):
     def _drop(self, key: Key) -> None:
         """For a copy that cannot be read, whether it is listed or not."""
         with self._lock, contextlib.suppress(OSError):
-            listed = self._database.path.exists() and self._has_row(key)
+            listed = self._database.exists() and self._has_row(key)
             if listed or self._spread < key.step <= self.complete:
                 self._lose(key.step)
             if listed or self._files.nbytes(key):

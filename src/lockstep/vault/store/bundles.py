@@ -3,10 +3,6 @@
 import contextlib
 import errno
 import logging
-import os
-import shutil
-import threading
-import time
 import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator
@@ -14,11 +10,13 @@ from pathlib import Path, PurePosixPath
 
 from lockstep import durable
 from lockstep.errors import LockstepError
+from lockstep.file_system import REPLACE, FileSystem
 from lockstep.net.checked_files import checked_bundle, file_digest, read_chunks
-from lockstep.protocol.bulk import BUNDLE_BYTES_MAX, Chunk, Damaged
+from lockstep.protocol.bulk import BUNDLE_BYTES_MAX, CHUNK_BYTES, Chunk, Damaged
 from lockstep.vault.rules import Urgency
 from lockstep.vault.store.space import Space
-from lockstep.vault.util.files import uncache
+from lockstep.vault.util import threads
+from lockstep.vault.util.files import remove_drafts, uncache
 
 _FILES_MAX = 100_000
 _ZIP_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, NotImplementedError, RuntimeError)
@@ -33,24 +31,25 @@ class BadBundle(LockstepError):
 class Bundles:
     def __init__(
         self,
+        fs: FileSystem,
         folder: Path,
         make_folder: Callable[[Path], None],
         space: Space,
         on_loss: Callable[[], None],
     ) -> None:
+        self._fs = fs
         self._folder = folder
         self._make_folder = make_folder
         self._space = space
         self._on_loss = on_loss
         self._checked: set[bytes] = set()
         self._unpacked: set[bytes] = set()  # By this process: unpacked files are not fsynced.
-        self._unpacking = threading.Lock()
-        self._fetching = threading.Lock()
-        self._arriving = threading.Lock()
-        self._expected = threading.Condition()
+        self._unpacking = threads.lock()
+        self._fetching = threads.lock()
+        self._arriving = threads.lock()
+        self._expected = threads.condition()
         self._expecting = 0
-        for path in folder.glob(durable.DRAFTS):
-            path.unlink()
+        remove_drafts(fs, folder)
 
     def known(self, digest: bytes) -> bool:
         """Like `has`, without reading the file."""
@@ -58,26 +57,27 @@ class Bundles:
 
     def exists(self, digest: bytes) -> bool:
         """Unlike `has`, it never reads the file."""
-        return self._zip(digest).exists()
+        return self._fs.exists(self._zip(digest))
 
     def has(self, digest: bytes) -> bool:
         if digest not in self._checked:
             with contextlib.suppress(OSError):
-                if file_digest(self._zip(digest)) == digest:
-                    durable.sync(self._folder)
+                if file_digest(self._zip(digest), self._fs) == digest:
+                    self._fs.sync(self._folder)
                     self._checked.add(digest)
         return digest in self._checked
 
     def store(self, digest: bytes, chunks: Iterable[Chunk]) -> None:
         self._make_folder(self._folder)
+        path = self._zip(digest)
         with self._arriving, contextlib.suppress(FileNotFoundError):
-            os.utime(self._zip(digest))  # Or `drop_others` could take the new file for the old.
-        durable.replace_file(self._zip(digest), checked_bundle(chunks, digest), racing=True)
+            self._fs.touch(path)  # Or `drop_others` could take the new file for the old.
+        durable.replace_file(path, checked_bundle(chunks, digest), racing=True, fs=self._fs)
         try:
-            with _opened(self._zip(digest)):
+            with _opened(self._fs, path):
                 self._checked.add(digest)
         except BadBundle:
-            self._zip(digest).unlink()
+            self._fs.remove(path)
             raise
 
     @contextlib.contextmanager
@@ -98,17 +98,18 @@ class Bundles:
             came = self._expected.wait_for(lambda: self.known(digest), wait_s)
             return not came and self._expecting > 0
 
-    def fetch(self, digest: bytes, download: Callable[[Path], None]) -> None:
+    def fetch(self, digest: bytes, download: Callable[[], Iterable[Chunk]]) -> None:
         with self._fetching:
             if not self.has(digest):
                 self._make_folder(self._folder)
-                download(self._zip(digest))
+                chunks = checked_bundle(download(), digest)
+                durable.replace_file(self._zip(digest), chunks, fs=self._fs)
 
     @contextlib.contextmanager
     def read(self, digest: bytes) -> Iterator[tuple[int, Iterator[Chunk]]]:
         try:
-            with self._zip(digest).open("rb") as file:
-                nbytes = self._zip(digest).stat().st_size
+            with self._fs.open(self._zip(digest)) as file:
+                nbytes = self._fs.size(self._zip(digest))
                 yield nbytes, checked_bundle(read_chunks(file, nbytes), digest)
         except (Damaged, OSError) as error:
             # The reader's own link may fail in here too.
@@ -117,7 +118,7 @@ class Bundles:
             raise
 
     def read_back(self, digest: bytes) -> Iterator[int]:
-        uncache(self._zip(digest))
+        uncache(self._fs, self._zip(digest))
         with self.read(digest) as (_, chunks):
             yield from map(len, chunks)
 
@@ -125,14 +126,14 @@ class Bundles:
         """Removes the other bundles, except for zip files that came in the last `age_s`."""
         with self._unpacking, self._arriving:
             self._unpacked &= (digests := needed())  # Asked now, as a new one may just have come.
-            for path in self._folder.glob("[0-9a-f]" * 32 + "*"):
+            for path in self._fs.glob(self._folder, "[0-9a-f]" * 32 + "*"):
                 if (digest := bytes.fromhex(path.name[:32])) in digests:
                     continue
-                if path.is_dir():
-                    shutil.rmtree(path, ignore_errors=True)
-                elif time.time() - path.stat().st_mtime > age_s:
+                if not path.suffix:
+                    self._fs.remove_folder(path)
+                elif self._fs.age_s(path) > age_s:
                     self._checked.discard(digest)
-                    path.unlink()
+                    self._fs.remove(path)
 
     def unpack(self, digest: bytes) -> Path:
         """Raises `Damaged` if the zip file has gone bad, and forgets it."""
@@ -144,17 +145,27 @@ class Bundles:
             if not self.has(digest):
                 self._forget(digest, error := Damaged("the bundle does not match its checksum"))
                 raise error
-            shutil.rmtree(target, ignore_errors=True)
-            with _opened(self._zip(digest)) as bundle:
+            self._fs.remove_folder(target)
+            with _opened(self._fs, self._zip(digest)) as bundle:
                 nbytes = sum(member.file_size for member in bundle.infolist())
                 with self._space.taking(nbytes, Urgency.OLDEST):
-                    target.mkdir()
+                    self._fs.make_folder(target)
                     for member in bundle.infolist():
-                        path = Path(bundle.extract(member, target))
-                        if member.external_attr >> 16 & 0o100:
-                            path.chmod(0o755)
+                        self._extract(bundle, member, target)
             self._unpacked.add(digest)
         return target
+
+    def _extract(self, bundle: zipfile.ZipFile, member: zipfile.ZipInfo, path: Path) -> None:
+        for name in PurePosixPath(member.filename).parts:
+            self._fs.make_folder(path)
+            path /= name
+        if member.is_dir():
+            self._fs.make_folder(path)
+            return
+        mode = 0o777 if member.external_attr >> 16 & 0o100 else 0o666
+        with bundle.open(member) as source, self._fs.open(path, REPLACE, mode) as file:
+            for offset in range(0, member.file_size, CHUNK_BYTES):
+                file.write_at(source.read(CHUNK_BYTES), offset)
 
     def _zip(self, digest: bytes) -> Path:
         return self._folder / f"{digest.hex()}.zip"
@@ -166,10 +177,10 @@ class Bundles:
 
 
 @contextlib.contextmanager
-def _opened(path: Path) -> Iterator[zipfile.ZipFile]:
-    """`zipfile` makes no links, and writes no more than a member declares."""
+def _opened(fs: FileSystem, path: Path) -> Iterator[zipfile.ZipFile]:
+    """`zipfile` gives no more bytes than a member declares."""
     try:
-        with zipfile.ZipFile(path) as bundle:
+        with fs.open(path) as file, zipfile.ZipFile(file) as bundle:
             members = bundle.infolist()
             if len(members) > _FILES_MAX:
                 raise BadBundle(f"the bundle has over {_FILES_MAX:,} files")

@@ -5,15 +5,14 @@ import errno
 import itertools
 import logging
 import sqlite3
-import threading
-import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from lockstep import durable
 from lockstep.errors import check_format
+from lockstep.file_system import FileSystem
 from lockstep.protocol.record import Key
+from lockstep.vault.util import threads
 from lockstep.vault.util.files import uncache
 
 ARCHIVE_FORMAT = 2
@@ -58,6 +57,7 @@ def row_id(key: Key) -> dict[str, int]:
 class Database:
     def __init__(
         self,
+        fs: FileSystem,
         path: Path,
         make_folder: Callable[[Path], None],
         on_open: Callable[[sqlite3.Connection], None],
@@ -65,7 +65,8 @@ class Database:
     ) -> None:
         """`on_loss` is called when the rows that were here before are gone."""
         self.path = path
-        self.lock = threading.RLock()
+        self.lock = threads.rlock()
+        self._fs = fs
         self._make_folder = make_folder
         self._on_open = on_open
         self._on_loss = on_loss
@@ -73,15 +74,18 @@ class Database:
         self._opened_before = False
         self._used_at = 0.0
 
+    def exists(self) -> bool:
+        return self._fs.exists(self.path)
+
     def is_idle(self, for_s: float) -> bool:
         """Whether it is open, and yet has not been used for so long."""
-        return self._connection is not None and time.monotonic() - self._used_at >= for_s
+        return self._connection is not None and threads.now() - self._used_at >= for_s
 
     @contextlib.contextmanager
     def transaction(self) -> Iterator[sqlite3.Connection]:
         """Turns SQLite's errors into `OSError`."""
         with self.lock:
-            self._used_at = time.monotonic()
+            self._used_at = threads.now()
             try:
                 with self._connection or self._connect() as connection:
                     yield connection
@@ -98,11 +102,11 @@ class Database:
     def salvage(self, key: Key) -> list[tuple[Any, Any, Any]]:
         """A key's rows in the files that were set aside. Most of a damaged one is readable."""
         rows = []
-        for path in self.path.parent.glob("damaged-*.db"):
+        for path in self._fs.glob(self.path.parent, "damaged-*.db"):
             with (
                 self.lock,
                 contextlib.suppress(sqlite3.Error),
-                contextlib.closing(sqlite3.connect(path)) as connection,
+                contextlib.closing(self._fs.connect(path)) as connection,
             ):
                 connection.execute("PRAGMA writable_schema = ON")  # Reads a truncated file too.
                 where = WHERE_KEY if _format(connection) > 1 else WHERE_KEY.rpartition(" AND ")[0]
@@ -112,7 +116,7 @@ class Database:
 
     def shrink(self) -> None:
         """Returns a mostly empty file's space. Commits wait while the rest is copied."""
-        if not self.path.exists():
+        if not self.exists():
             return
         with self.transaction() as connection:
             names = ("page_size", "page_count", "freelist_count")
@@ -124,7 +128,7 @@ class Database:
     def uncache(self) -> None:
         with self.lock:
             self.close()  # Closing any other descriptor of the file would drop SQLite's lock.
-            uncache(self.path)
+            uncache(self._fs, self.path)
 
     def close(self) -> None:
         with self.lock:
@@ -134,7 +138,7 @@ class Database:
 
     def _connect(self) -> sqlite3.Connection:
         self._make_folder(self.path.parent)
-        self._connection = connection = sqlite3.connect(self.path, check_same_thread=False)
+        self._connection = connection = self._fs.connect(self.path)
         try:
             connection.executescript(_SETTINGS)
             found = _format(connection)
@@ -144,7 +148,7 @@ class Database:
                 connection.executescript(f"BEGIN; {script} {done} COMMIT;")
             if not found and self._opened_before:
                 self._on_loss()
-            durable.sync(self.path.parent)
+            self._fs.sync(self.path.parent)
             if not self._opened_before:
                 self._on_open(connection)
                 self._opened_before = True
@@ -155,11 +159,11 @@ class Database:
 
     def _set_aside(self, error: sqlite3.Error) -> None:
         names = (self.path.with_name(f"damaged-{number}.db") for number in itertools.count())
-        aside = next(path for path in names if not path.exists())
+        aside = next(path for path in names if not self._fs.exists(path))
         log.warning("%s is damaged (%s), and is now %s", self.path, error, aside.name)
         for suffix in ("-wal", ""):
             with contextlib.suppress(FileNotFoundError):
-                Path(f"{self.path}{suffix}").rename(f"{aside}{suffix}")
+                self._fs.rename(Path(f"{self.path}{suffix}"), Path(f"{aside}{suffix}"))
         self._on_loss()
 
 

@@ -1,17 +1,11 @@
 """A node's data folder: its lock, its term, the cluster's settings and its runs."""
 
 import contextlib
-import fcntl
-import os
-import tempfile
-import threading
-import time
 from collections.abc import Callable
 from pathlib import Path
 
-from lockstep import durable
 from lockstep.errors import LockstepError
-from lockstep.locks import flock
+from lockstep.file_system import REPLACE, FileSystem
 from lockstep.protocol.bulk import RUN_ID
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.drains import Drains
@@ -19,43 +13,47 @@ from lockstep.protocol.record import Term
 from lockstep.vault import rules
 from lockstep.vault.store.run import Run
 from lockstep.vault.store.space import Space
+from lockstep.vault.util import threads
 from lockstep.vault.util.files import Register, is_full, make_folder
 
 _LOCK_WAIT_S = 5.0
 
 
 class DataFolder:
-    def __init__(self, root: Path, node: str, mend: Callable[[Run], None]) -> None:
+    def __init__(self, fs: FileSystem, root: Path, node: str, mend: Callable[[Run], None]) -> None:
         self.node = node
+        self._fs = fs
         self._root = root = root.absolute()
         self._mend = mend
+        self._check_path = root / "check"
         for folder in (*reversed(root.parents), root):
-            if not folder.exists():
-                make_folder(folder)
-        _lock(root)
+            if not fs.exists(folder):
+                make_folder(fs, folder)
+        _lock(fs, root)
         for folder in (root / "records", root / "runs"):
-            make_folder(folder)
-            durable.sync(folder)
-        self.space = Space(root)
-        self.term: Register[Term] = Register(root / "term", Term)
-        self.revoked: Register[frozenset[str]] = Register(root / "revoked", frozenset[str])
-        self.drains: Register[Drains] = Register(root / "drains", Drains)
-        self._deleted: Register[Deletions] = Register(root / "deletions", Deletions)
+            make_folder(fs, folder)
+            fs.sync(folder)
+        self.space = Space(fs, root)
+        self.term: Register[Term] = Register(fs, root / "term", Term)
+        self.revoked: Register[frozenset[str]] = Register(fs, root / "revoked", frozenset[str])
+        self.drains: Register[Drains] = Register(fs, root / "drains", Drains)
+        self._deleted: Register[Deletions] = Register(fs, root / "deletions", Deletions)
         self.deletions = self._deleted.load() or Deletions()  # On disk.
         self.forgotten = 0  # Runs, since the service last freed their memory.
         self._runs: dict[str, Run] = {}
-        self._added = threading.Condition()
-        for path in (*(root / "records").iterdir(), *(root / "runs").iterdir()):
+        self._added = threads.condition()
+        for path in (*fs.glob(root / "records", "*"), *fs.glob(root / "runs", "*")):
             if RUN_ID.fullmatch(path.stem):
                 self.run(path.stem)
 
     def check(self) -> None:
         """Raises unless a write reaches the disk, or only lacks room."""
         try:
-            with tempfile.TemporaryFile(dir=self._root, buffering=0) as file:
-                file.write(b"check")
-                os.fsync(file.fileno())
-                os.pread(file.fileno(), 1, 0)
+            with self._fs.open(self._check_path, REPLACE, 0o600) as file:
+                self._fs.remove(self._check_path)
+                file.write_at(b"check", 0)
+                file.sync()
+                file.read_at(1, 0)
         except OSError as error:
             if not is_full(error):
                 raise
@@ -94,30 +92,27 @@ class DataFolder:
             raise LockstepError(f"{name[:80]!r} is not a run id")
         with self._added:
             if name not in self._runs:
-                self._runs[name] = Run(name, self._root, self.node, self.space, self._mend)
+                run = Run(self._fs, name, self._root, self.node, self.space, self._mend)
+                self._runs[name] = run
                 self._added.notify_all()
             return self._runs[name]
 
     def find(self, name: str, timeout_s: float) -> Run | None:
         """For clients: a run whose record is on disk, or gets there in time."""
-        deadline = time.monotonic() + timeout_s
+        deadline = threads.now() + timeout_s
         with self._added:
             run = self._added.wait_for(lambda: self._runs.get(name), timeout_s)
         if run is None:
             return None
         with run.changed:
-            run.changed.wait_for(lambda: run.kept, deadline - time.monotonic())
+            run.changed.wait_for(lambda: run.kept, deadline - threads.now())
         return run if run.kept else None
 
 
-def _lock(root: Path) -> None:
-    """Held until the process ends. A predecessor that was just killed may take a moment."""
-    fd = os.open(root / "lock", os.O_RDWR | os.O_CREAT, 0o600)
-    deadline = time.monotonic() + _LOCK_WAIT_S
-    while True:
-        try:
-            return flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB, root)
-        except BlockingIOError:
-            if time.monotonic() > deadline:
-                raise LockstepError(f"another node is using the data folder {root}") from None
-            time.sleep(0.05)
+def _lock(fs: FileSystem, root: Path) -> None:
+    """A predecessor that was just killed may take a moment."""
+    deadline = threads.now() + _LOCK_WAIT_S
+    while not fs.lock(root / "lock"):
+        if threads.now() > deadline:
+            raise LockstepError(f"another node is using the data folder {root}")
+        threads.sleep(0.05)

@@ -1,76 +1,75 @@
 """An archive's large copies. Each is a file, so that it passes through memory in chunks."""
 
 import contextlib
-import mmap
 import os
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-from lockstep import durable
+from lockstep.file_system import CREATE, FileSystem
 from lockstep.net.checked_files import copy_head, read_chunks, read_manifest
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest, describe
 from lockstep.protocol.record import Key
 from lockstep.vault.store.interface import Missing
-from lockstep.vault.util.files import is_failing, uncache, write_at
+from lockstep.vault.util.files import is_failing, remove_drafts, uncache
 
 
 class Draft:
     """A large copy on its way in. It holds no descriptor, as a batch may have hundreds."""
 
-    def __init__(self, path: Path, manifest: Manifest) -> None:
+    def __init__(self, fs: FileSystem, path: Path, manifest: Manifest) -> None:
         self.path = path
         self.manifest = manifest
+        self._fs = fs
         head = copy_head(manifest)
         self.data_offset = self._written = len(head)
         try:
-            with path.open("xb", buffering=0) as file:
-                os.posix_fallocate(file.fileno(), 0, len(head) + manifest.nbytes)
-                write_at(file.fileno(), head, 0)
+            with fs.open(path, CREATE) as file:
+                file.allocate(0, len(head) + manifest.nbytes)
+                file.write_at(head, 0)
         except OSError:
             self.release()
             raise
 
     def write(self, chunk: Chunk) -> None:
-        with self.path.open("r+b", buffering=0) as file:
-            write_at(file.fileno(), chunk, self._written)
-            # Starts the write to disk, and leaves the dirty pages in the cache.
-            os.posix_fadvise(file.fileno(), self._written, len(chunk), os.POSIX_FADV_DONTNEED)
+        with self._fs.open(self.path, os.O_RDWR) as file:
+            file.write_at(chunk, self._written)
+            file.uncache(self._written, len(chunk))  # Starts the write to disk.
         self._written += len(chunk)
 
     def release(self) -> None:
         with contextlib.suppress(OSError):
-            self.path.unlink()
+            self._fs.remove(self.path)
 
 
 class LargeFiles:
-    def __init__(self, folder: Path, make_folder: Callable[[Path], None]) -> None:
+    def __init__(self, fs: FileSystem, folder: Path, make_folder: Callable[[Path], None]) -> None:
         """Drafts lie in `folder` itself, so that finding a crash's remains lists few names."""
+        self._fs = fs
         self._folder = folder
         self._make_folder = make_folder
         self._made = False
-        for path in folder.glob(durable.DRAFTS):
-            path.unlink()
+        remove_drafts(fs, folder)
 
     def draft(self, manifest: Manifest) -> Draft:
-        if not (self._made and (self._folder / "large").exists()):
+        if not (self._made and self._fs.exists(self._folder / "large")):
             self._make_folder(self._folder)
             self._make_folder(self._folder / "large")
             self._made = True
-        return Draft(self._folder / f"{os.urandom(8).hex()}.partial", manifest)
+        return Draft(self._fs, self._folder / f"{os.urandom(8).hex()}.partial", manifest)
 
     def commit(self, drafts: Sequence[Draft]) -> None:
         """Gives their names to drafts that are synced."""
         for draft in drafts:
-            draft.path.replace(self._path(draft.manifest.key))
+            self._fs.rename(draft.path, self._path(draft.manifest.key))
         if drafts:
-            durable.sync(self._folder / "large")
+            self._fs.sync(self._folder / "large")
 
     @contextlib.contextmanager
     def read(self, key: Key) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
         """Raises `Damaged`, at the latest after the last chunk."""
         with contextlib.ExitStack() as stack:
             with _unreadable_is_damaged(key):
-                file = stack.enter_context(self._path(key).open("rb"))
+                file = stack.enter_context(self._fs.open(self._path(key)))
                 manifest = read_manifest(file)
             if manifest.key != key:
                 raise Damaged(f"{file.name} is not {describe(key)}")
@@ -83,22 +82,22 @@ class LargeFiles:
 
     def mapped(self, manifest: Manifest) -> memoryview:
         """A copy's bytes, in the page cache."""
-        with self._path(manifest.key).open("rb") as file:
-            pages = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-        return memoryview(pages)[len(pages) - manifest.nbytes :]
+        with self._fs.open(self._path(manifest.key)) as file:
+            pages = file.map()
+        return pages[len(pages) - manifest.nbytes :]
 
     def nbytes(self, key: Key) -> int:
         """0 if there is no such file."""
         try:
-            return self._path(key).stat().st_size
+            return self._fs.size(self._path(key))
         except FileNotFoundError:
             return 0
 
     def uncache(self, key: Key) -> None:
-        uncache(self._path(key))
+        uncache(self._fs, self._path(key))
 
     def remove(self, key: Key) -> None:
-        self._path(key).unlink(missing_ok=True)
+        self._fs.remove(self._path(key))
 
     def _path(self, key: Key) -> Path:
         return self._folder / "large" / f"{key.step}-{key.partition}-{key.generation}"

@@ -4,13 +4,11 @@ import contextlib
 import errno
 import functools
 import logging
-import shutil
-import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from lockstep import durable
+from lockstep.file_system import FileSystem
 from lockstep.protocol import homes, replicas
 from lockstep.protocol.bulk import Damaged, Manifest
 from lockstep.protocol.control import Lack
@@ -24,6 +22,7 @@ from lockstep.vault.store.interface import Store
 from lockstep.vault.store.logs import Logs
 from lockstep.vault.store.segment_store import SegmentStore
 from lockstep.vault.store.space import Space
+from lockstep.vault.util import threads
 from lockstep.vault.util.batch_pool import BatchPool
 from lockstep.vault.util.files import Register, make_folder
 
@@ -38,47 +37,56 @@ log = logging.getLogger(__name__)
 
 class Run:
     def __init__(
-        self, run: str, root: Path, node: str, space: Space, mend: Callable[["Run"], None]
+        self,
+        fs: FileSystem,
+        run: str,
+        root: Path,
+        node: str,
+        space: Space,
+        mend: Callable[["Run"], None],
     ) -> None:
         """`mend` is called whenever this node may have come to lack something."""
         self.id = run
         self.space = space
+        self._fs = fs
         self._node = node
         self._folder = folder = root / "runs" / run
-        self._register: Register[RunRecord] = Register(root / "records" / run, RunRecord)
+        self._register: Register[RunRecord] = Register(fs, root / "records" / run, RunRecord)
         self._mend = mend
-        self._making = threading.Lock()
+        self._making = threads.lock()
         self._keeping: BatchPool[Respond] = BatchPool(self._keep)
         self._tidying: BatchPool[None] = BatchPool(self._tidy)
         self._step_bytes = 0
         self._attempt_tidied = 0
-        self._counting = threading.Lock()
+        self._counting = threads.lock()
         self.lack: Lack | None = None  # For `Disk.lacking`.
 
-        lock = threading.RLock()  # For the four values below.
-        self.changed = threading.Condition(lock)  # A record is on disk, or the fence has moved.
-        self.committed = threading.Condition(lock)
+        lock = threads.rlock()  # For the four values below.
+        self.changed = threads.condition(lock)  # A record is on disk, or the fence has moved.
+        self.committed = threads.condition(lock)
         self.kept = self._register.load()  # On disk, so it may delete and publish.
         self.latest = self.kept  # It fences.
         self.committing: set[object] = set()  # Intakes that have passed the fence.
         self._keep_error: OSError | None = None
 
-        self.pieces = SegmentStore(folder / "pieces", self._make_folder, space, lambda: self.latest)
-        self.carried = SegmentStore(
-            folder / "carried", self._make_folder, space, lambda: self.latest
+        self.pieces = SegmentStore(
+            fs, folder / "pieces", self._make_folder, space, lambda: self.latest
         )
-        self.archive = Archive(folder / "results", self._make_folder, space, self.doubt)
+        self.carried = SegmentStore(
+            fs, folder / "carried", self._make_folder, space, lambda: self.latest
+        )
+        self.archive = Archive(fs, folder / "results", self._make_folder, space, self.doubt)
         self.archives = {
             Kind.RESULT: self.archive,
-            Kind.KEPT: Archive(folder / "kept", self._make_folder, space, self.doubt),
+            Kind.KEPT: Archive(fs, folder / "kept", self._make_folder, space, self.doubt),
         }
         self.shares = {
             kind: Share(node, kind, functools.partial(archive.listed, run, kind))
             for kind, archive in self.archives.items()
         }
-        self._vouching = threading.Lock()  # It never vouches for a copy that it is deleting.
-        self.bundles = Bundles(folder / "bundles", self._make_folder, space, self.tidy)
-        self.logs = Logs(folder / "logs", self._make_folder)
+        self._vouching = threads.lock()  # It never vouches for a copy that it is deleting.
+        self.bundles = Bundles(fs, folder / "bundles", self._make_folder, space, self.tidy)
+        self.logs = Logs(fs, folder / "logs", self._make_folder)
         self.stores: dict[Kind, Store[Any]] = {
             Kind.PIECE: self.pieces,
             Kind.CARRY: self.carried,
@@ -184,7 +192,7 @@ class Run:
 
     def tidy(self) -> None:
         """Soon deletes what the kept record allows, and looks for what it demands."""
-        if not rules.is_deleted(self.kept) or self._folder.exists():
+        if not rules.is_deleted(self.kept) or self._fs.exists(self._folder):
             self._tidying.nudge(None)
 
     def look_after(self, short_of_space: bool) -> None:
@@ -204,7 +212,7 @@ class Run:
         """Removes a deleted run's last trace, its tombstone. False while anything else is left."""
         if not rules.is_deleted(self.kept):
             return False
-        if self.committing or self._folder.exists():
+        if self.committing or self._fs.exists(self._folder):
             self.tidy()
             return False
         self._register.erase()
@@ -252,8 +260,8 @@ class Run:
         with self._making:
             if rules.is_deleted(self.latest):
                 raise OSError(errno.ENOENT, f"run {self.id} was deleted")
-            make_folder(self._folder)
-            make_folder(folder)
+            make_folder(self._fs, self._folder)
+            make_folder(self._fs, folder)
 
     def _keep(self, waiting: list[Respond]) -> None:
         record, kept = self.latest, self.kept
@@ -282,9 +290,9 @@ class Run:
         self.pieces.forget()
         self.carried.forget()
         with self._making, contextlib.suppress(OSError):  # The next start tries again.
-            if self._folder.exists():
-                shutil.rmtree(self._folder, ignore_errors=True)
-                durable.sync(self._folder.parent)
+            if self._fs.exists(self._folder):
+                self._fs.remove_folder(self._folder)
+                self._fs.sync(self._folder.parent)
 
     def _tidy(self, again: list[None]) -> list[None]:
         kept = self.kept

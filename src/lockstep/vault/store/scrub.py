@@ -5,15 +5,13 @@ It only reads. A store that meets a bad copy drops it, as on any read, and `repa
 
 import contextlib
 import logging
-import random
-import time
 from collections.abc import Callable, Iterator
 
 from lockstep.protocol.bulk import CHUNK_BYTES, Damaged
 from lockstep.protocol.record import Phase
 from lockstep.vault import rules
 from lockstep.vault.store.run import Run
-from lockstep.vault.util.batch_pool import spawn
+from lockstep.vault.util import threads
 
 FIRST_AFTER_S = 600.0
 EVERY_S = 86_400.0
@@ -30,19 +28,19 @@ class Scrubber:
         self._due_at: float | None = _soon(FIRST_AFTER_S)  # None during a pass.
 
     def tick(self) -> None:
-        if self._due_at is not None and time.monotonic() >= self._due_at:
+        if self._due_at is not None and threads.now() >= self._due_at:
             self._due_at = None
-            spawn(self._pass)
+            threads.spawn(self._pass)
 
     def _pass(self) -> None:
         """In random order, so that a node that often restarts neglects nothing."""
         runs, unpaid = self._runs(), 0
-        for run in random.sample(runs, len(runs)):
+        for run in threads.random().sample(runs, len(runs)):
             try:
                 for nbytes in _read_back(run):
                     unpaid += max(nbytes, _READ_BYTES_MIN)
                     if unpaid >= CHUNK_BYTES:
-                        time.sleep(unpaid / BYTES_PER_S)
+                        threads.sleep(unpaid / BYTES_PER_S)
                         unpaid = 0
             except OSError as error:
                 log.warning("could not check run %s: %s", run.id, error)
@@ -50,7 +48,7 @@ class Scrubber:
 
 
 def _soon(within_s: float) -> float:
-    return time.monotonic() + within_s * random.uniform(0.5, 1)
+    return threads.now() + within_s * threads.random().uniform(0.5, 1)
 
 
 def _read_back(run: Run) -> Iterator[int]:
@@ -68,7 +66,7 @@ def _read_back(run: Run) -> Iterator[int]:
     for kind, archive in run.archives.items():
         archive.uncache()
         stretches = range(kept.first_result, kept.published + 1, _STRETCH_STEPS)
-        for first in random.sample(stretches, len(stretches)):
+        for first in threads.random().sample(stretches, len(stretches)):
             for key in archive.listed(run.id, kind, first, first + _STRETCH_STEPS - 1):
                 yield from archive.read_back(key)
     if run.is_keeper and run.kept:

@@ -11,7 +11,6 @@ import contextlib
 import errno
 import os
 import struct
-import threading
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -20,10 +19,12 @@ import msgspec
 import xxhash
 
 from lockstep import durable
+from lockstep.file_system import File, FileSystem
 from lockstep.protocol.arena import aligned
 from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest, describe
 from lockstep.protocol.record import Key
-from lockstep.vault.util.files import DISK_FORMAT, check_format, write_at
+from lockstep.vault.util import threads
+from lockstep.vault.util.files import DISK_FORMAT, check_format
 
 HEAD_BYTES = 512
 UNKNOWN = -1
@@ -67,8 +68,8 @@ def entry_bytes(packed: bytes, nbytes: int) -> int:
     return aligned(_ENTRY_BYTES + len(packed) + nbytes)
 
 
-def create_spare(path: Path) -> None:
-    durable.replace_file(path, _Head().pack())
+def create_spare(fs: FileSystem, path: Path) -> None:
+    durable.replace_file(path, _Head().pack(), fs=fs)
 
 
 def _joined(parts: dict[int, bytes]) -> list[tuple[int, bytearray]]:
@@ -83,7 +84,9 @@ def _joined(parts: dict[int, bytes]) -> list[tuple[int, bytearray]]:
 class Segment:
     """Open only while pinned. One thread at a time may `grow` and `append`."""
 
-    def __init__(self, path: Path) -> None:
+    _file: File
+
+    def __init__(self, fs: FileSystem, path: Path) -> None:
         self.path = path
         self.head = _Head()
         self.entries: dict[int, Entry] = {}  # By partition.
@@ -92,11 +95,11 @@ class Segment:
         self.failed = False  # An fsync did. Later ones would prove nothing.
         self.pins = 0
         self.end = HEAD_BYTES
-        self.capacity = path.stat().st_size
-        self._fd = -1
-        self._lock = threading.Lock()
-        self._writing = threading.Lock()  # The kernel's own lock on the file would spin.
-        self._syncing = threading.Lock()
+        self.capacity = fs.size(path)
+        self._fs = fs
+        self._lock = threads.lock()
+        self._writing = threads.lock()  # The kernel's own lock on the file would spin.
+        self._syncing = threads.lock()
         self._syncs_begun = 0
         self._syncs_done = 0
         self._synced_end = HEAD_BYTES
@@ -106,14 +109,14 @@ class Segment:
     def pin(self) -> None:
         with self._lock:
             if not self.pins:
-                self._fd = os.open(self.path, os.O_RDWR)
+                self._file = self._fs.open(self.path, os.O_RDWR)
             self.pins += 1
 
     def unpin(self) -> None:
         with self._lock:
             self.pins -= 1
             if not self.pins:
-                os.close(self._fd)
+                self._file.close()
 
     def begin(self, key: Key, serial: int) -> None:
         """Starts a new use of the file. Its first commit makes that durable too."""
@@ -125,15 +128,15 @@ class Segment:
         """Makes it a spare, and returns the space that its last use was far from needing."""
         self.write(_Head().pack(), 0)
         if self.capacity > 2 * self.end + CHUNK_BYTES:
-            os.ftruncate(self._fd, self.end)
+            self._file.truncate(self.end)
             self.capacity = self.end
 
     def grow(self, capacity: int) -> None:
         try:
             with self._writing:
-                os.posix_fallocate(self._fd, self.capacity, capacity - self.capacity)
+                self._file.allocate(self.capacity, capacity - self.capacity)
         except OSError:
-            os.ftruncate(self._fd, self.capacity)  # It may have taken all that there was.
+            self._file.truncate(self.capacity)  # It may have taken all that there was.
             raise
         self.capacity = capacity
 
@@ -154,11 +157,11 @@ class Segment:
 
     def write(self, data: Chunk, offset: int) -> None:
         with self._writing:
-            write_at(self._fd, data, offset)
+            self._file.write_at(data, offset)
 
     def start_writeback(self, start: int, end: int) -> None:
         """Keeps the disk busy before the fsync. The advice leaves dirty pages in the cache."""
-        os.posix_fadvise(self._fd, start, end - start, os.POSIX_FADV_DONTNEED)
+        self._file.uncache(start, end - start)
 
     def sync(self) -> None:
         """Shares the fsync with every thread that waits for one."""
@@ -174,7 +177,7 @@ class Segment:
             try:
                 for offset, data in _joined(staged):
                     self.write(data, offset)
-                os.fdatasync(self._fd)
+                self._file.sync(data_only=True)
             except OSError:
                 self.failed, self.appendable = True, False
                 raise
@@ -191,7 +194,7 @@ class Segment:
         with self._writing, contextlib.suppress(OSError):  # The old value stays true.
             if sealed > self.head.sealed and not self.failed:
                 self.head.sealed = sealed
-                write_at(self._fd, self.head.pack(), 0)
+                self._file.write_at(self.head.pack(), 0)
 
     def chunks(self, entry: Entry) -> Iterator[Chunk]:
         """Raises `Damaged`, at the latest after the last chunk."""
@@ -202,7 +205,7 @@ class Segment:
         end = offset + nbytes
         while offset < end:
             try:
-                chunk = os.pread(self._fd, min(CHUNK_BYTES, end - offset), offset)
+                chunk = self._file.read_at(min(CHUNK_BYTES, end - offset), offset)
             except OSError as error:
                 raise Damaged(f"{describe(key)}: {error.strerror}") from None
             if not chunk:
@@ -223,7 +226,7 @@ class Segment:
                 heads[offset] = self.entry_head(offset, True, *entry.fields) + entry.packed
             rotten = [at for at, data in heads.items() if self._has_rotted(data, at)]
             for offset in rotten:
-                write_at(self._fd, heads[offset], offset)
+                self._file.write_at(heads[offset], offset)
         if rotten:
             self.sync()
 
@@ -240,13 +243,13 @@ class Segment:
 
     def _has_rotted(self, data: bytes, offset: int) -> bool:
         try:
-            return os.pread(self._fd, len(data), offset) != data
+            return self._file.read_at(len(data), offset) != data
         except OSError:  # A bad sector cannot be written in part. Its copies fail their own check.
             self.appendable = False
             return False
 
     def _read_head(self) -> bool:
-        data = os.pread(self._fd, HEAD_BYTES, 0)
+        data = self._file.read_at(HEAD_BYTES, 0)
         if xxhash.xxh3_64_digest(data[:-_CHECKSUM_BYTES]) != data[-_CHECKSUM_BYTES:]:
             self.damaged.add(UNKNOWN)
             return False
@@ -258,7 +261,7 @@ class Segment:
     def _read_entries(self) -> None:
         while True:
             offset = self.end
-            data = os.pread(self._fd, _ENTRY_BYTES, offset)
+            data = self._file.read_at(_ENTRY_BYTES, offset)
             whole, length, nbytes, checksum = _ENTRY.unpack_from(data.ljust(_ENTRY_BYTES))
             if data != self.entry_head(offset, whole, length, nbytes, checksum):
                 break
@@ -277,7 +280,7 @@ class Segment:
             self.damaged.add(UNKNOWN)
 
     def _read_entry(self, offset: int, length: int, checksum: int) -> Entry | None:
-        packed = os.pread(self._fd, length, offset)
+        packed = self._file.read_at(length, offset)
         if xxhash.xxh3_64_intdigest(packed) != checksum:
             return None
         return Entry(msgspec.msgpack.decode(packed, type=Manifest), packed, offset + length)

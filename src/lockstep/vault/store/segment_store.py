@@ -4,7 +4,6 @@ import bisect
 import contextlib
 import itertools
 import logging
-import threading
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -12,7 +11,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec import structs
 
-from lockstep import durable
+from lockstep.file_system import FileSystem
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest
 from lockstep.protocol.record import LAG_STEPS_MAX, Key, RunRecord
 from lockstep.vault import rules
@@ -28,7 +27,8 @@ from lockstep.vault.store.segment import (
     entry_bytes,
 )
 from lockstep.vault.store.space import Space
-from lockstep.vault.util.files import uncache
+from lockstep.vault.util import threads
+from lockstep.vault.util.files import remove_drafts, uncache
 
 _GROWTH_BYTES = 1 << 16
 _SHARED_BYTES = 32 << 20
@@ -45,19 +45,21 @@ class _Spare(NamedTuple):
 class SegmentStore(Store[SegmentSlot]):
     def __init__(
         self,
+        fs: FileSystem,
         folder: Path,
         make_folder: Callable[[Path], None],
         space: Space,
         latest: Callable[[], RunRecord | None],
     ) -> None:
         self.step_bytes = 0  # The most that one step has asked for lately.
+        self._fs = fs
         self._folder = folder
         self._make_folder = make_folder
         self._space = space
         self._latest = latest
-        self._lock = threading.Lock()  # For `_groups`, and never held while the disk works.
+        self._lock = threads.lock()  # For `_groups`, and never held while the disk works.
         self._groups: dict[Key, list[Segment]] = {}  # Oldest first.
-        self._arranging = threading.Lock()  # For everything below.
+        self._arranging = threads.lock()  # For everything below.
         self._recovered = False
         self._spares: list[_Spare] = []  # Smallest first.
         self._numbers = itertools.count(1)
@@ -176,7 +178,7 @@ class SegmentStore(Store[SegmentSlot]):
                 for segment in segments:
                     pins.callback(segment.unpin)
                 for segment in segments:
-                    uncache(segment.path)
+                    uncache(self._fs, segment.path)
                     segment.mend_heads()
         for manifest in manifests:
             with contextlib.suppress(Damaged), self.read(manifest.key) as (_, chunks):
@@ -197,7 +199,7 @@ class SegmentStore(Store[SegmentSlot]):
             for segment in retired:
                 self._retire(segment)
             while spares_max is not None and len(self._spares) > spares_max:
-                self._spares.pop(0).path.unlink(missing_ok=True)
+                self._fs.remove(self._spares.pop(0).path)
             self._outlive_unreadable(kept)
         return len(free) == len(obsolete)
 
@@ -290,8 +292,9 @@ class SegmentStore(Store[SegmentSlot]):
             with self._space.taking(_GROWTH_BYTES, urgency):
                 self._make_folder(self._folder)
                 names = (self._folder / f"{number}.segment" for number in self._numbers)
-                create_spare(path := next(name for name in names if not name.exists()))
-        segment = Segment(path)
+                path = next(name for name in names if not self._fs.exists(name))
+                create_spare(self._fs, path)
+        segment = Segment(self._fs, path)
         segment.pin()
         return segment
 
@@ -308,7 +311,7 @@ class SegmentStore(Store[SegmentSlot]):
                     segment.unpin()
                 self._add_spare(segment)
                 return
-        segment.path.unlink(missing_ok=True)
+        self._fs.remove(segment.path)
 
     def _outlive_unreadable(self, kept: RunRecord) -> None:
         if not self.unreadable:
@@ -317,7 +320,7 @@ class SegmentStore(Store[SegmentSlot]):
             # The record on this disk may trail the one under which the file was written.
             self._suspect_through = kept.published + 2 * (LAG_STEPS_MAX + 1)
         while self.unreadable and kept.released > self._suspect_through:
-            self.unreadable.pop().unlink(missing_ok=True)
+            self._fs.remove(self.unreadable.pop())
 
     def _recover(self) -> None:
         if self._recovered:
@@ -325,9 +328,9 @@ class SegmentStore(Store[SegmentSlot]):
         with self._arranging:
             if self._recovered:
                 return
-            for path in self._folder.glob(durable.DRAFTS):
-                path.unlink()
-            segments = [Segment(path) for path in self._folder.glob("*.segment")]
+            remove_drafts(self._fs, self._folder)
+            paths = self._fs.glob(self._folder, "*.segment")
+            segments = [Segment(self._fs, path) for path in paths]
             for segment in segments:
                 segment.pin()
                 try:
@@ -335,7 +338,7 @@ class SegmentStore(Store[SegmentSlot]):
                 finally:
                     segment.unpin()
             if segments:
-                durable.sync(self._folder)
+                self._fs.sync(self._folder)
             for segment in sorted(segments, key=lambda each: each.head.serial):
                 self._adopt(segment)
             self._recovered = True

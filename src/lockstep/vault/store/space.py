@@ -3,14 +3,12 @@
 import contextlib
 import errno
 import math
-import os
-import socket
-import threading
-import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+from lockstep.file_system import REPLACE, FileSystem
 from lockstep.vault.rules import Urgency
+from lockstep.vault.util import threads
 from lockstep.vault.util.batch_pool import RETRY_S
 from lockstep.vault.util.files import is_full
 from lockstep.vault.util.meter import Meter
@@ -24,31 +22,30 @@ _FULL_FOR_S = 1.0
 class Space:
     """Headroom guards against our own later steps. A ballast file guards against strangers."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, fs: FileSystem, folder: Path) -> None:
         self.writing = Meter()
         self.claims: dict[str, int] = {}  # By active run: what one step of it needs here.
+        self._fs = fs
         self._folder = folder
         self._ballast = folder / "ballast"
-        self._lock = threading.Lock()
+        self._lock = threads.lock()
         self._promised = 0
         self._refused_at = -math.inf
         self._starved_at: dict[str, float] = {}
-        self.volume = f"{socket.gethostname()} {folder.stat().st_dev}"
-        stat = os.statvfs(folder)
-        self._floor = min(_FLOOR_BYTES_MAX, stat.f_blocks * stat.f_frsize // 16)
+        self.volume = fs.volume(folder)
+        self._floor = min(_FLOOR_BYTES_MAX, fs.usage(folder)[0] // 16)
 
     @property
     def full(self) -> bool:
-        return time.monotonic() - self._refused_at < _FULL_FOR_S
+        return threads.now() - self._refused_at < _FULL_FOR_S
 
     def free_bytes(self) -> int:
-        stat = os.statvfs(self._folder)
-        return stat.f_bavail * stat.f_frsize
+        return self._fs.usage(self._folder)[1]
 
     def starved(self) -> set[str]:
         """The runs that cannot move on for lack of space."""
         with self._lock:
-            since = time.monotonic() - _FULL_FOR_S
+            since = threads.now() - _FULL_FOR_S
             self._starved_at = {run: at for run, at in self._starved_at.items() if at > since}
             return set(self._starved_at)
 
@@ -73,11 +70,11 @@ class Space:
     def refuse(self, run: str, urgency: Urgency) -> None:
         """Notes that a write has to wait."""
         with self._lock:
-            self._refused_at = time.monotonic()
+            self._refused_at = threads.now()
             if urgency is not Urgency.LATER:
                 self._starved_at[run] = self._refused_at
         if urgency is Urgency.ESSENTIAL:
-            self._ballast.unlink(missing_ok=True)
+            self._fs.remove(self._ballast)
 
     def insist(self, run: str, write: Callable[[], None]) -> None:
         """Repeats an essential write until there is room for it."""
@@ -89,14 +86,14 @@ class Space:
                 if not is_full(error):
                     raise
             self.refuse(run, Urgency.ESSENTIAL)
-            time.sleep(RETRY_S)
+            threads.sleep(RETRY_S)
 
     def lay_ballast(self) -> None:
-        if self.full or self._ballast.exists():
+        if self.full or self._fs.exists(self._ballast):
             return
         with (
             contextlib.suppress(OSError),
             self.taking(_BALLAST_BYTES, Urgency.OLDEST),
-            self._ballast.open("wb") as file,
+            self._fs.open(self._ballast, REPLACE) as file,
         ):
-            os.posix_fallocate(file.fileno(), 0, _BALLAST_BYTES)
+            file.allocate(0, _BALLAST_BYTES)

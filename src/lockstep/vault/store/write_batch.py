@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import logging
-import time
 from collections.abc import Callable, Iterable
 from typing import Self
 
@@ -12,6 +11,7 @@ from lockstep.protocol.record import Copy, Key, Kind
 from lockstep.vault import rules
 from lockstep.vault.store.interface import Slot
 from lockstep.vault.store.run import Run
+from lockstep.vault.util import threads
 from lockstep.vault.util.files import is_full
 
 _METERED_BYTES = 1 << 14
@@ -72,7 +72,7 @@ class WriteBatch:
                 self.verdicts = [Verdict.FENCED] * len(self.verdicts)
                 return
             run.committing.add(self)
-        began = time.monotonic()
+        began = threads.now()
         try:
             if self._slots:
                 with run.space.writing:
@@ -81,7 +81,7 @@ class WriteBatch:
             for index in list(self._slots):
                 self._fail(index, error)
         finally:
-            self.writing_s += time.monotonic() - began
+            self.writing_s += threads.now() - began
             with run.changed:
                 run.committing.discard(self)
                 run.committed.notify_all()
@@ -114,13 +114,13 @@ class WriteBatch:
                 self._fail(index, error)
 
     def _write(self, index: int, chunk: Chunk) -> None:
-        began = time.monotonic()
+        began = threads.now()
         try:
             with self._run.space.writing if len(chunk) > _METERED_BYTES else _UNMETERED:
                 self._slots[index].write(chunk)
         except OSError as error:
             self._fail(index, error)
-        self.writing_s += time.monotonic() - began
+        self.writing_s += threads.now() - began
 
     def _fail(self, index: int, error: OSError) -> None:
         run, key = self._run, self._manifests[index].key

@@ -1,7 +1,6 @@
 """Gets the agent's copies onto this disk and to other nodes, and gives up on fenced ones."""
 
 import functools
-import threading
 
 from lockstep.protocol.bulk import Verdict
 from lockstep.protocol.record import Key, Kind, Member
@@ -12,6 +11,7 @@ from lockstep.vault.store.write_batch import WriteBatch
 from lockstep.vault.transfer.group_commit import GroupCommit, share_of
 from lockstep.vault.transfer.job import Job
 from lockstep.vault.transfer.sender import Outlet, Sender
+from lockstep.vault.util import threads
 from lockstep.vault.util.batch_pool import BULK_LANES, BatchPool
 
 _WRITE_REPLIES: dict[Verdict, Reply] = {
@@ -29,7 +29,7 @@ class Dispatcher:
         self._outlet = outlet
         self._node = node
         self._gatherer = GroupCommit()
-        self._lock = threading.Lock()
+        self._lock = threads.lock()
         self._writers: dict[tuple[Run, int, Kind], BatchPool[Job]] = {}
         self._senders: dict[tuple[Run, int, Kind, Member], Sender] = {}
 

@@ -2,8 +2,6 @@
 
 import contextlib
 import functools
-import random
-import time
 from collections.abc import Iterable, Iterator
 
 from lockstep.errors import LockstepError
@@ -19,6 +17,7 @@ from lockstep.vault.store.bundles import BadBundle
 from lockstep.vault.store.run import Run
 from lockstep.vault.store.write_batch import WriteBatch
 from lockstep.vault.transfer.links import Dialer, Links
+from lockstep.vault.util import threads
 from lockstep.vault.util.batch_pool import RETRY_S
 from lockstep.vault.util.files import is_failing, is_full
 
@@ -67,7 +66,7 @@ class Fetcher:
                         return Failed(Cause.DAMAGED if ours else Cause.INVALID, str(error))
             if record and record.phase.stopped:
                 break
-            time.sleep(pause_s)
+            threads.sleep(pause_s)
         return Failed(Cause.FENCED, "the run no longer needs this bundle")
 
     def get_bundle(self, run: Run, record: RunRecord, timeout_s: float) -> set[str] | None:
@@ -79,9 +78,9 @@ class Fetcher:
             for member, patient in self._bundle_sources(record):
                 try:
                     with self._dialer.connect(member, timeout_s) as client:
-                        get = functools.partial(client.download_bundle, run.id, digest)
-                        run.bundles.fetch(digest, functools.partial(get, patient=patient))
-                except Unavailable:
+                        get = functools.partial(client.open_bundle, run.id, digest, patient)
+                        run.bundles.fetch(digest, get)
+                except (Unavailable, Damaged):
                     pass
                 except (OSError, LockstepError) as error:
                     failed.add(member.name)
@@ -96,11 +95,11 @@ class Fetcher:
         if parent := record.plan.member.get(rules.bundle_parent(record, self._node) or ""):
             yield parent, True
         # Keepers first, in random order to share the load. Then the latest archives.
-        keepers = random.sample(record.keepers, len(record.keepers))
+        keepers = threads.random().sample(record.keepers, len(record.keepers))
         names, members = dict.fromkeys([*keepers, *reversed(record.archives)]), record.plan.member
         sources = [members[name] for name in names if name in members and name != self._node]
         others = [m for m in record.plan.members if m not in sources and m.name != self._node]
-        for member in sources + random.sample(others, min(len(others), _OTHERS_MAX)):
+        for member in sources + threads.random().sample(others, min(len(others), _OTHERS_MAX)):
             yield member, False
 
 

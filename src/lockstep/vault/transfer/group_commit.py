@@ -5,7 +5,6 @@ step is not saved before its last piece, and the record says how many this node 
 """
 
 import functools
-import threading
 from collections import Counter
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
@@ -14,6 +13,7 @@ from lockstep.protocol.layout import Layout
 from lockstep.protocol.record import Key, Kind, RunRecord
 from lockstep.vault.rules import group_of
 from lockstep.vault.transfer.job import Job
+from lockstep.vault.util import threads
 
 _HELD_BYTES_MAX = 8 << 20
 
@@ -52,7 +52,7 @@ class _Group:
 
 class GroupCommit:
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threads.lock()
         self._groups: dict[tuple[Key, Hashable], _Group] = {}
 
     @property

@@ -5,9 +5,10 @@ from collections.abc import Callable
 from typing import Self, TypeVar
 
 from lockstep.errors import LockstepError
-from lockstep.net.credentials import Credential, WrongPeer
+from lockstep.net.credentials import WrongPeer
 from lockstep.net.vault_client import VaultClient
 from lockstep.protocol.record import Member
+from lockstep.vault.transfer.network import Network
 
 T = TypeVar("T")
 
@@ -15,12 +16,12 @@ _OPEN_MAX = 8
 
 
 class Dialer:
-    def __init__(self, credential: Credential, revoked: set[str]) -> None:
-        self._credential = credential
+    def __init__(self, network: Network, revoked: set[str]) -> None:
+        self._network = network
         self._revoked = revoked
 
     def connect(self, member: Member, timeout_s: float) -> VaultClient:
-        client = VaultClient(self._credential, member, timeout_s)
+        client = self._network.client(member, timeout_s)
         if client.peer.serial in self._revoked:
             client.close()
             raise WrongPeer(f"the credential of node {member.name} has been revoked")

@@ -10,8 +10,6 @@ import contextlib
 import functools
 import logging
 import math
-import threading
-import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -24,7 +22,7 @@ from lockstep.vault.store.run import Run
 from lockstep.vault.transfer.failed_lookups import Searches, plan_serial
 from lockstep.vault.transfer.fetcher import Fetcher, get_copies, rounds
 from lockstep.vault.transfer.links import Dialer, Links
-from lockstep.vault.util.batch_pool import spawn
+from lockstep.vault.util import threads
 
 _REST_S = 0.25  # Short steps then share a pass, and its links.
 _KEYS_AT_ONCE = 256
@@ -47,7 +45,7 @@ class Repair(ABC):
         self.missing: dict[str, int] = {}  # By run: the first result that the last pass left out.
         self._dialer = dialer
         self._node = node
-        self._lock = threading.Lock()
+        self._lock = threads.lock()
         self._works: dict[Run, _Work] = {}
 
     def tend(self, run: Run) -> None:
@@ -63,14 +61,14 @@ class Repair(ABC):
             if work is None or work.serial != serial:
                 self._end(run)
                 work = self._works[run] = _Work(serial)
-            if time.monotonic() >= work.due_at:
+            if threads.now() >= work.due_at:
                 work.due_at = math.inf
-                spawn(self._work, run, kept, work)
+                threads.spawn(self._work, run, kept, work)
 
     def tick(self) -> bool:
         """Returns whether any run still lacks something."""
         with self._lock:
-            due = [run for run, work in self._works.items() if time.monotonic() >= work.due_at]
+            due = [run for run, work in self._works.items() if threads.now() >= work.due_at]
         for run in due:
             with contextlib.suppress(OSError):
                 self.tend(run)
@@ -91,7 +89,7 @@ class Repair(ABC):
         except OSError as error:
             log.warning("could not restore the copies of run %s: %s", run.id, error)
         with self._lock:
-            work.due_at = time.monotonic() + pause_s
+            work.due_at = threads.now() + pause_s
             if done:
                 self._end(run)
         if done:
@@ -205,7 +203,7 @@ class HomeRepair(Repair):
         self._searched(kept, links, stored)
         if kept.phase.stopped:
             run.rest(0)
-        time.sleep(_REST_S)
+        threads.sleep(_REST_S)
         if (step := run.shares[Kind.RESULT].filled(kept)) < kept.published:
             self.missing[run.id] = step + 1
         return not self._is_due(run, kept)

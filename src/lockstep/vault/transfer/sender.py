@@ -4,14 +4,10 @@ Each lane offers a batch on a link of its own and waits for the verdicts. Genera
 links, and so cannot delay each other.
 """
 
-import socket
-import threading
-import time
 from dataclasses import dataclass
 
 from lockstep.errors import LockstepError
-from lockstep.net import streams
-from lockstep.net.credentials import Credential, Role, WrongPeer
+from lockstep.net.credentials import Role, WrongPeer
 from lockstep.net.frames import Codec, ProtocolError, frame
 from lockstep.net.vault_client import check_welcome
 from lockstep.protocol import bulk
@@ -22,7 +18,9 @@ from lockstep.vault import rules
 from lockstep.vault.store.run import FENCED, Run
 from lockstep.vault.transfer import dedup
 from lockstep.vault.transfer.job import Job
+from lockstep.vault.transfer.network import Network
 from lockstep.vault.transfer.wire import Wire
+from lockstep.vault.util import threads
 from lockstep.vault.util.batch_pool import BULK_LANES, BatchPool
 from lockstep.vault.util.meter import Meter
 
@@ -41,7 +39,7 @@ Link = Wire[bulk.Reply]
 class Outlet:
     """What all senders share."""
 
-    credential: Credential
+    network: Network
     revoked: set[str]
     sending: Meter
 
@@ -53,9 +51,9 @@ class Sender:
         self._outlet = outlet
         self._target = target
         self._lanes: BatchPool[Job] = BatchPool(self._send, BULK_LANES, Job.weigh)
-        self._lock = threading.Lock()
+        self._lock = threads.lock()
         self._serial = ""  # Of the target's credential, once it has shown one.
-        self._pending: set[Job] = set()
+        self._pending: dict[Job, None] = {}
         self._confirmed: dict[int, Manifest] = {}  # By partition: its last piece or carried state.
         self._busy: dict[Link, float] = {}  # Since when.
         self._idle: dict[Link, float] = {}
@@ -70,7 +68,7 @@ class Sender:
 
     def send(self, jobs: list[Job]) -> None:
         with self._lock:
-            self._pending.update(jobs)
+            self._pending.update(dict.fromkeys(jobs))
         for job in jobs:
             if job.manifest and job.blobs:
                 earlier = self._confirmed.get(job.key.partition)
@@ -80,7 +78,7 @@ class Sender:
     def fail(self, reply: Failed) -> None:
         """Ends every send at once. A lane that reads on in freed memory fails the checksum."""
         with self._lock:
-            jobs, self._pending = self._pending, set()
+            jobs, self._pending = self._pending, {}
             for link in self._busy:
                 link.abort()
             self._busy.clear()
@@ -89,7 +87,7 @@ class Sender:
             job.respond(reply)
 
     def watch(self) -> None:
-        now = time.monotonic()
+        now = threads.now()
         with self._lock:
             waits = [min(now - since, link.silent_s()) for link, since in self._busy.items()]
         if max(waits, default=0) >= UNREACHABLE_AFTER_S:
@@ -103,7 +101,7 @@ class Sender:
     def _close_idle(self, idle_s: float) -> None:
         with self._lock:
             for link, since in list(self._idle.items()):
-                if time.monotonic() - since >= idle_s:
+                if threads.now() - since >= idle_s:
                     del self._idle[link]
                     link.close()
 
@@ -143,7 +141,7 @@ class Sender:
 
     def _may_retry(self, job: Job, error: OSError) -> bool:
         """A refusal waits as long as silence does, so the leader hears of a death first."""
-        now = time.monotonic()
+        now = threads.now()
         job.failing_since = job.failing_since or now
         if now - job.failing_since >= UNREACHABLE_AFTER_S:
             self._respond(job, self._unreachable(error))
@@ -201,15 +199,14 @@ class Sender:
         with self._lock:
             if self._idle:
                 link, _ = self._idle.popitem()
-                self._busy[link] = time.monotonic()
+                self._busy[link] = threads.now()
                 return link
-        secure = streams.opener(self._outlet.credential, server=False)
-        link = Wire(_connect(self._target), secure, _REPLIES)
+        link = Wire(self._outlet.network.connect(self._target, UNREACHABLE_AFTER_S), _REPLIES)
         try:
             with self._lock:
                 if not self._pending:
                     raise ConnectionAbortedError("nothing is left to send")
-                self._busy[link] = time.monotonic()
+                self._busy[link] = threads.now()
             peer = link.stream.shake_hands()
             self._serial = peer.serial
             if peer.role is not Role.NODE or peer.serial in self._outlet.revoked:
@@ -223,7 +220,7 @@ class Sender:
     def _put_link(self, link: Link, healthy: bool) -> None:
         with self._lock:
             if self._busy.pop(link, None) is not None and healthy:
-                self._idle[link] = time.monotonic()
+                self._idle[link] = threads.now()
             else:
                 link.close()
 
@@ -231,7 +228,7 @@ class Sender:
         with self._lock:
             if job not in self._pending:
                 return
-            self._pending.remove(job)
+            del self._pending[job]
         job.respond(reply)
 
     def _reply_to(self, job: Job, verdict: Verdict) -> Reply:
@@ -247,13 +244,3 @@ class Sender:
 
     def _unreachable(self, why: object) -> Failed:
         return Failed(Cause.UNREACHABLE, f"node {self._target.name} took no copy: {why}")
-
-
-def _connect(target: Member) -> socket.socket:
-    """Only the kernel's part has a time limit. Probes each second feed `Wire.silent_s`."""
-    connection = socket.create_connection((target.host, target.vault_port), UNREACHABLE_AFTER_S)
-    connection.settimeout(None)
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    for option in (socket.TCP_NODELAY, socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
-        connection.setsockopt(socket.IPPROTO_TCP, option, 1)
-    return connection

@@ -2,22 +2,20 @@
 
 import contextlib
 import logging
-import socket
-import threading
-import time
 from collections.abc import Callable
 
 from lockstep.errors import LockstepError
-from lockstep.net import streams, tls
-from lockstep.net.credentials import Credential, Identity, Role
+from lockstep.net.credentials import Identity, Role
 from lockstep.net.frames import REQUEST_BYTES_MAX, Codec
 from lockstep.protocol import bulk
 from lockstep.protocol.record import Copy
 from lockstep.vault.store.disk import DataFolder
 from lockstep.vault.transfer.connection import Connection
 from lockstep.vault.transfer.links import Dialer
+from lockstep.vault.transfer.network import Network
 from lockstep.vault.transfer.wire import Wire
-from lockstep.vault.util.batch_pool import RETRY_S, spawn
+from lockstep.vault.util import threads
+from lockstep.vault.util.batch_pool import RETRY_S
 
 _TIMEOUT_S = 60.0
 _STRANGERS_MAX = 1024
@@ -31,29 +29,22 @@ log = logging.getLogger(__name__)
 class Server:
     def __init__(
         self,
-        address: tls.Address,
-        credential: Credential,
+        network: Network,
         disk: DataFolder,
         revoked: set[str],
         announce: Callable[[list[Copy]], None],
         on_request: Callable[[], None],
     ) -> None:
-        self._secure = streams.opener(credential, server=True)
+        self._network = network
         self._disk = disk
-        self._dialer = Dialer(credential, revoked)
+        self._dialer = Dialer(network, revoked)
         self._revoked = revoked
         self._announce = announce
         self._on_request = on_request
-        self._lock = threading.Lock()
+        self._lock = threads.lock()
         self._strangers: dict[Wire[bulk.Request], None] = {}  # In a handshake, oldest first.
-        self._visits: set[Connection] = set()
-        family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
-        try:
-            self._listener = socket.create_server(address, family=family, backlog=4096)
-        except OSError as error:
-            where = tls.format_address(*address)
-            raise LockstepError(f"cannot listen on {where}: {error.strerror}") from None
-        self.port: int = self._listener.getsockname()[1]
+        self._visits: dict[Connection, None] = {}
+        self.port = network.listen()
 
     def serve(self) -> None:
         while True:
@@ -61,7 +52,7 @@ class Server:
                 self._accept()
             except (OSError, RuntimeError) as error:  # Out of descriptors or threads, for now.
                 log.warning("could not accept a link: %s", error)
-                time.sleep(RETRY_S)
+                threads.sleep(RETRY_S)
 
     def evict(self) -> None:
         """Ends links of revoked credentials, and streams of a frozen sender that is fenced."""
@@ -71,19 +62,17 @@ class Server:
                     visit.wire.abort()
 
     def _accept(self) -> None:
-        connection, _ = self._listener.accept()
-        wire = Wire(connection, self._secure, _FROM_USERS)
+        wire = Wire(self._network.accept(_TIMEOUT_S), _FROM_USERS)
         with self._lock:
             self._strangers[wire] = None
             if len(self._strangers) > _STRANGERS_MAX:
                 del self._strangers[oldest := next(iter(self._strangers))]
                 oldest.abort()
-        spawn(self._host, wire)
+        threads.spawn(self._host, wire)
 
     def _host(self, wire: Wire[bulk.Request]) -> None:
         visit = None
         try:
-            tls.tune(wire.socket, _TIMEOUT_S)
             wire.stream.set_timeout(_TIMEOUT_S)
             peer = wire.stream.shake_hands()
             visit = Connection(wire, peer, self._disk, self._dialer, self._announce)
@@ -103,14 +92,15 @@ class Server:
         finally:
             with self._lock:
                 self._strangers.pop(wire, None)
-                self._visits.discard(visit)
+                if visit:
+                    self._visits.pop(visit, None)
             wire.close()
 
     def _admit(self, visit: Connection) -> None:
         with self._lock:
             self._check(visit.peer)
             self._strangers.pop(visit.wire, None)
-            self._visits.add(visit)
+            self._visits[visit] = None
         if visit.peer.role is Role.NODE:
             visit.wire.codec = _FROM_NODES
             visit.wire.stream.set_timeout(None)

@@ -1,4 +1,4 @@
 """Small parts of the vault: files, threads, meters and views of shared memory.
 
-In reading order: files, batch_pool, affinity, meter, outbox, arenas.
+In reading order: files, threads, batch_pool, affinity, meter, outbox, arenas.
 """

@@ -3,10 +3,10 @@
 import heapq
 import itertools
 import os
-import threading
-import time
 from collections.abc import Callable, Collection
 from typing import Generic, TypeVar
+
+from lockstep.vault.util import threads
 
 T = TypeVar("T")
 
@@ -20,10 +20,6 @@ _LINGER_S = 1.0
 _BATCH_BYTES = 16 << 20
 _LANE_BYTES = 8 << 20
 _BATCH_ITEMS = 256
-
-
-def spawn(work: Callable[..., object], *arguments: object) -> None:
-    threading.Thread(target=work, args=arguments, daemon=True).start()
 
 
 class BatchPool(Generic[T]):
@@ -42,7 +38,7 @@ class BatchPool(Generic[T]):
         self._work = work
         self._width = width
         self._weigh = weigh
-        self._changed = threading.Condition(threading.Lock())
+        self._changed = threads.condition()
         self._queue: list[tuple[int, int, int, T]] = []
         self._queued_bytes = 0
         self._arrivals = itertools.count()
@@ -75,14 +71,14 @@ class BatchPool(Generic[T]):
             self._changed.notify()
         elif self._threads < min(self._width, 1 + self._queued_bytes // _LANE_BYTES):
             self._threads += 1
-            spawn(self._serve)
+            threads.spawn(self._serve)
 
     def _serve(self) -> None:
         while batch := self._take():
             if again := self._work(batch):
                 with self._changed:
                     if not self._deferred:
-                        self._retry_at = time.monotonic() + RETRY_S
+                        self._retry_at = threads.now() + RETRY_S
                     self._deferred += again
 
     def _take(self) -> list[T]:
@@ -104,9 +100,9 @@ class BatchPool(Generic[T]):
             return batch
 
     def _wait(self) -> bool:
-        leave_at = time.monotonic() + _LINGER_S
+        leave_at = threads.now() + _LINGER_S
         while True:
-            now = time.monotonic()
+            now = threads.now()
             while self._deferred and now >= self._retry_at:
                 self._push(self._deferred.pop())
             if self._queue or (now >= leave_at and not self._deferred):

@@ -12,7 +12,7 @@ import xxhash
 
 from lockstep import durable
 from lockstep.errors import LockstepError
-from lockstep.protocol.bulk import Chunk
+from lockstep.file_system import FileSystem
 
 T = TypeVar("T")
 
@@ -35,21 +35,21 @@ def check_format(found: int, path: Path) -> None:
         )
 
 
-def write_at(fd: int, data: Chunk, offset: int) -> None:
-    while (count := os.pwrite(fd, data, offset)) < len(data):
-        data, offset = data[count:], offset + count
-
-
-def uncache(path: Path) -> None:
+def uncache(fs: FileSystem, path: Path) -> None:
     """Has the next reads come from the disk: the page cache would hide rot."""
-    with contextlib.suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    with contextlib.suppress(FileNotFoundError), fs.open(path) as file:
+        file.uncache()
 
 
-def make_folder(folder: Path) -> None:
+def make_folder(fs: FileSystem, folder: Path) -> None:
     """Syncs even if it is there: its maker may have died before doing so."""
-    folder.mkdir(mode=0o700, exist_ok=True)
-    durable.sync(folder.parent)
+    fs.make_folder(folder)
+    fs.sync(folder.parent)
+
+
+def remove_drafts(fs: FileSystem, folder: Path) -> None:
+    for path in fs.glob(folder, durable.DRAFTS):
+        fs.remove(path)
 
 
 class Register(Generic[T]):
@@ -62,7 +62,8 @@ class Register(Generic[T]):
     _MAGIC = b"LSREGSTR"
     _CHECKSUM_BYTES = 16
 
-    def __init__(self, stem: Path, kind: Any) -> None:
+    def __init__(self, fs: FileSystem, stem: Path, kind: Any) -> None:
+        self._fs = fs
         self._paths = [stem.with_name(f"{stem.name}.{side}") for side in (0, 1)]
         self._kind = kind
         self._sequence = 0
@@ -83,27 +84,24 @@ class Register(Generic[T]):
             sequence = self._sequence + 1
             data = self._HEAD.pack(self._MAGIC, DISK_FORMAT, sequence, len(body)) + body
             path = self._paths[sequence % 2]
-            fd = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
-            try:
-                write_at(fd, xxhash.xxh3_128_digest(data) + data, 0)
-                os.fdatasync(fd)
-            finally:
-                os.close(fd)
+            with self._fs.open(path, os.O_RDWR | os.O_CREAT, 0o600) as file:
+                file.write_at(xxhash.xxh3_128_digest(data) + data, 0)
+                file.sync(data_only=True)
             if path not in self._listed:
-                durable.sync(path.parent)
+                self._fs.sync(path.parent)
                 self._listed.add(path)
             self._sequence = sequence
 
     def erase(self) -> None:
         """A crash may bring back either file."""
         for path in self._paths:
-            path.unlink(missing_ok=True)
+            self._fs.remove(path)
         self._listed.clear()
 
     def _read(self, path: Path) -> tuple[int, bytes] | None:
         try:
-            with path.open("rb") as file:
-                os.fdatasync(file.fileno())  # Its writer may have died before doing so.
+            with self._fs.open(path) as file:
+                file.sync(data_only=True)  # Its writer may have died before doing so.
                 checksum, data = file.read(self._CHECKSUM_BYTES), file.read()
             _, version, sequence, length = self._HEAD.unpack_from(data)
         except (FileNotFoundError, struct.error):

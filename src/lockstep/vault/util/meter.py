@@ -1,17 +1,16 @@
 """How much of the time something was going on."""
 
-import threading
-import time
+from lockstep.vault.util import threads
 
 
 class Meter:
     """Any number of threads may be inside it at once."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threads.lock()
         self._inside = 0
         self._entered_at: dict[int, float] = {}  # By thread.
-        self._since = self._read_at = time.monotonic()
+        self._since = self._read_at = threads.now()
         self._busy_s = 0.0
         self._thread_s = 0.0
         self._excused_s = 0.0
@@ -19,17 +18,17 @@ class Meter:
 
     def __enter__(self) -> None:
         self._move(1)
-        self._entered_at[threading.get_ident()] = self._since
+        self._entered_at[threads.ident()] = self._since
 
     def __exit__(self, *_: object) -> None:
-        self._entered_at.pop(threading.get_ident(), None)
+        self._entered_at.pop(threads.ident(), None)
         self._move(-1)
 
     def outwait(self) -> None:
         """Returns once all who are inside now have left."""
-        began = time.monotonic()
+        began = threads.now()
         while min(self._entered_at.copy().values(), default=began) < began:
-            time.sleep(0.05)
+            threads.sleep(0.05)
 
     def excuse(self, seconds: float) -> None:
         """Some of a thread's time inside was spent waiting for something else."""
@@ -50,7 +49,7 @@ class Meter:
 
     def _move(self, change: int) -> None:
         with self._lock:
-            now = time.monotonic()
+            now = threads.now()
             self._busy_s += (now - self._since) * bool(self._inside)
             self._thread_s += (now - self._since) * self._inside
             self._since = now
