@@ -1,10 +1,11 @@
-"""All that a vault asks of its disk. The simulation replaces these two classes, and no more of it.
+"""All that a vault asks of its disk. The simulation replaces `File` and `FileSystem`.
 
 A write is durable once its file is synced, and a name once its folder is. Until then a power cut
 may keep any of the 512-byte sectors that were written, and any of the names.
 """
 
 import contextlib
+import errno
 import fcntl
 import io
 import mmap
@@ -13,42 +14,105 @@ import shutil
 import socket
 import sqlite3
 import time
+from abc import abstractmethod
 from pathlib import Path
+from typing import Any
 
 from lockstep.locks import flock
 
 REPLACE = os.O_RDWR | os.O_CREAT | os.O_TRUNC
 CREATE = os.O_RDWR | os.O_CREAT | os.O_EXCL
 
+Chunk = bytes | bytearray | memoryview
 
-class File(io.FileIO):
-    """Unbuffered. Any number of threads may use the methods that take an offset."""
+
+class OpenFile(io.RawIOBase):
+    """Makes a stream of the three methods that follow, which any number of threads may use."""
+
+    name: str
+    _position = 0
+
+    @abstractmethod
+    def read_at(self, nbytes: int, offset: int) -> bytes: ...
+
+    @abstractmethod
+    def write_at(self, data: Chunk, offset: int) -> None: ...
+
+    @abstractmethod
+    def size(self) -> int: ...
+
+    def read(self, nbytes: int = -1) -> bytes:
+        wanted = nbytes if nbytes >= 0 else max(self.size() - self._position, 0)
+        self._position += len(data := self.read_at(wanted, self._position))
+        return data
+
+    def write(self, data: Any) -> int:
+        self.write_at(data := memoryview(data).cast("B"), self._position)
+        self._position += len(data)
+        return len(data)
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        offset += self.size() if whence == os.SEEK_END else whence and self._position
+        if offset < 0:
+            raise OSError(errno.EINVAL, os.strerror(errno.EINVAL), self.name)
+        self._position = offset
+        return offset
+
+    def seekable(self) -> bool:
+        return True
+
+    readable = writable = seekable
+
+
+class File(OpenFile):
+    """Unlike `io.FileIO`, it opens with one system call. Each one costs a turn at the GIL."""
+
+    _descriptor = -1
+
+    def __init__(self, path: Path, flags: int, mode: int) -> None:
+        self.name = str(path)
+        self._descriptor = os.open(path, flags, mode)
+
+    def fileno(self) -> int:
+        return self._descriptor
+
+    def close(self) -> None:
+        descriptor, self._descriptor = self._descriptor, -1
+        super().close()
+        if descriptor >= 0:
+            os.close(descriptor)
 
     def read_at(self, nbytes: int, offset: int) -> bytes:
-        return os.pread(self.fileno(), nbytes, offset)
+        return os.pread(self._descriptor, nbytes, offset)
 
-    def write_at(self, data: bytes | bytearray | memoryview, offset: int) -> None:
-        while (count := os.pwrite(self.fileno(), data, offset)) < len(data):
+    def write_at(self, data: Chunk, offset: int) -> None:
+        while (count := os.pwrite(self._descriptor, data, offset)) < len(data):
             data, offset = data[count:], offset + count
 
+    def size(self) -> int:
+        return os.fstat(self._descriptor).st_size
+
+    def truncate(self, size: Any = None) -> int:
+        os.ftruncate(self._descriptor, size)
+        return int(size)
+
     def map(self) -> memoryview:
-        return memoryview(mmap.mmap(self.fileno(), 0, prot=mmap.PROT_READ))
+        return memoryview(mmap.mmap(self._descriptor, 0, prot=mmap.PROT_READ))
 
     def allocate(self, offset: int, nbytes: int) -> None:
-        os.posix_fallocate(self.fileno(), offset, nbytes)
+        os.posix_fallocate(self._descriptor, offset, nbytes)
 
     def sync(self, data_only: bool = False) -> None:
-        (os.fdatasync if data_only else os.fsync)(self.fileno())
+        (os.fdatasync if data_only else os.fsync)(self._descriptor)
 
     def uncache(self, offset: int = 0, nbytes: int = 0) -> None:
         """Starts writing dirty pages to the disk, and drops clean ones from the cache."""
-        os.posix_fadvise(self.fileno(), offset, nbytes, os.POSIX_FADV_DONTNEED)
+        os.posix_fadvise(self._descriptor, offset, nbytes, os.POSIX_FADV_DONTNEED)
 
 
 class FileSystem:
     def open(self, path: Path, flags: int = os.O_RDONLY, mode: int = 0o666) -> File:
-        access = "r" if flags == os.O_RDONLY else "r+"
-        return File(path, access, opener=lambda name, _: os.open(name, flags, mode))
+        return File(path, flags, mode)
 
     def connect(self, path: Path) -> sqlite3.Connection:
         return sqlite3.connect(path, check_same_thread=False)

@@ -16,7 +16,7 @@ import sys
 import time
 from pathlib import Path
 
-from lockstep.file_system import File, FileSystem
+from lockstep.file_system import FileSystem
 from lockstep.net import streams
 from lockstep.vault import service
 from lockstep.vault.__main__ import main
@@ -66,13 +66,7 @@ def read(fd, nbytes, offset):
 def open_file(fs, path, *more):
     if fault(f"ruined-{path.name}").exists():
         raise OSError(errno.EUCLEAN, "Structure needs cleaning")
-    return Zip(path) if path.suffix == ".zip" else real_open(fs, path, *more)
-
-
-class Zip(File):
-    def read(self, nbytes=-1):
-        read(self.fileno(), 0, self.tell())
-        return super().read(nbytes)
+    return real_open(fs, path, *more)
 
 
 if fault("scrubbing").exists():

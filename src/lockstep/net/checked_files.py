@@ -8,14 +8,14 @@ from typing import BinaryIO
 import msgspec
 import xxhash
 
-from lockstep.file_system import LOCAL, FileSystem
+from lockstep.file_system import LOCAL, File, FileSystem
 from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest
 
 _COPY_MAGIC = b"LSCOPY01"
 _COPY_HEAD = struct.Struct("<8sI16s")  # The magic, then the manifest's length and checksum.
 
 
-def read_chunks(file: BinaryIO, nbytes: int) -> Iterator[bytes]:
+def read_chunks(file: BinaryIO | File, nbytes: int) -> Iterator[bytes]:
     while nbytes:
         if not (chunk := file.read(min(nbytes, CHUNK_BYTES))):
             raise Damaged(f"{file.name} is cut short")
@@ -46,7 +46,7 @@ def copy_head(manifest: Manifest) -> bytes:
     return _COPY_HEAD.pack(_COPY_MAGIC, len(packed), xxhash.xxh3_128_digest(packed)) + packed
 
 
-def read_manifest(file: BinaryIO) -> Manifest:
+def read_manifest(file: BinaryIO | File) -> Manifest:
     """Reads a `copy_head`. The bytes of its blobs come next."""
     magic, length, checksum = _COPY_HEAD.unpack(file.read(_COPY_HEAD.size).ljust(_COPY_HEAD.size))
     if magic != _COPY_MAGIC:

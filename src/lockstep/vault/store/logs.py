@@ -28,9 +28,12 @@ class Logs:
 
     def append(self, name: str, data: bytes) -> None:
         with self._open(name) as file:
-            size = file.seek(0, os.SEEK_END)
-            if file.write(data) < len(data):
+            size = file.size()
+            try:
+                file.write_at(data, size)
+            except OSError:
                 file.truncate(size)  # A full disk must not leave half a line.
+                raise
         self.rotate(name)
 
     def rotate(self, name: str) -> None:
