@@ -16,3 +16,16 @@ together, before any size is known.
 
 The forecast knows nothing of scratch blocks or of other runs. If a task is refused memory in an attempt that has run ahead, the node asks for a recovery
 and allows itself fewer steps. It tries one more after 128 steps, and waits twice as long after each failure. Only a task that does not fit alone fails the run.
+
+## Tasks that feed a `for` loop
+
+`repeat` posts a few rounds at a time, but an unrolled `x = advance(x, noise(i))` has every `noise` ready at once. Running deeper tasks first does not help while a second core is idle:
+400 rounds of 4 MB failed on a node with 400 MB.
+
+| Design | Verdict |
+|---|---|
+| The board holds tasks back when the arena fills | It follows the true sizes, but adds a test to every dispatch, and cannot tell which task will free memory. Not built. |
+| Start every task as late as its depth allows | One long task that only the chain's end needs would no longer overlap with the chain. Not built. |
+| **Each feeding task waits for the link that took the feed some rounds earlier** | Chosen. It needs nothing of the board, and adds about 13% to the unfolding of a long unrolled loop. |
+
+**Not solved:** a `for` loop that sends its blocks to a slower partition, and a `for` loop of many short `repeat`s, still run ahead. They fail with an error that names the memory.

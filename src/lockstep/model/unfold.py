@@ -1,7 +1,7 @@
 """Calls a program's function for one step and partition, and returns the graph it declared."""
 
 from lockstep.errors import ProgramError
-from lockstep.model import builder
+from lockstep.model import builder, look_ahead
 from lockstep.model.builder import Builder
 from lockstep.model.program import Program
 from lockstep.model.publishing import pack_result
@@ -31,6 +31,7 @@ def unfold(
             _add_carry_check(recorder, analysis)
             _add_result(recorder, analysis)
         _copy_borrowed(recorder)
+        look_ahead.limit(recorder.graph, look_ahead.rounds_for(cores, program.partitions))
         if step != START:
             recorder.graph.validity = declared._validity()
         return recorder.finish()
