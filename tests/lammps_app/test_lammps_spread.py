@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from benchmarks.lammps import spreading
+from benchmarks.lammps import differential, spreading
 from lockstep.apps.lammps import outputs
 from lockstep.apps.lammps.spread import fixes, translator, trial, vocabulary
 from lockstep.model import loading
@@ -42,6 +42,7 @@ velocity all create 600 1
 neigh_modify check no
 """
 BULK, SLAB = COPPER.format("p p p"), COPPER.format("p p s")
+HALF = "region half block INF INF INF INF INF 2\ngroup half region half\n"
 ALL_COLUMNS = "step elapsed dt time atoms temp press pe ke etotal enthalpy evdwl emol vol density"
 
 PAIRS_DATA = """title
@@ -222,6 +223,101 @@ SCRIPTS = {
     print "${a}" file a.txt
     run 10
     """,
+    "values for each atom, and their reductions": BULK
+    + HALF
+    + """
+    fix 1 all nve
+    fix 2 all addforce 0.1 0 0.2
+    fix 3 half setforce 0 NULL 1
+    compute s all stress/atom NULL
+    compute w half stress/atom NULL virial
+    compute sum half reduce sum c_s[*]
+    compute most all reduce max c_w[1] z vx
+    compute mean half reduce avesq c_w[2]
+    variable shear atom sqrt((c_s[1]-c_s[2])^2+6*c_s[4]^2)/vol+(z>5)
+    dump 1 all custom 7 all.dump id c_s[*] c_w[3] v_shear xsu fx fy fz
+    dump_modify 1 sort id format float %.10g thresh c_s[1] > 0
+    fix p all print 5 "$(f_3[1]) $(f_2[3]) $(fcm(half,z)) $(mass(half))" file p.txt screen no
+    thermo_style custom step c_sum[*] c_most[1] c_most[3] c_mean fnorm fmax vol vol f_3[1]
+    thermo_modify line one format 2 %12.6f
+    thermo 4
+    run 20
+    unfix 2
+    write_dump all custom end.dump id fx modify sort id
+    """,
+    "averages": LIQUID
+    + """
+    fix 1 all nve
+    reset_timestep 3
+    variable t equal temp
+    compute k all ke
+    fix a all ave/time 2 3 10 v_t c_k file a.txt
+    fix b all ave/time 1 1 1 v_t file b.txt ave running format " %.9g"
+    fix c all ave/time 5 2 10 c_k ave window 2 file c.txt
+    thermo 10
+    run 17
+    thermo_style custom step temp f_a[*] f_c
+    run 30
+    """,
+    "rescaling, and a grip that moves": SLAB
+    + HALF
+    + """
+    group grip subtract all half
+    reset_timestep 7
+    fix 1 half nve
+    fix 2 half temp/rescale 4 300 900 10 0.5
+    fix 3 grip move linear 2 0 0.5
+    thermo 2
+    run 25
+    run 10
+    """,
+    "dumps that only LAMMPS can write": BULK
+    + HALF
+    + """
+    fix 1 all nve
+    fix 2 half setforce 0 NULL 0
+    compute c all centro/atom fcc
+    compute n all cna/atom 3.1
+    compute e all pe/atom
+    dump 1 all cfg 10 frame.*.cfg mass type xs ys zs c_c c_e fx
+    dump_modify 1 element Cu sort id
+    dump 2 half custom 7 half.dump id c_n c_c
+    dump_modify 2 sort id thresh c_c > 0.3
+    run 20
+    run 10
+    """,
+    "minimised and heated between runs": BULK
+    + """
+    fix 1 all nve
+    thermo_style custom step time temp pe
+    run 20
+    minimize 0 0 7 100
+    reset_timestep 0
+    region spot sphere 2.5 2.5 2.5 1.4
+    group spot region spot
+    velocity spot create 900 5
+    fix 2 spot addforce 0.1 0 0
+    run 20
+    write_data end.data
+    """,
+    "atoms that change in a loop": LIQUID
+    + """
+    fix 1 all nve
+    thermo_style custom step density temp pe
+    variable i loop 2
+    label again
+    run 10
+    set atom $i type 2
+    set atom 100*200 type 1
+    displace_atoms all move 3.3 0 0
+    group g$i type 2
+    velocity all zero linear
+    print "$i $(count(g1)) $(temp)" append p.txt
+    next i
+    jump SELF again
+    fix 2 g2 setforce 0 0 0
+    run 10
+    """,
     "coefficients from a data file": """
     pair_style lj/cut 2.5
     read_data pairs.data
@@ -271,7 +367,6 @@ def test_it_gives_the_numbers_and_files_of_lammps(name, tmp_path, any_size):
 
 
 RUN = "fix 1 all nve\nrun 10\n"
-HALF = "region half block INF INF INF INF INF 2\ngroup half region half\n"
 STAYING = [  # A script's last lines, and the one that keeps it on one node.
     ("fix 2 all viscous 0.1\n" + RUN, "fix 2 all viscous"),
     ("fix 2 all langevin 1 1 1 1 zero yes\n" + RUN, "fix 2 all langevin"),
@@ -283,22 +378,18 @@ STAYING = [  # A script's last lines, and the one that keeps it on one node.
     ("neigh_modify exclude type 1 2\n" + RUN, "neigh_modify exclude"),
     ("compute m all msd\nthermo_style custom c_m[4]\n" + RUN, "thermo_style custom c_m"),
     ("variable a equal -temp^2\nthermo_style custom temp v_a\n" + RUN, "thermo_st"),
-    ("compute c all centro/atom fcc\ndump 1 all custom 5 d c_c\n" + RUN, "dump 1 all"),
-    ("dump 1 all custom 5 d fx\nfix 2 all addforce 1 0 0\n" + RUN, "dump 1 all"),
-    (RUN + "minimize 0 0 5 5", "minimize"),
+    ("compute c all displace/atom\ndump 1 all custom 5 d c_c[1]\n" + RUN, "dump 1 all"),
+    (RUN + "minimize 0 0 5 5\nrun 7", "run 7"),
+    (RUN + "fix 2 all box/relax iso 0\nminimize 0 0 5 5\nreset_timestep 0\nrun 7", "minimize"),
+    (RUN + "variable a equal $(temp)\nvelocity all set v_a 0 0\nrun 7", "velocity"),
     (RUN + "pair_coeff 1 1 2 1\nrun 10", "pair_coeff 1 1 2"),
-    (RUN + "write_restart end", "write_restart"),
+    (RUN + "delete_atoms overlap 1 all all", "delete_atoms"),
     (RUN + 'if "$(temp) < 1.9" then "run 10"', "if "),
     (RUN + "variable a equal v_b\nvariable b equal temp\nfix 2 all addforce $a 0 0", "fix 2"),
     ("fix 2 all dt/reset 1 NULL 1 0.01\n" + RUN + "unfix 2\nrun 7", "run 7"),
     (RUN + HALF + "run 10\nfix 2 half addforce $(100/count(half)) 0 0\nrun 10", "fix 2 half"),
     ('fix p all print 5 "$(temp)"\nfix 2 all temp/csvr 1 1 1 1\n' + RUN, "fix p all"),
     ("pair_style lj/cut 2.5\npair_coeff 1 1 1 1\n" + RUN, "pair_style lj"),
-    ("fix 2 all addforce 1 0 0\n" + RUN + "unfix 2\nwrite_dump all custom d fx", "write_dump"),
-    (
-        "fix 2 all setforce 0 0 1\n" + HALF + RUN + "fix 2 half setforce 0 0 0\nprint $(f_2[1])",
-        "pri",
-    ),
     ("fix 1 all nve\nrun 10 start 0 stop 20", "run 10 start"),
     ('fix 1 all nve\nrun 10 every 5 "velocity all scale 1"', "run 10 every"),
 ]
@@ -362,6 +453,64 @@ def test_random_thermostats_hold_their_temperature(style, tmp_path, any_size):
     assert program.partitions > 1
     temperatures = [each["T"] for each in lockstep.run_inline(program)]
     assert np.mean(temperatures[5:]) == pytest.approx(0.5, rel=0.04)
+
+
+def test_a_last_minimisation_gives_the_files_of_lammps(tmp_path, any_size):
+    ending = """run 20
+    variable before equal $(pe)
+    unfix 1
+    thermo_style custom step pe press lx
+    fix 2 all box/relax iso 0
+    minimize 0 0 12 100
+    print "$(pe-v_before) $(lx) $(step)" file gain.txt
+    write_data end.data
+    """
+    program = loading.load(run_file(tmp_path, f"{BULK}fix 1 all nve\n{ending}"))
+    assert "after its last run shows in its files" in program.description
+    wrong = spreading.differences(tmp_path / "in.test", program)
+    assert [each.split()[0] for each in wrong] == ["Step", "PotEng", "Press", "Lx"]
+
+
+def test_lammps_goes_on_from_its_restart_files(tmp_path, any_size):
+    script = BULK + HALF + "fix 1 half nve\nrestart 7 a.restart b.restart\nrun 20\nrun 10"
+    script += "\nwrite_restart end.*"
+    program = loading.load(run_file(tmp_path, script))
+    assert program.partitions > 1
+    ours = differential.joined(list(lockstep.run_inline(program))).files
+    theirs = differential.unbroken(tmp_path / "in.test").files
+    assert ours.keys() == theirs.keys()
+
+    def going_on(data):
+        (tmp_path / "saved").write_bytes(data)
+        commands = "read_restart saved\npair_style eam\npair_coeff * * Cu_u3.eam\nfix 1 half nve"
+        (tmp_path / "in.more").write_text(f"{commands}\nneigh_modify check no\nrun 5")
+        return differential.unbroken(tmp_path / "in.more").thermo
+
+    for name in ("a.restart", "b.restart", "end.30"):
+        assert going_on(ours[name]) == pytest.approx(going_on(theirs[name]), rel=1e-9)
+
+
+def test_the_analysis_has_the_scripts_own_values_for_each_atom(tmp_path, any_size):
+    script = BULK + "compute s all stress/atom NULL\ncompute k all ke/atom\n"
+    path = run_file(tmp_path, script + "variable twice atom 2*c_k\n" + RUN)
+    columns = ["c_s[4]", "sxy", "v_twice", "kinetic_energy"]
+    path.write_text(f"{path.read_text()}\ndump_every = 1\ndump_columns = {json.dumps(columns)}")
+    program = loading.load(path)
+    assert program.partitions > 1
+    [result] = lockstep.run_inline(program)
+    shear, sxy, twice, kinetic = np.loadtxt(result["dump"].splitlines()[9:]).T
+    assert np.array_equal(shear, sxy) and np.array_equal(twice, 2 * kinetic) and shear.all()
+
+
+def test_lammps_changes_the_atoms_on_a_cluster_as_in_one_process(tmp_path):
+    script = LIQUID.replace("0 5", "0 8") + "compute c all centro/atom fcc\n"
+    script += "dump 1 all custom 5 d id c_c\n" + RUN + "velocity all create 1 7\nrun 10"
+    path, cluster = run_file(tmp_path, script), {"nodes": 2, "cores": 1, "virtual_cores": True}
+    inline = [*lockstep.run_inline(path)]
+    with lockstep.run(path, out=tmp_path / "out", **cluster) as running:
+        assert [each["Temp"] for each in running] == [each["Temp"] for each in inline]
+    assert (tmp_path / "out/files/d.txt-000001.txt").read_bytes() == inline[1]["d.txt"]
+    assert "threads" not in inline[0]
 
 
 def test_a_large_data_file_gets_further_steps(tmp_path, any_size):

@@ -18,6 +18,7 @@ Interval = Annotated[tuple[float, ...], Meta(min_length=2, max_length=2)]
 
 CHAIN_MAX = 10
 ALL = "all"
+_NEVER = 1e100
 
 
 class Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -83,9 +84,9 @@ class Force(Sparse, frozen=True, kw_only=True):
 
 
 class Thermostat(Table, frozen=True, kw_only=True):
-    kind: Literal["langevin", "csvr", "nose-hoover", "berendsen"] = "langevin"
+    kind: Literal["langevin", "csvr", "nose-hoover", "berendsen", "rescale"] = "langevin"
     temperature: NotNegative | Annotated[tuple[tuple[int, NotNegative], ...], Meta(min_length=1)]
-    damping: Positive
+    damping: Positive = _NEVER
     # These stay out of a run's identity unless they are given, so that earlier runs resume.
     group: str | UnsetType = UNSET
     final_temperature: NotNegative | UnsetType = UNSET
@@ -93,8 +94,18 @@ class Thermostat(Table, frozen=True, kw_only=True):
     loops: Annotated[int, Meta(ge=1, le=100)] | UnsetType = UNSET
     drag: NotNegative | UnsetType = UNSET
     keep_state: bool | UnsetType = UNSET
+    every: Count | UnsetType = UNSET
+    offset: int | UnsetType = UNSET
+    window: NotNegative | UnsetType = UNSET
+    fraction: Annotated[float, Meta(gt=0, le=1)] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
+        if (self.kind == "rescale") != (self.damping == _NEVER):
+            raise ValueError("Every kind of thermostat but rescale needs a damping")
+        if self.kind != "rescale" and {self.every, self.offset, self.window, self.fraction} != {
+            UNSET
+        }:
+            raise ValueError("Only a rescale thermostat has every, offset, window and fraction")
         points = self.temperature if isinstance(self.temperature, tuple) else ()
         if any(later[0] <= earlier[0] for earlier, later in itertools.pairwise(points)):
             raise ValueError("The timesteps of a temperature schedule must rise")

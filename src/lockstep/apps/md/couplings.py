@@ -95,6 +95,11 @@ class _Bath:
             stream, heat = seed ^ self._row - 1, self.heat(timestep)
             memory = remaining(moment.dt, self.keys.damping)
             factor = stochastic_scale(stream, timestep, count, memory, heat, twice / 2)
+        elif self.keys.kind == "rescale":
+            keys, excess = self.keys, count * self.heat(timestep) - twice
+            is_due = (timestep + (keys.offset or 0)) % (keys.every or 1) == 0
+            is_off = abs(excess) > (keys.window or 0) * count * self._boltzmann
+            factor = math.sqrt(1 + (keys.fraction or 1) * excess / twice * (is_due and is_off))
         else:
             excess = count * self.heat(timestep) / twice - 1
             factor = math.sqrt(max(1 + moment.dt / self.keys.damping * excess, 0.0))

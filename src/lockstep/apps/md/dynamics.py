@@ -25,6 +25,7 @@ from lockstep.apps.md.groups import (
     SQUEEZED,
     Roles,
     felt,
+    members,
     role_of,
     row_of,
 )
@@ -80,6 +81,10 @@ class Dynamics(Integrator):
         return moment.variables
 
     def start(self, atoms: Reals, forces: Reals, timestep: int, shared: Any) -> Any:
+        keys, masks = self._stage.keys, atoms[:, GROUPS].astype(np.int32)
+        if keys.move:  # As in LAMMPS, they have their old velocities until their first timestep.
+            for name, velocity in (keys.move | dict.fromkeys(keys.freeze or (), (0, 0, 0))).items():
+                atoms[members(masks, self._stage.bit(name)), VELOCITY : VELOCITY + 3] = velocity
         return self._go_on(atoms, forces, timestep, self._couplings.moment(shared, None), 0.0)[1]
 
     def advance(

@@ -5,7 +5,6 @@ from collections.abc import Collection, Mapping
 from typing import Any
 
 import lockstep
-from lockstep.apps.md import thermo
 from lockstep.apps.md.simulation import Piece
 from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.stages import Stage
@@ -16,7 +15,26 @@ _VALUES = "values at pauses"
 class Observer(ABC):
     analyses = True
     """Whether the run also has the usual frames and measurements."""
-    needs_virials = False
+    arrays: Collection[str] = ()
+    """The values for each atom that it can save for the analysis."""
+
+    @abstractmethod
+    def needs_virials(self, arrays: Collection[str]) -> bool:
+        """Is called once, with those of its `arrays` that the analysis uses."""
+
+    @abstractmethod
+    def change(self, step: lockstep.SimulationStep, system: System, stage: Stage) -> Piece:
+        """Blocks that replace those of the step before, if a stage begins here."""
+
+    @abstractmethod
+    def measure(
+        self, step: lockstep.Step, system: System, stage: Stage, timestep: int, piece: Piece
+    ) -> Any:
+        """The values of `thermo`, and its own."""
+
+    @abstractmethod
+    def per_atom(self, step: int, system: System, piece: Piece) -> Piece:
+        """The `arrays` that are used."""
 
     @abstractmethod
     def pauses(self, step: int) -> Mapping[int, Collection[str]]:
@@ -43,7 +61,7 @@ class Observer(ABC):
     def save(
         self, step: lockstep.SimulationStep, system: System, stage: Stage, seen: dict[int, Piece]
     ) -> None:
-        values = {at: thermo.declare(step, system, stage, at, piece) for at, piece in seen.items()}
+        values = {at: self.measure(step, system, stage, at, piece) for at, piece in seen.items()}
         if values and step.partition == 0:
             step.save(_VALUES, _with(values, None, None))
         for timestep, names in self.pauses(step.number).items():
@@ -51,13 +69,14 @@ class Observer(ABC):
                 step.save(f"{name} at {timestep}", seen[timestep][name])
 
     def declare(
-        self, step: lockstep.AnalysisStep, system: System, stage: Stage, piece: Piece, values: Any
+        self, step: lockstep.AnalysisStep, system: System, stage: Stage, piece: Piece
     ) -> None:
         pieces = {
             timestep: {name: piece[f"{name} at {timestep}"] for name in names}
             for timestep, names in self.pauses(step.number).items()
         }
         last = stage.timestep(step.number)
+        values = self.measure(step, system, stage, last, piece)
         together = _with(piece.get(_VALUES, {}), last, values)
         self.publish(step, system, stage.groups, pieces | {last: piece}, together)
 

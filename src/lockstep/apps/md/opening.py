@@ -48,11 +48,9 @@ class Opening:
             piece[GROUPS] = self._assign(
                 piece.get(GROUPS), *map(piece.get, (IDS, TYPES, POSITIONS))
             )
-        held = dict.fromkeys((ALL,) if keys.minimize else keys.freeze or (), (0.0,) * 3)
-        changes = [*(keys.velocities or ())] + [
-            Velocity(group=name, set=Axes(x=x, y=y, z=z))
-            for name, (x, y, z) in ((keys.move or {}) | held).items()
-        ]
+        held = (ALL,) if keys.minimize else keys.freeze or ()
+        changes = [*(keys.velocities or ())]
+        changes += [Velocity(group=name, set=Axes(x=0, y=0, z=0)) for name in held]
         for number, change in enumerate(changes):
             bit, temperature, seed = stage.bit(change.group), change.scale_to, None
             if change.temperature is not None:

@@ -78,10 +78,12 @@ def assemble(
         temperature = first.temperature(first.keys.thermostats[0], first.first_timestep)
     stagings = _stagings(settings, system, source, choice.potential, schedule)
     gap, header = first_shell.measure(system, source), kept.header_of(system, source)
-    analysis = Analysis(system, with_gap(settings.analysis, system, gap))
+    arrays = observer.arrays if observer else ()
+    analysis = Analysis(system, with_gap(settings.analysis, system, gap), arrays=arrays)
 
     analyses = observer is None or observer.analyses
-    if snapshot.VIRIALS in analysis.needs or (observer and observer.needs_virials):
+    needs_virials = observer and observer.needs_virials(analysis.needs.intersection(arrays))
+    if needs_virials or snapshot.VIRIALS in analysis.needs:
         choice.potential.tally_stresses()
 
     def clock(stage: Stage, step: int) -> tuple[int, float]:
@@ -95,9 +97,12 @@ def assemble(
 
     def simulate(step: lockstep.SimulationStep) -> None:
         staging = stagings[step.when(lambda number: stages.place_of(schedule, number))]
-        piece, seen = staging.declare(step, observer.pauses(step.number) if observer else ())
+        pauses = observer.pauses(step.number) if observer else ()
+        changed = observer.change(step, system, staging.stage) if observer else {}
+        piece, seen = staging.declare(step, pauses, changed)
         if observer:
             observer.save(step, system, staging.stage, seen)
+            piece |= observer.per_atom(step.number, system, piece) if arrays else {}
         for name, block in piece.items():
             step.save(name, block)
         if step.partition == 0:
@@ -106,11 +111,10 @@ def assemble(
     def analyse(step: lockstep.AnalysisStep) -> None:
         stage = schedule[stages.place_of(schedule, step.number)]
         timestep, piece = stage.timestep(step.number), {n: step.snapshot(n) for n in step.names}
-        values = thermo.declare(step, system, stage, timestep, piece)
         if observer:
-            observer.declare(step, system, stage, piece, values)
+            observer.declare(step, system, stage, piece)
         else:
-            step.publish_all(values)
+            step.publish_all(thermo.declare(step, system, stage, timestep, piece))
         if analyses:
             found, (shown, time) = box.saved(step, system), clock(stage, step.number)
             enclosing = found.enclosing(system)

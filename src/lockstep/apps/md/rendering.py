@@ -37,4 +37,4 @@ def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, 
     origin, lengths = header.gridded or (header.origin, header.lengths)
     first = dataclasses.replace(system, origin=origin, lengths=lengths, gridded=None)
     settings = with_gap(read_table(run_file), first, first_shell.recall(identity))
-    return render_again(first, now, stored.piece, settings)
+    return render_again(first, now, stored.piece, settings, stored.piece(0))

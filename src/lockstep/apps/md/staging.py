@@ -72,9 +72,12 @@ class Staging:
         self.balancer.load()
 
     def declare(
-        self, step: lockstep.SimulationStep, pauses: Collection[int]
+        self, step: lockstep.SimulationStep, pauses: Collection[int], changed: Piece
     ) -> tuple[Piece, dict[int, Piece]]:
-        """The step's piece, which is still to be saved, and those of some earlier timesteps."""
+        """The step's piece, which is still to be saved, and those of some earlier timesteps.
+
+        `changed` blocks replace those of the step before, where a stage begins.
+        """
         stage, system = self.stage, self._system
         is_new, before = self._is_new(step), box.saved(step, system)
         before = before._replace(first=before.lengths) if is_new else before
@@ -86,6 +89,7 @@ class Staging:
         names = (*STATE, snapshot.GROUPS, *(() if is_new else (snapshot.FORCES,)))
         piece: Piece = {name: step.previous(name) for name in names if name in step.names}
         if is_new:
+            piece |= changed
             self._opening.declare(step, piece)
         is_done = False
         if not _is_plain(stage):

@@ -2,7 +2,6 @@
 
 import gzip
 import itertools
-from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,26 +9,18 @@ from numpy.typing import NDArray
 
 import lockstep
 from lockstep.apps.lammps.image import Piece
+from lockstep.apps.lammps.spread import per_atom
 from lockstep.apps.lammps.spread.formulas import Values
+from lockstep.apps.lammps.spread.per_atom import Blocks, Constants
 from lockstep.apps.lammps.spread.plan import Data, Frame
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.dump import format_columns
-from lockstep.apps.md.units import UNITS
 
 WHOLE = ("id", "type", "element", "ix", "iy", "iz")
-FLOATS = ("mass", *(form.format(a) for form in ("{}", "{}s", "{}u", "v{}", "f{}") for a in "xyz"))
 DATA_ROW_BYTES = 110  # The longest of either section.
 
-Atoms = Mapping[str, Any]
-"""Blocks of a piece."""
 Rows = tuple[NDArray[np.int64], bytes]
 """Some atoms' ids, and their lines."""
-
-
-class Constants(NamedTuple):
-    masses: tuple[float, ...]
-    units: str
-    boundary: str
 
 
 class Section(NamedTuple):
@@ -42,11 +33,7 @@ class Section(NamedTuple):
 
 
 def blocks_for(frame: Frame) -> set[str]:
-    sources = {"v": snapshot.VELOCITIES, "k": snapshot.VELOCITIES, "f": snapshot.FORCES}
-    names = {snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.IMAGES}
-    names |= {sources[each[0]] for each in frame.columns if each[0] in sources}
-    names |= {snapshot.ENERGIES} if "energy" in frame.columns else set()
-    return names | ({snapshot.GROUPS} if frame.group != "all" else set())
+    return per_atom.blocks_for(frame.group, *frame.columns, frame.where)
 
 
 def frame_bytes(frame: Frame, atoms: int) -> int:
@@ -59,38 +46,22 @@ def frame_bytes(frame: Frame, atoms: int) -> int:
         else -99
         if name in WHOLE
         else -1 / 3e5
-        for name in frame.columns
+        for name in frame.headings
     ]
     return atoms * len(frame.row % tuple(widest))
 
 
 @lockstep.task
-def frame_rows(frame: Frame, atoms: Atoms, bit: int, values: Values, given: Constants) -> Rows:
-    if bit:
-        inside = atoms[snapshot.GROUPS] & bit != 0
-        atoms = {name: block[inside] for name, block in atoms.items()}
-    columns = [_column(name, frame, atoms, values, given).tolist() for name in frame.columns]
+def frame_rows(frame: Frame, blocks: Blocks, values: Values, ends: Any, given: Constants) -> Rows:
+    atoms = per_atom.Atoms(blocks, values, given).of(frame.group)
+    atoms = atoms if frame.where is None else atoms.where(frame.where)
+    found = [atoms.evaluate(each, ends) for each in frame.columns]
+    columns = [
+        (np.take(frame.elements, each - 1) if heading == "element" else each).tolist()
+        for heading, each in zip(frame.headings, found, strict=True)
+    ]
     flat = tuple(itertools.chain.from_iterable(zip(*columns, strict=True)))
-    return atoms[snapshot.IDS], (frame.row * len(columns[0]) % flat).encode()
-
-
-def _column(name: str, frame: Frame, atoms: Atoms, values: Values, given: Constants) -> Any:
-    plain = {"id": snapshot.IDS, "type": snapshot.TYPES, "energy": snapshot.ENERGIES}
-    vectors = {"v": snapshot.VELOCITIES, "f": snapshot.FORCES, "i": snapshot.IMAGES}
-    if name in plain:
-        return atoms[plain[name]]
-    if name in ("element", "mass", "kinetic"):
-        found = np.take(frame.elements if name == "element" else given.masses, atoms["types"] - 1)
-        if name == "kinetic":
-            found *= np.square(atoms[snapshot.VELOCITIES]).sum(1) * UNITS[given.units].kinetic / 2
-        return found
-    if name[0] in vectors:
-        return atoms[vectors[name[0]]][:, "xyz".index(name[1])]
-    axis, low, length = "xyz".index(name[0]), values["origin"][name[0]], values["lengths"][name[0]]
-    place = atoms[snapshot.POSITIONS][:, axis]
-    if name[1:] == "u":
-        return place + atoms[snapshot.IMAGES][:, axis] * length
-    return (place - low) / length if name[1:] == "s" else place
+    return atoms["id"], (frame.row * len(columns[0]) % flat).encode()
 
 
 @lockstep.task
@@ -112,7 +83,7 @@ def join_frame(frame: Frame, parts: list[list[Rows]], values: Values, given: Con
 
 
 @lockstep.task
-def section_rows(section: Section, atoms: Atoms) -> Rows:
+def section_rows(section: Section, atoms: Blocks) -> Rows:
     ids = atoms[snapshot.IDS]
     inside = (section.first <= ids) & (ids < section.end)
     names = (snapshot.TYPES, snapshot.POSITIONS, snapshot.IMAGES)

@@ -22,3 +22,5 @@ class Watched(NamedTuple):
     run: Run
     printed: dict[str, Probe]  # By the id of the fix.
     dumps: list[Shot]
+    words: list[str]  # Of `thermo_style`.
+    sampled: dict[str, list[str]]  # The inputs of each `fix ave/time`.

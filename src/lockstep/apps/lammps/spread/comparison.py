@@ -1,5 +1,6 @@
 """md's half of the check of a translation. It must give all that LAMMPS gave in the trial."""
 
+import re
 from pathlib import Path
 from typing import Any
 
@@ -9,7 +10,16 @@ import numpy as np
 import lockstep
 from lockstep.apps.lammps.spread import formulas, program
 from lockstep.apps.lammps.spread.checks import Shot
-from lockstep.apps.lammps.spread.plan import Frame, Job, Obstacle, Periodic, Plan, Run, Text
+from lockstep.apps.lammps.spread.plan import (
+    Formula,
+    Frame,
+    Job,
+    Obstacle,
+    Periodic,
+    Plan,
+    Run,
+    Text,
+)
 from lockstep.apps.lammps.spread.reports import Marks
 from lockstep.apps.lammps.spread.trial import Expected, Outcome, Trial
 
@@ -36,13 +46,21 @@ def compare(job: Job, plan: Plan, tried: Trial, sample: Path) -> None:
 def _writing_all(outcome: Outcome, marks: Marks) -> Run:
     """Each formula comes with its magnitude."""
     run = outcome.run
+    noises, terms = {}, {"sum": len(outcome.positions) / 10}
+    for at, each in enumerate(run.reductions):
+        noises[f"reduced.{at}"] = _noise_of(each.formula) * terms.get(each.combine, 1)
+
+    def floor(name: str) -> float:
+        noise = noises.get(name, _NOISE)
+        return (max(noises.values(), default=noise) if "averaged" in name else noise) / _RELATIVE
+
     for number, (source, _, is_periodic) in enumerate(outcome.expected):
         output: Frame | Text
         if isinstance(source, Shot):
             output = msgspec.structs.replace(source.frame, file=f"{number}.txt")
         else:
             wanted = [*source.formulas.values()]
-            wanted += [formulas.magnitude(each, _NOISE / _RELATIVE) for each in wanted]
+            wanted += [formulas.magnitude(each, floor) for each in wanted]
             text = "".join(f"{marks.add(each, '%.17g')} " for each in wanted)
             output = Text(f"{number}.txt", f"{text} ".encode())
         if is_periodic:
@@ -52,6 +70,10 @@ def _writing_all(outcome: Outcome, marks: Marks) -> Run:
     return run
 
 
+def _noise_of(formula: Formula) -> float:
+    return _STRESS_NOISE if re.search(r"atom\.(stress|virial)", str(formula)) else _NOISE
+
+
 def _in_text(expected: Expected, text: bytes) -> str | None:
     source, theirs = expected.source, expected.rows
     if isinstance(source, Shot):
@@ -59,7 +81,7 @@ def _in_text(expected: Expected, text: bytes) -> str | None:
         if ours.size != theirs.size:
             return f"it has {ours.size // len(names)} atoms, and {len(theirs)} in LAMMPS"
         ours = ours.reshape(theirs.shape)
-        noise = [_STRESS_NOISE if "stress" in str(e) else _NOISE for e in source.frame.columns]
+        noise = [*map(_noise_of, source.frame.columns)]
         allowed = _RELATIVE * np.abs(theirs).max(axis=0, initial=0) + noise
     else:
         names = [*source.formulas]

@@ -12,9 +12,15 @@ Spacing = tuple[float, float, float]
 YES = ("yes", "on", "true", "1")
 RANDOM = ("langevin", "temp/csvr")
 _KINDS = {"langevin": "langevin", "temp/csvr": "csvr", "temp/berendsen": "berendsen"}
-_WITHOUT_EFFECT = ("print", "balance", "property/atom")
-AT_END_OF_STEP = ("temp/berendsen", "temp/csvr", "deform", "dt/reset")
-_BESIDE_RANDOM = ("nve", "addforce", "deform", "dt/reset")
+_WITHOUT_EFFECT = ("print", "ave/time", "balance", "property/atom", "box/relax")
+_OF_MOTION = r"temperature|kinetic|pressure|velocity|atom\.(v|stress)"
+AT_END_OF_STEP = {
+    **dict.fromkeys(("temp/berendsen", "temp/csvr", "temp/rescale"), _OF_MOTION),
+    "deform": r"lengths|origin|volume|pressure|centre|atom\.[xyz]",
+    "dt/reset": r"(^| )dt( |$)",
+}
+"""Each with the values that it changes. md takes values only once all of them have acted."""
+_BESIDE_RANDOM = ("nve", "nph", "addforce", "deform", "dt/reset")
 _NOSE_HOOVER = {
     **dict.fromkeys(("temp", "iso", "aniso", "x", "y", "z"), 3),
     **dict.fromkeys(("couple", "tchain", "pchain", "tloop", "ploop", "mtk", "drag", "dilate"), 1),
@@ -28,7 +34,7 @@ class Fix(NamedTuple):
     style: str
     arguments: list[str]
     spacing: Spacing  # Of the lattice, when the fix was defined.
-    has_run: bool = False
+    began: int | None = None  # The timestep at which its first run did.
 
 
 class Unfit(Exception):
@@ -88,6 +94,11 @@ def _add(stage: Stage, fix: Fix, duration: float) -> None:
         case "langevin" | "temp/csvr" | "temp/berendsen", arguments:
             options(arguments[4:], zero="no", tally="no")
             stage["thermostat"].append(_thermostat(_KINDS[fix.style], fix.group, arguments[:3]))
+        case "temp/rescale", [every, first, last, window, fraction]:
+            table = _thermostat("rescale", fix.group, [first, last, "0"])
+            del table["damping"]
+            table |= {"every": int(every), "window": number(window), "fraction": number(fraction)}
+            stage["thermostat"].append(table)
         case "setforce" | "addforce", arguments:
             options(arguments[3:])
             stage["forces"].append({"group": fix.group, fix.style[:3]: vector(arguments[:3])})
@@ -132,7 +143,7 @@ def _add_nose_hoover(stage: Stage, fix: Fix) -> None:
             "chain": int(given.get(f"{letter}chain", ["3"])[0]),
             "loops": int(given.get(f"{letter}loop", ["1"])[0]),
             "drag": number(given.get("drag", ["0"])[0]),
-            "keep_state": fix.has_run,
+            "keep_state": fix.began is not None,
         }
 
     if "temp" in given:
@@ -174,10 +185,14 @@ def _refuse_interplay(fix: Fix, fixes: list[Fix], overlap: Callable[[str, str], 
     if fix.style not in RANDOM:
         return
     others = [each for each in fixes if each is not fix and each.style not in _WITHOUT_EFFECT]
-    if all(each.style != "nve" or overlap(fix.group, f"!{each.group}") for each in others):
+    moving = [each.group for each in others if each.style in ("nve", "nph")]
+    if all(overlap(fix.group, f"!{group}") for group in moving):
         raise Unfit("md needs a `fix nve` on all atoms of this thermostat")
     for each in others:
-        if each.style not in _BESIDE_RANDOM and overlap(fix.group, each.group):
+        # A later `setforce` also removes the friction and the noise, as it does in md.
+        is_later = fix.style == "temp/csvr" or fixes.index(each) > fixes.index(fix)
+        is_known = each.style in _BESIDE_RANDOM or (each.style == "setforce" and is_later)
+        if not is_known and overlap(fix.group, each.group):
             raise Unfit(f"md cannot combine it with `fix {each.style}` on the same atoms")
 
 

@@ -7,6 +7,8 @@ import re
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from lockstep import ProgramError
 from lockstep.apps.lammps.script import QUOTED
 from lockstep.apps.lammps.spread.plan import Formula
@@ -19,13 +21,45 @@ Lookup = Callable[[str, list[str]], Formula]
 """Gives a name's formula. The list has a function's arguments, or a vector's index."""
 
 _SIGNS = {ast.Add: "+", ast.Sub: "-", ast.Mult: "*", ast.Div: "/", ast.Pow: "^"}
-_FUNCTIONS = {"sqrt": math.sqrt, "exp": math.exp, "ln": math.log, "log": math.log10, "abs": abs}
+COMPARISONS = {
+    ast.Lt: "<",
+    ast.LtE: "<=",
+    ast.Gt: ">",
+    ast.GtE: ">=",
+    ast.Eq: "==",
+    ast.NotEq: "!=",
+}
+
+
+def _each(function: Callable[..., float]) -> Callable[..., Any]:
+    """NumPy's own functions round otherwise on other processors."""
+    on_arrays = np.vectorize(function, [float])
+    return lambda *x: on_arrays(*x) if any(map(np.ndim, x)) else function(*x)
+
+
+_FUNCTIONS = {
+    **{name: _each(getattr(math, name)) for name in ("exp", "sin", "cos", "tan", "atan")},
+    "ln": _each(math.log),
+    "log": _each(math.log10),
+    "sqrt": np.sqrt,
+    "abs": np.abs,
+    "floor": np.floor,
+    "ceil": np.ceil,
+}
 _OPERATORS: dict[str, Any] = {
     "+": operator.add,
     "-": operator.sub,
     "*": operator.mul,
     "/": operator.truediv,
-    "^": math.pow,
+    "^": lambda a, b: a * a if np.ndim(b) == 0 and b == 2 else _each(math.pow)(a, b),
+    "max": np.maximum,
+    "row": lambda *columns: np.column_stack(columns),
+    "<": np.less,
+    "<=": np.less_equal,
+    ">": np.greater,
+    ">=": np.greater_equal,
+    "==": np.equal,
+    "!=": np.not_equal,
     **_FUNCTIONS,
 }
 _DOLLAR = r"\$(?:\{(?P<long>[^}]*)\}|(?P<short>[^({])|\()"
@@ -56,6 +90,8 @@ def parse(text: str, lookup: Lookup) -> Formula:
                 return ["*", -1.0, convert(operand)]
             case ast.BinOp(left, sign, right) if type(sign) in _SIGNS:
                 return [_SIGNS[type(sign)], convert(left), convert(right)]
+            case ast.Compare(left, [sign], [right]) if type(sign) in COMPARISONS:
+                return ["*", [COMPARISONS[type(sign)], convert(left), convert(right)], 1.0]
             case ast.Call(ast.Name(name), [argument]) if name in _FUNCTIONS:
                 return [name, convert(argument)]
             case ast.Call(ast.Name(name), arguments) if arguments:
@@ -84,28 +120,30 @@ def evaluate(formula: Formula, values: Values, ends: Mapping[int, Values]) -> An
         case [name, *operands]:
             numbers = [evaluate(each, values, ends) for each in operands]
             try:
-                return _OPERATORS[name](*numbers)
+                with np.errstate(divide="raise", invalid="raise"):
+                    result = _OPERATORS[name](*numbers)
+                return result.item() if isinstance(result, np.generic) else result
             except (ArithmeticError, ValueError):
                 raise ProgramError(
-                    f"a formula of the script has no value at timestep {values['timestep']}: "
+                    f"a formula of the script has no value at timestep {values.get('timestep')}: "
                     f"it takes {name} of {' and '.join(map(str, numbers))}"
                 ) from None
     return formula
 
 
-def magnitude(formula: Formula, floor: float) -> Formula:
-    """What its rounding errors are relative to: no terms cancel, and no value is under `floor`."""
+def magnitude(formula: Formula, floor: Callable[[str], float]) -> Formula:
+    """What its rounding errors are relative to: no terms cancel, and names have a `floor`."""
     match formula:
         case str():
-            return ["+", ["abs", formula], floor]
+            return ["+", ["abs", formula], floor(formula)]
         case [name, run, inner] if name == AFTER:
             return [AFTER, run, magnitude(inner, floor)]
         case ["+" | "-" | "*" as sign, a, b]:
             return [sign.replace("-", "+"), magnitude(a, floor), magnitude(b, floor)]
         case ["/", a, b]:
-            return ["/", magnitude(a, floor), ["abs", b]]
+            return ["/", ["*", magnitude(a, floor), magnitude(b, floor)], ["*", b, b]]
         case list():
-            return ["+", ["abs", formula], floor]
+            return ["+", ["abs", formula], max(map(floor, names_in(formula)))]
     return abs(formula)
 
 
@@ -114,6 +152,10 @@ def parts(formula: Formula) -> Iterator[Formula]:
     if isinstance(formula, list):
         for each in formula[1:]:
             yield from parts(each)
+
+
+def names_in(*formulas: Formula) -> set[str]:
+    return {part for each in formulas for part in parts(each) if isinstance(part, str)}
 
 
 def substitutions(text: str, in_quotes: bool) -> Iterator[Substitution]:

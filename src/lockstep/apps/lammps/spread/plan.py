@@ -10,7 +10,10 @@ from lockstep.apps.md.analysis import AnalysisSettings
 FORMAT = 1
 
 Formula = Any
-"""A number, the name of one of md's values, or a list of an operator and its operands."""
+"""A number, the name of one of md's values, or a list of an operator and its operands.
+
+Names that begin with `atom.` have a value for each atom, and so has a formula that uses one.
+"""
 
 
 class Obstacle(Exception):
@@ -48,11 +51,12 @@ class Frame(Struct, tag=True):
     style: str
     group: str
     headings: list[str]
-    columns: list[str]
+    columns: list[Formula]
     row: str  # A format for the % operator.
     elements: list[str]
     pad: int = 0
     opens_at: int | None = None  # The timestep whose frame begins the file.
+    where: Formula = None  # Which atoms of the group it has.
 
 
 class Data(Struct, tag=True):
@@ -64,7 +68,38 @@ class Data(Struct, tag=True):
     tables: str = ""  # All between the box and the atoms.
 
 
-Output = Text | Frame | Data
+class Average(Struct, tag=True):
+    """A sample of a `fix ave/time`. Its results are the values `averaged.NAME.0` and so on."""
+
+    name: str
+    formulas: list[Formula]
+    repeats: int = 1
+    window: int = 1  # So many results are averaged again, or all if it is 0.
+    file: str | None = None
+    format: str = " %g"
+
+
+class Handover(Struct, tag=True):
+    """Commands that LAMMPS carries out on all atoms, and those that prepare it for them."""
+
+    line: str
+    before_box: list[str]
+    groups: list[str]
+    potential: list[str]
+    definitions: list[str]
+    commands: list[str]
+    row_bytes: int  # About so much is written for each atom.
+    appends: bool = False  # To a dump's file, unless it `opens_at` this timestep.
+    opens_at: int | None = None
+
+
+class Reduction(Struct):
+    combine: str  # sum, min or max.
+    group: str
+    formula: Formula
+
+
+Output = Text | Frame | Data | Average | Handover
 
 
 class Periodic(Struct):
@@ -72,6 +107,14 @@ class Periodic(Struct):
     at_first: bool
     output: Output
     at_last: bool = False
+    phases: list[int] = field(default_factory=lambda: [0])  # Timesteps, modulo `every`.
+    since: int = 0
+
+    def between(self, begin: int, end: int) -> Iterator[int]:
+        """When it is due, without the two ends."""
+        begin = max(begin + 1, self.since)
+        for phase in self.phases if self.every else ():
+            yield from range(begin + (phase - begin) % self.every, end, self.every)
 
 
 class Run(Struct, kw_only=True):
@@ -84,6 +127,10 @@ class Run(Struct, kw_only=True):
     random: list[str]  # The ids of its random thermostats.
     columns: dict[str, Formula] = {}  # By the words of `thermo_style`, until the trial names them.
     heading: int | None = None  # Which of `periodic` is the head of the log's table.
+    reductions: list[Reduction] = []  # They give the values `reduced.0` and so on.
+    per_atom: dict[str, Formula] = {}  # For the analysis. Several columns are a list after "row".
+    fresh: list[str] = []  # The averages that begin with it.
+    opening: Handover | None = None  # It changes the atoms that the run before has left.
     periodic: list[Periodic] = []
     after: list[Output] = []  # What the script writes up to its next run.
 
@@ -92,12 +139,24 @@ class Run(Struct, kw_only=True):
         """Like `time`, as if no timestep had adapted. md adds the difference."""
         return (self.last - self.first) * self.dt
 
+    @property
+    def outputs(self) -> list[Output]:
+        return [*(each.output for each in self.periodic), *self.after]
+
+    def formulas(self) -> Iterator[Formula]:
+        yield from (*self.columns.values(), *(each.formula for each in self.reductions))
+        for each in self.outputs:
+            if isinstance(each, Frame):
+                yield from (*each.columns, each.where)
+            elif isinstance(each, Average):
+                yield from each.formulas
+
     def due(self, timestep: int) -> Iterator[Output]:
         for each in self.periodic:
             if timestep == self.first:
                 is_due = each.at_first
             else:
-                is_due = each.every > 0 and timestep % each.every == 0
+                is_due = timestep in each.between(timestep - 1, timestep + 1)
             if is_due or (each.at_last and timestep == self.last):
                 yield each.output
         if timestep == self.last:
@@ -105,8 +164,7 @@ class Run(Struct, kw_only=True):
 
     def pauses(self, begin: int, end: int) -> list[int]:
         """The timesteps at which a step writes something, but for its last."""
-        periods = {each.every for each in self.periodic} - {0}
-        inner = {at for n in periods for at in range(begin - begin % n + n, end, n)}
+        inner = {at for each in self.periodic for at in each.between(begin, end)}
         return [begin] * (begin == self.first) + sorted(inner)
 
 
@@ -116,7 +174,6 @@ class Start(Struct):
     summary: Any  # Of its atoms.
     groups: list[str]
     last_id: int
-    mass: float
     members_at: int
     pieces_at: int
 
@@ -131,10 +188,9 @@ class Plan(Struct, kw_only=True):
     runs: list[Run]
     marks: list[tuple[Formula, str]]  # Each with its format.
     files: list[str]  # All that the script may read, by their names as inputs.
-    potential_files: list[str]
+    potential_files: dict[str, str]  # By the script's words for them.
     written_bytes: int  # By the set-up.
     notes: list[str]
 
     def formulas(self) -> list[Formula]:
-        columns = [each for run in self.runs for each in run.columns.values()]
-        return [*columns, *(formula for formula, _ in self.marks)]
+        return [*(f for run in self.runs for f in run.formulas()), *(f for f, _ in self.marks)]

@@ -4,12 +4,13 @@ import gzip
 import itertools
 import re
 import shlex
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any
 
 from lockstep.apps.lammps import library
 from lockstep.apps.lammps.script import Line
+from lockstep.apps.lammps.spread.definitions import command_of
 from lockstep.apps.lammps.spread.fixes import Unfit, options
 from lockstep.apps.lammps.spread.plan import Obstacle
 from lockstep.apps.md.forces.pair_style import styles
@@ -57,6 +58,13 @@ class Potential:
             except Unfit as error:
                 raise Obstacle.at(line, str(error)) from None
 
+    def commands(self) -> list[str]:
+        lines = [
+            ["pair_style", *self.style],
+            *(["pair_coeff", *each] for each in self.coefficients),
+        ]
+        return [*map(command_of, lines + [["pair_modify", *words] for _, words in self.modifiers])]
+
     def words(self) -> list[str]:
         return [*self.style, *itertools.chain(*self.coefficients)]
 
@@ -91,7 +99,7 @@ class Potential:
         }
 
 
-def located(keys: dict[str, Any], travelling: list[str]) -> dict[str, Any]:
+def located(keys: dict[str, Any], travelling: Collection[str]) -> dict[str, Any]:
     """LAMMPS's own potential files lie elsewhere on each machine."""
     if "eam" not in keys:
         return keys

@@ -1,15 +1,17 @@
 """Says what a script's `dump`, `fix print` and `thermo` commands write during one run."""
 
 import contextlib
+import itertools
 import re
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from lockstep.apps.lammps.image import local_name
 from lockstep.apps.lammps.script import Line
 from lockstep.apps.lammps.spread import formulas
-from lockstep.apps.lammps.spread.atom_files import FLOATS, WHOLE
-from lockstep.apps.lammps.spread.fixes import YES, Fix, Unfit, keywords, options
-from lockstep.apps.lammps.spread.plan import Formula, Frame, Periodic, Text
+from lockstep.apps.lammps.spread.atom_files import WHOLE
+from lockstep.apps.lammps.spread.fixes import YES, Fix, Unfit, keywords, number, options
+from lockstep.apps.lammps.spread.plan import Average, Formula, Frame, Handover, Periodic, Text
 from lockstep.apps.lammps.spread.vocabulary import TIMINGS, WHOLE_NUMBERS, Vocabulary
 
 MARK = "@lockstep:{}@"
@@ -17,7 +19,7 @@ _FORMAT = r"%[-+ 0]*\d*(?:\.\d+)?[deEfgGs]"
 _OTHER_WRITERS = re.compile(r"%|\.(bin|lammpsbin|bz2|zst|xz|lzma|lz4)$")
 _ONE = "step temp epair emol etotal press"
 _THERMO_MODIFIERS = {
-    **dict.fromkeys(("lost", "lost/bond", "warn", "flush", "norm", "temp"), 1),
+    **dict.fromkeys(("lost", "lost/bond", "warn", "flush", "norm", "temp", "line"), 1),
     **dict.fromkeys(("format", "colname"), 2),
 }
 
@@ -52,9 +54,9 @@ class Dump:
     modifiers: list[str] = field(default_factory=list)
     written_at: int | None = None
 
-    def periodic(self, vocabulary: Vocabulary, first: int, last: int) -> Periodic:
+    def periodic(self, frame: Frame | Handover, first: int, last: int) -> Periodic:
         """For the run between two timesteps, after which it counts its frames as written."""
-        every, frame = period(self.words[2]), self.frame(vocabulary)
+        every = period(self.words[2])
         is_forced = self.written_at is None and ("first", ["yes"]) in self._modifiers()
         at_first = is_forced or (first % every == 0 and self.written_at != first)
         due = [first] * at_first + [first - first % every + every, last - last % every]
@@ -63,9 +65,22 @@ class Dump:
             self.written_at = max(due)
         return Periodic(every, at_first, frame)
 
+    def command(self) -> list[str]:
+        """A `write_dump` for one of its frames."""
+        group, style, _, file, *columns = self.words
+        if style.removesuffix("/gz") not in ("atom", "custom", "cfg", "xyz", "extxyz"):
+            raise Unfit(f"md writes no dump of the style {style}")
+        if "LAST" in self.modifiers:
+            raise Unfit("md does not compare a frame with the last")
+        kept = [w for key, rest in self._modifiers() if key != "first" for w in (key, *rest)]
+        file_name(file)
+        return ["write_dump", group, style, file, *columns, *["modify"] * bool(kept), *kept]
+
     def frame(self, vocabulary: Vocabulary) -> Frame:
         group, style, _, file, *headings = self.words
         given = dict(self._modifiers())
+        if lacking := given.keys() & {"unwrap", "time", "region"}:
+            raise Unfit(f"md has no equivalent of the keyword {min(lacking)}")
         style = style.removesuffix("/gz")
         if style == "atom":
             headings = [
@@ -78,14 +93,15 @@ class Dump:
             headings = ["element" if "element" in given else "type", *"xyz"]
         elif style != "custom":
             raise Unfit(f"md writes no dump of the style {style}")
-        columns = [w if w in WHOLE + FLOATS else vocabulary.per_atom(w) for w in headings]
-        if "element" in columns and "element" not in given:
+        headings = vocabulary.expanded(headings)
+        columns = [vocabulary.per_atom("type" if w == "element" else w) for w in headings]
+        if "element" in headings and "element" not in given:
             given["element"] = ["C"] * self.types
-        forms = ["%s" if w == "element" else "%d" if w in WHOLE else "%g" for w in columns]
+        forms = ["%s" if w == "element" else "%d" if w in WHOLE else "%g" for w in headings]
         for key, (kind, *rest) in self._modifiers():
             if key == "format" and kind == "float" and style == "custom":
-                forms = [f if w in WHOLE else rest[0] for w, f in zip(columns, forms, strict=True)]
-            elif key == "format" and kind == "line" and forms.count("%g") == _floats(columns):
+                forms = [f if w in WHOLE else rest[0] for w, f in zip(headings, forms, strict=True)]
+            elif key == "format" and kind == "line" and forms.count("%g") == _floats(headings):
                 forms = rest[0].split()
             elif key == "format":
                 raise Unfit(f"md has no equivalent of this format {kind}")
@@ -93,13 +109,22 @@ class Dump:
             raise Unfit("md has no equivalent of this dump's format")
         row, pad = " ".join(forms) + "\n", period(given.get("pad", ["0"])[0])
         elements = given.get("element", [])
-        return Frame(file_name(file), style, group, headings, columns, row, elements, pad)
+        frame = Frame(file_name(file), style, group, headings, columns, row, elements, pad)
+        for word, sign, limit in (values for key, values in self._modifiers() if key == "thresh"):
+            if sign not in formulas.COMPARISONS.values():
+                raise Unfit(f"md has no equivalent of the operator {sign}")
+            holds = [sign, vocabulary.per_atom(word), number(limit)]
+            frame.where = holds if frame.where is None else ["*", frame.where, holds]
+        return frame
 
     def _modifiers(self) -> list[tuple[str, list[str]]]:
         arities = dict.fromkeys(("sort", "pad", "first", "scale", "image", "flush", "buffer"), 1)
-        found = [*keywords(self.modifiers, arities | {"format": 2, "element": self.types})]
+        arities |= dict.fromkeys(("unwrap", "time", "region"), 1)
+        found = [
+            *keywords(self.modifiers, arities | {"format": 2, "thresh": 3, "element": self.types})
+        ]
         for key, values in found:
-            if key not in ("pad", "format", "element"):
+            if key not in ("pad", "format", "element", "thresh", "region"):
                 options([key, *values], **{key: "id off" if key == "sort" else "yes no"})
         return found
 
@@ -112,7 +137,7 @@ def _floats(columns: list[str]) -> int:
 class Thermo:
     line: Line
     words: list[str] = field(default_factory=lambda: ["one"])
-    float_format: str = "% -14.8g"
+    formats: dict[str, str] = field(default_factory=lambda: {"float": "% -14.8g", "int": "%10d"})
     modifiers: list[tuple[Line, list[str]]] = field(default_factory=list)
 
     def modify(self, line: Line, words: list[str], vocabulary: Vocabulary) -> None:
@@ -125,31 +150,79 @@ class Thermo:
                 elif key == "temp":
                     vocabulary.measure_with(values[0])
                 elif key == "format":
-                    self.float_format = values[1]
+                    self.formats[values[0]] = values[1].replace("ld", "d")
 
     def check(self, words: list[str], may_lose: bool) -> None:
         for key, values in keywords(words, _THERMO_MODIFIERS):
             if key == "lost" and may_lose and values != ["error"]:
                 raise Unfit("md does not remove the atoms that leave the box")
-            if key == "format" and values[0] != "float":
-                raise Unfit(f"md has no equivalent of format {values[0]}")
+            is_known = re.fullmatch(r"float|int|\d+" if key == "format" else "one", values[0])
+            if key in ("format", "line") and not is_known:
+                raise Unfit(f"md has no equivalent of {key} {values[0]}")
 
-    def columns(self, box_changes: bool) -> list[str]:
+    def columns(self, vocabulary: Vocabulary, box_changes: bool) -> list[str]:
         match self.words:
             case ["one"]:
                 return [*_ONE.split(), *["vol"] * box_changes]
-            case ["custom", *columns] if len({*columns}) == len(columns):
-                return columns
-        raise Unfit("md prints the thermo styles one and custom, with each column once")
+            case ["custom", *columns]:
+                return vocabulary.expanded(columns)
+        raise Unfit("md prints the thermo styles one and custom")
 
-    def row(self, columns: dict[str, Formula], marks: Marks) -> bytes:
-        """`columns` are by the words of `thermo_style`."""
-        forms = ("%10d" if word in WHOLE_NUMBERS else self.float_format for word in columns)
-        return "".join(f"{mark} " for mark in map(marks.add, columns.values(), forms)).encode()
+    def row(self, words: list[str], columns: dict[str, Formula], marks: Marks) -> bytes:
+        """`columns` are by the `words` of `thermo_style`, which may repeat."""
+        text = ""
+        for place, word in enumerate(words, 1):
+            usual = self.formats["int" if word in WHOLE_NUMBERS else "float"]
+            text += f"{marks.add(columns[word], self.formats.get(str(place), usual))} "
+        return text.encode()
 
 
 def column_of(word: str, vocabulary: Vocabulary) -> Formula:
     return 0.0 if word in TIMINGS else vocabulary.column(word)
+
+
+@dataclass
+class Restart:
+    """A `restart` command."""
+
+    line: Line
+    every: int
+    files: list[str]  # Two take turns, and the first is next.
+
+    def periodic(self, write: Callable[[str], Handover], first: int, last: int) -> list[Periodic]:
+        names = self.files
+        if len(names) == 1:
+            names = [names[0] if "*" in names[0] else f"{names[0]}.*"]
+        due, cycle = first - first % self.every + self.every, self.every * len(names)
+        if len(range(due, last + 1, self.every)) % 2:
+            self.files = self.files[::-1]
+        phases = [(due + at * self.every) % cycle for at in range(len(names))]
+        return [
+            Periodic(cycle, False, write(n), phases=[p]) for n, p in zip(names, phases, strict=True)
+        ]
+
+
+def averaged(name: str, fix: Fix, vocabulary: Vocabulary, first: int) -> Periodic:
+    """`first` is where the fix's first run begins."""
+    (every, repeats, period_), words = map(period, fix.arguments[:3]), fix.arguments[3:]
+    rest = [*itertools.dropwhile(lambda word: word[1:2] == "_", words)]
+    window = 1
+    if "ave" in rest and rest[(at := rest.index("ave")) + 1] == "window":
+        window = period(rest.pop(at + 2))
+    titles = dict.fromkeys(("title1", "title2", "title3"), 1)
+    arities = dict.fromkeys(("file", "append", "format", "ave", "mode", "start"), 1) | titles
+    given = {key: value for key, [value] in keywords(rest, arities)}
+    options(["mode", given.get("mode", "scalar")], mode="scalar")
+    if not re.fullmatch(rf"\s*{_FORMAT}\s*", form := given.get("format", " %g")):
+        raise Unfit(f"md has no equivalent of the format {form}")
+    file = given.get("file", given.get("append"))
+    inputs = [*map(vocabulary.parse, vocabulary.sampled(fix.arguments))]
+    window *= given.get("ave") != "running"
+    sample = Average(name, inputs, repeats, window, file and file_name(file), form)
+    span, least = (repeats - 1) * every, period(given.get("start", "0"))
+    since = -(-max(first + span, least) // period_) * period_ - span
+    phases = [-at * every % period_ for at in range(repeats)]
+    return Periodic(period_, False, sample, phases=phases, since=since)
 
 
 def printed(

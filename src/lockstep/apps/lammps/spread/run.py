@@ -37,7 +37,7 @@ def build(job: Job) -> lockstep.Program:
         raise ProgramError(f"the script's translation has format {found}: upgrade Lockstep")
     plan = msgspec.json.decode(msgspec.json.encode(summary["plan"]), type=Plan)
     made, folder = program.assemble(job, plan, file), PurePath(job.script).parent
-    travelling = {*plan.potential_files, *(str(folder / name) for name in job.files)}
+    travelling = {*plan.potential_files.values(), *(str(folder / name) for name in job.files)}
     digests = {
         # The set-up is done, so its files need not travel. A resume still notices a change.
         f"file {name}": _digest(lockstep.input_file(name))

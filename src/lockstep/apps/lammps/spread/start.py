@@ -72,8 +72,7 @@ def write(
         pieces_at = file.tell()
         file.write(msgspec.msgpack.encode(pieces))
     described = msgspec.to_builtins(summary, str_keys=True)
-    mass = float(np.take(masses, types - 1).sum())
-    return Start(described, groups, int(ids.max()), mass, members_at, pieces_at)
+    return Start(described, groups, int(ids.max()), members_at, pieces_at)
 
 
 class SetUp(Configuration):

@@ -4,6 +4,7 @@ Each half has a child process, because workers fork from this one, and MPI must 
 """
 
 import multiprocessing
+import re
 import sys
 import tempfile
 import zlib
@@ -17,7 +18,7 @@ from lockstep import LockstepError
 from lockstep.apps.lammps import image, interpreter
 from lockstep.apps.lammps.inputs import Inputs
 from lockstep.apps.lammps.spread import comparison, fixes, formulas, start, trial
-from lockstep.apps.lammps.spread.plan import Frame, Job, Obstacle, Plan
+from lockstep.apps.lammps.spread.plan import Frame, Handover, Job, Obstacle, Plan
 from lockstep.apps.lammps.spread.translator import Translator
 from lockstep.apps.lammps.spread.trial import Trial
 from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
@@ -26,17 +27,17 @@ T = TypeVar("T")
 
 
 def make_plan(job: Job, target: Path) -> Plan:
-    """Writes the prepared file to `target`. It minimises only once all else has passed."""
+    """Writes the prepared file to `target`. It minimises only if every line can be translated."""
     image.prepare()
-    for minimises in (False, True):
-        with tempfile.NamedTemporaryFile(prefix="lockstep-trial-") as file:
-            sample = Path(file.name)
-            plan, tried, has_minimised = _in_child(_translate, job, target, sample, minimises)
-            _in_child(comparison.compare, job, plan, tried, sample)
-        if minimises or not has_minimised:
-            break
-        print(f"{job.script}: LAMMPS minimises, before the run begins", file=sys.stderr, flush=True)
-    return plan
+    with tempfile.NamedTemporaryFile(prefix="lockstep-trial-") as file:
+        sample = Path(file.name)
+        if not (made := _in_child(_translate, job, target, sample, False)):
+            note = f"{job.script}: LAMMPS minimises, before the run begins"
+            print(note, file=sys.stderr, flush=True)
+            made = _in_child(_translate, job, target, sample, True)
+        assert made is not None
+        _in_child(comparison.compare, job, *made, sample)
+    return made[0]
 
 
 def _in_child(function: Callable[..., T], *arguments: Any) -> T:
@@ -53,12 +54,15 @@ def _in_child(function: Callable[..., T], *arguments: Any) -> T:
             raise Obstacle(f"its translation failed with {error!r}") from error
 
 
-def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[Plan, Trial, bool]:
+def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[Plan, Trial] | None:
+    """Unless it `minimises`, a script that does so is only searched for obstacles."""
     inputs = Inputs(job.script, job.variables, job.files)
     with image.session(inputs, cores=1) as instance:
         interpreter.start(instance, job.variables, 1, has_omp=False)
         translator = Translator(instance, minimises)
         translator.translate(PurePath(job.script).name)
+        if translator.has_minimised and not minimises:
+            return None
         groups, lammps, potential = _groups(translator), instance.lammps, translator.potential
         members, pieces = start.members_of(lammps, groups), translator.pieces
         begun = start.write(lammps, translator.boundary, groups, members, pieces, target)
@@ -75,25 +79,26 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
             runs=translator.runs,
             marks=[*translator.marks],
             files=sorted({*inputs.given.values()} - {job.script}),
-            potential_files=[*named.values()],
+            potential_files=named,
             written_bytes=sum(len(each.data) for each in pieces),
             notes=[*translator.notes],
         )
-    return plan, tried, translator.has_minimised
+    return plan, tried
 
 
 def _groups(translator: Translator) -> list[str]:
     """Those that LAMMPS has filled and that the runs need. A bit of `all` is of no use to md."""
-    wanted = [formula for formula, _ in translator.marks]
-    wanted += translator.results
+    wanted = [*(formula for formula, _ in translator.marks), *translator.results]
     names: list[str] = []
     for run in translator.runs:
-        wanted += run.columns.values()
-        outputs = [*run.after, *(each.output for each in run.periodic)]
-        names += [each.group for each in outputs if isinstance(each, Frame)]
-        names += fixes.groups_named(run.stage)
-    values = (part for each in wanted for part in formulas.parts(each) if isinstance(part, str))
-    names += [each.split(".")[1] for each in values if each.startswith("groups.")]
+        wanted += run.formulas()
+        names += [each.group for each in run.outputs if isinstance(each, Frame)]
+        names += [*(each.group for each in run.reductions), *fixes.groups_named(run.stage)]
+        names += [g for each in run.outputs if isinstance(each, Handover) for g in each.groups]
+        names += translator.late if run.opening else ()
+    found = (re.match(r"(?:groups|atom\.in)\.([^.]+)", each) for each in formulas.names_in(*wanted))
+    names += [each[1] for each in found if each]
     if unknown := {*names} - {*translator.lammps.available_ids("group"), EVERY_ATOM}:
         raise Obstacle(f"there is no group {min(unknown)}")
-    return sorted({*names} - translator.late - {"all"})
+    of_stages = {name for run in translator.runs for name in run.stage.get("groups", ())}
+    return sorted({*names} - of_stages - {"all"})

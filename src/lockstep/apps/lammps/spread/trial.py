@@ -14,10 +14,19 @@ from numpy.typing import NDArray
 
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.interpreter import Interpreter
-from lockstep.apps.lammps.script import unquoted
+from lockstep.apps.lammps.script import unquoted, words_of
 from lockstep.apps.lammps.spread import fixes, start
 from lockstep.apps.lammps.spread.checks import Probe, Shot, Watched
-from lockstep.apps.lammps.spread.plan import Data, Obstacle, Run, Start, Text
+from lockstep.apps.lammps.spread.plan import (
+    Average,
+    Data,
+    Handover,
+    Obstacle,
+    Periodic,
+    Run,
+    Start,
+    Text,
+)
 from lockstep.apps.lammps.spread.translator import Translator
 from lockstep.apps.lammps.spread.vocabulary import TIMINGS, WHOLE_NUMBERS
 
@@ -26,6 +35,8 @@ _TIMESTEP_S, _ATOMS = 0.1, (400, 40_000)
 _PARTS_MAX = 24
 _REST, _DATA = "lockstep_rest", "lockstep.data"
 _ENERGY, _ROWS, _LOG = "lockstep_energy", "lockstep.rows.", "lockstep.log"
+_RANDOM = re.compile(r"\b(create|random|type/(fraction|ratio|subset))\b")
+_EVERY_DIGIT = "thermo_modify format none format float %.17g"
 _THERMO = re.compile(r"^Per MPI rank memory.*?\n(.*?)^Loop time", re.DOTALL | re.MULTILINE)
 _HEAD = re.compile(r"([^\n]*?), timestep = .*? zlo zhi\n(.*?)Atoms # atomic\n", re.DOTALL)
 _TABLE = "Per MPI rank memory allocation (min/avg/max) = 0 | 0 | 0 Mbytes\n"
@@ -71,6 +82,8 @@ def perform(
             outcomes.append(_run(player, entry, min(most, entry.run.last - entry.run.first)))
             if any("adaptive_dt" in each.stage for each in earlier):
                 outcomes[-1].run.time = earlier[-1].time + earlier[-1].duration
+            box, highest = atoms.read_box(lammps), atoms.read(lammps, "x").max(axis=0)
+            x, y, z = (np.add(box.origin, box.lengths) - highest).tolist()
         elif isinstance(entry, Probe):
             rows = np.array([lammps.expand(_dollars(entry)).split()], float)
             outcomes[-1].expected.append(Expected(entry, rows, False))
@@ -79,10 +92,22 @@ def perform(
         elif isinstance(entry, Data):
             _copy_tables(player, entry)
         elif entry[0] != "unfix" or lammps.has_id("fix", unquoted(entry[1])):
-            player.execute(entry)
-    box, highest = atoms.read_box(lammps), atoms.read(lammps, "x").max(axis=0)
-    x, y, z = (np.add(box.origin, box.lengths) - highest).tolist()
+            for command in _shortened(" ".join(entry)):
+                player.execute(words_of(command))
     return Trial(begun, outcomes, (x, y, z))
+
+
+def _shortened(command: str) -> list[str]:
+    """What draws random numbers depends on the order of the atoms, or on their last digits."""
+    words = command.split()
+    if words[0] in ("velocity", "set", "displace_atoms") and _RANDOM.search(command):
+        return []
+    return [" ".join([*words[:3], "2", "4"]) if words[0] == "minimize" else command]
+
+
+def _tried(handover: Handover) -> Handover:
+    commands = [each for command in handover.commands for each in _shortened(command)]
+    return msgspec.structs.replace(handover, commands=commands)
 
 
 def _cut(lammps: Any, size: int, members: start.Members) -> start.Members:
@@ -106,15 +131,22 @@ def _cut(lammps: Any, size: int, members: start.Members) -> start.Members:
 def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     lammps, first, run = player.lammps, player.instance.timestep, watched.run
     time, stop = lammps.get_thermo("time"), first + run.last - run.first
+    lammps.command("restart 0")
     lammps.commands_list([f"unfix {name}" for name in run.random if lammps.has_id("fix", name)])
     energy = Probe(run.line, {"c_thermo_pe": "potential_energy"})
+    averages = [Average(e.name, e.formulas) for e in run.outputs if isinstance(e, Average)]
+    for name, words in watched.sampled.items():
+        lammps.command(f"fix {name} all ave/time 1 1 1 {' '.join(words)}")
+        for at in range(len(words)):
+            word = f"f_{name}[{at + 1}]" if len(words) > 1 else f"f_{name}"
+            energy.formulas[word] = f"averaged.{name}.{at}"
     printed = {name: each for name, each in watched.printed.items() if each.formulas}
     for name, probe in (printed := printed | {_ENERGY: energy}).items():
         # A fix that is defined again keeps its place among the others.
         lammps.command(f'fix {name} all print 1 "{_dollars(probe)}" screen no file {_ROWS}{name}')
     for name in lammps.available_ids("dump"):
         lammps.command(f"dump_modify {name} delay {stop + 1}")
-    lammps.commands_list([f"log {_LOG}", "thermo 1", "thermo_modify format float %.17g"])
+    lammps.commands_list([f"log {_LOG}", "thermo 1", _EVERY_DIGIT])
     lammps.command("neigh_modify every 1 delay 0 check no")
     atoms.ask_for_energies(lammps, first + timesteps)
     lammps.commands_list([f"run {timesteps} start {first} stop {stop} post no", "log none"])
@@ -122,19 +154,22 @@ def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
 
     stage, order = fixes.shortened(run.stage, timesteps), np.argsort(atoms.read(lammps, "id"))
     changes = {"first": first, "last": first + timesteps, "time": time, "stage": stage}
-    short = msgspec.structs.replace(run, periodic=[], after=[], columns={}, **changes)
+    changes |= {"periodic": [Periodic(1, True, each) for each in averages]}
+    changes |= {"after": [_tried(each) for each in run.outputs if isinstance(each, Handover)]}
+    changes |= {"opening": run.opening and _tried(run.opening)}
+    short = msgspec.structs.replace(run, columns={}, fresh=[*watched.sampled], **changes)
     outcome = Outcome(short, [], *(atoms.read(lammps, name)[order] for name in "xv"))
     table = _THERMO.findall(Path(_LOG).read_text(errors="replace"))[0].splitlines()
     rows = np.loadtxt([row for row in table if "WARNING" not in row][1:], ndmin=2)
-    if rows.shape[1] != len(run.columns):
+    if rows.shape[1] != len(watched.words):
         raise Obstacle.at(run.line, "md does not know LAMMPS's thermo columns")
     columns = {word: each for word, each in run.columns.items() if word not in TIMINGS}
-    is_kept = [word in columns for word in run.columns]
+    is_kept = [*map(watched.words.index, columns)]
     outcome.expected.append(Expected(Probe(run.line, columns), rows[:, is_kept], True))
     for name, probe in printed.items():
         outcome.expected.append(Expected(probe, np.loadtxt(f"{_ROWS}{name}", ndmin=2), True))
     outcome.expected.extend(_dumped(player, each) for each in watched.dumps)
-    _name_columns(player, run)
+    _name_columns(player, run, watched.words)
     return outcome
 
 
@@ -145,10 +180,11 @@ def _dollars(probe: Probe) -> str:
 def _dumped(player: Interpreter, shot: Shot) -> Expected:
     """Only the columns that say more than the positions and velocities do."""
     pairs = zip(shot.frame.headings, shot.frame.columns, strict=True)
-    columns = {"id": "id"} | {word: each for word, each in pairs if re.match("[fc]|v_", word)}
+    columns = {"id": "atom.id"} | {word: each for word, each in pairs if re.match("[fc]|v_", word)}
     frame = msgspec.structs.replace(
         shot.frame,
         style="custom",
+        where=None,
         headings=[*columns],
         columns=[*columns.values()],
         row=" ".join(["%.17g"] * len(columns)) + "\n",
@@ -159,15 +195,15 @@ def _dumped(player: Interpreter, shot: Shot) -> Expected:
     return Expected(Shot(shot.line, frame), numbers.reshape(-1, len(columns)), False)
 
 
-def _name_columns(player: Interpreter, run: Run) -> None:
+def _name_columns(player: Interpreter, run: Run, words: list[str]) -> None:
     found, formulas = player.lammps.last_thermo(), [*run.columns.values()]
     if len(found) != len(formulas):
         raise Obstacle.at(run.line, "md does not know LAMMPS's thermo columns")
     places = player.cursor.columns.values({name: at for at, name in enumerate(found)})
     names = dict(enumerate(found)) | {at: name for name, at in places.items()}
     if run.heading is not None:
-        words = zip(run.columns, names.values(), strict=True)
-        heading = "".join(f"{name:^{11 if w in WHOLE_NUMBERS else 14}} " for w, name in words)
+        titles = dict(zip(run.columns, names.values(), strict=True))
+        heading = "".join(f"{titles[w]:^{11 if w in WHOLE_NUMBERS else 14}} " for w in words)
         output = run.periodic[run.heading].output
         assert isinstance(output, Text)
         output.text = f"run {run.last - run.first}\n{_TABLE}{heading}\n".encode()

@@ -4,25 +4,38 @@ import bisect
 import itertools
 import math
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
 import lockstep
-from lockstep.apps.lammps import outputs
+from lockstep.apps.lammps import image, outputs
 from lockstep.apps.lammps.image import Piece
-from lockstep.apps.lammps.spread import atom_files, formulas, reports
-from lockstep.apps.lammps.spread.atom_files import DATA_ROW_BYTES, Constants, Section
+from lockstep.apps.lammps.spread import atom_files, averages, formulas, handover, per_atom, reports
+from lockstep.apps.lammps.spread.atom_files import DATA_ROW_BYTES, Section
 from lockstep.apps.lammps.spread.formulas import Values
-from lockstep.apps.lammps.spread.plan import Data, Frame, Obstacle, Plan, Run, Text
-from lockstep.apps.md import snapshot
+from lockstep.apps.lammps.spread.per_atom import Constants
+from lockstep.apps.lammps.spread.plan import (
+    Average,
+    Data,
+    Frame,
+    Handover,
+    Obstacle,
+    Output,
+    Plan,
+    Run,
+    Text,
+)
+from lockstep.apps.md import box, snapshot, thermo
 from lockstep.apps.md.observer import Observer
 from lockstep.apps.md.simulation import STATE
 from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.stages import Stage
 
 WRITTEN = "written by the set-up"
 """A block of partition 0, in the initial state and in step 0."""
 
-_ENDS = "ends of runs"
+_ENDS, _AVERAGES = "ends of runs", "averages"
+_CHANGED = "atoms from LAMMPS"
 _PAUSES_MAX = 100
 _ROWS_PER_TASK = 20_000
 _MARK = re.compile(reports.MARK.format(r"(\d+)").encode())
@@ -43,22 +56,105 @@ class Writer(Observer):
         self.late: list[Section] = []
         """Data files that are too large for the last step. Each section gets a further one."""
         self._compose, self._values = (
-            lockstep.task(outputs=2)(self.compose),
+            lockstep.task(outputs=3)(self.compose),
             lockstep.task(self.values),
         )
+        self.arrays = {name for run in plan.runs for name in run.per_atom}
+        self._used: list[str] = []
         self._find_room()
+        self._files = {}
+        if any(isinstance(each, Handover) for run in plan.runs for each in run.outputs):
+            image.prepare()
+            self._files = {w: lockstep.input_file(n) for w, n in plan.potential_files.items()}
+        self._hand_over = lockstep.task(self.hand_over)
+        self._changed = lockstep.task(self.changed)
+
+    def change(self, step: lockstep.SimulationStep, system: System, stage: Stage) -> dict[str, Any]:
+        number, run, begin, _ = self._place(step.number)
+        if run.opening is None or begin != run.first:
+            return {}
+        found, earlier = box.saved(step, system), self._plan.runs[number - 1]
+        values = self.values(
+            number - 1, self._counted[number], {"time": 0}, *found.reported(system)
+        )
+        values = {**values, "atoms": system.atoms, "time": earlier.time + earlier.duration}
+        names = handover.blocks_of(stage.groups)
+        pieces = step.gather({name: step.previous(name) for name in names if name in step.names})
+        if step.partition == 0:
+            changed = self._changed.options(outputs=step.partitions)
+            shares = changed(number, pieces, values, found.frame(system), stage.groups)
+            for partition, share in enumerate(shares if step.partitions > 1 else [shares]):
+                step.send(_CHANGED, share, partition)
+        own = step.receive(_CHANGED, 0)
+        return {name: handover.unpack(own, at) for at, name in enumerate(names)}
+
+    def changed(
+        self, number: int, pieces: list[Any], values: Values, frame: System, groups: tuple[str, ...]
+    ) -> Any:
+        opening, given = self._plan.runs[number].opening, _constants(frame, groups)
+        assert opening is not None
+        shares = handover.change(opening, pieces, values, given, self._files, frame)
+        return shares if len(shares) > 1 else shares[0]
+
+    def hand_over(
+        self,
+        number: int,
+        output: Handover,
+        pieces: list[Any],
+        values: Values,
+        ends: dict[int, Values] | None,
+        given: Constants,
+    ) -> list[Piece]:
+        def fill(command: str) -> str:
+            return self._filled(command.encode(), values, (ends or {}) | {number: values}).decode()
+
+        return handover.write(output, pieces, values, fill, given, self._files)
+
+    def _filled(self, text: bytes, values: Values, ends: Mapping[int, Values]) -> bytes:
+        def value(mark: re.Match[bytes]) -> bytes:
+            formula, form = self._plan.marks[int(mark[1])]
+            return str(form % formulas.evaluate(formula, values, ends)).encode()
+
+        return _MARK.sub(value, text)
+
+    def needs_virials(self, arrays: Collection[str]) -> bool:
+        self._used, runs = sorted(arrays), self._plan.runs
+        wanted = [*self._plan.formulas(), *(r.per_atom.get(n) for r in runs for n in arrays)]
+        return snapshot.VIRIALS in per_atom.blocks_for("all", *wanted)
+
+    def per_atom(self, step: int, system: System, piece: dict[str, Any]) -> dict[str, Any]:
+        if not self._used:
+            return {}
+        known, found = self._place(step)[1].per_atom, {}
+        for name in (name for name in self._used if name in known):
+            blocks = {each: piece[each] for each in sorted(per_atom.blocks_for("all", known[name]))}
+            found[name] = per_atom.column(known[name], blocks, _constants(system, ()))
+        return found
+
+    def measure(
+        self, step: lockstep.Step, system: System, stage: Stage, timestep: int, piece: Any
+    ) -> Any:
+        number, run, _, _ = self._place(step.number)
+        of_md = thermo.declare(step, system, stage, timestep, piece)
+        values = self._values(number, timestep, of_md, system.origin, system.lengths)
+        if not run.reductions:
+            return values
+        given = _constants(system, stage.groups)
+        return per_atom.declare_reduced(step, run.reductions, piece, values, given)
 
     def pauses(self, step: int) -> dict[int, set[str]]:
         number, run, begin, end = self._place(step)
         return {
             self._counted[number] + at - run.first: {
-                name
-                for each in run.due(at)
-                if isinstance(each, Frame)
-                for name in atom_files.blocks_for(each)
+                name for each in run.due(at) for name in self._blocks_for(each)
             }
             for at in run.pauses(begin, end)
         }
+
+    def _blocks_for(self, output: Output) -> Collection[str]:
+        if isinstance(output, Handover):
+            return handover.blocks_of(tuple(output.groups))
+        return atom_files.blocks_for(output) if isinstance(output, Frame) else ()
 
     def clock(self, step: int) -> tuple[int, float]:
         _, run, _, end = self._place(step)
@@ -73,24 +169,25 @@ class Writer(Observer):
         values: Any,
     ) -> None:
         number, run, _, _ = self._place(step.number)
-        given, entries = Constants(system.masses, system.units, system.boundary), []
+        given, entries = _constants(system, groups), []
         for counted, piece in pieces.items():
-            now = self._values(number, counted, values, system.origin, system.lengths)
+            now = _pick(values, counted)
             due: list[Any] = [*run.due(run.first + counted - self._counted[number])]
             if step.number >= self.steps:
                 due = [self.late[step.number - self.steps]]
-            entries.append((now, [*self._declare_files(step, due, piece, groups, now, given)]))
+            entries.append((now, [*self._declare_files(step, due, piece, now, given)]))
         written: Any = step.snapshot(WRITTEN) if WRITTEN in step.names else []
-        result, ends = self._compose(number, written, entries, step.carried(_ENDS))
+        carried = (step.carried(_ENDS), step.carried(_AVERAGES))
+        result, ends, sums = self._compose(number, written, entries, *carried)
         step.publish_all(result)
         step.carry(_ENDS, ends)
+        step.carry(_AVERAGES, sums)
 
     def _declare_files(
         self,
         step: lockstep.AnalysisStep,
         due: list[Any],
         piece: dict[str, Any],
-        groups: tuple[str, ...],
         values: Any,
         given: Constants,
     ) -> Iterator[Any]:
@@ -100,60 +197,69 @@ class Writer(Observer):
             return [dict(zip(names, each, strict=True)) for each in parts]
 
         for output in due:
-            if isinstance(output, Text):
+            if isinstance(output, Text | Average):
                 yield output
+            elif isinstance(output, Handover):
+                pieces = step.gather({name: piece[name] for name in self._blocks_for(output)})
+                ends = step.carried(_ENDS) if _MARK.search(str(output).encode()) else None
+                yield self._hand_over(
+                    self._place(step.number)[0], output, pieces, values, ends, given
+                )
             elif isinstance(output, Frame):
-                bit = 0 if output.group == "all" else 1 << groups.index(output.group)
-                names, box = sorted(atom_files.blocks_for(output)), step.broadcast(values)
-                rows = [
-                    atom_files.frame_rows(output, each, bit, box, given) for each in slices(names)
-                ]
+                names, now = sorted(atom_files.blocks_for(output)), step.broadcast(values)
+                ends = None
+                if formulas.AFTER in str(output.columns):  # That ties it to the step before.
+                    ends = step.broadcast(step.carried(_ENDS))
+                rows = [atom_files.frame_rows(output, e, now, ends, given) for e in slices(names)]
                 yield atom_files.join_frame(output, step.gather(rows), values, given)
             else:
                 for section in self._sections(output):
                     rows = [atom_files.section_rows(section, each) for each in slices(STATE)]
                     yield atom_files.join_section(section, step.gather(rows), values, given)
 
-    def values(
-        self, number: int, counted: int, of_md: Mapping[int, Values], *box: snapshot.Vector
-    ) -> Values:
+    def values(self, number: int, counted: int, of_md: Values, *sides: snapshot.Vector) -> Values:
         """md says nothing of a box that cannot change."""
-        run, (origin, lengths) = self._plan.runs[number], box
+        run, (origin, lengths) = self._plan.runs[number], sides
         timestep = run.first + counted - self._counted[number]
         return {
             "origin": dict(zip("xyz", origin, strict=True)),
             "lengths": dict(zip("xyz", lengths, strict=True)),
             "volume": math.prod(lengths),
             "dt": run.dt,
-            "mass": self._plan.start.mass,
-            **of_md[counted],
+            **of_md,
             "timestep": timestep,
             "elapsed": timestep - run.first,
-            "time": run.time + (of_md[counted]["time"] - self._times[number]),
+            "time": run.time + (of_md["time"] - self._times[number]),
         }
 
     def compose(
         self,
         number: int,
         written: list[Piece],
-        entries: list[tuple[Values, list[Piece | Text]]],
+        entries: list[tuple[Values, list[Piece | list[Piece] | Text | Average]]],
         ends: dict[int, Values] | None,
-    ) -> tuple[dict[str, Any], dict[int, Values]]:
-        run, last, pieces = self._plan.runs[number], entries[-1][0], [*written]
-        known = (ends or {}) | ({number: last} if number in self._kept else {})
-
-        def filled(text: Text, values: Values) -> Piece:
-            def value(mark: re.Match[bytes]) -> bytes:
-                formula, form = self._plan.marks[int(mark[1])]
-                return str(form % formulas.evaluate(formula, values, known)).encode()
-
-            return Piece(text.file, _MARK.sub(value, text.text), text.continues)
+        sums: averages.Sums | None,
+    ) -> tuple[dict[str, Any], dict[int, Values], averages.Sums]:
+        run, pieces, known, sums = self._plan.runs[number], [*written], {**(ends or {})}, sums or {}
 
         for values, due in entries:
-            pieces += [filled(each, values) if isinstance(each, Text) else each for each in due]
+            if values["timestep"] == run.first:
+                sums = averages.begun(sums, run)
+            for each in (*due, None):
+                last = {**values, "averaged": averages.results(sums)}
+                known |= {number: last} if number in self._kept else {}
+                if isinstance(each, Average):
+                    sums, lines = averages.sample(sums, each, last, known)
+                    pieces += lines
+                elif isinstance(each, Text):
+                    text = self._filled(each.text, last, known)
+                    pieces.append(Piece(each.file, text, each.continues))
+                elif each:
+                    pieces += each if isinstance(each, list) else [each]
         columns = {name: formulas.evaluate(each, last, known) for name, each in run.columns.items()}
         files, _ = outputs.take(pieces, lockstep.RESULT_BYTES_MAX)
-        return {name: last[name] for name in ("timestep", "time", "atoms")} | columns | files, known
+        clock = {name: last[name] for name in ("timestep", "time", "atoms")}
+        return clock | columns | files, known, sums
 
     def _place(self, step: int) -> tuple[int, Run, int, int]:
         """Its run, and the timesteps between which it lies. A further step lies at the end."""
@@ -188,6 +294,11 @@ class Writer(Observer):
                 for each, count in frames
                 if isinstance(each, Frame)
             )
+            for each, count in frames:
+                if isinstance(each, Handover):
+                    size += count * each.row_bytes * atoms
+                    if atoms > handover.ATOMS_MAX or size > room:
+                        raise Obstacle.at(each.line, "that needs all atoms on one core at once")
             for data in (each for each in run.after if isinstance(each, Data)):
                 if (
                     size + 2 * DATA_ROW_BYTES * atoms > room
@@ -204,3 +315,12 @@ class Writer(Observer):
                 raise Obstacle.at(
                     run.line, f"a step might write {size:,} bytes, and it publishes {room:,}"
                 )
+
+
+def _constants(system: System, groups: tuple[str, ...]) -> Constants:
+    return Constants(system.masses, system.units, system.boundary, groups)
+
+
+@lockstep.task
+def _pick(values: Mapping[int, Values], timestep: int) -> Values:
+    return values[timestep]
