@@ -187,6 +187,25 @@ SCRIPTS = {
     timestep 0.0001
     run 10
     """,
+    "a timestep that is chosen before a thermostat acts": BULK
+    + """
+    fix 1 all nve
+    fix 2 all dt/reset 10 NULL 0.01 0.03 units box
+    fix 3 all temp/berendsen 100 100 0.05
+    thermo_style custom step dt time pe temp
+    run 50
+    unfix 2
+    timestep 0.001
+    unfix 1
+    unfix 3
+    region low block INF INF INF INF INF 2.3
+    region high block INF INF INF INF 2.3 INF
+    group low region low
+    group high region high
+    fix 1 low nve
+    fix 2 high nvt temp 300 300 0.1
+    run 10
+    """,
     "any pair style": """
     units metal
     lattice diamond 5.431
@@ -379,6 +398,8 @@ STAYING = [  # A script's last lines, and the one that keeps it on one node.
     ("compute m all msd\nthermo_style custom c_m[4]\n" + RUN, "thermo_style custom c_m"),
     ("variable a equal -temp^2\nthermo_style custom temp v_a\n" + RUN, "thermo_st"),
     ("compute c all displace/atom\ndump 1 all custom 5 d c_c[1]\n" + RUN, "dump 1 all"),
+    ("fix 2 all langevin 1 1 1 1\nfix 3 all dt/reset 9 NULL 1 0.1 emax 1\n" + RUN, "fix 2 all"),
+    (RUN + HALF + "fix 2 half nve\nrun 10", "fix 2 half"),
     (RUN + "minimize 0 0 5 5\nrun 7", "run 7"),
     (RUN + "fix 2 all box/relax iso 0\nminimize 0 0 5 5\nreset_timestep 0\nrun 7", "minimize"),
     (RUN + "variable a equal $(temp)\nvelocity all set v_a 0 0\nrun 7", "velocity"),

@@ -195,6 +195,7 @@ class AdaptiveDt(Sparse, frozen=True, kw_only=True):
     max: Positive | None = None
     every: Count = 1
     offset: int = 0
+    before_rescaling: bool = False
     group: str = ALL
 
     def __post_init__(self) -> None:

@@ -266,6 +266,9 @@ class Couplings:
         self._half_step(moment, timestep)
         if barostat:
             barostat.cool(moment, self._heat(timestep))
+
+    def rescale(self, moment: Moment, timestep: int) -> None:
+        """The velocities and the box, once the timestep is complete."""
         for bath in self._baths:
             if not bath.is_chain:
                 bath.rescale(moment, timestep, self._seed)

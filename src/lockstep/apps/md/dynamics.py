@@ -61,6 +61,7 @@ class Dynamics(Integrator):
         if stage.keys.adaptive_dt:
             self._pacing = pacing.Pacing(stage.keys.adaptive_dt, self._roles, self._inertia)
             self.combine = pacing.combine
+        self._paces_first = stage.keys.adaptive_dt and stage.keys.adaptive_dt.before_rescaling
         self._changes_box = bool(stage.keys.changing_axes)
         self.rescales, self.measures = False, couplings.needs_sums
         self.needs_virial = stage.keys.barostat is not None
@@ -136,7 +137,11 @@ class Dynamics(Integrator):
 
     def _end(self, timestep: int, shared: Any, sums: Any) -> Moment:
         self._couplings.end(moment := self._couplings.moment(shared, sums), timestep)
-        if self._pacing and self._pacing.is_due(timestep):
+        is_due = self._pacing is not None and self._pacing.is_due(timestep)
+        if is_due and self._paces_first:
+            self._pace(moment, sums)
+        self._couplings.rescale(moment, timestep)
+        if is_due and not self._paces_first:
             self._pace(moment, sums)
         return moment
 

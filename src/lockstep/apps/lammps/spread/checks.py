@@ -24,3 +24,4 @@ class Watched(NamedTuple):
     dumps: list[Shot]
     words: list[str]  # Of `thermo_style`.
     sampled: dict[str, list[str]]  # The inputs of each `fix ave/time`.
+    hastened: list[str]  # Commands that make periodic fixes act on every timestep.

@@ -20,6 +20,9 @@ AT_END_OF_STEP = {
     "dt/reset": r"(^| )dt( |$)",
 }
 """Each with the values that it changes. md takes values only once all of them have acted."""
+_INTEGRATORS = ("nve", "nvt", "npt", "nph", "move")
+PERIODIC = ("dt/reset", "temp/rescale")
+"""Their first argument is a period, which is 1 in the trial."""
 _BESIDE_RANDOM = ("nve", "nph", "addforce", "deform", "dt/reset")
 _NOSE_HOOVER = {
     **dict.fromkeys(("temp", "iso", "aniso", "x", "y", "z"), 3),
@@ -78,6 +81,9 @@ def stage_of(fixes: list[Fix], duration: float, overlap: Callable[[str, str], bo
     for fix in fixes:
         try:
             _add(stage, fix, duration)
+            _refuse_two_integrators(fix, fixes, overlap)
+            if fix.style == "dt/reset":
+                stage["adaptive_dt"] |= _order_of(fix, fixes)
             _refuse_interplay(fix, fixes, overlap)
         except Unfit as error:
             raise Obstacle.at(fix.line, str(error)) from None
@@ -180,6 +186,22 @@ def _deform(fix: Fix, words: list[str], duration: float) -> dict[str, Any]:
     return table
 
 
+def _order_of(pacing: Fix, fixes: list[Fix]) -> dict[str, bool]:
+    at = fixes.index(pacing)
+    is_later = {place > at for place, each in enumerate(fixes) if each.style.startswith("temp/")}
+    if len(is_later) > 1:
+        raise Unfit("md chooses the timestep before all thermostats or after them")
+    return {"before_rescaling": True} if True in is_later else {}
+
+
+def _refuse_two_integrators(
+    fix: Fix, fixes: list[Fix], overlap: Callable[[str, str], bool]
+) -> None:
+    for each in fixes[: fixes.index(fix)] if fix.style in _INTEGRATORS else ():
+        if each.style in _INTEGRATORS and overlap(fix.group, each.group):
+            raise Unfit(f"it may share atoms with `fix {each.style}`, and md moves each atom once")
+
+
 def _refuse_interplay(fix: Fix, fixes: list[Fix], overlap: Callable[[str, str], bool]) -> None:
     """The trial leaves random thermostats out, so it cannot tell how they act on other fixes."""
     if fix.style not in RANDOM:
@@ -192,6 +214,8 @@ def _refuse_interplay(fix: Fix, fixes: list[Fix], overlap: Callable[[str, str], 
         # A later `setforce` also removes the friction and the noise, as it does in md.
         is_later = fix.style == "temp/csvr" or fixes.index(each) > fixes.index(fix)
         is_known = each.style in _BESIDE_RANDOM or (each.style == "setforce" and is_later)
+        # LAMMPS's limit on the energy would count the random forces.
+        is_known &= not (fix.style == "langevin" and "emax" in each.arguments)
         if not is_known and overlap(fix.group, each.group):
             raise Unfit(f"md cannot combine it with `fix {each.style}` on the same atoms")
 
@@ -204,10 +228,14 @@ def shortened(stage: Stage, timesteps: int) -> Stage:
         return first + share * (last - first)
 
     short: Stage = stage | {"timesteps": timesteps, "thermostat": []}
+    if "adaptive_dt" in stage:
+        short["adaptive_dt"] = stage["adaptive_dt"] | {"every": 1}
     for each in stage.get("thermostat", ()):
         if each["kind"] not in (_KINDS[style] for style in RANDOM):
             final = on_the_way(first := each["temperature"], each.get("final_temperature", first))
-            short["thermostat"].append(each | {"final_temperature": final})
+            short["thermostat"].append(
+                each | {"final_temperature": final} | ({"every": 1} if "every" in each else {})
+            )
     if barostat := stage.get("barostat"):
         finals = barostat["final_pressure"].items()
         final_pressure = {axis: on_the_way(barostat["pressure"][axis], p) for axis, p in finals}
@@ -242,6 +270,29 @@ def region_of(words: list[str], spacing: Spacing) -> dict[str, Any]:
         "axis": given[0],
         given[0]: interval(along, *given[4:]),
     }
+
+
+def are_apart(one: str, other: str, tables: Mapping[str, Mapping[str, Any]]) -> bool:
+    """Whether the keys of two groups rule out a common atom. Blocks may touch."""
+
+    def is_within(part: str, whole: str) -> bool:
+        table = tables.get(whole, {})
+        wholes = table.get("any_of", ()) if len(table) == 1 else ()
+        return part == whole or any(is_within(part, each) for each in wholes)
+
+    def excludes(a: str, b: str) -> bool:
+        table, its = tables.get(a, {}), tables.get(b, {})
+        if any(is_within(b, each) for each in table.get("without", ())):
+            return True
+        if parts := table.get("any_of"):
+            return all(are_apart(each, b, tables) for each in parts)
+        if table.get("outside") or its.get("outside"):
+            return {**table, "outside": not table.get("outside")} == its
+        return any(
+            table[axis][1] <= its[axis][0] for axis in "xyz" if axis in table and axis in its
+        )
+
+    return excludes(one, other) or excludes(other, one)
 
 
 def groups_named(stage: Stage) -> Iterator[str]:

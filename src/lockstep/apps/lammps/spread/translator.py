@@ -499,9 +499,12 @@ class Translator(Interpreter):
 
     def _add_reports(self, run: plan.Run, box_changes: bool) -> Watched:
         vocabulary, thermo, log, line = self._vocabulary, self._thermo, self._log, self._line
-        watched = Watched(run, {}, [], [], {})
+        watched = Watched(run, {}, [], [], {}, [])
         try:
             for name, fix in self._fixes.items():
+                if fix.style in fixes.PERIODIC:
+                    words = ["fix", name, fix.group, fix.style, "1", *fix.arguments[1:]]
+                    watched.hastened.append(" ".join(words))
                 if fix.style == "print":
                     line = fix.line
                     written, found = reports.printed(fix, vocabulary, self.marks, log, run.first)
@@ -599,8 +602,7 @@ class Translator(Interpreter):
     def _are_apart(self, one: str, other: str) -> bool:
         stages = [*(run.stage for run in self.runs), self._gap.opening]
         tables = {name: each for stage in stages for name, each in stage.get("groups", {}).items()}
-        pairs = ((one, other), (other, one))
-        return any(b in tables.get(a, {}).get("without", ()) for a, b in pairs)
+        return fixes.are_apart(one, other, tables)
 
     def _bit(self, group: str) -> int:
         return 1 << int(self.lammps.available_ids("group").index(group))

@@ -131,7 +131,7 @@ def _cut(lammps: Any, size: int, members: start.Members) -> start.Members:
 def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     lammps, first, run = player.lammps, player.instance.timestep, watched.run
     time, stop = lammps.get_thermo("time"), first + run.last - run.first
-    lammps.command("restart 0")
+    lammps.commands_list(["restart 0", *watched.hastened])
     lammps.commands_list([f"unfix {name}" for name in run.random if lammps.has_id("fix", name)])
     energy = Probe(run.line, {"c_thermo_pe": "potential_energy"})
     averages = [Average(e.name, e.formulas) for e in run.outputs if isinstance(e, Average)]
