@@ -2,6 +2,7 @@
 
 import pytest
 
+from lockstep.protocol import client
 from tests.promises.checkers import RESUME_S, resumptions
 from tests.simulation import faults
 from tests.simulation.program import Program
@@ -40,6 +41,20 @@ def test_a_node_that_is_evicted_and_back_while_the_ledger_is_down_keeps_its_seat
     story.begin(faults.cut_from_controllers, 4, story.hosts[1], "both")
     story.wait(20)
     assert story.hosts[1].name in story.record.plan.crew
+
+
+def test_a_node_that_was_cut_off_and_drained_keeps_its_seat_through_a_failover():
+    story = Story(nodes=2, policy="auto", steps=1000).reach(2)
+    story.add_node("machine-2", 2)
+    name = story.hosts[1].name
+    story.begin(faults.cut_from_all, 15, story.hosts[1], "both")
+    story.spawn(story.request(client.Drain(name)))
+    story.wait(5)
+    story.begin(faults.kill_leader, 1)
+    story.spawn(story.request(client.Drain(name, draining=False)), 5)
+    story.wait(10 + RESUME_S)
+    waits_s = [waited_s for *_, waited_s in resumptions(story.history)]
+    assert len(waits_s) == 2 and max(waits_s) < 5
 
 
 @pytest.mark.parametrize("policy", ["lend", "turns"])

@@ -288,7 +288,9 @@ class Coordinator:
 
     def _crew_changes(self, record: RunRecord) -> dict[str, tuple[str, ...]]:
         plan, crew = record.plan, self._crew_up()
-        lost = (name for name in plan.crew if name not in self._roster.up)
+        # A node that leaves for a drain may be cut off too, and is then owed its seat.
+        draining = self._roster.draining if plan.layouts else ()
+        lost = (name for name in plan.crew if name not in self._roster.up or name in draining)
         return {"crew": crew, "away": tuple(sorted({*plan.away, *lost}.difference(crew)))}
 
     def _recover(self, record: RunRecord, now: float) -> RunRecord:
