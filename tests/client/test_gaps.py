@@ -123,8 +123,9 @@ def await_states(loss, wanted):
 def test_results_on_silent_homes_are_passed_only_on_request_and_filled_in_later(loss):
     with loss.lab.down(*loss.pair):
         await_states(loss, "silent")
-        loss.fetch_fails("may be on .* --allow-gaps")
-        assert folder.last_step(loss.out) == loss.steps[0] - 1
+        for follow in (True, False):
+            loss.fetch_fails("may be on .* --allow-gaps", follow=follow)
+            assert folder.last_step(loss.out) == loss.steps[0] - 1
         loss.fetch_fails("Everything else is in", allow_gaps=True)
         loss.check_survivors()
         loss.fetch_fails("Everything else is in")
@@ -146,13 +147,41 @@ def test_forgotten_homes_withhold_nothing(loss):
         loss.check_survivors()
 
 
-def test_homes_with_empty_disks_withhold_nothing_and_no_checkpoint(loss, tmp_path):
+def empty_the_homes(loss):
     with loss.lab.down(*loss.pair):
         await_states(loss, "silent")
         for name in loss.pair:
             shutil.rmtree(loss.lab.disk(name) / "runs" / loss.run.id / "results")
             shutil.rmtree(loss.lab.disk(name) / "runs" / loss.run.id / "kept")
     await_states(loss, "up")
+
+
+def test_a_follower_goes_past_a_gap_and_then_follows_the_running_run(loss, tmp_path):
+    empty_the_homes(loss)
+    gate, held, steps = tmp_path / "gate", STEPS + 10, STEPS + 20
+    longer = PROGRAM.replace(f"steps={STEPS}", f"steps={steps}").replace(
+        "    return state + state[:1]",
+        f"    while len(state) > {held} and not os.path.exists({str(gate)!r}):\n"
+        "        time.sleep(0.01)\n"
+        "    return state + state[:1]",
+    )
+    (path := tmp_path / "program.py").write_text("import os, time\n" + longer)
+    loss.run.resume(path)
+
+    def open_the_gate(progress):
+        if progress.written > STEPS:  # So the run cannot end before the follower is past the gaps.
+            gate.touch()
+
+    loss.fetch_fails("is gone: no node has a good copy", follow=True, observe=open_the_gate)
+    lines = [json.loads(each) for each in folder.whole_lines(loss.out / folder.RESULTS)]
+    assert [each["step"] for each in lines] == [n for n in range(steps) if n not in loss.steps]
+    assert (loss.out / lines[-1]["all"]).stat().st_size == 8 * (steps + 1)
+    gaps = json.loads((loss.out / "gaps.json").read_text())
+    assert [n for gap in gaps for n in range(gap["first"], gap["last"] + 1)] == loss.steps
+
+
+def test_homes_with_empty_disks_withhold_nothing_and_no_checkpoint(loss, tmp_path):
+    empty_the_homes(loss)
     loss.fetch_fails("is gone: no node has a good copy")
     loss.check_survivors()
     assert loss.run.checkpoint(tmp_path / "saved", loss.out).is_dir()

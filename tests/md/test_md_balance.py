@@ -118,25 +118,40 @@ def test_a_piece_without_a_plan_goes_on_in_its_cell(tmp_path, monkeypatch, plans
 
 
 @pytest.mark.parametrize("team", [1024, 3])
-def test_a_cloud_is_shared_evenly(tmp_path, monkeypatch, plans, team):
+@pytest.mark.parametrize(("jitter", "cost_max"), [(0.0, 1.4), (0.2, 1.15)], ids=["cold", "warm"])
+def test_a_cloud_is_shared_evenly(tmp_path, monkeypatch, plans, team, jitter, cost_max):
+    """No cut can share a plane of a cold lattice."""
     monkeypatch.setattr(histogram_tree, "_TEAM", team)
+    weighed, weigh = {}, balance.Balancer.weigh
+
+    def spy(self, cell, positions, types):
+        weights, load = weigh(self, cell, positions, types)
+        weighed[cell] = np.column_stack([positions, weights])
+        return weights, load
+
+    monkeypatch.setattr(balance.Balancer, "weigh", spy)
     random = np.random.default_rng(1)
     sites = np.indices((70, 70, 30)).reshape(3, -1).T + 0.5
     density = 0.02 + 0.6 * np.exp(-((sites[:, :2] - [20, 45]) ** 2).sum(axis=1) / 200)
     positions = sites[random.random(len(sites)) < density] * 1.2
+    positions += random.uniform(-jitter, jitter, positions.shape)
     name = write_data(tmp_path / "cloud.data", positions, [84.0, 84, 36])
     [step] = run(tmp_path, input=name, timesteps_per_step=8, dt=INSTANT, grid=[4, 2, 1], domains=16)
 
-    def busiest(table):
+    atoms = np.concatenate([*weighed.values()])
+
+    def busiest(table, weights=1):
         boxes = np.array(table)[:, :6].reshape(16, 2, 3)
-        counts = [((a <= step.positions) & (step.positions < b)).all(1).sum() for a, b in boxes]
-        assert sum(counts) == step.atoms
-        return max(counts) / np.mean(counts)
+        inside = np.array([((a <= atoms[:, :3]) & (atoms[:, :3] < b)).all(1) for a, b in boxes])
+        assert inside.sum() == step.atoms
+        loads = (inside * weights).sum(axis=1)
+        return loads.max() / loads.mean()
 
     [plan] = plans
     regular = system_of([84.0, 84, 36], (4, 4, 1))
     assert busiest([regular.bounds(each).ravel() for each in range(16)]) > 4
-    assert busiest(np.concatenate([*plan.values()])) < 1.4
+    assert busiest(planned := np.concatenate([*plan.values()])) < 1.4
+    assert busiest(planned, atoms[:, 3]) < cost_max
 
 
 def test_a_film_is_cut_across_and_not_into_layers(tmp_path, plans):

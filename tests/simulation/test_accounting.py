@@ -5,9 +5,11 @@ import re
 import pytest
 
 from lockstep.controller.core.diagnosis import summary
+from lockstep.node.core import events
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Phase
 from lockstep.protocol.uses import Use
+from tests.simulation.agent import Agent
 from tests.simulation.program import Program
 from tests.simulation.world import World
 
@@ -107,6 +109,19 @@ def test_it_names_the_bottleneck_and_its_advice_helps(seed, expected, planted, a
     assert line.startswith(expected), line
     assert share_of(line) > 50, line
     assert verdict(world_with(seed=seed, **advised))[1] > 1.4 * before
+
+
+@pytest.mark.parametrize("policy", ["auto", "lend"])
+def test_the_status_gives_a_slow_nodes_speed_exactly_if_its_probes_do(monkeypatch, policy):
+    def probe(agent, seconds):
+        agent.tell(events.SpeedProbed(seconds, agent.host.speed, agent.host.clock))
+
+    monkeypatch.setattr(Agent, "_probe_speed", probe)
+    world = world_with(0.2, policy=policy, tasks=1)
+    world.hosts[1].speed = 0.25
+    for _ in range(6):
+        assert verdict(world)[0].startswith("slow node: node-1 runs at 25%")
+        world.clock.run_for(2)
 
 
 @pytest.mark.parametrize("policy", ["auto", "lend"])

@@ -41,6 +41,20 @@ def test_nodes_own_partitions_in_proportion_to_their_rates(trait):
     assert world.audit.records[RUN].totals.partitions_moved == moved
 
 
+@pytest.mark.parametrize(("piece_bytes", "pays"), [(1000, True), (900_000_000, False)])
+@pytest.mark.parametrize(
+    ("policy", "count"), [("auto:no-ship", "partitions_moved"), ("auto:no-move", "tasks_shipped")]
+)
+def test_work_leaves_a_hot_node_only_if_that_repays_its_bytes(policy, count, piece_bytes, pays):
+    def cost_s(side, step, partition):
+        return 0.06 if partition < 4 else 0.03
+
+    world = World(0, [1] * 3, controllers=1)
+    world.submit(RUN, Program(12, 100, cost_s, 4, piece_bytes), policy, nodes_min=3)
+    shares_after(world, 15)
+    assert bool(getattr(world.audit.records[RUN].totals, count)) == pays
+
+
 def test_a_very_slow_cpu_gets_no_partition_from_the_start():
     world = World(0, [2] * 4, controllers=1)
     world.hosts[1].clock = 0.1
