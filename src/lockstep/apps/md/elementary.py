@@ -23,18 +23,18 @@ def _in_parts(digits: str, count: int) -> tuple[float, ...]:
     return (*parts, float(rest))
 
 
-_LOG_2 = _in_parts("0.693147180559945309417232121458176568075500134", 2)
+LOG_2 = _in_parts("0.693147180559945309417232121458176568075500134", 2)
 _HALF_PI = _in_parts("1.570796326794896619231321691639751442098584700", 3)
-_PER_LOG_2, _ROOT_2 = 1 / sum(_LOG_2), math.sqrt(2)
+PER_LOG_2, _ROOT_2 = 1 / sum(LOG_2), math.sqrt(2)
 _MANTISSA_BITS, _BIAS, _TINY = 52, 1023, 2.0**-1022
 _WHOLE_POWER_MAX = 64
 _HUGE = 1e100  # Its square is still finite.
 
 # Taylor series, with the highest power first.
-_EXP = tuple(1 / math.factorial(n) for n in range(13, 1, -1))
-_SIN = tuple((-1) ** n / math.factorial(2 * n + 1) for n in range(8, 0, -1))
-_COS = tuple((-1) ** n / math.factorial(2 * n) for n in range(8, 0, -1))
-_ATANH = tuple(1 / (2 * n + 1) for n in range(11, 0, -1))
+EXP = tuple(1 / math.factorial(n) for n in range(13, 1, -1))
+SIN = tuple((-1) ** n / math.factorial(2 * n + 1) for n in range(8, 0, -1))
+COS = tuple((-1) ** n / math.factorial(2 * n) for n in range(8, 0, -1))
+ATANH = tuple(1 / (2 * n + 1) for n in range(11, 0, -1))
 
 
 @also_compiled
@@ -52,7 +52,7 @@ def _two_to(n: int) -> Any:
 
 @also_compiled
 def _small_expm1(x: float) -> float:
-    return x + x * x * _series(_EXP, x)
+    return x + x * x * _series(EXP, x)
 
 
 @also_compiled
@@ -64,8 +64,8 @@ def _scaled_exp(small: float, twos: int) -> Any:
 @also_compiled
 def exp(x: float) -> Any:
     bounded = min(x, 710.0) if x > -746.0 else -746.0
-    twos = np.rint(bounded * _PER_LOG_2)
-    value = _scaled_exp(bounded - twos * _LOG_2[0] - twos * _LOG_2[1], int(twos))
+    twos = np.rint(bounded * PER_LOG_2)
+    value = _scaled_exp(bounded - twos * LOG_2[0] - twos * LOG_2[1], int(twos))
     return value if x == x else x
 
 
@@ -73,7 +73,7 @@ def exp(x: float) -> Any:
 def exp2(x: float) -> Any:
     bounded = min(x, 1025.0) if x > -1076.0 else -1076.0
     twos = np.rint(bounded)
-    value = _scaled_exp((bounded - twos) / _PER_LOG_2, int(twos))
+    value = _scaled_exp((bounded - twos) / PER_LOG_2, int(twos))
     return value if x == x else x
 
 
@@ -90,8 +90,8 @@ def log(x: float) -> Any:
     twos = float((bits >> _MANTISSA_BITS) - _BIAS - lift + int(mantissa > _ROOT_2))
     excess = (mantissa / 2 if mantissa > _ROOT_2 else mantissa) - 1
     s = excess / (2 + excess)
-    near_one = excess - s * (excess - 2 * s * s * _series(_ATANH, s * s))
-    value = twos * _LOG_2[0] + (near_one + twos * _LOG_2[1])
+    near_one = excess - s * (excess - 2 * s * s * _series(ATANH, s * s))
+    value = twos * LOG_2[0] + (near_one + twos * LOG_2[1])
     return value if 0 < x < math.inf else -math.inf if x == 0 else x if x > 0 else math.nan
 
 
@@ -129,7 +129,7 @@ def _sine(x: float, quarters: int) -> float:
     turned = np.rint(x * (2 / math.pi))
     rest = x - turned * _HALF_PI[0] - turned * _HALF_PI[1] - turned * _HALF_PI[2]
     square, quarter = rest * rest, (int(turned) if abs(turned) < 2.0**62 else 0) + quarters
-    odd, even = rest + rest * square * _series(_SIN, square), 1 + square * _series(_COS, square)
+    odd, even = rest + rest * square * _series(SIN, square), 1 + square * _series(COS, square)
     value: float = even if quarter & 1 else odd
     return -value if quarter & 2 else value
 
@@ -149,7 +149,7 @@ def arctan(x: float) -> Any:
     small = 1 / abs(x) if abs(x) > 1 else float(abs(x))
     for _ in range(2):  # Each turn halves the angle.
         small /= 1 + math.sqrt(1 + small * small)
-    angle = 4 * (small - small * small * small * _series(_ATANH, -small * small))
+    angle = 4 * (small - small * small * small * _series(ATANH, -small * small))
     return math.copysign(math.pi / 2 - angle if abs(x) > 1 else angle, x)
 
 

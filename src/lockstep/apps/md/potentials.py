@@ -20,6 +20,7 @@ from lockstep.apps.md.forces.lennard_jones import LennardJones
 from lockstep.apps.md.forces.pair_style.commands import Commands, find_file
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
 from lockstep.apps.md.forces.user import BUNDLED, UserPotential
+from lockstep.apps.md.forces.vectorised import Vectorised
 from lockstep.apps.md.inputs import eam_files
 from lockstep.apps.md.inputs.source import Source
 from lockstep.apps.md.inputs.text import reading
@@ -27,6 +28,7 @@ from lockstep.apps.md.kernel import Reals
 from lockstep.apps.md.periodic_table import by_mass, by_number
 
 _CUTOFF_SIGMAS = 2.5
+_VECTORISED_TOLERANCE = 1e-10
 
 
 class Choice(NamedTuple):
@@ -101,9 +103,14 @@ def _pair_style(settings: keys.Settings, source: Source, units: str) -> Choice:
     if (renumbered := given.numbered(source.type_names)).coefficients != commands.coefficients:
         potential = PairStyle(renumbered, source.types, units)
         claims = dataclasses.replace(claims, masses=potential.masses)
-    split_check.check(potential, source.types, units)
     description = f"pair_style {' '.join(given.style)}"
     description += f" with {', '.join(given.files)}" if given.files else ""
+    if settings.vectorised is not False and (faster := Vectorised(potential)).terms:
+        with contextlib.suppress(ProgramError):  # An option that only LAMMPS's code has, perhaps.
+            split_check.check(faster, source.types, units, _VECTORISED_TOLERANCE)
+            description += f" ({' and '.join(faster.terms)} vectorised)"
+            return Choice(faster, description, [*given.files.values()], claims)
+    split_check.check(potential, source.types, units)
     return Choice(potential, description, [*given.files.values()], claims)
 
 

@@ -93,6 +93,7 @@ class Settings(Table, frozen=True, kw_only=True):
     pair_style: str | None = None
     pair_coeff: str | tuple[str, ...] | None = None
     pair_modify: str | None = None
+    vectorised: bool | None = None
 
     # These are those of a `Stage`.
     groups: dict[str, Group] | None = None

@@ -22,7 +22,9 @@ from lockstep.apps.md.kernel import inlined, signed
 DOUBLES, FLOATS = 8, 16
 
 _INT8, _INT32, _INT64 = map(ir.IntType, (8, 32, 64))
-_INTEGERS = ir.VectorType(_INT32, DOUBLES)
+_INTEGERS, _LONGS = ir.VectorType(_INT32, DOUBLES), ir.VectorType(_INT64, DOUBLES)
+_MANTISSA_BITS = 52
+_BIASED = 2.0**_MANTISSA_BITS + 1023  # A sum with it has a biased exponent in its lowest bits.
 _ROW = ir.VectorType(ir.DoubleType(), 4)
 _EVENS = (0, 8, 2, 10, 4, 12, 6, 14)
 _SET_BITS = b"".join(
@@ -141,6 +143,21 @@ def _smaller(builder: Any, a: Any, b: Any) -> Any:
 if_less, maximum, minimum = _arithmetic(_if_less), _arithmetic(_larger), _arithmetic(_smaller)
 sqrt = _arithmetic(lambda builder, a: _call(builder, "sqrt", a))
 floor = _arithmetic(lambda builder, a: _call(builder, "floor", a))
+negative = _arithmetic(lambda builder, a: builder.fneg(a))
+
+
+@_arithmetic
+def two_to(builder: Any, whole: Any) -> Any:
+    bits = builder.bitcast(builder.fadd(whole, whole.type(_BIASED)), _LONGS)
+    return builder.bitcast(builder.shl(bits, _LONGS(_MANTISSA_BITS)), whole.type)
+
+
+@_arithmetic
+def exponent(builder: Any, lanes: Any) -> Any:
+    """The logarithm to base 2 of positive doubles, rounded down."""
+    bits = builder.lshr(builder.bitcast(lanes, _LONGS), _LONGS(_MANTISSA_BITS))
+    bits = builder.or_(bits, builder.bitcast(lanes.type(2.0**_MANTISSA_BITS), _LONGS))
+    return builder.fsub(builder.bitcast(bits, lanes.type), lanes.type(_BIASED))
 
 
 @_arithmetic

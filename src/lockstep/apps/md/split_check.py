@@ -27,7 +27,7 @@ _WHOLE, _SPLIT = (1, 1, 1), (3, 2, 2)
 _TOLERANCE = 1e-6  # Some potentials compute in single precision.
 
 
-def check(potential: ManyBody, types: int, units: str) -> None:
+def check(potential: ManyBody, types: int, units: str, tolerance: float = _TOLERANCE) -> None:
     """The samples' atoms are as far apart as in a solid, and then near the cutoff."""
     usual = min(max(UNITS[units].spacing, potential.cutoff / 8), potential.cutoff)
     failures: list[str] = []
@@ -53,7 +53,7 @@ def check(potential: ManyBody, types: int, units: str) -> None:
             ("pressure", split.virial, whole.virial, energy),
         )
         for what, ours, theirs, scale in compared:
-            if not (gap := np.abs(np.subtract(ours, theirs)).max()) <= _TOLERANCE * scale + 1e-12:
+            if not (gap := np.abs(np.subtract(ours, theirs)).max()) <= tolerance * scale + 1e-12:
                 raise ProgramError(
                     f"{potential.name} cannot be split into partitions: on a sample of "
                     f"{len(sample.types)} atoms, splitting changes the {what} by {gap:.2g}. An "

@@ -73,6 +73,12 @@ class Commands:
             if line[3:][-types:][kind - 1 : kind] != ["NULL"]
         }
 
+    def arguments_of(self, name: str) -> list[str]:
+        """Those of the style's last `pair_coeff` line, after its types."""
+        skipped = ["*", "*", name] if self.style[0].startswith("hybrid") else ["*", "*"]
+        lines = [line for line in self.coefficients if line[: len(skipped)] == skipped]
+        return lines[-1][len(skipped) :] if lines and name in self.style else []
+
     def numbered(self, names: Mapping[int, str]) -> "Commands":
         """With numbers in place of the type labels that begin a `pair_coeff` line."""
 

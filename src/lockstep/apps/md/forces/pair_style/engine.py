@@ -8,7 +8,8 @@ import contextlib
 import dataclasses
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -20,7 +21,7 @@ from lockstep.apps.md.forces.pair_style import library, styles
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.room import Room
 from lockstep.apps.md.forces.pair_style.shim import Shim, StyleFailed
-from lockstep.apps.md.kernel import Indices, Reals
+from lockstep.apps.md.kernel import Array, Indices, Reals
 from lockstep.apps.md.layout import TALLY
 
 _NO_MASS = 1e-9
@@ -35,6 +36,15 @@ class _Exchange(NamedTuple):
     """It sends what each atom has made of the totals just before, which a ghost can do itself."""
 
 
+class Part(NamedTuple):
+    files: list[Path]
+    labels: list[str]
+    pairs: Array
+    """Whether it acts between each two types."""
+    lists: int
+    """A bit for each of LAMMPS's neighbour lists that it uses."""
+
+
 class PairStyle(ManyBody):
     def __init__(self, commands: Commands, types: int, units: str) -> None:
         self.name, self._commands, self._types, self._units = commands.name, commands, types, units
@@ -42,9 +52,8 @@ class PairStyle(ManyBody):
         if reason := styles.refusal(names):
             raise ProgramError(f'md cannot run this pair_style: {reason}; use app = "lammps"')
         self._room = Room(types) if "mliap" in names else None
-        self.cost = styles.cost(names, commands.files.values())
-        used = (commands.styles_of(kind, types) for kind in range(1, types + 1))
-        self._costs = np.array([styles.cost(each, commands.files.values()) for each in used]).T
+        self._names = names
+        self.cost, self._costs = self.costs({})
         reach = styles.reach(names, commands.files.values())
         try:
             with self._instance(_SIDE) as lammps:
@@ -68,16 +77,34 @@ class PairStyle(ManyBody):
         self._exchanges = [] if self._is_local else exchanges
         self.ghost_work = 0.7 * self._is_local if self._shim.lends_lists else 2.0
         self.rounds = sum(not each.is_derived for each in self._exchanges)
+        self.lists, _ = self._shim.lists_of(None, types)
+
+    def costs(self, replaced: Mapping[str, Cost]) -> tuple[Cost, Reals]:
+        """Of all types, and of each, where some parts have other costs than in LAMMPS."""
+        commands, kinds = self._commands, range(1, self._types + 1)
+        used = [self._names, *(commands.styles_of(kind, self._types) for kind in kinds)]
+        whole, *each = (styles.cost(names, commands.files.values(), replaced) for names in used)
+        return whole, np.array(each).T
+
+    def part(self, name: str) -> Part | None:
+        """The style of that name, if it is the only such part, and can be left out."""
+        words, files = self._commands.arguments_of(name), self._commands.files
+        lists, pairs = self._shim.lists_of(name, self._types)
+        if not (words and lists and self._shim.lends_lists):
+            return None
+        paths = [files[word] for word in words[: -self._types] if word in files]
+        return Part(paths, words[-self._types :], pairs, lists)
 
     def cost_of(self, types: Indices) -> Cost:
         return Cost(*self._costs[:, types - 1])
 
-    def forces_on(self, atoms: Atoms) -> Forces:
+    def forces_on(self, atoms: Atoms, left_out: int = 0) -> Forces:
+        """Without the parts whose lists are `left_out`."""
         if self._room and (larger := self._room.to_make_for(atoms)):
             answers = [np.zeros((larger.owned, each.width)) for each in self._exchanges]
             self._shim.forces(larger, answers, self._is_local)
         has_virials = atoms.tally and self.tally_width > TALLY
-        return self._shim.forces(atoms, self._answers(atoms), self._is_local, has_virials)
+        return self._shim.forces(atoms, self._answers(atoms), self._is_local, has_virials, left_out)
 
     def sums_of(self, atoms: Atoms) -> Reals:
         answers = self._answers(atoms)

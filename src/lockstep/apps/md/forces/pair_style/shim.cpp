@@ -30,7 +30,7 @@ using namespace LAMMPS_NS;
 
 // As `_Call` in shim.py.
 struct Call {
-  int owned, count, tally, is_last, is_local, answered;
+  int owned, count, tally, is_last, is_local, answered, left_out;
   const double *positions;
   const int *types;
   const int64_t *ids;
@@ -48,6 +48,7 @@ namespace {
 enum { NOTHING, FORWARD, REVERSE };
 // Styles add two tags in 32 bits. Atoms whose tags are equal are told apart by their positions.
 constexpr uint64_t TAGS = (1 << 30) - 2;
+constexpr int LISTS_MAX = 31;
 std::string failure;
 
 // Some styles exchange values in the middle of `compute`. This answers the exchanges that it has
@@ -180,6 +181,7 @@ void compute(LAMMPS *lammps, Call *call, Share share, double sign) {
     if (!part) continue;
     // Where only the exchanges matter, the other parts of a hybrid style have nothing to give.
     part->compute_flag = exchanges(part) || (call->is_last && share != Share::BORDER);
+    if (index < LISTS_MAX && call->left_out >> index & 1) part->compute_flag = 0;
     if (!call->firsts || !part->compute_flag) continue;
     const Share its = replay->full[index] ? Share::ALL : exchanges(part) ? share : Share::HALF;
     loans.emplace_back(list, lammps->atom, call->firsts, call->others, its);
@@ -222,6 +224,23 @@ int lockstep_widest(LAMMPS *lammps) {
     if (part) widest = std::max({widest, part->comm_forward, part->comm_reverse});
   }
   return widest;
+}
+
+// A bit for each list that the named style uses, or that any does. Clears the pairs of types that
+// those lists skip.
+int lockstep_lists(LAMMPS *lammps, const char *name, bool *pairs) {
+  if (lammps->neighbor->nlist > LISTS_MAX) return name ? 0 : -1;
+  const Pair *named = name ? lammps->force->pair_match(name, 1) : nullptr;
+  const int types = lammps->atom->ntypes;
+  int bits = 0;
+  for (int index = 0; index < lammps->neighbor->nlist; index++) {
+    const NeighList *list = lammps->neighbor->lists[index];
+    if (!user_of(list) || (name && user_of(list) != named)) continue;
+    bits |= 1 << index;
+    for (int at = 0; list->ijskip && at < types * types; at++)
+      pairs[at] &= !list->iskip[at / types + 1] && !list->ijskip[at / types + 1][at % types + 1];
+  }
+  return bits;
 }
 
 // `crowd` has two atoms of each type, all close. Returns whether every list can be lent its pairs.

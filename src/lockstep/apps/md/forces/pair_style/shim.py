@@ -23,11 +23,11 @@ from lockstep.apps.md.forces import Forces
 from lockstep.apps.md.forces.atoms import Atoms
 from lockstep.apps.md.forces.pair_style import library
 from lockstep.apps.md.forces.pair_style.builds import build_of
-from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.kernel import Array, Reals
 
 _SOURCE = Path(__file__).with_name("shim.cpp")
 _FORWARD = 1
-_NUMBERS = ("owned", "count", "tally", "is_last", "is_local", "answered")
+_NUMBERS = ("owned", "count", "tally", "is_last", "is_local", "answered", "left_out")
 _GIVEN = ("positions", "types", "ids", "firsts", "others", "box", "answers")
 
 
@@ -69,6 +69,11 @@ class Shim:
         function.restype = c_double
         return float(function(lammps.lmp))
 
+    def lists_of(self, name: str | None, types: int) -> tuple[int, Array]:
+        """A bit for each list of one style or of all, and the pairs of types in those lists."""
+        pairs, lammps = np.ones((types, types), bool), self._lammps.lmp
+        return self._native.lockstep_lists(lammps, name and name.encode(), pairs.ctypes), pairs
+
     def ask(self, atoms: Atoms, answers: Sequence[Reals]) -> Question | None:
         """The first exchange that `answers` does not cover."""
         if not self._widest:
@@ -80,11 +85,16 @@ class Shim:
         return Question(call.asked == _FORWARD, rows) if call.asked else None
 
     def forces(
-        self, atoms: Atoms, answers: Sequence[Reals], is_local: bool, has_virials: bool = False
+        self,
+        atoms: Atoms,
+        answers: Sequence[Reals],
+        is_local: bool,
+        has_virials: bool = False,
+        left_out: int = 0,
     ) -> Forces:
         """A local call needs no answers, and is right only for styles that embed atoms."""
         forces, energies = np.zeros(atoms.positions.shape), np.zeros(len(atoms.positions))
-        call = _Call(is_last=True, is_local=is_local, tally=atoms.tally)
+        call = _Call(is_last=True, is_local=is_local, tally=atoms.tally, left_out=left_out)
         call.forces, call.energies = forces.ctypes.data, energies.ctypes.data
         virials = np.zeros((len(forces), 6)) if has_virials else None
         call.virials = None if virials is None else virials.ctypes.data

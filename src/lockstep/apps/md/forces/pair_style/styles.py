@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from lockstep.apps.md.forces import Cost
@@ -46,8 +46,11 @@ def refusal(words: Iterable[str]) -> str | None:
     return None
 
 
-def cost(words: Iterable[str], files: Iterable[Path]) -> Cost:
-    parts, text = [_PAIR], _parameters(files)
+def cost(words: Iterable[str], files: Iterable[Path], replaced: Mapping[str, Cost] = {}) -> Cost:
+    words, text = list(words), _parameters(files)
+    parts = [replaced[word] for word in words if word in replaced]
+    words = [word for word in words if word not in replaced]
+    parts += [_PAIR] * bool(words or not parts)
     for word in words:
         parts += [each for pattern, each in _COSTS.items() if re.fullmatch(pattern, word)]
         if word in ("snap", "mliap"):

@@ -1,0 +1,77 @@
+"""Kernels that stand in for the commonest of LAMMPS's many-body styles, eight atoms at a time.
+
+LAMMPS still reads the commands, computes the other parts of a hybrid style, and is the reference
+against which each run checks these kernels. See journal/md-vectorised-styles.md.
+"""
+
+import contextlib
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from lockstep.apps.md.forces import Cost, Forces, ManyBody, Points
+from lockstep.apps.md.forces.atoms import Atoms, Sample
+from lockstep.apps.md.forces.pair_style.engine import PairStyle
+from lockstep.apps.md.forces.vectorised import lanes
+from lockstep.apps.md.forces.vectorised.snap import Snap
+from lockstep.apps.md.forces.vectorised.tersoff import Tersoff
+from lockstep.apps.md.kernel import Indices, Reals
+from lockstep.apps.md.layout import ENERGY, FORCE, TALLY
+
+_STYLES: dict[str, Callable[[Sequence[Path], Sequence[str]], lanes.Terms]] = {
+    "snap": Snap,
+    "tersoff": Tersoff,
+}
+
+
+class Vectorised(ManyBody):
+    def __init__(self, style: PairStyle) -> None:
+        """`terms` is empty if it has no kernel for any part of the style."""
+        self._style, self._limits, self._left_out = style, {}, 0
+        self.terms: dict[str, lanes.Terms] = {}
+        for name, kind in _STYLES.items():
+            if part := style.part(name):
+                with contextlib.suppress(lanes.Unsuited):
+                    self.terms[name] = terms = kind(part.files, part.labels)
+                    self._limits[name] = terms.cutoffs * terms.cutoffs * part.pairs
+                    self._left_out |= part.lists
+        self.name, self.cutoff = style.name, style.cutoff
+        self.rounds, self.ghost_work = style.rounds, style.ghost_work
+        self._is_all = self._left_out == style.lists
+        self.cost, self._costs = style.costs({name: each.cost for name, each in self.terms.items()})
+
+    def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
+        if self._is_all and not tally:
+            return self._own(points.rows, points.firsts, points.others)
+        return super().forces(points, sums, tally)
+
+    def forces_on(self, atoms: Atoms) -> Forces:
+        assert atoms.listed is not None
+        own = self._own(*atoms.listed)[:-1]
+        energies, forces, virials = own[:, ENERGY], own[:, :FORCE], None
+        if not self._is_all:
+            rest = self._style.forces_on(atoms, self._left_out)
+            energies, forces = energies + rest.energies, forces + rest.forces
+        if atoms.tally and self.tally_width > TALLY:
+            virials = self._style.forces_on(atoms).virials
+        return Forces(energies, forces, None, virials)
+
+    def sums_of(self, atoms: Atoms) -> Reals:
+        return self._style.sums_of(atoms)
+
+    def whole(self, sample: Sample) -> Forces:
+        return self._style.whole(sample)
+
+    def tally_stresses(self) -> None:
+        super().tally_stresses()
+        self._style.tally_stresses()
+
+    def cost_of(self, types: Indices) -> Cost:
+        return Cost(*self._costs[:, types - 1])
+
+    def _own(self, rows: Reals, firsts: Indices, others: Indices) -> Reals:
+        out = np.zeros((len(rows), 4))
+        for name, terms in self.terms.items():
+            terms.add(rows, *lanes.batches(rows, firsts, others, self._limits[name]), out)
+        return out

@@ -1,0 +1,231 @@
+"""What the vectorised kernels share. Each lane holds one atom, and meets its neighbours in turn.
+
+A *batch* is up to `WIDTH` owned atoms of one type. In the table of `batches` it has a row with
+those atoms, and then a row for each of their neighbours. Spare places name a point that is far off.
+"""
+
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from lockstep.apps.md import elementary, simd
+from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces.columns import FAR
+from lockstep.apps.md.kernel import (
+    In2,
+    Indices,
+    IndicesIn,
+    Kernel,
+    Reals,
+    also_compiled,
+    inlined,
+    unsigned,
+)
+from lockstep.apps.md.layout import TYPE
+
+WIDTH = simd.DOUBLES
+_EXPONENT_MAX = 700.0
+
+
+class Unsuited(Exception):
+    """The style's files ask for something that only LAMMPS's code has."""
+
+
+class Terms(ABC):
+    """The energy terms of one pair style. It is made from the words after `pair_coeff * *`."""
+
+    cost: Cost
+    cutoffs: Reals
+    """For each type of atom and of neighbour."""
+
+    @abstractmethod
+    def add(self, points: Reals, heads: Indices, table: Indices, out: Reals) -> None:
+        """Adds to each point's force and energy."""
+
+
+def words_in(file: Path) -> list[str]:
+    return [
+        w for line in file.read_text("latin-1").splitlines() for w in line.split("#")[0].split()
+    ]
+
+
+def triplets(file: Path, labels: Sequence[str], count: int) -> Reals:
+    """The `count` numbers for each three types. Those without an element get ones."""
+    words, found = words_in(file), np.ones((*[len(labels)] * 3, count))
+    for at in range(0, len(words), 3 + count):
+        kinds = (np.flatnonzero(np.equal(labels, each)) for each in words[at : at + 3])
+        found[np.ix_(*kinds)] = [*map(float, words[at + 3 : at + 3 + count])]
+    return found
+
+
+@Kernel
+def batches(
+    points: In2, firsts: IndicesIn, others: IndicesIn, limits: In2
+) -> tuple[Indices, Indices]:
+    """Each batch's first row, and the table. `limits` are squares of cutoffs, or zero."""
+    owned, far, most = len(firsts) - 1, len(points) - 1, 0
+    for i in range(owned):
+        most = max(most, firsts[i + 1] - firsts[i])
+    heads = np.zeros(owned // WIDTH + len(limits) + 1, np.int32)
+    table, done = np.empty(len(heads) * (most + 2) * WIDTH, np.int32), 0
+    for kind in range(len(limits)):
+        i = 0 if limits[kind].max() else owned
+        while True:
+            top = heads[done] * WIDTH
+            lane = end = 0
+            table[top : top + (most + 2) * WIDTH] = far
+            while lane < WIDTH and i < owned:
+                if points[i, TYPE] == kind:
+                    table[top + lane], at = i, top + WIDTH + lane
+                    at = _list_near(points, i, others[firsts[i] : firsts[i + 1]], limits, table, at)
+                    table[at], end, lane = far, max(end, at - lane), lane + 1
+                i += 1
+            if not lane:
+                break
+            for spare in range(lane, WIDTH):
+                table[top + WIDTH + spare : end : WIDTH] = 0
+            heads[done + 1], done = end // WIDTH, done + 1
+    return heads[: done + 1], table
+
+
+@inlined
+def _list_near(points: Reals, i: int, listed: Indices, limits: Reals, table: Any, at: int) -> int:
+    x, y, z, kind = points[i, 0], points[i, 1], points[i, 2], unsigned(points[i, TYPE])
+    for each in range(len(listed)):
+        table[unsigned(at)] = j = unsigned(listed[each])
+        dx, dy, dz = points[j, 0] - x, points[j, 1] - y, points[j, 2] - z
+        limit = limits[kind, unsigned(points[j, TYPE])] if len(limits) > 1 else limits[0, 0]
+        at += WIDTH * (dx * dx + dy * dy + dz * dz < limit)
+    return at
+
+
+@also_compiled
+def room(count: int) -> Reals:
+    """For so many values of lanes, each in one cache line."""
+    flat = np.zeros((count + 1) * WIDTH)
+    skipped = -np.int64(flat.ctypes.data) % (8 * WIDTH) // 8
+    return flat[skipped : skipped + count * WIDTH]
+
+
+@inlined
+def longest(heads: Indices) -> int:
+    """The most neighbours in any batch."""
+    most = 0
+    for batch in range(len(heads) - 1):
+        most = max(most, heads[batch + 1] - heads[batch] - 1)
+    return most
+
+
+@inlined
+def look_up(parameters: Reals, first: int, rows: Any) -> Any:
+    """Four of them from `first + rows` on. With only one type, all lanes have the same."""
+    if len(parameters) > 1:
+        return simd.look_up_rows(parameters, first, rows)
+    flat, each = parameters.flat, simd.doubles
+    return each(flat[first]), each(flat[first + 1]), each(flat[first + 2]), each(flat[first + 3])
+
+
+@inlined
+def get(values: Reals, at: int) -> Any:
+    return simd.load(values, at * WIDTH)
+
+
+@inlined
+def put(values: Reals, at: int, lanes: Any) -> None:
+    simd.store(values, at * WIDTH, lanes)
+
+
+@inlined
+def get_three(values: Reals, at: int) -> Any:
+    return get(values, at), get(values, at + 1), get(values, at + 2)
+
+
+@inlined
+def put_three(values: Reals, at: int, vector: Any) -> None:
+    put(values, at, vector[0])
+    put(values, at + 1, vector[1])
+    put(values, at + 2, vector[2])
+
+
+@inlined
+def dot(a: Any, b: Any) -> Any:
+    return simd.fma(a[0], b[0], simd.fma(a[1], b[1], a[2] * b[2]))
+
+
+@inlined
+def scaled(a: Any, factor: Any) -> Any:
+    return a[0] * factor, a[1] * factor, a[2] * factor
+
+
+@inlined
+def plus_scaled(a: Any, b: Any, factor: Any) -> Any:
+    return simd.fma(b[0], factor, a[0]), simd.fma(b[1], factor, a[1]), simd.fma(b[2], factor, a[2])
+
+
+@inlined
+def bond(points: Reals, table: Indices, row: int, centres: Any) -> tuple[Any, ...]:
+    """To a row's neighbours: the direction, the distance, their types, and 1 unless it is spare."""
+    x, y, z, types = simd.load_rows(points, table, row * WIDTH)
+    apart = x - centres[0], y - centres[1], z - centres[2]
+    square = dot(apart, apart)
+    real, r = simd.where_less(square, FAR, 1.0), simd.sqrt(simd.if_less(square, FAR, square, 1.0))
+    return scaled(apart, real / r), r, types, real
+
+
+@inlined
+def add_to(out: Reals, table: Indices, row: int, force: Any, energy: Any) -> None:
+    x, y, z = force
+    simd.add_to_rows(out, 0, out.shape[1], table, row * WIDTH, len(out) - 1, 0, x, y, z, energy)
+
+
+@inlined
+def _series(terms: Any, x: Any) -> Any:
+    total = simd.doubles(terms[0])
+    for at in range(1, len(terms)):
+        total = simd.fma(total, x, terms[at])
+    return total
+
+
+@inlined
+def exp(x: Any) -> Any:
+    """It neither overflows nor reaches zero."""
+    x = simd.clamp(x, -_EXPONENT_MAX, _EXPONENT_MAX)
+    twos = simd.floor(simd.fma(x, elementary.PER_LOG_2, 0.5))
+    small = simd.fma(twos, -elementary.LOG_2[1], simd.fma(twos, -elementary.LOG_2[0], x))
+    return (simd.fma(small * small, _series(elementary.EXP, small), small) + 1) * simd.two_to(twos)
+
+
+@inlined
+def log(x: Any) -> Any:
+    """Of normal numbers."""
+    twos = simd.exponent(x * math.sqrt(2))
+    excess = x * simd.two_to(0 - twos) - 1
+    s = excess / (excess + 2)
+    near_one = excess - s * (excess - 2 * s * s * _series(elementary.ATANH, s * s))
+    return simd.fma(twos, elementary.LOG_2[0], simd.fma(twos, elementary.LOG_2[1], near_one))
+
+
+@inlined
+def sin_cos(angle: Any) -> tuple[Any, Any]:
+    """Of at most a quarter turn either way."""
+    half = angle * 0.5
+    square = half * half
+    sine = simd.fma(half * square, _series(elementary.SIN, square), half)
+    cosine = simd.fma(square, _series(elementary.COS, square), 1.0)
+    return 2 * sine * cosine, (cosine - sine) * (cosine + sine)
+
+
+@inlined
+def fade(r: Any, middle: Any, half_width: Any) -> tuple[Any, Any]:
+    """Half a cosine that falls from 1 to 0, and its slope."""
+    rate = (math.pi / 2) / half_width
+    sine, cosine = sin_cos(simd.clamp((r - middle) * rate, -math.pi / 2, math.pi / 2))
+    inside = simd.where_less(middle - half_width, r, -0.5 * rate * cosine)
+    value = simd.if_less(r, middle - half_width, 1.0, 0.5 - 0.5 * sine)
+    return simd.where_less(r, middle + half_width, value), simd.where_less(
+        r, middle + half_width, inside
+    )

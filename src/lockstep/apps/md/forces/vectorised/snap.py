@@ -1,0 +1,207 @@
+"""The linear SNAP potential, with the files of LAMMPS's `snap`.
+
+One pass over an atom's neighbours sums their matrices, and `bispectrum` gives the energy's slope
+with each element of the sums. A second pass takes those slopes back through each neighbour's
+recursion, which gives all three components of its force for the price of two recursions.
+"""
+
+import math
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from lockstep.apps.md import simd
+from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces.vectorised import bispectrum, lanes
+from lockstep.apps.md.kernel import (
+    In1,
+    In2,
+    In3,
+    Indices,
+    IndicesIn,
+    Kernel,
+    Out2,
+    Reals,
+    inlined,
+    unsigned,
+)
+from lockstep.apps.md.layout import TYPE
+
+_DEFAULTS = {"rfac0": 0.99363, "switchflag": 1, "bzeroflag": 1, "bnormflag": 0}
+_KNOWN = {*_DEFAULTS, "rcutfac", "twojmax", "wselfallflag", "chunksize", "parallelthresh"}
+_TWOJMAX = range(1, 15)
+_TERM_S, _ELEMENT_S = 1.5e-10, 1e-9
+
+
+class Snap(lanes.Terms):
+    def __init__(self, files: Sequence[Path], labels: Sequence[str]) -> None:
+        words = lanes.words_in(files[1])
+        keys = _DEFAULTS | dict(zip(words[::2], map(float, words[1::2]), strict=False))
+        twojmax = int(keys["twojmax"])
+        if any(keys[key] for key in keys.keys() - _KNOWN) or twojmax not in _TWOJMAX:
+            raise lanes.Unsuited
+        _, count, *words = lanes.words_in(files[0])
+        entries = {row[0]: row[1:] for row in np.reshape(words, (-1, 3 + int(count))).tolist()}
+        chosen = np.array([entries.get(each, [1] * (2 + int(count))) for each in labels], float)
+        (radii, weights, constants), coefficients = chosen.T[:3], chosen[:, 3:]
+        sizes = np.array([j + 1 for _, _, j in bispectrum.components(twojmax)])
+        coefficients = coefficients / sizes if keys["bnormflag"] else coefficients
+        self._constants = constants - bool(keys["bzeroflag"]) * (coefficients * sizes).sum(axis=1)
+        self._tables = bispectrum.tables(twojmax, coefficients)
+        self.cutoffs = cutoffs = np.add.outer(radii, radii) * keys["rcutfac"]
+        rates, middles = (
+            keys["rfac0"] * math.pi / cutoffs,
+            cutoffs * (0.5 if keys["switchflag"] else 2),
+        )
+        self._pairs = np.stack(np.broadcast_arrays(rates, weights, middles, cutoffs / 2), axis=-1)
+        terms, elements = self._tables.weights.shape[1], len(self._tables.starts)
+        self.cost = Cost(_TERM_S * terms, _ELEMENT_S * elements)
+
+    def add(self, points: Reals, heads: Indices, table: Indices, out: Reals) -> None:
+        _add(points, heads, table, self._pairs, self._constants, *self._tables, out)
+
+
+@inlined
+def _get(values: Reals, at: int) -> tuple[Any, Any]:
+    """A complex number in each lane."""
+    return lanes.get(values, 2 * at), lanes.get(values, 2 * at + 1)
+
+
+@inlined
+def _put(values: Reals, at: int, number: Any) -> None:
+    lanes.put(values, 2 * at, number[0])
+    lanes.put(values, 2 * at + 1, number[1])
+
+
+@inlined
+def _times(a: Any, b: Any) -> tuple[Any, Any]:
+    return simd.fma(a[0], b[0], simd.negative(a[1] * b[1])), simd.fma(a[0], b[1], a[1] * b[0])
+
+
+@inlined
+def _fma(a: Any, b: Any, c: Any) -> tuple[Any, Any]:
+    real = simd.fma(a[0], b[0], simd.fma(simd.negative(a[1]), b[1], c[0]))
+    return real, simd.fma(a[0], b[1], simd.fma(a[1], b[0], c[1]))
+
+
+@inlined
+def _factor(cosine: Any, axis: Any, is_middle: int) -> tuple[Any, Any]:
+    """The polynomial that takes a row's parent to the row."""
+    x, y, z = axis
+    if is_middle:
+        return (y, simd.negative(x)), (cosine, simd.negative(z))
+    return (cosine, z), (simd.negative(y), simd.negative(x))
+
+
+@inlined
+def _expand(matrices: Reals, rows: Indices, scale: Any, cosine: Any, axis: Any) -> None:
+    """The first halves of the matrices of one rotation, which is given as a quaternion."""
+    zero = simd.doubles(0.0)
+    _put(matrices, 0, (scale, zero))
+    for at in range(0, len(rows), 4):
+        place, parent, last = rows[at], rows[at + 1], rows[at + 2] - 1
+        (constant, linear), carried = _factor(cosine, axis, rows[at + 3]), (zero, zero)
+        for column in range(last):
+            element = _get(matrices, parent + column)
+            _put(matrices, place + column, _fma(constant, element, carried))
+            carried = _times(linear, element)
+        _put(matrices, place + last, carried)
+
+
+@inlined
+def _take_back(slopes: Reals, matrices: Reals, rows: Indices, cosine: Any, axis: Any) -> Any:
+    """From the slopes with all elements to those with the quaternion's cosine and axis."""
+    by_cosine = x = y = z = zero = simd.doubles(0.0)
+    for at in range(len(rows) - 4, -1, -4):
+        place, parent, is_middle = rows[at], rows[at + 1], rows[at + 3]
+        constant, linear = _factor(cosine, axis, is_middle)
+        one, other, left = (zero, zero), (zero, zero), _get(slopes, place)
+        for column in range(rows[at + 2] - 1):
+            element, right = _get(matrices, parent + column), _get(slopes, place + column + 1)
+            one, other = _fma(left, element, one), _fma(right, element, other)
+            passed = _fma(constant, left, _get(slopes, parent + column))
+            _put(slopes, parent + column, _fma(linear, right, passed))
+            left = right
+        if is_middle:
+            by_cosine, x, y, z = by_cosine + other[0], x + one[1], y + one[0], z + other[1]
+        else:
+            by_cosine, x, y, z = by_cosine + one[0], x + other[1], y - other[0], z - one[1]
+    return by_cosine, (x, y, z)
+
+
+@inlined
+def _rotation(points: Reals, table: Indices, row: int, centres: Any, pairs: Reals) -> Any:
+    unit, r, types, real = lanes.bond(points, table, row, centres)
+    first = int(simd.lane(centres[TYPE], 0)) * len(pairs) * 4
+    rate, weight, middle, half = lanes.look_up(pairs, first, types * 4.0)
+    cosine, sine = lanes.sin_cos(math.pi / 2 - r * rate * real)
+    fade, fading = lanes.fade(r, middle, half)
+    return unit, r, rate, cosine, sine, real * weight * fade, real * weight * fading
+
+
+@Kernel
+def _add(
+    points: In2,
+    heads: IndicesIn,
+    table: IndicesIn,
+    pairs: In3,
+    constants: In1,
+    rows: IndicesIn,
+    mirrors: IndicesIn,
+    diagonal: IndicesIn,
+    starts: IndicesIn,
+    factors: IndicesIn,
+    weights: In2,
+    out: Out2,
+) -> None:
+    size, zero, one = len(starts) - 1, simd.doubles(0.0), simd.doubles(1.0)
+    sums, slopes = lanes.room(2 * size), lanes.room(2 * size)
+    matrices, passed = lanes.room(2 * size), lanes.room(2 * size)
+    used = np.array([0] + [rows[a] + n for a in range(0, len(rows), 4) for n in range(rows[a + 2])])
+    for batch in range(len(heads) - 1):
+        head, end = heads[batch], heads[batch + 1]
+        centres = simd.load_rows(points, table, head * lanes.WIDTH)
+        kind = int(simd.lane(centres[TYPE], 0))
+        sums[:] = 0
+        for at in diagonal:
+            _put(sums, at, (one, zero))
+        for row in range(head + 1, end):
+            unit, _, _, cosine, sine, weight, _ = _rotation(points, table, row, centres, pairs)
+            _expand(matrices, rows, weight, cosine, lanes.scaled(unit, sine))
+            for at in used:
+                total, more = _get(sums, at), _get(matrices, at)
+                _put(sums, at, (total[0] + more[0], total[1] + more[1]))
+        for at in range(0, len(mirrors), 3):
+            (real, imaginary), sign = _get(sums, mirrors[at + 1]), float(mirrors[at + 2])
+            _put(sums, mirrors[at], (real * sign, imaginary * -sign))
+
+        energy = zero
+        for at in used:
+            real = imaginary = zero
+            for term in range(unsigned(starts[at]), unsigned(starts[at + 1])):
+                a, b = factors[term + term], factors[term + term + unsigned(1)]
+                product, weight_of = _times(_get(sums, a), _get(sums, b)), weights[kind, term]
+                real = simd.fma(product[0], weight_of, real)
+                imaginary = simd.fma(product[1], weight_of, imaginary)
+            _put(slopes, at, (real, imaginary))
+            energy = energy + _times((real, imaginary), _get(sums, at))[0]
+
+        recoil = (zero, zero, zero)
+        for row in range(head + 1, end):
+            unit, r, rate, cosine, sine, weight, fading = _rotation(
+                points, table, row, centres, pairs
+            )
+            axis = lanes.scaled(unit, sine)
+            _expand(matrices, rows, one, cosine, axis)
+            for at in used:
+                _put(passed, at, _get(slopes, at))
+            by_cosine, by_axis = _take_back(passed, matrices, rows, cosine, axis)
+            along = lanes.dot(by_axis, unit) * (sine / r - cosine * rate) + by_cosine * sine * rate
+            force = lanes.scaled(unit, weight * along - fading * _get(passed, 0)[0])
+            force = lanes.plus_scaled(force, by_axis, simd.negative(weight * sine / r))
+            lanes.add_to(out, table, row, force, zero)
+            recoil = lanes.plus_scaled(recoil, force, -1.0)
+        # The energy is a cubic form, so its slopes give it three times over.
+        lanes.add_to(out, table, head, recoil, energy / 3 + constants[kind])
