@@ -77,6 +77,8 @@ STYLES = {
         ],
     ),
 }
+VECTORISED = ["tersoff", "sw", "meam", "meam of two", "adp", "eam/alloy", "snap", "snap of two"]
+VECTORISED += ["eam/fs beside lj", "overlay"]
 
 
 def system(name, side, removed, extra=""):
@@ -110,14 +112,18 @@ def potentials(monkeypatch):
 
 
 @pytest.mark.parametrize("removed", [0.05, 0.7], ids=["dense", "porous"])
-@pytest.mark.parametrize("name", STYLES)
-def test_forces_energies_and_pressure(tmp_path, name, removed):
+@pytest.mark.parametrize(
+    ("name", "vectorised"), [*((name, False) for name in STYLES), *((n, True) for n in VECTORISED)]
+)
+def test_forces_energies_and_pressure(tmp_path, capsys, name, vectorised, removed):
     setup, keys = system(name, 23 if removed > 0.5 else 20, removed)
+    keys["vectorised"] = vectorised
     theirs = lammps(tmp_path, setup)
     keys["domains"] = 20 if removed > 0.5 else 1
     long = ("vashishta", "adp", "eim", "airebo", "pace", "morse")
     grid = [2, 1, 1] if name in long else [2, 2, 1]
     [ours] = run(tmp_path, **keys, dt=INSTANT, grid=grid, pressure_tensor=True)
+    assert ("vectorised" in capsys.readouterr().err) == vectorised
     forces = ours.velocities / INSTANT * theirs.masses * 1.0364269e-4
     assert error(forces, theirs.forces) < 1e-9
     assert error(ours.energies, theirs.energies) < 1e-9
@@ -127,14 +133,15 @@ def test_forces_energies_and_pressure(tmp_path, name, removed):
     assert np.mean(diagonal) == pytest.approx(theirs.pressure, rel=1e-9)
 
 
+@pytest.mark.parametrize("vectorised", [False, True])
 @pytest.mark.parametrize(
     ("name", "per_step"), [("tersoff", 1), ("meam", 15), ("meam/spline", 3), ("snap", 5)]
 )
-def test_hot_atoms_that_change_owners_follow_lammps(tmp_path, name, per_step):
+def test_hot_atoms_that_change_owners_follow_lammps(tmp_path, name, per_step, vectorised):
     setup, keys = system(name, 22, 0.4, "velocity all create 6000 5 loop geom")
     theirs = lammps(tmp_path, setup + "timestep 0.002", 30)
     keys |= {"dt": 0.002, "steps": 30 // per_step, "timesteps_per_step": per_step}
-    *_, ours = run(tmp_path, **keys, grid=[3, 2, 2])
+    *_, ours = run(tmp_path, **keys, grid=[3, 2, 2], vectorised=vectorised)
     assert error(ours.velocities, theirs.velocities) < 1e-9
     assert ours.potential_energy == pytest.approx(theirs.potential_energy, rel=1e-9)
     assert ours.pressure == pytest.approx(theirs.pressure, rel=1e-9)
@@ -217,15 +224,18 @@ def test_a_changed_potential_file_changes_the_identity(tmp_path):
     assert load(tmp_path, **keys).identity != shipped
 
 
+@pytest.mark.parametrize(("vectorised", "a_node", "a_core"), [(False, 6, 1.5), (True, 2, 1)])
 @pytest.mark.parametrize(("cells", "nodes", "cores"), [(14, 1, 32), (212, 512, 16_384)])
-def test_the_default_grid_of_snap_fills_the_cores(tmp_path, cells, nodes, cores):
-    lattice = {"kind": "bcc", "constant": 3.316, "cells": cells}
-    program = load(tmp_path, lattice=lattice, masses=[181], pair_style=SNAP[0], pair_coeff=SNAP[1])
+def test_the_default_grid_of_snap_fills_the_cores(
+    tmp_path, cells, nodes, cores, vectorised, a_node, a_core
+):
+    keys = {"lattice": {"kind": "bcc", "constant": 3.316, "cells": cells}, "masses": [181]}
+    program = load(tmp_path, **keys, pair_style=SNAP[0], pair_coeff=SNAP[1], vectorised=vectorised)
     piece = dict.fromkeys([*simulation.STATE, "forces"])
     tasks = unfold(program, Side.SIMULATION, 1, 1, piece).tasks
     at_once = sum(task.name == "tally" for task in tasks)
-    assert program.partitions >= 6 * nodes
-    assert program.partitions * at_once >= 1.5 * cores
+    assert program.partitions >= a_node * nodes
+    assert program.partitions * at_once >= a_core * cores
 
 
 @pytest.mark.parametrize("name", ["mliap", "meam of two", "airebo"])

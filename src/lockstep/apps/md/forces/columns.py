@@ -32,6 +32,7 @@ WIDTH = simd.DOUBLES
 FAR = 1e30
 _BINS_PER_POINT = 4
 _BINS_PER_CUTOFF_MAX = 12
+_SHELLS = 16
 _SLACK = 1 + 1e-9  # Rounding must never hide a pair.
 
 # The entries of `Columns.frame`, after the low corner.
@@ -76,12 +77,16 @@ def pairs(points: Reals, cutoff: float, corner: Reals) -> tuple[Indices, Indices
 
 
 def neighbours(points: Reals, owned: int, cutoff: float) -> tuple[Indices, Indices]:
-    """Each of the first `owned` points, `i`, has `others[firsts[i] : firsts[i + 1]]` around it."""
+    """Each of the first `owned` points, `i`, has `others[firsts[i] : firsts[i + 1]]` around it.
+
+    They come roughly in the order of their distances.
+    """
     found = _sort(points[:owned], points[owned:], cutoff)
     starts, chunks = found.chunks()
     paired = np.empty((int(starts[-1]) + 1) * WIDTH, np.int32)
     _list(found.table, chunks, cutoff, starts, paired)
-    return _both_ways(starts, paired, found.slots, found.first_ghost)
+    firsts, others = _both_ways(starts, paired, found.slots, found.first_ghost)
+    return firsts, _nearest_first(np.ascontiguousarray(points, float), firsts, others, cutoff)
 
 
 def crowds(points: Reals, cutoff: float) -> Reals:
@@ -102,7 +107,7 @@ def _sort(points: Reals, ghosts: Reals, cutoff: float) -> Columns:
 
 
 def load(is_pairwise: bool) -> None:
-    listing: list[Any] = [_list_pairs] if is_pairwise else [_list, _both_ways]
+    listing: list[Any] = [_list_pairs] if is_pairwise else [_list, _both_ways, _nearest_first]
     load_all(_lay_out, _fill, _find_chunks, _count, *listing)
 
 
@@ -317,3 +322,23 @@ def _both_ways(
                 others[unsigned(places[one])] = rows[unsigned(other)]
                 places[one] += 1
     return firsts, others
+
+
+@Kernel
+def _nearest_first(points: In2, firsts: IndicesIn, others: IndicesIn, cutoff: float) -> Indices:
+    ordered, shells = np.empty_like(others), np.empty(len(others), np.uint8)
+    places, rate = np.empty(_SHELLS + 2, np.uint32), _SHELLS / (cutoff * cutoff)
+    for i in range(len(firsts) - 1):
+        places[:], places[0] = 0, firsts[i]
+        for at in range(unsigned(firsts[i]), unsigned(firsts[i + 1])):
+            j, square = unsigned(others[at]), 0.0
+            for axis in range(3):
+                square += (points[j, axis] - points[i, axis]) ** 2
+            shells[at] = shell = unsigned(min(square * rate, _SHELLS))
+            places[shell + unsigned(1)] += 1
+        for each in range(_SHELLS):
+            places[each + 1] += places[each]
+        for at in range(unsigned(firsts[i]), unsigned(firsts[i + 1])):
+            ordered[places[shells[at]]] = others[at]
+            places[shells[at]] += 1
+    return ordered

@@ -2,12 +2,11 @@
 
 import math
 from collections.abc import Sequence
-from typing import Any
 
 import numpy as np
 
 from lockstep.apps.md import simd
-from lockstep.apps.md.forces import Cost, Points, pairwise
+from lockstep.apps.md.forces import Cost, Points, pairwise, splines
 from lockstep.apps.md.forces.pairwise import WIDTH
 from lockstep.apps.md.inputs.eam_files import Tables
 from lockstep.apps.md.kernel import (
@@ -17,7 +16,6 @@ from lockstep.apps.md.kernel import (
     Kernel,
     Out2,
     Reals,
-    inlined,
     load_all,
     unsigned,
 )
@@ -37,9 +35,9 @@ class EmbeddedAtom(pairwise.Pairwise):
         """`elements` gives each type's place in the tables."""
         self.cutoff, self._tables = tables.cutoff, tables
         both = np.ix_(elements, elements)
-        density, pair = _splines(tables.density[both]), _splines(tables.pair[both])
+        density, pair = splines.through(tables.density[both]), splines.through(tables.pair[both])
         self._pairs = np.concatenate([density.swapaxes(0, 1), density, pair], axis=-1).copy()
-        self._embedding = _splines(tables.embedding[list(elements)][None]).copy()
+        self._embedding = splines.through(tables.embedding[list(elements)][None]).copy()
         self._grid = (1 / tables.dr, tables.cutoff * tables.cutoff)
         super().__init__(1.0, 1.0)
         self._density_rounder = pairwise.rounder(
@@ -69,42 +67,6 @@ class EmbeddedAtom(pairwise.Pairwise):
         return out
 
 
-def _splines(values: Reals) -> Reals:
-    """Hermite cubics for each interval of the last axis, with the constant term first."""
-    slopes = np.gradient(values, axis=-1)
-    slopes[..., 2:-2] = (4 * slopes[..., 2:-2] - (values[..., 4:] - values[..., :-4]) / 4) / 3
-    rise, left, right = np.diff(values), slopes[..., :-1], slopes[..., 1:]
-    return np.stack(
-        [values[..., :-1], left, 3 * rise - 2 * left - right, left + right - 2 * rise], -1
-    )
-
-
-@inlined
-def _locate(place: Any, intervals: int) -> tuple[Any, Any]:
-    """The interval, and how far into it. Beyond the table, the last sample holds."""
-    interval = simd.floor(simd.clamp(place, 0.0, intervals - 1.0))
-    return interval, simd.minimum(place - interval, 1.0)
-
-
-@inlined
-def _cubic(cubics: Reals, first: int, rows: Any, t: Any) -> tuple[Any, Any]:
-    """The value, and the slope per interval."""
-    constant, linear, square, cube = simd.look_up_rows(cubics, first, rows)
-    high = simd.fma(cube, t, square)
-    low = simd.fma(high, t, linear)
-    return simd.fma(low, t, constant), simd.fma(simd.fma(cube, t, high), t, low)
-
-
-@inlined
-def _rows_for(cubics: Reals, place: Any, kind: float, types: Any) -> tuple[Any, Any]:
-    """Where pairs lie in `cubics`, and how far into their intervals."""
-    kinds, _, intervals, width = cubics.shape
-    rows, t = _locate(place, intervals)
-    if kinds > 1:
-        rows = simd.fma(types + kind * kinds, float(intervals), rows)
-    return rows * float(width), t
-
-
 @Kernel
 def _densities(
     points: In2,
@@ -119,11 +81,13 @@ def _densities(
     for chunk in range(len(firsts)):
         i, at = unsigned(firsts[chunk]), chunk * WIDTH
         _, _, _, r2, types = pairwise.reach(points, i, others, at)
-        rows, t = _rows_for(cubics, simd.sqrt(r2) * per_dr, points[i, TYPE], types)
-        felt = simd.where_less(r2, limit, _cubic(cubics, _FELT, rows, t)[0] + rounder - rounder)
+        rows, t = splines.locate(cubics, simd.sqrt(r2) * per_dr, points[i, TYPE], types)
+        felt = simd.where_less(
+            r2, limit, splines.value(cubics, _FELT, rows, t)[0] + rounder - rounder
+        )
         given = felt
         if len(cubics) > 1:
-            given = _cubic(cubics, _GIVEN, rows, t)[0] + rounder - rounder
+            given = splines.value(cubics, _GIVEN, rows, t)[0] + rounder - rounder
             given = simd.where_less(r2, limit, given)
         simd.add_at(out, others, at, given)
         out[i, 0] += simd.total(felt)
@@ -166,10 +130,10 @@ def _forces(
         dx, dy, dz, r2, slopes = pairwise.reach(sloped, i, others, at)
         types = simd.load_rows(points, others, at)[TYPE] if len(cubics) > 1 else slopes
         r = simd.sqrt(r2)
-        rows, t = _rows_for(cubics, r * per_dr, points[i, TYPE], types)
-        felt = _cubic(cubics, _FELT, rows, t)[1]
-        given = _cubic(cubics, _GIVEN, rows, t)[1] if len(cubics) > 1 else felt
-        product, rise = _cubic(cubics, _PAIR, rows, t)
+        rows, t = splines.locate(cubics, r * per_dr, points[i, TYPE], types)
+        felt = splines.value(cubics, _FELT, rows, t)[1]
+        given = splines.value(cubics, _GIVEN, rows, t)[1] if len(cubics) > 1 else felt
+        product, rise = splines.value(cubics, _PAIR, rows, t)
         per_r = simd.where_less(r2, limit, 1.0 / r)
         # Not fused, so that it is the same from either end.
         rise = simd.fma(rise, per_r, felt * sloped[i, POINT - 1] + given * slopes)

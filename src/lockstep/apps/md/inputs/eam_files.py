@@ -35,7 +35,7 @@ def read_tables(text: Text) -> Tables:
     """A funcfl file gives one nameless element, with its effective charge in place of `pair`."""
     _, second, third, fourth = (text.raw().partition("#")[0].split() for _ in range(4))
     if len(fourth) > 1 and fourth[0].isdigit() and fourth[1][0].isalpha():
-        tables = _setfl(text, fourth)
+        tables = _setfl(text, fourth, ".fs" in text.name.lower())
     else:
         text.line, line = 2, text.line
         mass = _mass(text, second)
@@ -76,12 +76,26 @@ def combine(files: Sequence[Tables]) -> Tables:
     )
 
 
-def _setfl(text: Text, named: list[str]) -> Tables:
+def read_setfl(text: Text, is_fs: bool, more: int) -> tuple[Tables, list[Reals]]:
+    """With so many `more` functions of two elements after the pair energy, as ADP has."""
+    *_, named = (text.raw().partition("#")[0].split() for _ in range(4))
+    tables = _setfl(text, named, is_fs)
+    return tables, [_symmetric(text, *tables.pair.shape[1:]) for _ in range(more)]
+
+
+def _symmetric(text: Text, count: int, radii: int) -> Reals:
+    table, (rows, columns) = np.empty((count, count, radii)), np.tril_indices(count)
+    values = _values(text, len(rows) * radii).reshape(-1, radii)
+    table[rows, columns] = table[columns, rows] = values
+    return table
+
+
+def _setfl(text: Text, named: list[str], is_fs: bool) -> Tables:
     count, elements = text.count(named[0]), named[1:]
     if count != len(elements):
         raise text.error(f"expected the names of {count} elements")
     rhos, drho, radii, dr, cutoff = _sampling(text, text.expect("the table sizes").split())
-    densities = count if ".fs" in text.name.lower() else 1
+    densities = count if is_fs else 1
     masses, embedding, density = [], [], []
     for index, element in enumerate(elements):
         words = text.expect(f"the tables of {element}").split()
@@ -89,9 +103,7 @@ def _setfl(text: Text, named: list[str]) -> Tables:
         values = _values(text, rhos + densities * radii)
         embedding.append(values[:rhos])
         density.append(np.broadcast_to(values[rhos:].reshape(densities, radii), (count, radii)))
-    pair, (rows, columns) = np.empty((count, count, radii)), np.tril_indices(count)
-    pair[rows, columns] = pair[columns, rows] = _values(text, len(rows) * radii).reshape(-1, radii)
-    rho_max = (rhos - 1) * drho
+    pair, rho_max = _symmetric(text, count, radii), (rhos - 1) * drho
     return Tables(
         elements, masses, cutoff, dr, drho, rho_max, np.array(embedding), np.array(density), pair
     )

@@ -8,7 +8,7 @@ import contextlib
 import dataclasses
 import math
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -37,12 +37,20 @@ class _Exchange(NamedTuple):
 
 
 class Part(NamedTuple):
-    files: list[Path]
+    """One style, alone or within a hybrid one."""
+
+    name: str
+    words: list[str]
+    """Of its `pair_coeff` line, between the types and their `labels`."""
     labels: list[str]
+    files: Mapping[str, Path]
+    cutoff: float
     pairs: Array
     """Whether it acts between each two types."""
     lists: int
     """A bit for each of LAMMPS's neighbour lists that it uses."""
+    evaluate: Callable[[Reals], Forces]
+    """What LAMMPS's code for it makes of some points that have nothing around them."""
 
 
 class PairStyle(ManyBody):
@@ -88,12 +96,24 @@ class PairStyle(ManyBody):
 
     def part(self, name: str) -> Part | None:
         """The style of that name, if it is the only such part, and can be left out."""
-        words, files = self._commands.arguments_of(name), self._commands.files
-        lists, pairs = self._shim.lists_of(name, self._types)
-        if not (words and lists and self._shim.lends_lists):
+        words, (lists, pairs) = (
+            self._commands.arguments_of(name),
+            self._shim.lists_of(name, self._types),
+        )
+        if not (words and lists and self._shim.lends_lists) or self.rounds:
             return None
-        paths = [files[word] for word in words[: -self._types] if word in files]
-        return Part(paths, words[-self._types :], pairs, lists)
+
+        def evaluate(points: Reals) -> Forces:
+            rows = np.column_stack([points, np.arange(len(points)) + 1])
+            box = np.array([points[:, :3].min(axis=0), points[:, :3].max(axis=0) + _SIDE])
+            return self.forces_on(Atoms.of(rows, len(rows), True, self.cutoff, box), ~lists)
+
+        words, labels = words[: -self._types], words[-self._types :]
+        return Part(name, words, labels, self._commands.files, self.cutoff, pairs, lists, evaluate)
+
+    def ghost_work_without(self, parts: Container[str]) -> float:
+        others = [name for name in self._names if name not in parts]
+        return self.ghost_work * (not self._is_local or styles.count_embedding(others) > 0)
 
     def cost_of(self, types: Indices) -> Cost:
         return Cost(*self._costs[:, types - 1])

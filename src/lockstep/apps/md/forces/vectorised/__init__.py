@@ -5,21 +5,28 @@ against which each run checks these kernels. See journal/md-vectorised-styles.md
 """
 
 import contextlib
-from collections.abc import Callable, Sequence
-from pathlib import Path
+from collections.abc import Callable
 
 import numpy as np
 
 from lockstep.apps.md.forces import Cost, Forces, ManyBody, Points
 from lockstep.apps.md.forces.atoms import Atoms, Sample
-from lockstep.apps.md.forces.pair_style.engine import PairStyle
+from lockstep.apps.md.forces.pair_style.engine import PairStyle, Part
 from lockstep.apps.md.forces.vectorised import lanes
+from lockstep.apps.md.forces.vectorised.adp import AngularDependent
+from lockstep.apps.md.forces.vectorised.meam import Meam
 from lockstep.apps.md.forces.vectorised.snap import Snap
+from lockstep.apps.md.forces.vectorised.stillinger_weber import StillingerWeber
 from lockstep.apps.md.forces.vectorised.tersoff import Tersoff
 from lockstep.apps.md.kernel import Indices, Reals
 from lockstep.apps.md.layout import ENERGY, FORCE, TALLY
 
-_STYLES: dict[str, Callable[[Sequence[Path], Sequence[str]], lanes.Terms]] = {
+_STYLES: dict[str, Callable[[Part], lanes.Terms]] = {
+    **dict.fromkeys(
+        ("adp", "eam/alloy", "eam/alloy/opt", "eam/fs", "eam/fs/opt"), AngularDependent
+    ),
+    "meam": Meam,
+    "sw": StillingerWeber,
     "snap": Snap,
     "tersoff": Tersoff,
 }
@@ -33,11 +40,11 @@ class Vectorised(ManyBody):
         for name, kind in _STYLES.items():
             if part := style.part(name):
                 with contextlib.suppress(lanes.Unsuited):
-                    self.terms[name] = terms = kind(part.files, part.labels)
+                    self.terms[name] = terms = kind(part)
                     self._limits[name] = terms.cutoffs * terms.cutoffs * part.pairs
                     self._left_out |= part.lists
         self.name, self.cutoff = style.name, style.cutoff
-        self.rounds, self.ghost_work = style.rounds, style.ghost_work
+        self.ghost_work = style.ghost_work_without(self.terms)
         self._is_all = self._left_out == style.lists
         self.cost, self._costs = style.costs({name: each.cost for name, each in self.terms.items()})
 
@@ -56,9 +63,6 @@ class Vectorised(ManyBody):
         if atoms.tally and self.tally_width > TALLY:
             virials = self._style.forces_on(atoms).virials
         return Forces(energies, forces, None, virials)
-
-    def sums_of(self, atoms: Atoms) -> Reals:
-        return self._style.sums_of(atoms)
 
     def whole(self, sample: Sample) -> Forces:
         return self._style.whole(sample)

@@ -19,7 +19,7 @@ from lockstep.apps.md.kernel import Indices, Reals
 
 class Tables(NamedTuple):
     rows: Indices
-    """For each row of the first halves: its place, its parent's, its size, and if it is the middle."""
+    """For each row of the first halves: its place, its parent's, its size, and 1 in the middle."""
     mirrors: Indices
     """For each later element: its place, that of its conjugate, and the sign between them."""
     diagonal: Indices
@@ -68,11 +68,20 @@ def tables(twojmax: int, coefficients: Reals) -> Tables:
     terms, merged = np.unique(np.concatenate(keys), return_inverse=True)
     own, *factors = np.unravel_index(terms, (size,) * 3)
     starts = np.searchsorted(own, np.arange(size + 1))
-    whole = (rows, [m for m in mirrors if 0 < m[0] - m[1]], diagonal, starts, np.transpose(factors))
+    later = [each for each in mirrors if each[0] > each[1]]
+    weights = np.array([np.bincount(merged, each) for each in np.hstack(values)])
     return Tables(
-        *(np.array(each, np.int32).ravel() for each in whole),  # type: ignore[call-arg]
-        np.array([np.bincount(merged, each) for each in np.hstack(values)]),
+        _flat(rows),
+        _flat(later),
+        _flat(diagonal),
+        _flat(starts),
+        _flat(np.transpose(factors)),
+        weights,
     )
+
+
+def _flat(numbers: Any) -> Indices:
+    return np.array(numbers, np.int32).ravel()
 
 
 def _place(j: int, row: Any, column: Any) -> Any:
@@ -90,8 +99,10 @@ def _products(a: int, b: int, j: int) -> tuple[Any, Reals]:
         for m, n in itertools.product(range(a + 1), range(b + 1))
         if 0 <= (total := m + n - (a + b - j) // 2) <= j
     ]
-    m, n, total, weights = map(np.array, zip(*couples, strict=True))
-    places = [_place(size, at[:, None], at) for size, at in ((a, m), (b, n), (j, j - total))]
+    ones, others, totals, weights = map(np.array, zip(*couples, strict=True))
+    places = [
+        _place(size, at[:, None], at) for size, at in ((a, ones), (b, others), (j, j - totals))
+    ]
     return np.reshape(places, (3, -1)), np.multiply.outer(weights, weights).ravel()
 
 

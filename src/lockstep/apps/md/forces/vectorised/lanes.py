@@ -4,9 +4,9 @@ A *batch* is up to `WIDTH` owned atoms of one type. In the table of `batches` it
 those atoms, and then a row for each of their neighbours. Spare places name a point that is far off.
 """
 
+import itertools
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +15,7 @@ import numpy as np
 from lockstep.apps.md import elementary, simd
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.columns import FAR
+from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.kernel import (
     In2,
     Indices,
@@ -28,6 +29,9 @@ from lockstep.apps.md.kernel import (
 from lockstep.apps.md.layout import TYPE
 
 WIDTH = simd.DOUBLES
+UNIT, R, PER_R, KIND, REAL, FORCE, ENERGY, KEPT = 0, 3, 4, 5, 6, 7, 10, 11
+"""The places of what `begin` keeps for each neighbour. A kernel may keep more after them."""
+
 _EXPONENT_MAX = 700.0
 
 
@@ -36,7 +40,7 @@ class Unsuited(Exception):
 
 
 class Terms(ABC):
-    """The energy terms of one pair style. It is made from the words after `pair_coeff * *`."""
+    """The energy terms of one pair style. It is made from a `Part`."""
 
     cost: Cost
     cutoffs: Reals
@@ -53,13 +57,14 @@ def words_in(file: Path) -> list[str]:
     ]
 
 
-def triplets(file: Path, labels: Sequence[str], count: int) -> Reals:
-    """The `count` numbers for each three types. Those without an element get ones."""
-    words, found = words_in(file), np.ones((*[len(labels)] * 3, count))
-    for at in range(0, len(words), 3 + count):
-        kinds = (np.flatnonzero(np.equal(labels, each)) for each in words[at : at + 3])
-        found[np.ix_(*kinds)] = [*map(float, words[at + 3 : at + 3 + count])]
-    return found
+def triplets(part: Part, count: int) -> Reals:
+    """The file's `count` columns, each for three types. Types without an element get the first."""
+    words = words_in(part.files[part.words[0]])
+    entries = {(*row[:3],): row[3:] for row in np.reshape(words, (-1, 3 + count)).tolist()}
+    known = next(label for label in part.labels if label != "NULL")
+    labels = [known if label == "NULL" else label for label in part.labels]
+    rows = np.array([entries[each] for each in itertools.product(labels, repeat=3)], float)
+    return rows.T.reshape(count, *[len(labels)] * 3)
 
 
 @Kernel
@@ -167,19 +172,45 @@ def plus_scaled(a: Any, b: Any, factor: Any) -> Any:
 
 
 @inlined
-def bond(points: Reals, table: Indices, row: int, centres: Any) -> tuple[Any, ...]:
-    """To a row's neighbours: the direction, the distance, their types, and 1 unless it is spare."""
-    x, y, z, types = simd.load_rows(points, table, row * WIDTH)
-    apart = x - centres[0], y - centres[1], z - centres[2]
-    square = dot(apart, apart)
-    real, r = simd.where_less(square, FAR, 1.0), simd.sqrt(simd.if_less(square, FAR, square, 1.0))
-    return scaled(apart, real / r), r, types, real
+def begin(points: Reals, heads: Indices, table: Indices, batch: int, kept: Reals, size: int) -> Any:
+    """Keeps `size` values for each neighbour. Gives the batch's type, and where those values end.
+
+    A spare neighbour has no direction, lies at a distance of 1, and is not `REAL`.
+    """
+    centre, zero, end = simd.load_rows(points, table, heads[batch] * WIDTH), simd.doubles(0.0), 0
+    for row in range(heads[batch] + 1, heads[batch + 1]):
+        x, y, z, types = simd.load_rows(points, table, row * WIDTH)
+        apart = x - centre[0], y - centre[1], z - centre[2]
+        square = dot(apart, apart)
+        r = simd.sqrt(simd.if_less(square, FAR, square, 1.0))
+        real, per_r = simd.where_less(square, FAR, 1.0), 1 / r
+        put_three(kept, end + UNIT, scaled(apart, real * per_r))
+        put_three(kept, end + R, (r, per_r, types))
+        put_three(kept, end + FORCE, (zero, zero, zero))
+        put(kept, end + REAL, real)
+        put(kept, end + ENERGY, zero)
+        end += size
+    return int(simd.lane(centre[TYPE], 0)), end
 
 
 @inlined
-def add_to(out: Reals, table: Indices, row: int, force: Any, energy: Any) -> None:
-    x, y, z = force
-    simd.add_to_rows(out, 0, out.shape[1], table, row * WIDTH, len(out) - 1, 0, x, y, z, energy)
+def push(kept: Reals, neighbour: int, direction: Any, factor: Any) -> None:
+    force = get_three(kept, neighbour + FORCE)
+    put_three(kept, neighbour + FORCE, plus_scaled(force, direction, factor))
+
+
+@inlined
+def end(
+    heads: Indices, table: Indices, batch: int, kept: Reals, size: int, energy: Any, out: Reals
+) -> None:
+    """Adds the neighbours' forces and energies to `out`. The atoms get the recoil and `energy`."""
+    zero, far, at = simd.doubles(0.0), len(out) - 1, 0
+    x = y = z = zero
+    for row in range(heads[batch] + 1, heads[batch + 1]):
+        (fx, fy, fz), share = get_three(kept, at + FORCE), get(kept, at + ENERGY)
+        simd.add_to_rows(out, 0, 4, table, row * WIDTH, far, 0, fx, fy, fz, share)
+        x, y, z, at = x - fx, y - fy, z - fz, at + size
+    simd.add_to_rows(out, 0, 4, table, heads[batch] * WIDTH, far, 0, x, y, z, energy)
 
 
 @inlined

@@ -6,15 +6,15 @@ recursion, which gives all three components of its force for the price of two re
 """
 
 import math
-from collections.abc import Sequence
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from lockstep.apps.md import simd
 from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import bispectrum, lanes
+from lockstep.apps.md.forces.vectorised.lanes import KEPT
 from lockstep.apps.md.kernel import (
     In1,
     In2,
@@ -27,7 +27,6 @@ from lockstep.apps.md.kernel import (
     inlined,
     unsigned,
 )
-from lockstep.apps.md.layout import TYPE
 
 _DEFAULTS = {"rfac0": 0.99363, "switchflag": 1, "bzeroflag": 1, "bnormflag": 0}
 _KNOWN = {*_DEFAULTS, "rcutfac", "twojmax", "wselfallflag", "chunksize", "parallelthresh"}
@@ -36,7 +35,8 @@ _TERM_S, _ELEMENT_S = 1.5e-10, 1e-9
 
 
 class Snap(lanes.Terms):
-    def __init__(self, files: Sequence[Path], labels: Sequence[str]) -> None:
+    def __init__(self, part: Part) -> None:
+        files, labels = [part.files[word] for word in part.words], part.labels
         words = lanes.words_in(files[1])
         keys = _DEFAULTS | dict(zip(words[::2], map(float, words[1::2]), strict=False))
         twojmax = int(keys["twojmax"])
@@ -132,10 +132,10 @@ def _take_back(slopes: Reals, matrices: Reals, rows: Indices, cosine: Any, axis:
 
 
 @inlined
-def _rotation(points: Reals, table: Indices, row: int, centres: Any, pairs: Reals) -> Any:
-    unit, r, types, real = lanes.bond(points, table, row, centres)
-    first = int(simd.lane(centres[TYPE], 0)) * len(pairs) * 4
-    rate, weight, middle, half = lanes.look_up(pairs, first, types * 4.0)
+def _rotation(kept: Reals, j: int, kind: int, pairs: Reals) -> Any:
+    unit, r = lanes.get_three(kept, j + lanes.UNIT), lanes.get(kept, j + lanes.R)
+    real, rows = lanes.get(kept, j + lanes.REAL), lanes.get(kept, j + lanes.KIND) * 4.0
+    rate, weight, middle, half = lanes.look_up(pairs, kind * len(pairs) * 4, rows)
     cosine, sine = lanes.sin_cos(math.pi / 2 - r * rate * real)
     fade, fading = lanes.fade(r, middle, half)
     return unit, r, rate, cosine, sine, real * weight * fade, real * weight * fading
@@ -159,16 +159,15 @@ def _add(
     size, zero, one = len(starts) - 1, simd.doubles(0.0), simd.doubles(1.0)
     sums, slopes = lanes.room(2 * size), lanes.room(2 * size)
     matrices, passed = lanes.room(2 * size), lanes.room(2 * size)
+    kept = lanes.room(lanes.longest(heads) * KEPT)
     used = np.array([0] + [rows[a] + n for a in range(0, len(rows), 4) for n in range(rows[a + 2])])
     for batch in range(len(heads) - 1):
-        head, end = heads[batch], heads[batch + 1]
-        centres = simd.load_rows(points, table, head * lanes.WIDTH)
-        kind = int(simd.lane(centres[TYPE], 0))
+        kind, end = lanes.begin(points, heads, table, batch, kept, KEPT)
         sums[:] = 0
         for at in diagonal:
             _put(sums, at, (one, zero))
-        for row in range(head + 1, end):
-            unit, _, _, cosine, sine, weight, _ = _rotation(points, table, row, centres, pairs)
+        for j in range(0, end, KEPT):
+            unit, _, _, cosine, sine, weight, _ = _rotation(kept, j, kind, pairs)
             _expand(matrices, rows, weight, cosine, lanes.scaled(unit, sine))
             for at in used:
                 total, more = _get(sums, at), _get(matrices, at)
@@ -188,20 +187,15 @@ def _add(
             _put(slopes, at, (real, imaginary))
             energy = energy + _times((real, imaginary), _get(sums, at))[0]
 
-        recoil = (zero, zero, zero)
-        for row in range(head + 1, end):
-            unit, r, rate, cosine, sine, weight, fading = _rotation(
-                points, table, row, centres, pairs
-            )
+        for j in range(0, end, KEPT):
+            unit, r, rate, cosine, sine, weight, fading = _rotation(kept, j, kind, pairs)
             axis = lanes.scaled(unit, sine)
             _expand(matrices, rows, one, cosine, axis)
             for at in used:
                 _put(passed, at, _get(slopes, at))
             by_cosine, by_axis = _take_back(passed, matrices, rows, cosine, axis)
             along = lanes.dot(by_axis, unit) * (sine / r - cosine * rate) + by_cosine * sine * rate
-            force = lanes.scaled(unit, weight * along - fading * _get(passed, 0)[0])
-            force = lanes.plus_scaled(force, by_axis, simd.negative(weight * sine / r))
-            lanes.add_to(out, table, row, force, zero)
-            recoil = lanes.plus_scaled(recoil, force, -1.0)
+            lanes.push(kept, j, unit, weight * along - fading * _get(passed, 0)[0])
+            lanes.push(kept, j, by_axis, simd.negative(weight * sine / r))
         # The energy is a cubic form, so its slopes give it three times over.
-        lanes.add_to(out, table, head, recoil, energy / 3 + constants[kind])
+        lanes.end(heads, table, batch, kept, KEPT, energy / 3 + constants[kind], out)

@@ -1,0 +1,298 @@
+"""The modified embedded-atom method (Baskes, Phys. Rev. B 46, 2727), as LAMMPS's `meam` has it.
+
+An atom's whole energy is computed where the atom is owned, so nothing is exchanged or repeated.
+The pair energy follows from a reference crystal, by many options. It is not derived again here:
+it is what remains of LAMMPS's energy for two atoms alone, once their embedding is taken away.
+"""
+
+import itertools
+from typing import Any
+
+import numpy as np
+
+from lockstep.apps.md import simd
+from lockstep.apps.md.forces import Cost, splines
+from lockstep.apps.md.forces.columns import FAR
+from lockstep.apps.md.forces.pair_style.engine import Part
+from lockstep.apps.md.forces.vectorised import lanes, meam_files
+from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, UNIT, R, get, get_three, put
+from lockstep.apps.md.kernel import In2, In3, In4, Indices, IndicesIn, Kernel, Out2, Reals, inlined
+
+_INTERVALS, _TABLE_CUTOFFS = 1000, 1.1  # Of LAMMPS's table of the pair energy.
+# In rows of four, for the types of an atom and its neighbour. A density is a height times the
+# exponential of a decay times (1 - r / spacing). The first density weighs the other three.
+_HEIGHTS, _DECAYS, _ABOVE, _BELOW, _PARAMETERS = range(0, 20, 4)
+# For the atom's type: its embedding's factor, `Element.reference`, and the options.
+_FACTOR, _REFERENCE, _ANGULAR, _FORM, _CUTOFF, _FADE_WIDTH, _SMOOTHING, _BELOW_ZERO, _REACH = range(
+    9
+)
+# What is kept for each neighbour. It has four screened densities.
+_SCREEN, _FADING, _SCREENED, _ECHOES, _BEND, _KEPT = (lanes.KEPT + n for n in (0, 1, 2, 6, 9, 12))
+
+
+class Meam(lanes.Terms):
+    cost = Cost(2e-7, 8e-8)
+
+    def __init__(self, part: Part) -> None:
+        elements, screening, options = meam_files.read(part)
+        mixing, cutoff = options["ialloy"], options["rc"]
+        self._parameters = np.empty((len(elements), len(elements), _PARAMETERS))
+        for (a, own), (b, other) in itertools.product(enumerate(elements), repeat=2):
+            weights = np.array((own if mixing == 2 else other).weights)
+            factors = weights if mixing == 1 else np.ones(3)
+            heights = other.density * np.array([1, *factors])
+            self._parameters[a, b] = [
+                *heights,
+                *other.decays,
+                *weights,
+                1 / other.spacing,
+                *factors * factors,
+                0,
+            ]
+        rest = [options[key] for key in ("rc", "delr", "gsmooth_factor", "emb_lin_neg")]
+        self._own = np.empty((len(elements), _REACH + 1))
+        for at, each in enumerate(elements):
+            reference = each.reference(*screening[at, at, at], options["bkgd_dyn"])
+            factor, reach = each.embedding * each.cohesion, part.cutoff / cutoff
+            self._own[at] = factor, *reference, each.form, *rest, reach
+        least, greatest = np.moveaxis(screening, -1, 0)
+        self._screening = np.stack([least, 1 / (greatest - least), least, least], axis=-1)
+        self.cutoffs = np.full(part.pairs.shape, part.cutoff)
+        self._spacing = _TABLE_CUTOFFS * cutoff / _INTERVALS
+        self._cubics = np.zeros((*part.pairs.shape, 1, 4))
+        self._cubics = self._pair_energies(part, cutoff, options["delr"])
+
+    def add(self, points: Reals, heads: Indices, table: Indices, out: Reals) -> None:
+        tables = (self._parameters, self._own, self._screening, self._cubics)
+        _add(points, heads, table, *tables, 1 / self._spacing, out)
+
+    def _pair_energies(self, part: Part, cutoff: float, fade_width: float) -> Reals:
+        """At the knots of LAMMPS's table, with their slopes. Call it while they are still zero."""
+        r = self._spacing * np.arange(1, int(cutoff / self._spacing) + 1)
+        fade, fading = meam_files.fade((cutoff - r) / fade_width)
+        found, count = np.zeros((2, *part.pairs.shape, len(r) + 2)), 2 * len(r)
+        firsts, others = np.arange(count + 1, dtype=np.int32), np.arange(count, dtype=np.int32) ^ 1
+        for a, b in np.argwhere(np.triu(part.pairs)).tolist():
+            points = np.zeros((count + 1, 4))
+            points[:-1, 1] = np.arange(len(r)).repeat(2) * 3 * cutoff
+            points[1::2, 0], points[:-1, 3], points[-1, :3] = r, [a, b] * len(r), FAR
+            out, limits = np.zeros_like(points), self.cutoffs * self.cutoffs
+            self.add(points, *lanes.batches(points, firsts, others, limits), out)
+            energies, forces, *_ = part.evaluate(points[:-1])
+            values = (energies - out[:-1, 3]).reshape(-1, 2).sum(axis=1) / fade
+            slopes = (
+                (out[1::2, 0] - forces[1::2, 0] + values * fading / fade_width)
+                / fade
+                * self._spacing
+            )
+            for row, each in zip(found, (values, slopes), strict=True):
+                beyond = 4 * (each[-1] + each[-3]) - 6 * each[-2] - each[-4]
+                row[a, b] = row[b, a] = [each[0], *each, beyond]
+        return splines.with_slopes(*found)
+
+
+@inlined
+def _smooth(x: Any) -> tuple[Any, Any]:
+    """Rises from 0 to 1 as `x` does. The second result is its logarithm's slope."""
+    left = 1 - simd.clamp(x, 0.0, 1.0)
+    cube = left * left * left
+    root = 1 - cube * left
+    return root * root, simd.where_less(0.0, root, 8 * cube / root)
+
+
+@inlined
+def _ellipse(kept: Reals, j: int, k: int, screening: Reals, kind: int) -> tuple[Any, ...]:
+    """Where `k` lies between screening pair `j` fully and not at all, and what gives that."""
+    cosine = lanes.dot(get_three(kept, j + UNIT), get_three(kept, k + UNIT))
+    ratio = get(kept, k + R) * get(kept, j + PER_R)
+    between = cosine * (1 - ratio * cosine)  # Positive if it lies between the pair's ends.
+    shape = ratio * (1 - cosine * cosine) / between
+    kinds = len(screening)
+    rows = simd.fma(get(kept, j + KIND), float(kinds), get(kept, k + KIND)) * 4
+    least, rate, _, _ = lanes.look_up(screening, kind * kinds * kinds * 4, rows)
+    return (
+        simd.if_less(0.0, between, (shape - least) * rate, 1.0),
+        rate,
+        shape,
+        cosine,
+        ratio,
+        between,
+    )
+
+
+@inlined
+def _screened(
+    kept: Reals, j: int, end: int, screening: Reals, kind: int, reach: Any, screen: Any
+) -> Any:
+    """What the other neighbours leave of `screen`. None beyond `reach` can matter."""
+    for k in range(0, end, _KEPT):
+        left = simd.less_bits(0.0, screen)
+        if left == 0:
+            break
+        if (k != j) & (left & simd.less_bits(get(kept, k + R), reach) != 0):
+            screen = screen * _smooth(_ellipse(kept, j, k, screening, kind)[0])[0]
+    return screen
+
+
+@inlined
+def _unscreen(
+    kept: Reals, j: int, end: int, screening: Reals, kind: int, reach: Any, strain: Any
+) -> None:
+    """Adds the forces of an energy whose slope with the screening's logarithm is `strain`."""
+    strained = ~simd.equal_bits(strain, 0.0)
+    for k in range(0, end, _KEPT):
+        if k == j or not strained & simd.less_bits(get(kept, k + R), reach):
+            continue
+        x, rate, shape, cosine, ratio, between = _ellipse(kept, j, k, screening, kind)
+        if not strained & simd.less_bits(x, 1.0):
+            continue
+        weight = simd.where_less(x, 1.0, strain * _smooth(x)[1] * rate / between)
+        shape = simd.where_less(x, 1.0, shape)
+        by_ratio = weight * ratio * (1 - cosine * cosine * (1 - shape))
+        by_cosine = weight * (2 * ratio * cosine * (shape - 1) - shape)
+        for one, other, sign in ((j, k, 1.0), (k, j, -1.0)):
+            per_r = get(kept, one + PER_R)
+            along = (by_cosine * cosine + sign * by_ratio) * per_r
+            lanes.push(kept, one, get_three(kept, one + UNIT), along)
+            lanes.push(kept, one, get_three(kept, other + UNIT), 0 - by_cosine * per_r)
+
+
+@inlined
+def _combine(gamma: Any, own: Reals) -> tuple[Any, Any]:
+    """What the angular densities make of the first one, as a factor, and its slope."""
+    form, smoothing = own[_FORM], own[_SMOOTHING]
+    if form == 1:
+        factor = lanes.exp(0.5 * gamma)
+        return factor, 0.5 * factor
+    if form == 3:
+        factor = 2 / (1 + lanes.exp(0 - gamma))
+        return factor, 0.5 * factor * (2 - factor)
+    root = simd.sqrt(simd.maximum(1 + gamma, -1 - gamma))
+    if form == -5:
+        return simd.if_less(gamma, -1.0, 0 - root, root), 0.5 / root
+    switch = -smoothing / (smoothing + 1)
+    tail = lanes.exp(0.5 * smoothing * lanes.log(switch / simd.minimum(gamma, switch)))
+    tail = tail / np.sqrt(smoothing + 1)
+    slope = simd.if_less(gamma, switch, -0.5 * smoothing * tail / gamma, 0.5 / root)
+    return simd.if_less(gamma, switch, tail, root), slope
+
+
+@inlined
+def _embed(rho: Any, gamma: Any, own: Reals) -> tuple[Any, Any, Any]:
+    """The energy, and its slopes with the two arguments."""
+    factor, rise = _combine(gamma, own)
+    per_usual = 1 / (own[_REFERENCE] * _combine(simd.doubles(own[_ANGULAR]), own)[0])
+    share = rho * factor * per_usual
+    logarithm = lanes.log(simd.maximum(share, 1e-300))
+    energy = own[_FACTOR] * share * simd.if_less(0.0, share, logarithm, -own[_BELOW_ZERO])
+    slope = own[_FACTOR] * simd.if_less(0.0, share, logarithm + 1, -own[_BELOW_ZERO]) * per_usual
+    return energy, slope * factor, slope * rho * rise
+
+
+@inlined
+def _echo(kept: Reals, j: int, end: int, weights: Any) -> None:
+    """Keeps each angular density's half slope with `j`'s share, and their sum's with its direction."""
+    unit, zero = get_three(kept, j + UNIT), simd.doubles(0.0)
+    own = get_three(kept, j + _SCREENED + 1)
+    one, two, three = own[0] * weights[0], 2 * own[1] * weights[1], own[2] * weights[2]
+    first = second = third = zero
+    bend = (zero, zero, zero)
+    for k in range(0, end, _KEPT):
+        other, (a, b, c) = get_three(kept, k + UNIT), get_three(kept, k + _SCREENED + 1)
+        cosine = lanes.dot(unit, other)
+        square = cosine * cosine
+        first, second = simd.fma(a, cosine, first), simd.fma(b, square - 1 / 3, second)
+        third = simd.fma(c * cosine, square - 0.6, third)
+        turn = simd.fma(one, a, simd.fma(two * b, cosine, three * c * simd.fma(square, 3.0, -0.6)))
+        bend = lanes.plus_scaled(bend, other, turn)
+    lanes.put_three(kept, j + _ECHOES, (first, second, third))
+    lanes.put_three(kept, j + _BEND, bend)
+
+
+@inlined
+def _quotient(a: Any, b: Any) -> Any:
+    return simd.where_less(0.0, b, a / b)
+
+
+@Kernel
+def _add(
+    points: In2,
+    heads: IndicesIn,
+    table: IndicesIn,
+    parameters: In3,
+    owns: In2,
+    screening: In4,
+    cubics: In4,
+    per_spacing: float,
+    out: Out2,
+) -> None:
+    kept, zero = lanes.room(lanes.longest(heads) * _KEPT), simd.doubles(0.0)
+    for batch in range(len(heads) - 1):
+        kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
+        own, first = owns[kind], kind * len(owns) * _PARAMETERS
+        rho, above, below = zero, (zero, zero, zero), (zero, zero, zero)
+        seen = 0  # Lists begin with the nearest, so the later neighbours are screened in all lanes.
+        for j in range(0, end, _KEPT):
+            r, rows = get(kept, j + R), get(kept, j + KIND) * _PARAMETERS
+            screen, fading = _smooth((own[_CUTOFF] - r) / own[_FADE_WIDTH])
+            screen = screen * get(kept, j + lanes.REAL)
+            screen = _screened(kept, j, end, screening, kind, r * own[_REACH], screen)
+            put(kept, j + _SCREEN, screen)
+            put(kept, j + _FADING, fading / own[_FADE_WIDTH])
+            if not simd.less_bits(0.0, screen):
+                for n in range(4):
+                    put(kept, j + _SCREENED + n, zero)
+                continue
+            seen = j + _KEPT
+            heights = lanes.look_up(parameters, first + _HEIGHTS, rows)
+            decays = lanes.look_up(parameters, first + _DECAYS, rows)
+            weights = lanes.look_up(parameters, first + _ABOVE, rows)
+            for n in range(4):
+                bare = heights[n] * lanes.exp(decays[n] * (1 - r * weights[3]))
+                put(kept, j + _SCREENED + n, bare * screen)
+            density = get(kept, j + _SCREENED)
+            rho, above = rho + density, lanes.plus_scaled(above, weights, density)
+            below = lanes.plus_scaled(
+                below, lanes.look_up(parameters, first + _BELOW, rows), density
+            )
+
+        per_below = (_quotient(1.0, below[0]), _quotient(1.0, below[1]), _quotient(1.0, below[2]))
+        means, squares = _each(above, per_below), (zero, zero, zero)
+        for j in range(0, seen, _KEPT):
+            _echo(kept, j, seen, means)
+            more = _each(get_three(kept, j + _SCREENED + 1), get_three(kept, j + _ECHOES))
+            squares = lanes.plus_scaled(squares, more, 1.0)
+        per_rho = _quotient(1.0, rho)
+        gamma = lanes.dot(means, squares) * per_rho * per_rho
+        energy, by_rho, by_gamma = _embed(rho, gamma, own)
+        by_rho, by_square = by_rho - 2 * by_gamma * gamma * per_rho, by_gamma * per_rho * per_rho
+        by_above = _each(lanes.scaled(squares, by_square), per_below)
+        by_below = _each(by_above, means)
+
+        for j in range(0, seen, _KEPT):
+            r, rows = get(kept, j + R), get(kept, j + KIND) * _PARAMETERS
+            decays = lanes.look_up(parameters, first + _DECAYS, rows)
+            weights = lanes.look_up(parameters, first + _ABOVE, rows)
+            plain = by_rho + lanes.dot(by_above, weights)
+            plain = plain - lanes.dot(by_below, lanes.look_up(parameters, first + _BELOW, rows))
+            plain = plain * get(kept, j + _SCREENED)
+            angular = _each(get_three(kept, j + _SCREENED + 1), get_three(kept, j + _ECHOES))
+            angular = _each(angular, lanes.scaled(means, 2 * by_square))
+            where = splines.locate(cubics, r * per_spacing, kind, get(kept, j + KIND))
+            pair, rise = splines.value(cubics, 0, where[0], where[1])
+            half = 0.5 * get(kept, j + _SCREEN)  # The neighbour has the pair's other half.
+            strain = plain + angular[0] + angular[1] + angular[2] + half * pair
+            push = (plain * decays[0] + lanes.dot(angular, decays[1:])) * weights[3]
+            push = push + strain * get(kept, j + _FADING) - half * rise * per_spacing
+            unit, bend = get_three(kept, j + UNIT), get_three(kept, j + _BEND)
+            across = 2 * by_square * get(kept, j + PER_R)
+            lanes.push(kept, j, unit, push + across * lanes.dot(bend, unit))
+            lanes.push(kept, j, bend, 0 - across)
+            _unscreen(kept, j, end, screening, kind, r * own[_REACH], strain)
+            energy = energy + half * pair
+        lanes.end(heads, table, batch, kept, _KEPT, energy, out)
+
+
+@inlined
+def _each(a: Any, b: Any) -> Any:
+    return a[0] * b[0], a[1] * b[1], a[2] * b[2]

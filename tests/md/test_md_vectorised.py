@@ -1,0 +1,103 @@
+"""The vectorised kernels against LAMMPS's code, on every file that LAMMPS ships for their styles."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from lockstep.apps.md import split_check
+from lockstep.apps.md.forces.pair_style.commands import Commands
+from lockstep.apps.md.forces.pair_style.engine import PairStyle
+from lockstep.apps.md.forces.vectorised import Vectorised, lanes
+from lockstep.apps.md.integrator import BlowUp
+from tests.md.harness import load, potential_file, run, write_data
+
+SHIPPED = Path(potential_file(""))
+SILICON = {"lattice": {"kind": "diamond", "constant": 5.431, "cells": 3}, "masses": [28.0]}
+LIBRARY = ["Li", "Nb", "Fe", "Al", "Cu", "Ni4", "Au", "C", "Si", "Si97", "Ge", "Mg", "Zr", "H", "O"]
+ALLOYS = {
+    "library.meam Si C SiC.meam": "Si C",
+    "library.meam AlS SiS MgS CuS FeS AlSiMgCuFe.meam": "AlS SiS MgS CuS FeS",
+    "library_2nn.meam Mo Co Ni V Fe Al Cr MoCoNiVFeAlCr_2nn.meam": "Cr Ni Mo Fe",
+}
+
+
+def shipped():
+    for style in ("tersoff", "sw"):
+        for path in sorted(SHIPPED.glob(f"*.{style}")):
+            names = dict.fromkeys(w for w in lanes.words_in(path) if w[0].isalpha())
+            variants = [name for name in names if name.startswith("Si(")]
+            yield style, path.name, [name for name in names if name not in variants[1:]]
+    for path in sorted(SHIPPED.glob("*.snapcoeff")):
+        if "quadratic" not in path.name and "InP" not in path.name:
+            names = [word for word in lanes.words_in(path) if word.isalpha()]
+            yield "snap", f"{path.name} {path.stem}.snapparam", names
+    for style, suffix in (("adp", "adp"), ("eam/alloy", "eam.alloy"), ("eam/fs", "eam.fs")):
+        for path in sorted(SHIPPED.glob(f"*.{suffix}")):
+            yield style, path.name, path.read_text("latin-1").splitlines()[3].split()[1:]
+    yield from (("meam", f"library.meam {name} NULL", [name]) for name in LIBRARY)
+    yield from (("meam", files, names.split()) for files, names in ALLOYS.items())
+
+
+def assert_agree(style, files, names):
+    theirs = PairStyle(
+        Commands(style, [f"* * {files} {' '.join(names)}"], None), len(names), "metal"
+    )
+    ours = Vectorised(theirs)
+    assert ours.terms
+    for spacing, shake in ((1.9, 0.1), (2.5, 0.3), (3.3, 0.3)):
+        sample = split_check._sample(spacing, shake, len(names))
+        whole, found = theirs.whole(sample), split_check._split(ours, sample, 1, (2, 1, 1))
+        assert np.abs(found.forces - whole.forces).max() <= 1e-9 * np.abs(whole.forces).max()
+        assert found.energies.sum() == pytest.approx(whole.energies.sum(), rel=1e-9)
+
+
+@pytest.mark.parametrize(("style", "files", "names"), list(shipped()))
+def test_crowded_and_sparse_atoms(style, files, names):
+    assert_agree(style, files, names)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "ialloy = 1",
+        "ialloy = 2\naugt1 = 0\nbkgd_dyn = 1\nemb_lin_neg = 1",
+        "gsmooth_factor = 0.5\nrc = 5.1\ndelr = 0.6",
+        "nn2(1,1) = 1\nCmin(1,1,1) = 0.4\nCmax(1,2,1) = 3.5\nrho0(2) = 1.7\nre(2,2) = 2.4",
+    ],
+)
+def test_the_options_of_meam(tmp_path, options):
+    (tmp_path / "own.meam").write_text(f"lattce(1,2) = 'b1'\n{options}\n")
+    assert_agree("meam", f"library.meam Fe Si97 {tmp_path / 'own.meam'}", ["Si97", "Fe"])
+
+
+@pytest.mark.parametrize("option", ["switchflag 0", "bnormflag 1", "bzeroflag 1", "rfac0 0.8"])
+def test_the_options_of_snap(tmp_path, option):
+    (own := tmp_path / "own").write_text(f"{(SHIPPED / 'Ta06A.snapparam').read_text()}\n{option}\n")
+    assert_agree("snap", f"Ta06A.snapcoeff {own}", ["Ta"])
+
+
+@pytest.mark.parametrize(
+    ("style", "line"),
+    [
+        ("tersoff shift 0.05", "* * Si.tersoff Si"),
+        ("hybrid/scaled 0.5 tersoff", "* * tersoff Si.tersoff Si"),
+        ("sw threebody off", "* * Si.sw Si"),
+        ("snap", "* * Si_Zuo_JPCA2020.quadratic.snapcoeff Si_Zuo_JPCA2020.quadratic.snapparam Si"),
+    ],
+)
+def test_what_only_lammps_has_is_left_to_it(tmp_path, style, line):
+    described = load(tmp_path, **SILICON, pair_style=style, pair_coeff=line).description
+    assert style in described and "vectorised" not in described
+
+
+def test_two_atoms_in_one_place_stop_the_run(tmp_path):
+    name = write_data(tmp_path / "start.data", np.array([[1.0, 1, 1]] * 2), np.full(3, 20.0))
+    with pytest.raises(BlowUp, match="not finite"):
+        run(
+            tmp_path,
+            input=name,
+            masses=[28.0],
+            pair_style="tersoff",
+            pair_coeff="* * Si.tersoff Si",
+        )
