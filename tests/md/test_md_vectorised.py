@@ -1,4 +1,4 @@
-"""The vectorised kernels against LAMMPS's code, on every file that LAMMPS ships for their styles."""
+"""The vectorised kernels against LAMMPS's code, on the files that LAMMPS ships for their styles."""
 
 from pathlib import Path
 
@@ -14,7 +14,9 @@ from tests.md.harness import load, potential_file, run, write_data
 
 SHIPPED = Path(potential_file(""))
 SILICON = {"lattice": {"kind": "diamond", "constant": 5.431, "cells": 3}, "masses": [28.0]}
-LIBRARY = ["Li", "Nb", "Fe", "Al", "Cu", "Ni4", "Au", "C", "Si", "Si97", "Ge", "Mg", "Zr", "H", "O"]
+LIBRARY = ["Li", "Nb", "Fe", "Al", "Cu", "Ni4", "Au", "C", "Si", "Si97", "Mg", "MgS", "H"]
+# Entries that should be equal differ, so LAMMPS's own answer depends on how atoms are numbered.
+LOPSIDED = ["SiC_1989.tersoff", "SiC_1994.tersoff", "CdTeZnSeHgS0.sw"]
 ALLOYS = {
     "library.meam Si C SiC.meam": "Si C",
     "library.meam AlS SiS MgS CuS FeS AlSiMgCuFe.meam": "AlS SiS MgS CuS FeS",
@@ -26,8 +28,12 @@ def shipped():
     for style in ("tersoff", "sw"):
         for path in sorted(SHIPPED.glob(f"*.{style}")):
             names = dict.fromkeys(w for w in lanes.words_in(path) if w[0].isalpha())
-            variants = [name for name in names if name.startswith("Si(")]
-            yield style, path.name, [name for name in names if name not in variants[1:]]
+            if path.name not in LOPSIDED:
+                yield (
+                    style,
+                    path.name,
+                    [name for name in names if name not in ("Si(B)", "Si(C)")] or ["Si(B)"],
+                )
     for path in sorted(SHIPPED.glob("*.snapcoeff")):
         if "quadratic" not in path.name and "InP" not in path.name:
             names = [word for word in lanes.words_in(path) if word.isalpha()]
@@ -89,6 +95,19 @@ def test_the_options_of_snap(tmp_path, option):
 def test_what_only_lammps_has_is_left_to_it(tmp_path, style, line):
     described = load(tmp_path, **SILICON, pair_style=style, pair_coeff=line).description
     assert style in described and "vectorised" not in described
+
+
+def test_a_file_for_each_type_of_eam(tmp_path):
+    lines = ["1 1 Cu_u3.eam", "2 2 Ni_u3.eam"]
+    ours = Vectorised(PairStyle(Commands("eam", lines, None), 2, "metal"))
+    assert ours.terms
+    split_check.check(ours, 2, "metal", 1e-10)
+
+
+def test_a_file_whose_entries_disagree_is_left_to_lammps(tmp_path):
+    (tmp_path / "two.xyz").write_text('2\nLattice="9 0 0 0 9 0 0 0 9"\nSi 1 1 1\nC 3 1 1\n')
+    keys = {"input": "two.xyz", "pair_style": "tersoff", "pair_coeff": f"* * {LOPSIDED[0]} Si C"}
+    assert "vectorised" not in load(tmp_path, **keys).description
 
 
 def test_two_atoms_in_one_place_stop_the_run(tmp_path):

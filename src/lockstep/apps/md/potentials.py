@@ -23,7 +23,6 @@ from lockstep.apps.md.forces.user import BUNDLED, UserPotential
 from lockstep.apps.md.forces.vectorised import Vectorised
 from lockstep.apps.md.inputs import eam_files
 from lockstep.apps.md.inputs.source import Source
-from lockstep.apps.md.inputs.text import reading
 from lockstep.apps.md.kernel import Reals
 from lockstep.apps.md.periodic_table import by_mass, by_number
 
@@ -171,10 +170,8 @@ def _eam_file(name: str) -> Path:
 def _eam(settings: keys.Settings, source: Source) -> Choice:
     assert settings.eam is not None
     files = [settings.eam] if isinstance(settings.eam, str) else [*settings.eam]
-    parts, paths = [], [*map(_eam_file, files)]
-    for path, file in zip(paths, files, strict=True):
-        with reading(path, file) as text:
-            parts.append(eam_files.read_tables(text))
+    paths = [*map(_eam_file, files)]
+    parts = [*map(eam_files.read_file, paths, files)]
     kinds = range(1, source.types + 1)
     if not any(part.elements for part in parts):
         if len(parts) != source.types:

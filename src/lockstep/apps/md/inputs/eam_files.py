@@ -2,10 +2,11 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from pathlib import Path
 
 import numpy as np
 
-from lockstep.apps.md.inputs.text import Text
+from lockstep.apps.md.inputs.text import Text, reading
 from lockstep.apps.md.kernel import Reals
 
 _HARTREE_BOHR = 27.2 * 0.529  # The format's own rounding of the unit of Z squared.
@@ -29,6 +30,11 @@ class Tables:
     """The pair energy times the distance, by both elements."""
     atomic_number: float = 0
     """Of a funcfl file."""
+
+
+def read_file(path: Path, name: str) -> Tables:
+    with reading(path, name) as text:
+        return read_tables(text)
 
 
 def read_tables(text: Text) -> Tables:

@@ -73,11 +73,15 @@ class Commands:
             if line[3:][-types:][kind - 1 : kind] != ["NULL"]
         }
 
-    def arguments_of(self, name: str) -> list[str]:
-        """Those of the style's last `pair_coeff` line, after its types."""
-        skipped = ["*", "*", name] if self.style[0].startswith("hybrid") else ["*", "*"]
-        lines = [line for line in self.coefficients if line[: len(skipped)] == skipped]
-        return lines[-1][len(skipped) :] if lines and name in self.style else []
+    def arguments_of(self, name: str, kind: int) -> list[str]:
+        """Those of the style's last `pair_coeff` line for two atoms of one type, if it has any."""
+        named = [name] * self.style[0].startswith("hybrid")
+        found = [
+            line[2 + len(named) :]
+            for line in self.coefficients
+            if line[2 : 2 + len(named)] == named and all(_covers(word, kind) for word in line[:2])
+        ]
+        return found[-1] if found and name in self.style else []
 
     def numbered(self, names: Mapping[int, str]) -> "Commands":
         """With numbers in place of the type labels that begin a `pair_coeff` line."""

@@ -40,9 +40,8 @@ class Part(NamedTuple):
     """One style, alone or within a hybrid one."""
 
     name: str
-    words: list[str]
-    """Of its `pair_coeff` line, between the types and their `labels`."""
-    labels: list[str]
+    arguments: list[list[str]]
+    """Of `pair_coeff`, for each type."""
     files: Mapping[str, Path]
     cutoff: float
     pairs: Array
@@ -51,6 +50,15 @@ class Part(NamedTuple):
     """A bit for each of LAMMPS's neighbour lists that it uses."""
     evaluate: Callable[[Reals], Forces]
     """What LAMMPS's code for it makes of some points that have nothing around them."""
+
+    @property
+    def words(self) -> list[str]:
+        """Of a line for all types, up to their `labels`."""
+        return self.arguments[0][: -len(self.arguments)]
+
+    @property
+    def labels(self) -> list[str]:
+        return self.arguments[0][-len(self.arguments) :]
 
 
 class PairStyle(ManyBody):
@@ -96,11 +104,9 @@ class PairStyle(ManyBody):
 
     def part(self, name: str) -> Part | None:
         """The style of that name, if it is the only such part, and can be left out."""
-        words, (lists, pairs) = (
-            self._commands.arguments_of(name),
-            self._shim.lists_of(name, self._types),
-        )
-        if not (words and lists and self._shim.lends_lists) or self.rounds:
+        words = [self._commands.arguments_of(name, kind + 1) for kind in range(self._types)]
+        lists, pairs = self._shim.lists_of(name, self._types)
+        if not (any(words) and lists and self._shim.lends_lists) or self.rounds:
             return None
 
         def evaluate(points: Reals) -> Forces:
@@ -108,8 +114,7 @@ class PairStyle(ManyBody):
             box = np.array([points[:, :3].min(axis=0), points[:, :3].max(axis=0) + _SIDE])
             return self.forces_on(Atoms.of(rows, len(rows), True, self.cutoff, box), ~lists)
 
-        words, labels = words[: -self._types], words[-self._types :]
-        return Part(name, words, labels, self._commands.files, self.cutoff, pairs, lists, evaluate)
+        return Part(name, words, self._commands.files, self.cutoff, pairs, lists, evaluate)
 
     def ghost_work_without(self, parts: Container[str]) -> float:
         others = [name for name in self._names if name not in parts]

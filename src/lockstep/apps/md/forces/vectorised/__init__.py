@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 import numpy as np
 
+from lockstep import LockstepError
 from lockstep.apps.md.forces import Cost, Forces, ManyBody, Points
 from lockstep.apps.md.forces.atoms import Atoms, Sample
 from lockstep.apps.md.forces.pair_style.engine import PairStyle, Part
@@ -23,7 +24,8 @@ from lockstep.apps.md.layout import ENERGY, FORCE, TALLY
 
 _STYLES: dict[str, Callable[[Part], lanes.Terms]] = {
     **dict.fromkeys(
-        ("adp", "eam/alloy", "eam/alloy/opt", "eam/fs", "eam/fs/opt"), AngularDependent
+        ("adp", "eam", "eam/opt", "eam/alloy", "eam/alloy/opt", "eam/fs", "eam/fs/opt"),
+        AngularDependent,
     ),
     "meam": Meam,
     "sw": StillingerWeber,
@@ -39,7 +41,8 @@ class Vectorised(ManyBody):
         self.terms: dict[str, lanes.Terms] = {}
         for name, kind in _STYLES.items():
             if part := style.part(name):
-                with contextlib.suppress(lanes.Unsuited):
+                # LAMMPS has read the files, so any that cannot be read here is still its to run.
+                with contextlib.suppress(lanes.Unsuited, LookupError, ValueError, LockstepError):
                     self.terms[name] = terms = kind(part)
                     self._limits[name] = terms.cutoffs * terms.cutoffs * part.pairs
                     self._left_out |= part.lists

@@ -22,10 +22,16 @@ _RISE, _PUSH, _U, _W, _KEPT = (lanes.KEPT + each for each in (0, 1, 2, 4, 6))
 
 class AngularDependent(lanes.Terms):
     def __init__(self, part: Part) -> None:
-        file, is_angular = part.files[part.words[0]], part.name == "adp"
-        with reading(file, part.words[0]) as text:
-            tables, angular = eam_files.read_setfl(text, "/fs" in part.name, 2 * is_angular)
-        chosen = [tables.elements.index(w) if w in tables.elements else 0 for w in part.labels]
+        is_angular = part.name == "adp"
+        angular: list[Reals] = []
+        if part.name.removesuffix("/opt") == "eam":  # It has a file for each type.
+            names = [(each or max(part.arguments))[0] for each in part.arguments]
+            tables = eam_files.combine([eam_files.read_file(part.files[n], n) for n in names])
+            chosen = [*range(len(names))]
+        else:
+            with reading(part.files[part.words[0]], part.words[0]) as text:
+                tables, angular = eam_files.read_setfl(text, "/fs" in part.name, 2 * is_angular)
+            chosen = [tables.elements.index(w) if w in tables.elements else 0 for w in part.labels]
         functions = (tables.density.swapaxes(0, 1), tables.pair, *angular)
         cubics = [splines.through(each[np.ix_(chosen, chosen)]) for each in functions]
         self._cubics = np.concatenate(cubics, axis=-1).copy()

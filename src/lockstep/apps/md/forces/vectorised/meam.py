@@ -52,7 +52,7 @@ class Meam(lanes.Terms):
         rest = [options[key] for key in ("rc", "delr", "gsmooth_factor", "emb_lin_neg")]
         self._own = np.empty((len(elements), _REACH + 1))
         for at, each in enumerate(elements):
-            reference = each.reference(*screening[at, at, at], options["bkgd_dyn"])
+            reference = each.reference(screening[at, at, at], options["bkgd_dyn"])
             factor, reach = each.embedding * each.cohesion, part.cutoff / cutoff
             self._own[at] = factor, *reference, each.form, *rest, reach
         least, greatest = np.moveaxis(screening, -1, 0)
@@ -191,7 +191,7 @@ def _embed(rho: Any, gamma: Any, own: Reals) -> tuple[Any, Any, Any]:
 
 @inlined
 def _echo(kept: Reals, j: int, end: int, weights: Any) -> None:
-    """Keeps each angular density's half slope with `j`'s share, and their sum's with its direction."""
+    """Keeps half the slopes of the angular densities: with `j`'s shares, and with its direction."""
     unit, zero = get_three(kept, j + UNIT), simd.doubles(0.0)
     own = get_three(kept, j + _SCREENED + 1)
     one, two, three = own[0] * weights[0], 2 * own[1] * weights[1], own[2] * weights[2]

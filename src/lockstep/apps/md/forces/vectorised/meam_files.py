@@ -54,9 +54,10 @@ class Element(NamedTuple):
     """Of the function that combines the densities, which LAMMPS calls `ibar`."""
     counts_second: float = 0
 
-    def reference(self, least: float, greatest: float, is_plain: float) -> tuple[float, float]:
+    def reference(self, screening: Reals, is_plain: float) -> tuple[float, float]:
         """The first density in its own crystal, and the angular ones' weighted share there."""
         neighbours, _, moments, (second, ratio, screens) = _LATTICES[self.lattice]
+        least, greatest = screening
         if is_plain:
             return self.density * neighbours, 0.0
         shape = 1.0 if self.lattice == "dia3" else 4 / (ratio * ratio) - 1
@@ -97,15 +98,13 @@ def read(part: Part) -> Parameters:
             a, b, third = places
             screening[[a, b], [b, a], third, int(key == "Cmax")] = float(value)
         elif key in _FIELDS and len(set(places)) == 1:
-            given = value if key == "lattce" else float(value)
+            given: Any = value if key == "lattce" else float(value)
             elements[places[0]] = elements[places[0]]._replace(**{_FIELDS[key]: given})
     if options["mixture_ref_t"] or {each.lattice for each in elements} - {*_LATTICES}:
         raise lanes.Unsuited
     for at, each in enumerate(elements):
-        first, second, third = each.weights
-        elements[at] = each._replace(
-            weights=(first + options["augt1"] * 0.6 * third, second, third)
-        )
+        one, two, three = each.weights
+        elements[at] = each._replace(weights=(one + options["augt1"] * 0.6 * three, two, three))
     chosen = [names.index(label) if label in names else 0 for label in part.labels]
     return Parameters([elements[n] for n in chosen], screening[np.ix_(*[chosen] * 3)], options)
 
