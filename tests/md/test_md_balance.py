@@ -168,7 +168,7 @@ def test_the_cost_follows_the_element_under_a_hybrid_style(tmp_path, monkeypatch
     types = 1 + (positions[:, 0] > lengths[0] / 2)
     name = write_data(tmp_path / "start.data", positions, lengths, types, (58.69, 58.69))
     lines = ["* * meam library.meam Ni4 Ni.meam Ni4 NULL", "* 2 morse 0.42 1.42 2.5"]
-    keys = {"pair_style": "hybrid meam morse 3.2", "pair_coeff": lines}
+    keys = {"pair_style": "hybrid meam morse 3.2", "pair_coeff": lines, "vectorised": False}
     run(tmp_path, input=name, **keys, grid=[4, 1, 1], domains=4, timesteps_per_step=2)
     assert plans[0][2][0, 3] < 0.5 * lengths[0]
 

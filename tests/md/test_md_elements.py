@@ -117,7 +117,7 @@ def test_a_run_begins_by_saying_what_it_simulates(tmp_path, capsys):
         "108 atoms in a box of 12 x 12 x 12 Å, in metal units",
         "Type 1: Si, mass 28.085",
         "Type 2: C, mass 12.011",
-        "Potential: pair_style tersoff with SiC.tersoff, cutoff 3 Å",
+        "Potential: pair_style tersoff with SiC.tersoff (tersoff vectorised), cutoff 3 Å",
         "Timestep: 0.001 ps, 1 to a step",
         "Grid: 1 x 1 x 1 partitions, 1 domain",
     ]
