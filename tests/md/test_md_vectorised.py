@@ -29,11 +29,7 @@ def shipped():
         for path in sorted(SHIPPED.glob(f"*.{style}")):
             names = dict.fromkeys(w for w in lanes.words_in(path) if w[0].isalpha())
             if path.name not in LOPSIDED:
-                yield (
-                    style,
-                    path.name,
-                    [name for name in names if name not in ("Si(B)", "Si(C)")] or ["Si(B)"],
-                )
+                yield style, path.name, ["Si(D)", "Ge"] if "Si(D)" in names else [*names]
     for path in sorted(SHIPPED.glob("*.snapcoeff")):
         if "quadratic" not in path.name and "InP" not in path.name:
             names = [word for word in lanes.words_in(path) if word.isalpha()]
