@@ -40,7 +40,7 @@ def reason(world):
 
 def test_a_silent_node_is_evicted_soon_while_the_others_are_punctual():
     world = running_world()
-    assert "too few partitions" in reason(world)
+    assert "too few tasks: 6 at a time for 24 cores" in reason(world)
     assert silence(world, "node-2", 3)
 
 

@@ -1,8 +1,15 @@
 """Who is blamed for lost time, with amounts that do not depend on the machine."""
 
+from types import SimpleNamespace
+
 import pytest
 
-from lockstep.controller.core.metrics.breakdown import Window, _Period
+import lockstep
+from lockstep.apps.md.remedies import FOR_ANY_RUN_FILE, FOR_MD
+from lockstep.controller.core.diagnosis.bottleneck import Bottleneck
+from lockstep.controller.core.metrics.breakdown import Verdict, Window, _Period
+from lockstep.protocol.control import Work
+from lockstep.protocol.record import RunSpec
 from lockstep.protocol.uses import Use
 
 
@@ -15,3 +22,60 @@ def test_a_node_without_a_partition_is_not_blamed_on_what_delays_another():
     lost = Window([_Period(0, 1, steps=1, costs_s=(2, 0), nodes=nodes)]).lost
     assert lost[Use.OTHER_PROCESSES] == pytest.approx(3)
     assert lost[Use.SIMULATION] == pytest.approx(5)
+
+
+def judge(core_s, width=32, step_s=1.0, remedies=FOR_MD, before=""):
+    """Two like nodes of 8 cores. The amounts are percentages, most of them from real runs."""
+    nodes = dict.fromkeys("ab", amounts(**core_s))
+    works = [Work(0, b"", 0, 0, [], [], [], width)]
+    window = Window([_Period(0, step_s, 1, (1, 0), nodes, works=works)])
+    spec = RunSpec(name="", bundle=b"", partitions=8, steps=1, remedies=remedies)
+    plan = SimpleNamespace(layout=lambda _: SimpleNamespace(partner_of={}))
+    record = SimpleNamespace(spec=spec, plan=plan, published=0)
+    return Bottleneck(record, window, {}, 16).verdict(Verdict(before))
+
+
+FEW = {"simulation": 38, "worker_overhead": 2, "wait_task": 38, "wait_halo": 17, "wait_network": 5}
+MANY = {"simulation": 45, "worker_overhead": 45, "links": 8, "wait_network": 2}
+SMALL = {"simulation": 63, "worker_overhead": 10, "links": 4, "wait_task": 12, "wait_halo": 7}
+MELT = {"simulation": 24, "analysis": 33, "worker_overhead": 11, "unfolding": 9, "vault": 9}
+
+
+@pytest.mark.parametrize(
+    ("core_s", "width", "kind", "ending"),
+    [
+        (FEW, 8, "too few tasks", "about 1.5 times as fast, set domains = 32"),
+        (MANY, 256, "too many tasks", "about 1.9 times as fast, set domains = 32"),
+        (SMALL, 32, "short tasks", "no one change would gain much"),
+        (MELT, 64, "short steps", "make timesteps_per_step 10 times as large"),
+    ],
+)
+def test_md_is_advised_in_its_own_keys(core_s, width, kind, ending):
+    verdict = judge(core_s, width)
+    assert verdict.kind == kind and verdict.line.endswith(ending), verdict.line
+
+
+def test_a_script_is_not_advised_to_set_a_key_that_it_lacks():
+    line = judge(FEW, 8, remedies=FOR_ANY_RUN_FILE).line
+    assert line.startswith("too few tasks: 8 at a time") and "domains" not in line
+
+
+def test_two_like_causes_do_not_take_turns():
+    kinds, kind = [], ""
+    for swing in (2, -2, 2, -2, -10):
+        core_s = {"simulation": 60, "blocked": 20 + swing, "other_processes": 20 - swing}
+        kinds.append(kind := judge(core_s, before=kind).kind)
+    assert kinds == ["blocked tasks"] * 4 + ["other processes"]
+
+
+def test_a_cause_stays_named_while_the_efficiency_hovers_at_the_threshold():
+    kinds, kind = [], ""
+    for busy in (81, 79, 81, 79, 90):
+        kinds.append(kind := judge({"simulation": busy, "blocked": 100 - busy}, before=kind).kind)
+    assert kinds == ["", *["blocked tasks"] * 3, ""]
+
+
+@pytest.mark.parametrize("remedies", [{"task": ""}, {"tasks": "two\nlines"}, {"step": 3}])
+def test_a_bad_remedy_is_refused(remedies):
+    with pytest.raises(lockstep.ProgramError, match="remedy"):
+        lockstep.Program(simulate=id, analyse=id, partitions=1, steps=1, remedies=remedies)

@@ -141,3 +141,47 @@ def test_an_analysis_that_ends_on_one_partition_makes_no_hot_partition(seed):
 
     line, _ = verdict(world_with(cost_s, seed, tasks=1))
     assert line.startswith("analysis-bound: the simulation waits"), line
+
+
+def promise_of(line):
+    return float(re.search(r"to be (?:about|up to) ([\d.]+) times as fast", line)[1])
+
+
+def step_s(world):
+    verdict(world)
+    world.clock.run_for(5)
+    return coordinator(world).accounts.breakdown.window().step_s
+
+
+def test_more_tasks_gain_what_was_promised():
+    def with_tasks(tasks):
+        world = World(0, [8] * 4)
+        world.submit("run", Program(8, 10_000, simulation_only, tasks=tasks), "auto", nodes_min=4)
+        return world
+
+    line, _ = verdict(before := with_tasks(1))
+    assert line.startswith("too few tasks: 8 at a time for 32 cores"), line
+    wanted = int(re.search(r"declare about (\d+) tasks", line)[1])
+    gain = step_s(before) / step_s(with_tasks(wanted // 8))
+    assert 0.7 * promise_of(line) < gain < 1.6 * promise_of(line)
+
+
+def simulation_only(side, *_):
+    return 0.8 if side is Side.SIMULATION else 0.008
+
+
+def test_a_slow_network_is_named_and_bounds_the_gain():
+    slow = world_with(0.02)
+    slow.network.delay_s = lambda: 0.03
+    line, _ = verdict(slow)
+    assert line.startswith("network-bound") and share_of(line) > 50, line
+    gain = step_s(slow) / step_s(world_with(0.02))
+    assert 0.7 * promise_of(line) < gain < 1.6 * promise_of(line)
+
+
+def test_a_slow_clock_is_a_slow_node():
+    world = world_with(0.2, policy="lend", tasks=1)
+    world.hosts[1].clock = 0.3
+    verdict(world)
+    world.clock.run_for(10)
+    assert re.match(r"slow node: node-1 runs at [23]\d%", verdict(world)[0])

@@ -37,6 +37,7 @@ def pack(graph):
         graph.kept,
         graph.result,
         graph.validity,
+        graph.width,
     )
 
 

@@ -122,7 +122,8 @@ def sum_up(summary: Mapping[str, Any]) -> str:
     if first := summary["first_step"]:
         steps += f" (the figures are from step {first:,} on)"
     labels = f" [{', '.join(summary['labels'])}]" if summary.get("labels") else ""
+    why = f"\nMost of the time: {summary['diagnosis']}." if summary.get("diagnosis") else ""
     return (
         f"Published {steps} in {summary['wall_s']:.1f} s: efficiency {summary['efficiency']:.2f}, "
         f"lag at most {summary['lag_max']}, {count(summary['cores_moved'], 'core')} moved.{labels}"
-    )
+    ) + why

@@ -1,6 +1,7 @@
 """Measures a run as its reader sees it, in constant memory: the figures of summary.json."""
 
 import math
+import re
 import threading
 import time
 from collections import Counter, deque
@@ -56,6 +57,8 @@ class Meter:
         self._stats: dict[int, tuple[StepStats, float]] = {}
         self._visible: deque[tuple[int, float]] = deque(maxlen=_PENDING_MAX)
         self._last_visible: float | None = None
+        self._diagnoses: Counter[str] = Counter()  # By kind: the statuses that gave it.
+        self._lines: dict[str, str] = {}  # The latest of each kind.
 
     def heard(self, status: RunStatus) -> None:
         now, totals = time.monotonic(), status.record.totals
@@ -65,6 +68,10 @@ class Meter:
             if totals.admitted_at != self._admitted_at:
                 self._admitted_at, self._began = totals.admitted_at, math.inf
                 self._offsets.clear()
+                self._diagnoses.clear()
+            if line := status.diagnosis:
+                self._diagnoses[kind := re.split("[:,]", line)[0]] += 1
+                self._lines[kind] = line
             self._offsets.append(now - totals.wall_s)
             offset = min(self._offsets)
             self._began = min(self._began, offset)
@@ -103,6 +110,7 @@ class Meter:
         figures |= msgspec.structs.asdict(totals) | {"wall_s": wall_s}
         figures["spent"] = uses.by_name(totals.spent)
         figures["services_cpu_s"] = uses.by_name(totals.services_cpu_s, uses.SERVICES)
+        figures["diagnosis"] = next((self._lines[k] for k, _ in self._diagnoses.most_common()), "")
         figures |= _delays(
             t for t in read_timings(self._path) if t.admitted_at == totals.admitted_at
         )

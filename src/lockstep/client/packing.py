@@ -81,6 +81,7 @@ class Packed:
             sleeping=self.manifest.sleeping,
             keep_every=self.manifest.keep_every,
             keep_last=self.manifest.keep_last,
+            remedies=self.manifest.remedies,
             **choices,
         )
 

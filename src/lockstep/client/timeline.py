@@ -4,6 +4,7 @@ import functools
 import io
 import itertools
 import math
+import textwrap
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from statistics import fmean
@@ -49,7 +50,7 @@ def draw(path: Path, name: str, summary: Mapping[str, Any]) -> None:
     times = [each / unit_s for each in times]
 
     figure = Figure(figsize=(12, 7), dpi=110)
-    figure.subplots_adjust(left=0.08, right=0.78, top=0.87, bottom=0.08, hspace=0.14)
+    figure.subplots_adjust(left=0.08, right=0.78, top=0.84, bottom=0.08, hspace=0.14)
     cost, cores, lag = figure.subplots(3, sharex=True, height_ratios=[3, 5, 2])
     for group, values in zip(spending.GROUPS[:2], series[:2], strict=True):
         cost.step(times, values, color=group.colour, label=group.label, linewidth=1.8)
@@ -76,6 +77,8 @@ def draw(path: Path, name: str, summary: Mapping[str, Any]) -> None:
             axes.axvline(resumed_s / unit_s, color="black", linestyle=":", linewidth=1)
     figure.text(0.08, 0.955, name, size=15, weight="bold", parse_math=False)
     figure.text(0.08, 0.92, _caption(summary, resumed=any(resumes)), color=_GREY)
+    diagnosis = textwrap.fill(summary.get("diagnosis", ""), 140, max_lines=2)
+    figure.text(0.08, 0.905, diagnosis, color=_GREY, va="top", parse_math=False)
     png = io.BytesIO()
     figure.savefig(png, format="png")
     durable.replace_file(path / folder.TIMELINE, png.getvalue())

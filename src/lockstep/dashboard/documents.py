@@ -60,6 +60,7 @@ def run_view(
     return _summary(status) | {
         "first": status.record.first_result,
         "error": status.record.error,
+        "diagnosis": status.diagnosis,
         "totals": status.record.totals,
         "uses": [
             {"label": group.label, "colour": group.colour, "share": round(share, 4)}

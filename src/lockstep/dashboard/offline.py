@@ -46,7 +46,9 @@ def read_status(path: Path) -> Offline:
         first_result=made.first_step,
         totals=_totals(summary),
     )
-    return Offline(record, last, 0, (0, 0), reason, [], phase=phase)
+    return Offline(
+        record, last, 0, (0, 0), reason, [], diagnosis=summary.get("diagnosis", ""), phase=phase
+    )
 
 
 def _totals(summary: dict[str, Any]) -> Totals:

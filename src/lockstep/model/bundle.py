@@ -202,6 +202,7 @@ def _pack(
         snapshot_bytes=int(program.snapshot_bytes),
         sleeping=bool(program.sleeping),
         keep_every=program.keep_every,
+        remedies=dict(program.remedies),
         keep_last=bool(program.keep_last),
         readout={str(name): str(unit) for name, unit in program.readout.items()},
     )

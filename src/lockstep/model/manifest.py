@@ -45,6 +45,7 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     keep_every: int = 0
     keep_last: bool = False
     readout: dict[str, str] = {}
+    remedies: dict[str, str] = {}
     # With prepared inputs: a digest of all other files, which tells versions of a program apart.
     other_files: str = ""
 

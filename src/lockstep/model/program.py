@@ -9,6 +9,7 @@ from numbers import Integral
 from lockstep.errors import ProgramError
 from lockstep.model.step import AnalysisStep, SimulationStep
 from lockstep.model.task import Task
+from lockstep.protocol import remedies
 from lockstep.protocol.record import PARTITIONS_MAX
 
 Neighbours = Callable[[int, int], Sequence[int]]
@@ -93,6 +94,8 @@ class Program:
     """The output folder also gets the snapshot at which the run ends or stops."""
     readout: Mapping[str, str] = field(default_factory=dict)
     """Published numbers for the terminal to show, with their units. A time shows as a speed."""
+    remedies: Mapping[str, str] = field(default_factory=dict)
+    """What the status advises for a slow run, in the words of the program's own settings."""
     sleeping: bool = False
     """Its tasks spend their time in `lockstep.sleep`, so virtual cores can share a process."""
 
@@ -103,6 +106,8 @@ class Program:
                 raise ProgramError(f"{name} must be a function, not {function!r}")
             if isinstance(function, Task) and name in ("start", "simulate", "analyse"):
                 raise ProgramError(f"{name} declares tasks and is not one: remove @lockstep.task")
+        if flaw := remedies.flaw(self.remedies):
+            raise ProgramError(flaw)
         ranges = ("partitions", 1, PARTITIONS_MAX), ("steps", 1, 2**40), ("keep_every", 0, 2**40)
         for name, least, limit in ranges:
             value = getattr(self, name)

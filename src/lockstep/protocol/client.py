@@ -145,6 +145,7 @@ class RunStatus(Message, frozen=True):
     stores: list[Member]  # The live nodes that may have its results, keepers first.
     steps: list[StepStats] = []  # For `Watch`: those since the last status, or the recent ones.
     unsettled: str = ""  # For `Inspect`: why a stopped run's disks cannot be searched, if so.
+    diagnosis: str = ""  # The last verdict on its speed, whatever it does now.
 
 
 class NodeStatus(Struct, frozen=True):

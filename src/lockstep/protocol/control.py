@@ -168,6 +168,7 @@ class Work(Struct, frozen=True, array_like=True):
     partitions: list[int]
     costs_s: list[float]  # By partition, as on one of this node's cores at speed 1.
     nbytes: list[int]
+    width: int = 0  # The sum of its graphs' widths.
 
 
 class Progress(Message, frozen=True):

@@ -1,5 +1,6 @@
 """One partition's task graph for one step, as numbers and opaque bytes."""
 
+from collections import Counter
 from collections.abc import Mapping
 from enum import IntEnum
 from typing import Annotated
@@ -115,6 +116,12 @@ class Graph(Struct, gc=False):
     result: int | None = None  # On partition 0 of the analysis: the packed result.
     validity: Validity | None = None
 
+    @property
+    def width(self) -> int:
+        """The most tasks of one name that can run side by side."""
+        alike = Counter((task.name, task.rank, task.depth) for task in self.tasks)
+        return max([*alike.values(), *(loop.body.width for loop in self.loops)], default=0)
+
 
 class Loop(Struct, gc=False):
     """A body that is declared once. Its slots are its own, and it uses the graph's groups."""
@@ -145,6 +152,7 @@ class Packed(Struct, gc=False):
     kept: dict[str, _Slot]
     result: _Slot | None
     validity: Validity | None = None
+    width: Annotated[int, Meta(ge=0, lt=1 << 31)] = 0
 
 
 def order_of(task: Task) -> int:

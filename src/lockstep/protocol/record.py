@@ -75,6 +75,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     snapshot_bytes: int = 0
     keep_every: int = 0
     keep_last: bool = False
+    remedies: dict[str, str] = {}  # Those that differ from `remedies.DEFAULTS`.
     sleeping: bool = False
     trace: bool = False
     nodes_min: int = 1  # The run waits for this many before it starts or resumes.

@@ -27,6 +27,7 @@ from lockstep.apps.lammps import (
 from lockstep.apps.lammps.rehearsal import Request, Sample, Survey, survey_all
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
+from lockstep.apps.md import remedies
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.md.analysis.shells import with_gap
@@ -37,6 +38,8 @@ _BYTES_PER_ATOM = 80  # The analysis's arrays.
 _ATOMS_PER_THREAD = 500
 _SHORT_RANGE = {"lj": 2.5, "metal": 5.0, "real": 5.0}
 _SPACINGS = 2.3  # The same range in other units, in mean distances between atoms.
+_SPREAD = "change what the run's first line names, so that it runs across nodes"
+_MORE_REPLICAS = "run more replicas at once, in [variables]"
 
 
 class Settings(Struct, forbid_unknown_fields=True):
@@ -132,6 +135,7 @@ def _on_one_node(
         for name, block in blocks.items():
             step.save(name, block)
 
+    wider = _MORE_REPLICAS if len(replicas) > 1 else _SPREAD
     return lockstep.Program(
         simulate=simulate,
         analyse=lambda step: _analyse(step, analyses[step.partition]),
@@ -140,6 +144,7 @@ def _on_one_node(
         keep_every=settings.keep_every,
         keep_last=True,
         description=description,
+        remedies=remedies.FOR_ANY_RUN_FILE | dict.fromkeys(("tasks", "partitions", "wide"), wider),
         readout={
             "replica0." * (len(replicas) > 1) + name: unit
             for name, unit in columns.readout(analyses[0].system.units).items()

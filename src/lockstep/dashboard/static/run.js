@@ -21,7 +21,7 @@ export function showRun(run) {
   show($("phase"), phase(run));
   const about = [run.user, run.id, `policy ${run.policy}`, run.nodes && count(run.nodes, "node")];
   show($("about"), about.filter(Boolean).join(" · "));
-  show($("reason"), run.error ? "" : run.reason);
+  show($("reason"), run.error ? "" : run.reason || run.diagnosis);
   show($("error"), run.error);
   $("error").hidden = !run.error;
   viewer.follow(run);

@@ -15,6 +15,7 @@ from lockstep.apps.lammps import columns
 from lockstep.apps.lammps.spread import program
 from lockstep.apps.lammps.spread.plan import FORMAT, Job, Obstacle, Plan
 from lockstep.apps.lammps.spread.translation import make_plan
+from lockstep.apps.md import remedies
 
 _MARK = "spread format"
 
@@ -52,6 +53,7 @@ def build(job: Job) -> lockstep.Program:
         made,
         identity=identity,
         description="\n".join([opening, made.description, *plan.notes]),
+        remedies=remedies.FOR_ANY_RUN_FILE,
         readout=columns.readout(plan.start.summary["units"]),
     )
 

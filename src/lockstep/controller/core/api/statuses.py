@@ -28,6 +28,7 @@ def of_run(run: Coordinator, roster: Membership, now: float) -> RunStatus:
         accounts.cores() if active else (0, 0),
         summary.reason(run, roster, now),
         [up[name].member for name in stores if name in up],
+        diagnosis=accounts.breakdown.verdict.line,
     )
 
 

@@ -1,4 +1,4 @@
 """Says why a run is slow.
 
-In reading order: summary, delays, bottleneck.
+In reading order: summary, delays, bottleneck, grain.
 """

@@ -1,33 +1,42 @@
-"""Names what costs a run most of its lost time, and what would help."""
+"""Names what costs a run most of its lost time, what would help, and how much."""
 
+import math
 import statistics
 from collections import defaultdict
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from lockstep.controller.core.diagnosis import grain
 from lockstep.controller.core.membership.nodes import NodeState
-from lockstep.controller.core.metrics.breakdown import FOR_OTHERS, Window
+from lockstep.controller.core.metrics.breakdown import FOR_OTHERS, Verdict, Window
+from lockstep.protocol import remedies
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RunRecord
-from lockstep.protocol.uses import SERVICES, Use
+from lockstep.protocol.uses import SERVICES, Use, held_s
 from lockstep.words import count
 
 WELL_USED = 0.8
+_STILL_POOR = 0.85  # Once a cause has been named.
+_STICKY = 1.4  # So much larger must another cause be to take its place.
 _SLOW = 0.7
 _LOPSIDED = 0.6
 _MOSTLY = 0.5
 _SHORT_STEP_S = 0.05
+_SHORT_TASKS = 0.1  # The work around such tasks, over that in them.
+_LONGER = 10  # The factor that is advised for the length of a step.
 
 _AROUND = (Use.WORKER_OVERHEAD, *SERVICES, Use.OTHER_PROCESSES)
-_OVERHEAD = (Use.WORKER_OVERHEAD, *SERVICES, Use.WAIT_DISPATCH)
+_SAVING = (Use.WAIT_DISK, Use.WAIT_COPY)
 _UNFOLDING = (Use.UNFOLDING, Use.WAIT_UNFOLDING)
-_FOR_EACH_STEP = (*_OVERHEAD, *_UNFOLDING, Use.WAIT_DISK, Use.WAIT_COPY, Use.WAIT_COMMIT)
-_DEPENDENCES = (Use.SIMULATION, Use.WAIT_TASK, Use.NO_PARTITION)
+_FOR_EACH_STEP = (*_UNFOLDING, *_SAVING, Use.AGENT, Use.VAULT, Use.WAIT_DISPATCH, Use.WAIT_COMMIT)
+_COMPUTING = (Use.SIMULATION, Use.ANALYSIS, Use.WORKER_OVERHEAD)
 
 
 class Cause(NamedTuple):
-    what: str
-    advice: str
+    kind: str
+    detail: str
+    remedy: str
+    gain: float | None = None  # If it is predicted. Else the cause's own time bounds it.
 
 
 class Bottleneck:
@@ -38,6 +47,7 @@ class Bottleneck:
         self._window = window
         self._nodes = nodes
         self._cores = cores
+        self._grain = grain.best(window, cores)
         self._layout = record.plan.layout(record.published)
         reports = {name: nodes[name].report for name in window.nodes if name in nodes}
         usual = statistics.median_high([each.clock for each in reports.values()] or [1.0])
@@ -48,29 +58,62 @@ class Bottleneck:
         typical = statistics.median_high(speeds.values() or [1.0])
         self._slow = {name: s / typical for name, s in speeds.items() if s / typical < _SLOW}
 
-    def verdict(self) -> str:
-        lost = self._lost()
+    def verdict(self, before: Verdict) -> Verdict:
+        lost, whole_s = self._lost(), sum(self._window.total)
         by_use = self._causes(lost)
-        causes: defaultdict[Cause, float] = defaultdict(float)
+        causes: defaultdict[str, float] = defaultdict(float)
         for use, cause in by_use.items():
-            causes[cause] += lost[use]
-        cause = max(causes, key=causes.__getitem__)
+            causes[cause.kind] += lost[use]
+        kind = max(causes, key=lambda each: causes[each] * (_STICKY if each == before.kind else 1))
+        cause = by_use[max((u for u in Use if by_use[u].kind == kind), key=lost.__getitem__)]
         # A run that keeps waiting for its copies would gain nothing from mending a larger loss.
-        if lost[Use.WAIT_DISK] + lost[Use.WAIT_COPY] > (1 - WELL_USED) * sum(self._window.total):
+        sticky = _STICKY if by_use[Use.WAIT_DISK].kind == before.kind else 1
+        if sticky * sum(lost[use] for use in _SAVING) > (1 - WELL_USED) * whole_s:
             cause = by_use[Use.WAIT_DISK]
         # A slow node is worth a word even where the others make up for it.
-        if self._window.efficiency >= WELL_USED and not (self._slow and cause == self._slowness()):
-            return self._full_speed()
-        share = causes[cause] / (sum(causes.values()) or 1)
-        return f"{cause.what} ({share:.0%} of the lost time); {cause.advice}"
+        is_well = self._window.efficiency >= (_STILL_POOR if before.kind else WELL_USED)
+        if is_well and cause.kind != "slow node":
+            return Verdict("", self._full_speed())
+        share = causes[cause.kind] / (sum(causes.values()) or 1)
+        bound = whole_s / max(whole_s - causes[cause.kind], 0.001 * whole_s)
+        gain = f"about {cause.gain:.1f}" if cause.gain else f"up to {bound:.1f}"
+        advice = f"to be {gain} times as fast, {cause.remedy}"
+        if not cause.remedy or (cause.gain or bound) < grain.WORTHWHILE:
+            advice = "no one change would gain much"
+        line = f"{cause.kind}: {cause.detail} ({share:.0%} of the lost time); {advice}"
+        return Verdict(cause.kind, line)
 
     def _causes(self, lost: list[float]) -> dict[Use, Cause]:
-        by_use = {use: self._cause(use, lost) for use in Use}
-        if self._window.step_s < _SHORT_STEP_S:
-            rate = f"unfolding, saving and publishing {1 / self._window.step_s:.0f} a second"
-            cause = Cause(f"short steps: {rate} is the limit", "put more timesteps in a step")
-            by_use |= dict.fromkeys(_FOR_EACH_STEP, cause)
+        """Uses that have the same remedy are one cause."""
+        window, by_use = self._window, {use: self._cause(use, lost) for use in Use}
+        if by_use[Use.WAIT_TASK].kind == "short tasks":
+            by_use |= dict.fromkeys(grain.AROUND_TASKS, by_use[Use.WAIT_TASK])
+        elif self._grain.width < window.width:
+            by_use[Use.LINKS] = by_use[Use.WORKER_OVERHEAD]
+        if window.step_s < _SHORT_STEP_S:
+            uses = (*_FOR_EACH_STEP, *grain.AROUND_TASKS)
+            by_use |= dict.fromkeys(uses, self._short_steps(lost, uses))
+        elif "step" in self._record.spec.remedies:  # Its users cannot change how a step is made.
+            is_saving = sum(lost[u] for u in _SAVING) > _MOSTLY * sum(
+                lost[u] for u in _FOR_EACH_STEP
+            )
+            others = [use for use in _FOR_EACH_STEP if not (is_saving and use in _SAVING)]
+            by_use |= dict.fromkeys(others, self._short_steps(lost, _FOR_EACH_STEP))
         return by_use
+
+    def _remedy(self, name: str, number: int = 0) -> str:
+        return remedies.words(self._record.spec.remedies, name, number)
+
+    def _short_steps(self, lost: list[float], uses: tuple[Use, ...]) -> Cause:
+        """Longer steps also need less analysis for the same simulated time."""
+        window, whole_s = self._window, sum(self._window.total)
+        saved_s = (1 - 1 / _LONGER) * (window.total[Use.ANALYSIS] + sum(lost[u] for u in uses))
+        return Cause(
+            "short steps",
+            f"unfolding, saving and publishing {1 / window.step_s:.2g} a second takes much time",
+            self._remedy("step", _LONGER),
+            whole_s / max(whole_s - saved_s, whole_s / _LONGER),
+        )
 
     def _lost(self) -> list[float]:
         window, total = self._window, self._window.total
@@ -86,17 +129,17 @@ class Bottleneck:
             lost[use] -= moved_s
         # A wait for a task is in part a wait for what made it take longer.
         inside_s = sum(total[use] for use in (Use.SIMULATION, Use.ANALYSIS, Use.BLOCKED))
-        held_s = inside_s + sum(total[use] for use in _AROUND) or 1
+        taken_s = inside_s + sum(total[use] for use in _AROUND) or 1
         for wait in (Use.WAIT_TASK, Use.WAIT_HALO, Use.WAIT_ANALYSIS):
             for use in _AROUND:
-                lost[use] += lost[wait] * total[use] / held_s
-            lost[wait] *= inside_s / held_s
+                lost[use] += lost[wait] * total[use] / taken_s
+            lost[wait] *= inside_s / taken_s
         return lost
 
     def _cause(self, use: Use, lost: list[float]) -> Cause:
         window = self._window
         match use:
-            case Use.SIMULATION | Use.WAIT_TASK | Use.NO_PARTITION:
+            case Use.SIMULATION | Use.WAIT_TASK | Use.WAIT_HALO | Use.NO_PARTITION:
                 return self._dependences(lost)
             case Use.ANALYSIS | Use.WAIT_ANALYSIS:
                 return self._analysis()
@@ -107,97 +150,82 @@ class Bottleneck:
             case Use.WAIT_DISK | Use.WAIT_COPY:
                 return self._saving()
             case Use.WAIT_NETWORK:
-                return Cause(
-                    f"network-bound: blocks from {self._sender()} are long on their way",
-                    "exchange fewer or smaller halos, or use fewer nodes",
-                )
+                detail = f"blocks from {self._sender()} are long on their way"
+                return Cause("network-bound", detail, "use a faster network, or one node")
             case Use.LINKS:
-                return Cause(
-                    "halos: sending them takes the tasks' cores",
-                    "exchange fewer or smaller halos, or use fewer nodes",
-                )
+                return Cause("halos", "sending them takes the tasks' cores", "use fewer nodes")
             case Use.VAULT:
-                return Cause(
-                    "saving: writing and sending copies takes the tasks' cores",
-                    "save fewer or smaller snapshots",
-                )
-            case Use.WAIT_HALO:
-                return Cause(
-                    f"halos: the nodes wait for each other by turns, most for {self._sender()}",
-                    "give each node more partitions, so that it has work meanwhile",
-                )
+                detail = "writing and sending copies takes the tasks' cores"
+                return Cause("saving", detail, self._remedy("step", _LONGER))
             case Use.WAIT_MEMORY:
                 return Cause(
-                    "memory-bound: the simulation waits for the analysis to make room on "
-                    + window.worst(use),
+                    "memory-bound",
+                    f"the simulation waits for the analysis to make room on {window.worst(use)}",
                     "use more nodes, or smaller snapshots",
                 )
             case Use.WAIT_OTHER_RUN:
                 node = self._nodes.get(name := window.worst(use))
                 runs = [meter.run for meter in node.report.meters] if node else []
                 other = next((f"run {r}" for r in runs if r != self._record.id), "another run")
-                return Cause(
-                    f"shared cores: it waits while {other} has the cores of {name}",
-                    "wait for that run to end, or add nodes",
-                )
+                detail = f"it waits while {other} has the cores of {name}"
+                return Cause("shared cores", detail, "wait for that run to end, or add nodes")
             case Use.WAIT_POLICY:
-                policy = self._record.spec.policy
-                return Cause(f"policy {policy} leaves cores idle", "use the policy auto")
+                kind = f"policy {self._record.spec.policy} leaves cores idle"
+                return Cause(kind, "tasks are ready meanwhile", "use the policy auto")
             case Use.UNFOLDING | Use.WAIT_UNFOLDING:
-                return Cause(
-                    "unfolding: declaring each step's tasks takes long",
-                    "use lockstep.repeat, and compute only inside tasks",
-                )
+                detail = "declaring each step's tasks takes long"
+                return Cause("unfolding", detail, self._remedy("unfolding"))
             case Use.BLOCKED:
-                return Cause(
-                    "blocked tasks: they hold their cores while they wait for a file or the like",
-                    "read inputs once, in start()",
-                )
+                detail = "they hold their cores while they wait for a file or the like"
+                return Cause("blocked tasks", detail, "read inputs once, in start()")
             case Use.RECOVERY:
-                loading = f"loading the program on {window.worst(use)}"
-                return Cause(loading, "this passes by itself")
+                return Cause(f"loading the program on {window.worst(use)}", "this passes", "")
             case Use.WAIT_COMMIT:
-                return Cause(
-                    "publishing: every node waits for the others' copies and for the leader",
-                    "put more timesteps in a step",
-                )
-        return Cause(
-            "overhead-bound: the runtime's work around each task is the limit",
-            "use longer tasks, or fewer partitions",
-        )
+                detail = "every node waits for the others' copies and for the leader"
+                return Cause("publishing", detail, self._remedy("step", _LONGER))
+        detail = "the runtime's work around each task is the limit"
+        if self._grain.width < window.width:
+            return self._regrained("too many tasks")
+        return Cause("overhead-bound", detail, "")
 
     def _dependences(self, lost: list[float]) -> Cause:
         """Cores wait for the simulation's own tasks, on their node or on a busier one."""
-        window, partitions = self._window, self._record.spec.partitions
+        window, spec, nodes = self._window, self._record.spec, len(self._window.nodes)
         task, idle_s = window.awaited(Side.SIMULATION) or (None, 0.0)
         waits_s = window.total[Use.WAIT_TASK] + window.total[Use.WIDE_TASK]
         culprit = task if idle_s > _MOSTLY * waits_s else None
-        uneven = lost[Use.SIMULATION] > _MOSTLY * sum(lost[use] for use in _DEPENDENCES)
+        uneven = lost[Use.SIMULATION] > _MOSTLY * sum(lost[use] for use in grain.FOR_TASKS)
         if task and task.wide:
             return self._wide()
         if culprit and culprit.serial:
-            return Cause(
-                f"serial task: cores wait for {culprit.name}, of partition {culprit.partition}",
-                "split it into tasks that can run side by side",
-            )
+            detail = f"cores wait for {culprit.name}, of partition {culprit.partition}"
+            return Cause("serial task", detail, self._remedy("serial"))
         if hot := self._hot(uneven):
             return hot
-        if partitions < self._cores:
-            return Cause(
-                f"too few partitions: {partitions:,} for {count(self._cores, 'core')}",
-                "use more partitions or tasks, or fewer nodes",
-            )
-        if uneven:
-            moves = self._record.spec.policy.moves
-            return Cause(
-                f"uneven load: the others wait for {window.critical}, which has more work",
-                "use more partitions" if moves else "use the policy auto, which moves work",
-            )
+        if spec.partitions < nodes:
+            detail = f"{spec.partitions:,} for {count(self._cores, 'core')} on {nodes:,} nodes"
+            wanted = self._cores if window.width < self._cores else nodes
+            return Cause("too few partitions", detail, self._remedy("partitions", wanted))
+        if uneven and window.width >= self._cores:
+            finer = self._remedy("partitions", 2 * spec.partitions)
+            remedy = finer if spec.policy.moves else "use the policy auto, which moves work"
+            detail = f"the others wait for {window.critical}, which has more work"
+            return Cause("uneven load", detail, remedy)
+        if self._grain.width > window.width:
+            return self._regrained("too few tasks")
+        around_s = sum(window.lost[use] for use in grain.AROUND_TASKS)
+        if (
+            self._grain.width == window.width
+            and around_s > _SHORT_TASKS * window.total[Use.SIMULATION]
+        ):
+            detail = f"each round of the simulation has too little work for {self._cores:,} cores"
+            return Cause("short tasks", detail, "")
         name = f", most for {task.name}" if task else ""
-        return Cause(
-            f"too few tasks are ready: they wait for each other{name}",
-            "use more partitions or tasks, or fewer nodes",
-        )
+        return Cause("dependences", f"tasks wait for each other{name}", "")
+
+    def _regrained(self, kind: str) -> Cause:
+        detail = f"{self._window.width:,} at a time for {count(self._cores, 'core')}"
+        return Cause(kind, detail, self._remedy("tasks", self._grain.width), self._grain.gain)
 
     def _hot(self, uneven: bool) -> Cause | None:
         """A partition that costs much is to blame only if cores wait for it, or for its node."""
@@ -213,59 +241,54 @@ class Bottleneck:
         if owner in self._slow:  # A slow CPU makes its partitions look hot.
             return self._slowness()
         more = f", and {len(hot) - 1:,} more cost over twice as much" * (len(hot) > 1)
-        return Cause(
-            f"hot partition: {first} on {owner} costs {hot[first]:.1f} times the others{more}",
-            f"give {'them' if more else 'it'} more tasks, or use more partitions",
-        )
+        detail = f"{first} on {owner} costs {hot[first]:.1f} times the others{more}"
+        wider = 2 * max(window.width, self._cores)
+        return Cause("hot partition", detail, self._remedy("hot", wider))
 
     def _analysis(self) -> Cause:
         task, _ = self._window.awaited(Side.ANALYSIS) or (None, 0.0)
         name = f"task {task.name}" if task else f"work on {self._window.critical}"
-        return Cause(
-            f"analysis-bound: the simulation waits for the analysis, most for its {name}",
-            "split the analysis into more tasks, or make it cheaper",
-        )
+        detail = f"the simulation waits for the analysis, most for its {name}"
+        return Cause("analysis-bound", detail, self._remedy("analysis"))
 
     def _wide(self) -> Cause:
         tasks = {task: idle_s for task, idle_s in self._window.tasks.items() if task.wide}
         name = max(tasks, key=tasks.__getitem__).name if tasks else "it"
-        return Cause(
-            f"wide task: {name} runs on one node, and does not fill {count(self._cores, 'core')}",
-            "give the run fewer nodes or cores, or a larger system",
-        )
+        detail = f"{name} runs on one node, and does not fill {count(self._cores, 'core')}"
+        return Cause("wide task", detail, self._remedy("wide"))
 
     def _slowness(self) -> Cause:
         if not self._slow:
             total = self._window.total
-            had_s = total[Use.SIMULATION] + total[Use.ANALYSIS] + total[Use.WORKER_OVERHEAD]
+            had_s = sum(total[use] for use in _COMPUTING)
             share = had_s / (had_s + total[Use.OTHER_PROCESSES] or 1)
             return Cause(
-                f"other processes: they leave tasks only {share:.0%} of their cores' time",
+                "other processes",
+                f"they leave tasks only {share:.0%} of their cores' time",
                 "stop what else runs on these CPUs, or raise the CPU quota",
             )
         name = min(self._slow, key=self._slow.__getitem__)
-        return Cause(
-            f"slow node: {name} runs at {self._slow[name]:.0%} of the others' speed",
-            "look for other processes or throttling there, or drain it",
-        )
+        detail = f"{name} runs at {self._slow[name]:.0%} of the others' speed"
+        return Cause("slow node", detail, "end the other processes or the throttling there")
 
     def _saving(self) -> Cause:
         """A second copy waits for the network and then for a disk. The vaults time both."""
-        name = self._window.worst(Use.WAIT_DISK, Use.WAIT_COPY)
-        partner = self._layout.partner_of.get(name, "")
-        own = self._window.nodes[name]
+        window = self._window
+        name = window.worst(*_SAVING)
+        partner, own = self._layout.partner_of.get(name, ""), window.nodes[name]
+        # All idle time goes once the saving keeps up, whatever it was counted under.
+        gain = sum(window.total) / max(held_s(window.total), 0.001 * sum(window.total))
+        longer = self._remedy("step", math.ceil(2 * gain))
         if own[Use.WAIT_COPY] > own[Use.WAIT_DISK] and {name, partner} <= self._nodes.keys():
             disks = self._nodes[name].report.disk, self._nodes[partner].report.disk
-            if disks[0].send_busy > disks[1].write_busy:
-                return Cause(
-                    f"network-bound: {name} waits for its copies to reach {partner}",
-                    "save fewer or smaller snapshots, or use more nodes",
-                )
+            writing_s = window.nodes[partner][Use.WAIT_DISK] if partner in window.nodes else 0.0
+            is_disk = disks[1].write_busy > disks[0].send_busy
+            if not (is_disk or writing_s > _MOSTLY * own[Use.WAIT_COPY]):
+                detail = f"{name} waits for its copies to reach {partner}"
+                return Cause("network-bound", detail, f"{longer}, or use a faster network", gain)
             name = partner
-        return Cause(
-            f"disk-bound: {name} takes long to write its copies",
-            "save fewer or smaller snapshots, or use a faster disk",
-        )
+        detail = f"{name} takes long to write its copies"
+        return Cause("disk-bound", detail, f"{longer}, or use a faster disk", gain)
 
     def _sender(self) -> str:
         senders = self._window.senders

@@ -93,8 +93,9 @@ def _bottleneck(run: Coordinator, roster: Membership, nodes: dict[str, NodeState
         cause = f"overloaded: the nodes wait for a CPU, and report {roster.late_s:.1f} s late"
     else:
         cores = sum(run.accounts.cores())
-        window.verdict = window.verdict or Bottleneck(record, window, nodes, cores).verdict()
-        cause = window.verdict
+        cause = run.accounts.breakdown.judge(
+            window, lambda before: Bottleneck(record, window, nodes, cores).verdict(before)
+        ).line
     rationed = f"; {run.rationed}" if run.rationed else ""
     return f"{cause}{rationed} (efficiency now {window.efficiency:.0%})"
 

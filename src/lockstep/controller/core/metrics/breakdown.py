@@ -6,9 +6,9 @@ difference between the two nodes' accounts. See journal/idle-time.md.
 
 import functools
 from collections import defaultdict, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from lockstep.protocol import uses
 from lockstep.protocol.control import Work
@@ -17,11 +17,16 @@ from lockstep.protocol.uses import Amounts, Awaited, Spent, Use
 
 T = TypeVar("T")
 
-_PERIODS, _PERIOD_S = 3, 0.7
+_PERIODS_MIN, _PERIODS_MAX, _PERIOD_S = 3, 6, 0.7
 _HOT = 2.0
 _NAMES_MAX = 4096  # Of tasks and nodes in one period, however long it lasts.
 FOR_OTHERS = (Use.WAIT_HALO, Use.WAIT_COMMIT, Use.NO_PARTITION)
 _OWN = [use for use in Use if use not in FOR_OTHERS]
+
+
+class Verdict(NamedTuple):
+    kind: str = ""  # Of the cause that it names, if any.
+    line: str = ""
 
 
 @dataclass
@@ -54,7 +59,7 @@ class Window:
         self.costs_s = functools.reduce(uses.add, (period.costs_s for period in periods))
         self.tasks = _summed(each for period in periods for each in period.tasks)
         self.senders = _summed(each for period in periods for each in period.senders)
-        self.verdict = ""  # Kept, since finding it takes milliseconds on a thousand nodes.
+        self.width = max(1, sum(work.width for work in periods[-1].works))
         self._works = [period.works for period in periods]
 
     @property
@@ -128,8 +133,10 @@ class Breakdown:
     """For one generation. Its first step includes the start, so the first period follows that."""
 
     def __init__(self) -> None:
+        self.verdict = Verdict()
+        self._judged: Window | None = None
         self._open: _Period | None = None
-        self._periods: deque[_Period] = deque(maxlen=_PERIODS)
+        self._periods: deque[_Period] = deque(maxlen=_PERIODS_MAX)
         self._works: Sequence[Work] = ()
         self._window: Window | None = None
 
@@ -155,9 +162,15 @@ class Breakdown:
         self._open, self._window = _Period(now), None
 
     def window(self) -> Window | None:
-        if self._window is None and len(self._periods) == _PERIODS:
+        if self._window is None and len(self._periods) >= _PERIODS_MIN:
             self._window = Window(self._periods)
         return self._window if self._window and any(self._window.total) else None
+
+    def judge(self, window: Window, find: Callable[[Verdict], Verdict]) -> Verdict:
+        """Once for each window, since it takes milliseconds. `find` gets the verdict before."""
+        if window is not self._judged:
+            self._judged, self.verdict = window, find(self.verdict)
+        return self.verdict
 
 
 def _summed(amounts: Iterable[tuple[T, float]]) -> dict[T, float]:

@@ -4,7 +4,7 @@ import math
 
 from msgspec import structs
 
-from lockstep.protocol import client, lineage
+from lockstep.protocol import client, lineage, remedies
 from lockstep.protocol.control import Fatal
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.layout import Topology, unpack_indices
@@ -51,7 +51,7 @@ def check(spec: RunSpec) -> str:
         return f"a program's identity has at most {_IDENTITY_CHARS_MAX:,} characters"
     if min(spec.snapshot_bytes, spec.nodes_min, spec.nodes_max, spec.policy.simulation_cores) < 0:
         return "a run's sizes cannot be negative"
-    return ""
+    return remedies.flaw(spec.remedies)
 
 
 def steer(request: client.Request, record: RunRecord) -> RunRecord | str:

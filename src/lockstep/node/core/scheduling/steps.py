@@ -26,6 +26,11 @@ class Stage:
         self.computing = len(partitions)
         self.storing = len(partitions)
         self.computed_at = 0.0
+        self._width = 0
+
+    def add(self, partition: int, graph: Packed, costs: dict[str, float]) -> None:
+        self.tallies[partition] = Tally(graph, costs)
+        self._width += graph.width
 
     def computed(self, partition: int, digest: bytes, nbytes: int, now: float) -> None:
         self.tallies[partition].close(nbytes)
@@ -46,6 +51,7 @@ class Stage:
             self.partitions,
             [tally.cost_s for tally in tallies],
             [tally.nbytes for tally in tallies],
+            self._width,
         )
 
 
@@ -81,7 +87,7 @@ class Pipeline:
     def add(self, stage: Stage, partition: int, graph: Packed, piece: dict[str, Blob]) -> Part:
         part = Part(stage.flow, partition, graph, piece)
         costs = {name: self._predict(part, name) for name in part.counts}
-        stage.tallies[partition] = Tally(graph, costs)
+        stage.add(partition, graph, costs)
         return part
 
     def finish(self, item: OwnTask, outputs: list[Blob], usage: Usage) -> None:

@@ -1,0 +1,12 @@
+"""What the status advises for a slow run, in the keys of a run file."""
+
+FOR_ANY_RUN_FILE = {
+    "step": "make timesteps_per_step {n} times as large",
+    "analysis": "in [analysis], raise frame_every, lower width and height, or measure less",
+    **dict.fromkeys(("tasks", "partitions", "hot", "serial", "unfolding"), ""),
+}
+FOR_MD = FOR_ANY_RUN_FILE | {
+    "tasks": "set domains = {n}",
+    "hot": "set domains = {n}",
+    "partitions": "set a grid of at least {n} partitions",
+}
