@@ -24,6 +24,7 @@ An adopted step is the one delicate case, since its second copy saves it. It is 
 Two pushes remain. Neither was built as a fetch, so these are reasons and not measurements:
 
 - `Want` serves a run that has just recovered. Every node waits for those copies, and the sender has several lanes and reports a dead link after 4 s.
+  It takes about 45 lines. The loop has one thread and reports a dead link after two passes, and would need about 25 lines to know a running run's copies and to blame a link for one.
 - A salvage moves steps that are on two disks and in no record, which no rule over the record can ask for.
 
 ## What the seeds showed

@@ -59,6 +59,13 @@ The first column is the present code with `freshness.may_know_more` returning no
 That design loses a step if the ledger is restored, the disks that knew better are put back too, and the silent machine has the only copies.
 We chose the second column, because a wait costs one command from an operator who has just restored the power, and a lost step cannot be mended.
 
+Seed 900017 seemed to wait without cause: a leader was elected, one holder had restarted, and the arbiter, which holds no copies, was destroyed. The wait is right.
+The same answers come from a history in which the arbiter had become that holder's partner and has the only copies of later steps. `test_witnesses.py` tells both stories.
+The simulation had allowed a wait only for a dead *partner*, and now allows one wherever the faults leave no pair of witnesses.
+
+Seed 1000533 did wait without cause. A run that had not started yet waited for a node that it had once chosen, and the node came back drained and with an empty disk. No record named it any more,
+so nobody asked it. Until a run has a layout, its record now names every node that it has chosen.
+
 ## A clean stop
 
 No protocol can tell a clean stop from a whole cluster that was put back to that stop, since any token that the stop leaves is put back with it.
