@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 
 from lockstep.apps.md import split_check
+from lockstep.apps.md.forces.eam import EmbeddedAtom
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
 from lockstep.apps.md.forces.vectorised import Vectorised, lanes
+from lockstep.apps.md.inputs import eam_files
 from lockstep.apps.md.integrator import BlowUp
 from tests.md.harness import load, potential_file, run, write_data
 
@@ -47,8 +49,12 @@ def assert_agree(style, files, names):
     )
     ours = Vectorised(theirs)
     assert ours.terms
+    assert_same(ours, theirs, len(names))
+
+
+def assert_same(ours, theirs, types):
     for spacing, shake in ((1.9, 0.1), (2.5, 0.3), (3.3, 0.3)):
-        sample = split_check._sample(spacing, shake, len(names))
+        sample = split_check._sample(spacing, shake, types)
         whole, found = theirs.whole(sample), split_check._split(ours, sample, 1, (2, 1, 1))
         assert np.abs(found.forces - whole.forces).max() <= 1e-9 * np.abs(whole.forces).max()
         assert found.energies.sum() == pytest.approx(whole.energies.sum(), rel=1e-9)
@@ -91,6 +97,15 @@ def test_the_options_of_snap(tmp_path, option):
 def test_what_only_lammps_has_is_left_to_it(tmp_path, style, line):
     described = load(tmp_path, **SILICON, pair_style=style, pair_coeff=line).description
     assert style in described and "vectorised" not in described
+
+
+@pytest.mark.parametrize(("style", "file", "names"), [e for e in shipped() if "eam/" in e[0]])
+def test_the_kernel_of_the_key_eam_agrees_too(style, file, names):
+    theirs = PairStyle(
+        Commands(style, [f"* * {file} {' '.join(names)}"], None), len(names), "metal"
+    )
+    ours = EmbeddedAtom(eam_files.read_file(SHIPPED / file, file), range(len(names)))
+    assert_same(ours, theirs, len(names))
 
 
 def test_a_file_for_each_type_of_eam(tmp_path):

@@ -40,9 +40,9 @@ class EmbeddedAtom(pairwise.Pairwise):
         self._embedding = splines.through(tables.embedding[list(elements)][None]).copy()
         self._grid = (1 / tables.dr, tables.cutoff * tables.cutoff)
         super().__init__(1.0, 1.0)
-        self._density_rounder = pairwise.rounder(
-            16 * max(tables.rho_max, np.abs(tables.density[both]).max())
-        )
+        # Some tables soar where no atom gets, and a grid that held that would be far too coarse.
+        largest = np.clip(np.abs(tables.density[both]).max(), tables.rho_max, 16 * tables.rho_max)
+        self._density_rounder = pairwise.rounder(16 * largest)
 
     def load(self) -> None:
         super().load()
