@@ -132,14 +132,16 @@ def describe(
 @_NODES
 @_CLUSTER
 @click.option("--steps", default=24, show_default=True, type=click.IntRange(12))
+@click.option("--spot", default=1.0, help="The cost rises so much more in an eighth of the box.")
 @click.option("--set", "extras", multiple=True, help="Another line for md's run file.")
 @_KEEP
 def run_lab(
-    nodes: str, access: Path | None, steps: int, extras: list[str], keep: Path | None
+    nodes: str, access: Path | None, steps: int, spot: float, extras: list[str], keep: Path | None
 ) -> None:
     """Run the lab's whole graph, on the cluster that `describe nodes-N-slow` gives."""
     with _folder(keep, None) as folder:
-        program = lab.write(folder / "job", int(nodes), steps, tomllib.loads("\n".join(extras)))
+        more = tomllib.loads("\n".join(extras))
+        program = lab.write(folder / "job", int(nodes), steps, spot, more)
         timeline.run(lockstep.connect(access), program, int(nodes), folder / "out")
         cores = _workload(f"nodes-{nodes}-slow", None, 0).full_cores
         click.echo(json.dumps(timeline.figures(folder / "out", cores)))
