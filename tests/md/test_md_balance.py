@@ -197,6 +197,19 @@ def test_no_partition_of_65536_declares_work_for_all(tmp_path):
         assert max(len(task.inputs) for task in graph.tasks) <= 64
 
 
+def test_only_a_few_partitions_are_sent_the_whole_plan(tmp_path):
+    lattice = {"kind": "sc", "cells": [160, 160, 160], "density": 0.8}
+    program = load(tmp_path, lattice=lattice, grid=[16, 16, 16])
+    parent, leaf = (
+        unfold(program, Side.SIMULATION, 29, partition, dict.fromkeys(simulation.STATE))
+        for partition in (1, 40)
+    )
+    [excerpts] = [task for task in parent.tasks if task.name == "excerpts"]
+    sent = {each.slot - excerpts.output for each in parent.exports}
+    assert sent >= {*range(1, 33)}
+    assert "excerpts" not in [task.name for task in leaf.tasks]
+
+
 def test_a_uniform_liquid_stays_in_its_cells(tmp_path, plans):
     lattice = {"cells": 12, "density": 0.8442}
     run(tmp_path, lattice=lattice, initial_temperature=2, steps=3, timesteps_per_step=8)

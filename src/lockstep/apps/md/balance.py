@@ -6,8 +6,10 @@ partition makes a histogram of its work within the parts so far, and `histogram_
 and cuts the parts. A piece keeps only the boxes that its own partition needs to know.
 """
 
+import functools
 import itertools
 import math
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -43,7 +45,7 @@ class Balancer:
         self._domains = division.count * division.system.grid.size
         self._weigh = lockstep.task(outputs=2)(self.weigh)
         self._count, self._divide = lockstep.task(outputs=2)(self.count), lockstep.task(self.divide)
-        self._excerpt = lockstep.task(self.excerpt)
+        self._excerpts = lockstep.task(self.excerpts)
 
     def load(self) -> None:
         _descend.load()
@@ -62,10 +64,19 @@ class Balancer:
         weights, own = self._weigh(step.partition, positions, types)
         load = step.allreduce(_add_loads, own)
         passes: list[Any] = []
-        for axis in range(3):
+
+        def cut(axis: int, *excerpts: Callable[[list[int], Any], Any]) -> Any:
             histogram, size = self._count(positions, weights, load, passes)
-            passes.append(histogram_tree.share_out(step, axis, histogram, size, self._divide, load))
-        step.save(snapshot.DOMAINS, self._excerpt(step.partition, load, passes))
+            divide = functools.partial(self._divide, axis=axis, load=load)
+            return histogram_tree.share_out(step, axis, histogram, size, divide, *excerpts)
+
+        def boxes(partitions: list[int], last: Any) -> Any:
+            task = self._excerpts.options(outputs=len(partitions))
+            return task(partitions, load, [*passes, last])
+
+        for axis in range(2):
+            passes.append(cut(axis))
+        step.save(snapshot.DOMAINS, cut(2, boxes))
 
     def weigh(self, cell: int, positions: Reals, types: Indices) -> tuple[Reals, Load]:
         system = self._system
@@ -113,13 +124,13 @@ class Balancer:
                 row[count + 1 :] = np.diff(np.interp(row[: count + 1], places, reached))
         return found
 
-    def excerpt(self, partition: int, load: Load, passes: list[Reals]) -> Reals:
-        """The boxes that a partition needs, or none if regular domains do as well."""
+    def excerpts(self, partitions: list[int], load: Load, passes: list[Reals]) -> list[Reals]:
+        """The boxes that each partition needs, or none if regular domains do as well."""
         shape = self._shape(load)
         if not 0 < passes[-1][:, shape[-1] + 1 :].max() < self._to_beat(load):
-            return np.empty((0, charts.BOX))
+            return [np.empty((0, charts.BOX))] * len(partitions)
         cuts = [found[:, : count + 1] for found, count in zip(passes, shape, strict=True)]
-        return self._division.excerpt(cuts, partition)
+        return [self._division.excerpt(cuts, each) for each in partitions]
 
     def _shape(self, load: Load) -> Shape:
         """A film or a wire fills little of the box along some axes, and gets few cuts there."""

@@ -20,22 +20,28 @@ _FAN_IN = 32
 
 
 def share_out(
-    step: lockstep.Step, name: int, histogram: Any, size: Any, work: Callable[..., Any], *more: Any
+    step: lockstep.Step,
+    name: int,
+    histogram: Any,
+    size: Any,
+    work: Callable[[Any, Any], Any],
+    excerpts: Callable[[list[int], Any], Any] = lambda partitions, rows: [rows] * len(partitions),
 ) -> Any:
-    """Gives every partition the rows of the task `work(histogram, parts, name, *more)`.
+    """Gives every partition its excerpt of the rows of the tasks `work(histogram, parts)`.
 
-    The block `size` has the number of parts, and how many keys each has.
+    The block `size` has the number of parts, and how many keys each has. A parent makes its
+    leaves' `excerpts`, since all rows for all partitions can be gigabytes.
     """
     up, across, pooled, down = ((verb, name) for verb in ("up", "across", "pooled", "down"))
     leader, rank = step.partition - step.partition % _TEAM, step.partition % _TEAM
-    end = min(leader + _TEAM, step.partitions)
-    children = range(leader + rank * _FAN_IN + 1, min(leader + (rank + 1) * _FAN_IN + 1, end))
-    if children:
+    if children := _children(step.partition, step.partitions):
         histogram = add_histograms([histogram, *(step.receive(up, child) for child in children)])
     if rank:
         parent = leader + (rank - 1) // _FAN_IN
         step.send(up, histogram, parent)
         answers = step.receive(down, parent)
+        if not children:
+            return answers
     else:
         leaders = range(0, step.partitions, _TEAM)
         split = split_histogram.options(outputs=1 + len(leaders))
@@ -43,13 +49,21 @@ def share_out(
         for other, share in zip(leaders, shares, strict=True):
             step.send(across, share, other)
         whole = _all_of(add_histograms, [step.receive(across, other) for other in leaders])
-        answer = work(whole, parts, name, *more)
+        answer = work(whole, parts)
         for other in leaders:
             step.send(pooled, answer, other)
         answers = _all_of(pool, [step.receive(pooled, other) for other in leaders])
+    served = [step.partition, *(each for each in children if not _children(each, step.partitions))]
+    made = dict(zip(served, excerpts(served, answers), strict=True))
     for child in children:
-        step.send(down, answers, child)
-    return answers
+        step.send(down, made.get(child, answers), child)
+    return made[step.partition]
+
+
+def _children(partition: int, partitions: int) -> range:
+    leader = partition - partition % _TEAM
+    first = leader + (partition - leader) * _FAN_IN + 1
+    return range(first, min(first + _FAN_IN, leader + _TEAM, partitions))
 
 
 def _all_of(join: Callable[..., Any], blocks: list[Any]) -> Any:
