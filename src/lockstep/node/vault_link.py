@@ -7,6 +7,8 @@ import signal
 import time
 from collections.abc import Callable
 
+from msgspec import structs
+
 from lockstep.board import Board, board_of
 from lockstep.errors import LockstepError
 from lockstep.net.frames import Codec
@@ -17,6 +19,7 @@ from lockstep.node.core import events
 from lockstep.node.core.node import Node
 from lockstep.protocol import vault
 from lockstep.protocol.graph import FORM_BYTES, Blob
+from lockstep.protocol.record import Plan, RunRecord
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +32,7 @@ class VaultLink:
         self._wake = wake
         self._node: Node | None = None
         self._tickets = itertools.count()
+        self._plans: dict[str, Plan] = {}  # The last that the vault was sent, by active run.
         # Holding a request holds its blobs, so their memory is not reused under the vault.
         self._asked: dict[int, tuple[vault.Request, list[Blob]]] = {}
         self._opened: asyncio.Future[vault.Opened] = asyncio.get_running_loop().create_future()
@@ -66,7 +70,16 @@ class VaultLink:
             blobs = list(request.blobs.values())
         ticket, board = next(self._tickets), next(filter(None, map(board_of, blobs)), None)
         self._asked[ticket] = (request, blobs)
+        if isinstance(request, vault.KeepRecord):
+            request = self._shorten(request.record)
         self._link.send(vault.Ask(ticket, request, board.source if board else None))
+
+    def _shorten(self, record: RunRecord) -> vault.KeepRecord:
+        is_known = self._plans.pop(record.id, None) is record.plan
+        if record.phase.active:
+            self._plans[record.id] = record.plan
+        brief = structs.replace(record, plan=Plan()) if is_known else record
+        return vault.KeepRecord(brief, is_known)
 
     def _on_message(self, message: vault.FromVault) -> None:
         if isinstance(message, vault.Opened):

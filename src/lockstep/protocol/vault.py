@@ -33,6 +33,7 @@ class KeepRecord(Message):
     """
 
     record: RunRecord
+    same_plan: bool = False  # Only on the agent's socket: the record lacks the plan of the last.
 
 
 class Write(Message):

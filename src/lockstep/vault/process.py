@@ -4,10 +4,13 @@ import functools
 import gc
 import socket
 
+from msgspec import structs
+
 from lockstep import linux
 from lockstep.board import Window
 from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import vault as messages
+from lockstep.protocol.record import Plan
 from lockstep.vault.service import Service
 from lockstep.vault.util import threads
 from lockstep.vault.util.affinity import CpuAffinity
@@ -21,6 +24,7 @@ class Process:
         self._outbox = Outbox(agent)
         self._arenas = Arenas()
         self._affinity = CpuAffinity()
+        self._plans: dict[str, Plan] = {}  # By active run.
 
     def serve(self, service: Service) -> None:
         """Returns when the agent has gone."""
@@ -31,6 +35,8 @@ class Process:
                 ask = self._channel.receive()
             except (ConnectionResetError, BrokenPipeError):
                 return
+            if isinstance(ask.request, messages.KeepRecord):
+                ask.request = self._with_plan(ask.request)
             service.ask(ask.request, self._arena(ask), functools.partial(self._answer, ask.ticket))
 
     def tell(self, message: messages.FromVault) -> None:
@@ -46,6 +52,15 @@ class Process:
         if runs_forgotten:
             gc.collect()  # A run's parts refer to each other.
         linux.return_freed_memory()
+
+    def _with_plan(self, request: messages.KeepRecord) -> messages.KeepRecord:
+        record, plan = request.record, self._plans.pop(request.record.id, None)
+        if request.same_plan:
+            assert plan is not None
+            record = structs.replace(record, plan=plan)
+        if record.phase.active:
+            self._plans[record.id] = record.plan
+        return messages.KeepRecord(record)
 
     def _arena(self, ask: messages.Ask) -> Window | None:
         match ask.request:

@@ -51,7 +51,9 @@ class Run:
         self._fs = fs
         self._node = node
         self._folder = folder = root / "runs" / run
-        self._register: Register[RunRecord] = Register(fs, root / "records" / run, RunRecord)
+        self._register: Register[RunRecord] = Register(
+            fs, root / "records" / run, RunRecord, first="plan"
+        )
         self._mend = mend
         self._making = threads.lock()
         self._keeping: BatchPool[Respond] = BatchPool(self._keep)

@@ -12,7 +12,7 @@ import xxhash
 
 from lockstep import durable
 from lockstep.errors import LockstepError
-from lockstep.file_system import FileSystem
+from lockstep.file_system import FileSystem, OpenFile
 
 T = TypeVar("T")
 
@@ -55,19 +55,22 @@ def remove_drafts(fs: FileSystem, folder: Path) -> None:
 class Register(Generic[T]):
     """One value in two files that are overwritten in turn, so a torn write spares the last one.
 
-    A save takes one fsync and, unless the value grew, no new space.
+    A save takes one fsync and, unless the value grew, no new space. It writes only the pages that
+    differ, so a large field that seldom changes is put `first`.
     """
 
     _HEAD = struct.Struct("<8sHQI")  # Magic, format, sequence number, length.
     _MAGIC = b"LSREGSTR"
     _CHECKSUM_BYTES = 16
+    _PAGE_BYTES = 4096
 
-    def __init__(self, fs: FileSystem, stem: Path, kind: Any) -> None:
+    def __init__(self, fs: FileSystem, stem: Path, kind: Any, first: str = "") -> None:
         self._fs = fs
+        self._first = first
         self._paths = [stem.with_name(f"{stem.name}.{side}") for side in (0, 1)]
         self._kind = kind
         self._sequence = 0
-        self._listed: set[Path] = set()  # Known to be durable in their folder.
+        self._synced: dict[Path, bytes] = {}  # After a failure, the cache may hide the disk.
 
     def load(self) -> T | None:
         found = [each for path in self._paths if (each := self._read(path))]
@@ -79,24 +82,42 @@ class Register(Generic[T]):
 
     def save(self, value: T, twice: bool = False) -> None:
         """`twice` is for a value that damage to one file must not take back."""
-        body = msgspec.msgpack.encode(value)
+        fields: Any = value
+        if self._first:
+            fields = {self._first: None} | msgspec.structs.asdict(fields)
+        body = msgspec.msgpack.encode(fields)
         for _ in range(1 + twice):
             sequence = self._sequence + 1
             data = self._HEAD.pack(self._MAGIC, DISK_FORMAT, sequence, len(body)) + body
             path = self._paths[sequence % 2]
+            data, synced = xxhash.xxh3_128_digest(data) + data, self._synced.pop(path, b"")
             with self._fs.open(path, os.O_RDWR | os.O_CREAT, 0o600) as file:
-                file.write_at(xxhash.xxh3_128_digest(data) + data, 0)
+                is_intact = not twice and self._still_has(file, synced)
+                for start, end in self._changes(synced if is_intact else b"", data):
+                    file.write_at(data[start:end], start)
                 file.sync(data_only=True)
-            if path not in self._listed:
+            if not synced:
                 self._fs.sync(path.parent)
-                self._listed.add(path)
+            self._synced[path] = data
             self._sequence = sequence
 
     def erase(self) -> None:
         """A crash may bring back either file."""
         for path in self._paths:
             self._fs.remove(path)
-        self._listed.clear()
+        self._synced.clear()
+
+    def _still_has(self, file: OpenFile, data: bytes) -> bool:
+        with contextlib.suppress(OSError):
+            return len(data) > 2 * self._PAGE_BYTES and file.read_at(len(data), 0) == data
+        return False
+
+    def _changes(self, old: bytes, new: bytes) -> list[tuple[int, int]]:
+        """The first page, which has the head, and all from the next page that differs."""
+        page = self._PAGE_BYTES
+        pages = range(page, len(new), page)
+        start = next((at for at in pages if old[at : at + page] != new[at : at + page]), len(new))
+        return [(0, len(new))] if start <= page or not pages else [(0, page), (start, len(new))]
 
     def _read(self, path: Path) -> tuple[int, bytes] | None:
         try:
