@@ -28,13 +28,14 @@ _SKIN, _SKIN_RANGE = 0.4, (0.1, 0.35)  # In spacings, and in cutoffs.
 _SKIN_MOVES = 25  # Half of it holds an atom of six times the thermal speed that turns right round.
 
 _FEW_PARTITIONS, _PARTITIONS_MAX = 8, 4096
-_PARTITION_STEPS = ((64, 0.3), (math.inf, 0.7))  # Up to so many, with these core-seconds a step.
-_PARTITION_ATOMS = (250, 2_400, 20_000)  # The least among few, the least among more, the most.
+# Up to so many, with these core-seconds a step and these atoms, or more.
+_PARTITIONS = ((64, 0.3, 2_400), (256, 0.7, 2_400), (math.inf, 0.7, 6_000))
+_PARTITION_ATOMS = (250, 20_000)  # The least among few, and the most.
 
 # Small systems buy parallelism with overhead: up to so many domains, of this cost and size or more.
 _Rule = tuple[float, float, float]
 _SMALL: list[_Rule] = [(32, 0.0002, 150), (64, 0.0015, 500), (64, 0.004, 60)]
-_LARGE: list[_Rule] = [(math.inf, 0.003, 1_200), (1024, 0.02, 60), (math.inf, 0.04, 60)]
+_LARGE: list[_Rule] = [(math.inf, 0.0012, 1_200), (1024, 0.02, 60), (math.inf, 0.08, 60)]
 _PAIR_DOMAIN_ATOMS, _DOMAIN_ATOMS_MIN = 10_000, 500
 _DOMAINS_A_PARTITION_MAX = 128
 
@@ -60,10 +61,10 @@ def choose_grid(
     for axis, least in enumerate(_least_lengths(source, units, settings)):
         most[axis] = min(most[axis], max(int(least / (_SHRUNK_WIDTH_MIN * cutoff)), 1))
     job = _Job(atoms, lengths, potential, units, settings.timesteps_per_step, settings.domains)
-    tiny, small, large = (atoms / each for each in _PARTITION_ATOMS)
+    tiny, large = (atoms / each for each in _PARTITION_ATOMS)
     step_s = job.timestep_s * settings.timesteps_per_step
     by_cost = min(
-        max(min(limit, step_s / each) for limit, each in _PARTITION_STEPS), small, job.domains
+        max(min(limit, step_s / s, atoms / size) for limit, s, size in _PARTITIONS), job.domains
     )
     wanted = min(max(min(tiny, _FEW_PARTITIONS), by_cost, large), _PARTITIONS_MAX)
     finest = shapes.best(job.borders, lengths, (1, 1, 1), max(job.domains, _power_of_two(wanted)))
