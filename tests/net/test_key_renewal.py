@@ -11,6 +11,7 @@ from lockstep.net import dial, tls
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Credential, Role
 from lockstep.node.boards import shared_board
+from lockstep.node.core import events
 from lockstep.node.peers import Peers
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.peer import Returned
@@ -23,15 +24,17 @@ def test_messages_keep_their_order_across_many_links(tmp_path, monkeypatch):
     monkeypatch.setattr(tls, "KEY_BYTES", 1 << 20)
     monkeypatch.setattr(dial, "dial", lambda *given: dialled.append(1) or real_dial(*given))
 
+    def handle(event, now):
+        if isinstance(event, events.FromPeer):
+            got.append(bytes_of(event.message.blobs[0])[-1])
+        else:
+            broken.append(event)
+
     async def main():
         tasks = asyncio.get_running_loop()
         peers = Peers(credential, lambda _: board, tasks, lambda: None)
         me = Member("node", "machine", 1, "127.0.0.1", peers.listen(("127.0.0.1", 0), None), 0)
-        peers.node = SimpleNamespace(
-            me=me,
-            on_peer=lambda _, message, now: got.append(bytes_of(message.blobs[0])[-1]),
-            on_link_broken=lambda peer, now: broken.append(peer),
-        )
+        peers.node = SimpleNamespace(me=me, handle=handle)
         for number in range(100):
             board.make_room([blob := Blob(b"", -1, 0, 100_000)])
             bytes_of(blob)[-1] = number

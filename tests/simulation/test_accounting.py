@@ -144,7 +144,7 @@ def test_an_analysis_that_ends_on_one_partition_makes_no_hot_partition(seed):
 
 
 def promise_of(line):
-    return float(re.search(r"to be (?:about|up to) ([\d.]+) times as fast", line)[1])
+    return float(re.search(r"to be about ([\d.]+) times as fast", line)[1])
 
 
 def step_s(world):
@@ -170,7 +170,7 @@ def simulation_only(side, *_):
     return 0.8 if side is Side.SIMULATION else 0.008
 
 
-def test_a_slow_network_is_named_and_bounds_the_gain():
+def test_a_slow_network_is_named_with_what_it_costs():
     slow = world_with(0.02)
     slow.network.delay_s = lambda: 0.03
     line, _ = verdict(slow)

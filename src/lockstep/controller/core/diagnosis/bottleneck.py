@@ -36,7 +36,7 @@ class Cause(NamedTuple):
     kind: str
     detail: str
     remedy: str
-    gain: float | None = None  # If it is predicted. Else the cause's own time bounds it.
+    gain: float | None = None  # By default, that of removing the cause's own time.
 
 
 class Bottleneck:
@@ -75,10 +75,9 @@ class Bottleneck:
         if is_well and cause.kind != "slow node":
             return Verdict("", self._full_speed())
         share = causes[cause.kind] / (sum(causes.values()) or 1)
-        bound = whole_s / max(whole_s - causes[cause.kind], 0.001 * whole_s)
-        gain = f"about {cause.gain:.1f}" if cause.gain else f"up to {bound:.1f}"
-        advice = f"to be {gain} times as fast, {cause.remedy}"
-        if not cause.remedy or (cause.gain or bound) < grain.WORTHWHILE:
+        gain = cause.gain or whole_s / max(whole_s - causes[cause.kind], 0.001 * whole_s)
+        advice = f"to be about {gain:.1f} times as fast, {cause.remedy}"
+        if not cause.remedy or gain < grain.WORTHWHILE:
             advice = "no one change would gain much"
         line = f"{cause.kind}: {cause.detail} ({share:.0%} of the lost time); {advice}"
         return Verdict(cause.kind, line)
