@@ -66,6 +66,9 @@ The simulation had allowed a wait only for a dead *partner*, and now allows one 
 Seed 1000533 did wait without cause. A run that had not started yet waited for a node that it had once chosen, and the node came back drained and with an empty disk. No record named it any more,
 so nobody asked it. Until a run has a layout, its record now names every node that it has chosen.
 
+Seed 1010314 waited for a machine that had died with the leader, although two others were up and had never restarted. The run had been down to two machines, and the layout with the third was committed but four steps from taking effect.
+Until then either of the two could go on alone, so neither could vouch for the other. A third machine now votes from the commit of its layout on.
+
 ## A clean stop
 
 No protocol can tell a clean stop from a whole cluster that was put back to that stop, since any token that the stop leaves is put back with it.

@@ -50,15 +50,23 @@ def may_know_more(
 
 def lacking_for_quorum(record: RunRecord, held: Inventories, draining: Set[str]) -> list[str]:
     """The silent voters, if a later leader could overlook an attempt that began without them."""
-    if not _has_three_machines(record, held):
-        return []
     if record.plan.layouts:
-        voters = record.plan.layout(record.saved).voters
+        voters = _voters(record, held)
         enough = held.machines(voters & held.answers.keys()) > 1
     else:  # New keepers add to these without a word from the old, so two would not overlap.
-        voters = _first_voters(record, draining)
+        voters = _first_voters(record, draining) if record.plan.arbiter else frozenset()
         enough = held.machines(held.silent(voters)) < 2
     return [] if enough else sorted(held.silent(voters))
+
+
+def _voters(record: RunRecord, held: Inventories) -> frozenset[str]:
+    """Empty if either of two machines may go on alone. A third votes as soon as it is planned."""
+    layouts, voters = record.plan.layouts, frozenset[str]()
+    for layout in layouts[layouts.index(record.plan.layout(record.saved)) :]:
+        voters |= layout.voters
+        if held.machines(layout.voters) > 2:
+            return voters
+    return frozenset()
 
 
 def _first_voters(record: RunRecord, draining: Set[str]) -> frozenset[str]:
@@ -70,9 +78,7 @@ def _first_voters(record: RunRecord, draining: Set[str]) -> frozenset[str]:
 def _has_three_machines(record: RunRecord, held: Inventories) -> bool:
     """With two voters, either may go on alone, so neither can vouch for the other."""
     plan = record.plan
-    if not plan.layouts:
-        return bool(plan.arbiter)
-    return all(held.machines(layout.voters) > 2 for layout in plan.layouts)
+    return held.machines(plan.layouts[-1].voters) > 2 if plan.layouts else bool(plan.arbiter)
 
 
 def _has_whole_pair(record: RunRecord, held: Inventories, vouches: Callable[[str], bool]) -> bool:
