@@ -12,7 +12,8 @@ from lockstep.apps.md.forces.pair_style.engine import PairStyle
 from lockstep.apps.md.forces.vectorised import Vectorised, lanes
 from lockstep.apps.md.inputs import eam_files
 from lockstep.apps.md.integrator import BlowUp
-from tests.md.harness import load, potential_file, run, write_data
+from tests.md.harness import lammps, load, potential_file, run, write_data
+from tests.md.test_md_pair_styles import system
 
 SHIPPED = Path(potential_file(""))
 SILICON = {"lattice": {"kind": "diamond", "constant": 5.431, "cells": 3}, "masses": [28.0]}
@@ -119,6 +120,18 @@ def test_a_file_whose_entries_disagree_is_left_to_lammps(tmp_path):
     (tmp_path / "two.xyz").write_text('2\nLattice="9 0 0 0 9 0 0 0 9"\nSi 1 1 1\nC 3 1 1\n')
     keys = {"input": "two.xyz", "pair_style": "tersoff", "pair_coeff": f"* * {LOPSIDED[0]} Si C"}
     assert "vectorised" not in load(tmp_path, **keys).description
+
+
+@pytest.mark.parametrize("name", ["tersoff", "sw", "meam", "adp", "snap of two"])
+def test_the_domains_decide_no_digit(tmp_path, monkeypatch, name):
+    monkeypatch.setenv("LAMMPS_POTENTIALS", str(SHIPPED))
+    setup, keys = system(name, 26, 0.2, "velocity all create 4000 5 loop geom")
+    lammps(tmp_path, setup)
+    keys |= {"steps": 2, "timesteps_per_step": 20, "grid": [2, 1, 1]}
+    few, many = (run(tmp_path, **keys, domains=each)[-1] for each in (2, 18))
+    for block in ("positions", "velocities", "energies"):
+        assert getattr(few, block).tobytes() == getattr(many, block).tobytes()
+    assert (few.pressure, few.total_energy) == (many.pressure, many.total_energy)
 
 
 def test_two_atoms_in_one_place_stop_the_run(tmp_path):

@@ -55,7 +55,10 @@ class Lists(NamedTuple):
             order[ranks] = np.arange(len(ranks))
             sources, laps, owned = sources[order], laps[order], ranks[:count]
         else:
-            firsts, others = columns.neighbours(anchors, count, reach)
+            # An atom's neighbours then have one order, whichever domain owns it.
+            keys = sources.astype(np.int64) << 3 * _LAP_BITS | laps
+            order = np.argsort(keys, kind="stable").astype(np.int32)
+            firsts, others = columns.neighbours(anchors, count, reach, order)
             owned = np.arange(count, dtype=np.int32)
         routes = charts.routes(atoms, ANCHOR, chart)
         return cls(*routes, sources, laps, owned, firsts, others)

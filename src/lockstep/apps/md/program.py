@@ -77,7 +77,6 @@ def assemble(
     temperature, first = settings.initial_temperature, schedule[0]
     if temperature is None and first.keys.thermostats and not source.has_velocities:
         temperature = first.temperature(first.keys.thermostats[0], first.first_timestep)
-    stagings = _stagings(settings, system, source, choice.potential, schedule)
     gap, header = first_shell.measure(system, source), kept.header_of(system, source)
     arrays = observer.arrays if observer else ()
     analysis = Analysis(system, with_gap(settings.analysis, system, gap), arrays=arrays)
@@ -86,6 +85,7 @@ def assemble(
     needs_virials = observer and observer.needs_virials(analysis.needs.intersection(arrays))
     if needs_virials or snapshot.VIRIALS in analysis.needs:
         choice.potential.tally_stresses()
+    stagings = _stagings(settings, system, source, choice.potential, schedule)
 
     def clock(stage: Stage, step: int) -> tuple[int, float]:
         timestep = stage.timestep(step)

@@ -32,7 +32,7 @@ WIDTH = simd.DOUBLES
 FAR = 1e30
 _BINS_PER_POINT = 4
 _BINS_PER_CUTOFF_MAX = 12
-_SHELLS = 16
+_SHELLS = 8
 _SLACK = 1 + 1e-9  # Rounding must never hide a pair.
 
 # The entries of `Columns.frame`, after the low corner.
@@ -76,17 +76,20 @@ def pairs(points: Reals, cutoff: float, corner: Reals) -> tuple[Indices, Indices
     return _list_pairs(found.table, found.slots, starts, chunks, cutoff, corner)
 
 
-def neighbours(points: Reals, owned: int, cutoff: float) -> tuple[Indices, Indices]:
+def neighbours(
+    points: Reals, owned: int, cutoff: float, order: Indices | None = None
+) -> tuple[Indices, Indices]:
     """Each of the first `owned` points, `i`, has `others[firsts[i] : firsts[i + 1]]` around it.
 
-    They come roughly in the order of their distances.
+    They come shell by shell, the nearest first, and within a shell in the given `order` of points.
     """
     found = _sort(points[:owned], points[owned:], cutoff)
     starts, chunks = found.chunks()
     paired = np.empty((int(starts[-1]) + 1) * WIDTH, np.int32)
     _list(found.table, chunks, cutoff, starts, paired)
     firsts, others = _both_ways(starts, paired, found.slots, found.first_ghost)
-    return firsts, _nearest_first(np.ascontiguousarray(points, float), firsts, others, cutoff)
+    order = np.arange(len(points), dtype=np.int32) if order is None else order
+    return firsts, _in_shells(np.ascontiguousarray(points, float), firsts, others, order, cutoff)
 
 
 def crowds(points: Reals, cutoff: float) -> Reals:
@@ -107,7 +110,7 @@ def _sort(points: Reals, ghosts: Reals, cutoff: float) -> Columns:
 
 
 def load(is_pairwise: bool) -> None:
-    listing: list[Any] = [_list_pairs] if is_pairwise else [_list, _both_ways, _nearest_first]
+    listing: list[Any] = [_list_pairs] if is_pairwise else [_list, _both_ways, _in_shells]
     load_all(_lay_out, _fill, _find_chunks, _count, *listing)
 
 
@@ -325,20 +328,29 @@ def _both_ways(
 
 
 @Kernel
-def _nearest_first(points: In2, firsts: IndicesIn, others: IndicesIn, cutoff: float) -> Indices:
-    ordered, shells = np.empty_like(others), np.empty(len(others), np.uint8)
-    places, rate = np.empty(_SHELLS + 2, np.uint32), _SHELLS / (cutoff * cutoff)
+def _in_shells(
+    points: In2, firsts: IndicesIn, others: IndicesIn, order: IndicesIn, cutoff: float
+) -> Indices:
+    """Two counting sorts: by the neighbour, and then by the atom and the shell."""
+    shells, rate = np.empty(len(others), np.uint32), (_SHELLS - 1) / (cutoff * cutoff)
+    places = np.zeros(len(firsts) * _SHELLS, np.uint32)
+    starts, two = np.zeros(len(points) + 2, np.uint32), unsigned(2)
     for i in range(len(firsts) - 1):
-        places[:], places[0] = 0, firsts[i]
         for at in range(unsigned(firsts[i]), unsigned(firsts[i + 1])):
             j, square = unsigned(others[at]), 0.0
             for axis in range(3):
                 square += (points[j, axis] - points[i, axis]) ** 2
-            shells[at] = shell = unsigned(min(square * rate, _SHELLS))
+            shells[at] = shell = unsigned(i * _SHELLS + int(square * rate))
             places[shell + unsigned(1)] += 1
-        for each in range(_SHELLS):
-            places[each + 1] += places[each]
-        for at in range(unsigned(firsts[i]), unsigned(firsts[i + 1])):
-            ordered[places[shells[at]]] = others[at]
-            places[shells[at]] += 1
+            starts[j + two] += 1
+    places[:], starts[:], turned = places.cumsum(), starts.cumsum(), np.empty_like(shells)
+    for at in range(len(others)):
+        j = unsigned(others[at] + 1)
+        turned[starts[j]] = shells[at]
+        starts[j] += 1
+    ordered = np.empty_like(others)
+    for other in order:
+        for at in range(starts[other], starts[other + 1]):
+            ordered[places[turned[at]]] = other
+            places[turned[at]] += 1
     return ordered

@@ -18,7 +18,7 @@ from lockstep.apps.md.layout import ENERGY, FULL_TALLY, TALLY
 WIDTH = simd.DOUBLES
 
 # The largest forces that stay exact, as multiples of the potential's own scale.
-_FINEST, _COARSEST = 2**9, 2**16
+FINEST, COARSEST = 2**9, 2**16
 
 
 def rounder(largest: float) -> float:
@@ -33,8 +33,8 @@ class Pairwise(Potential):
         self.round_exactly(0.0)
 
     def round_exactly(self, force_max: float) -> bool:
-        is_possible = force_max < self._force * _COARSEST
-        largest = max(self._force * _FINEST, force_max if is_possible else 0.0)
+        is_possible = force_max < self._force * COARSEST
+        largest = max(self._force * FINEST, force_max if is_possible else 0.0)
         self._rounders = rounder(largest), rounder(largest * self._length)
         """For forces, and for energies and virials."""
         return is_possible

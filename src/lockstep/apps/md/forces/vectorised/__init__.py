@@ -10,7 +10,7 @@ from collections.abc import Callable
 import numpy as np
 
 from lockstep import LockstepError
-from lockstep.apps.md.forces import Cost, Forces, ManyBody, Points
+from lockstep.apps.md.forces import Cost, Forces, ManyBody, Points, pairwise
 from lockstep.apps.md.forces.atoms import Atoms, Sample
 from lockstep.apps.md.forces.pair_style.engine import PairStyle, Part
 from lockstep.apps.md.forces.vectorised import lanes
@@ -37,7 +37,7 @@ _STYLES: dict[str, Callable[[Part], lanes.Terms]] = {
 class Vectorised(ManyBody):
     def __init__(self, style: PairStyle) -> None:
         """`terms` is empty if it has no kernel for any part of the style."""
-        self._style, self._limits, self._left_out = style, {}, 0
+        self._style, self._limits, self._left_out, self._rounder = style, {}, 0, 0.0
         self.terms: dict[str, lanes.Terms] = {}
         for name, kind in _STYLES.items():
             if part := style.part(name):
@@ -52,13 +52,13 @@ class Vectorised(ManyBody):
         self.cost, self._costs = style.costs({name: each.cost for name, each in self.terms.items()})
 
     def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
-        if self._is_all and not tally:
-            return self._own(points.rows, points.firsts, points.others)
+        if self._is_all and not (tally and self.tally_width > TALLY):
+            return self._own(points.rows, points.firsts, points.others, tally)
         return super().forces(points, sums, tally)
 
     def forces_on(self, atoms: Atoms) -> Forces:
         assert atoms.listed is not None
-        own = self._own(*atoms.listed)[:-1]
+        own = self._own(*atoms.listed, False)[:-1]
         energies, forces, virials = own[:, ENERGY], own[:, :FORCE], None
         if not self._is_all:
             rest = self._style.forces_on(atoms, self._left_out)
@@ -77,8 +77,14 @@ class Vectorised(ManyBody):
     def cost_of(self, types: Indices) -> Cost:
         return Cost(*self._costs[:, types - 1])
 
-    def _own(self, rows: Reals, firsts: Indices, others: Indices) -> Reals:
-        out = np.zeros((len(rows), 4))
+    def round_exactly(self, force_max: float) -> bool:
+        is_possible = self._is_all and force_max < pairwise.COARSEST
+        self._rounder = pairwise.rounder(max(force_max, pairwise.FINEST)) if is_possible else 0.0
+        return is_possible and self.tally_width == TALLY  # Stresses come from LAMMPS's code.
+
+    def _own(self, rows: Reals, firsts: Indices, others: Indices, tally: bool) -> Reals:
+        out = np.zeros((len(rows), 8 if tally else 4))
         for name, terms in self.terms.items():
-            terms.add(rows, *lanes.batches(rows, firsts, others, self._limits[name]), out)
+            heads, table = lanes.batches(rows, firsts, others, self._limits[name])
+            terms.kernel(rows, heads, table, *terms.tables, out, self._rounder)
         return out

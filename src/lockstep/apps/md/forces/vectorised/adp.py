@@ -13,14 +13,14 @@ from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, UNIT, R, dot, get, put
 from lockstep.apps.md.inputs import eam_files
 from lockstep.apps.md.inputs.text import reading
-from lockstep.apps.md.kernel import In2, In4, Indices, IndicesIn, Kernel, Out2, Reals
+from lockstep.apps.md.kernel import In2, In4, IndicesIn, Kernel, Out2, Reals
 
 _DENSITY, _PAIR, _DIPOLE, _QUADRUPOLE = range(0, 16, 4)
 # What is kept for each neighbour. A function's slope with the distance follows its value.
 _RISE, _PUSH, _U, _W, _KEPT = (lanes.KEPT + each for each in (0, 1, 2, 4, 6))
 
 
-class AngularDependent(lanes.Terms):
+class AngularDependent:
     def __init__(self, part: Part) -> None:
         is_angular = part.name == "adp"
         angular: list[Reals] = []
@@ -34,14 +34,11 @@ class AngularDependent(lanes.Terms):
             chosen = [tables.elements.index(w) if w in tables.elements else 0 for w in part.labels]
         functions = (tables.density.swapaxes(0, 1), tables.pair, *angular)
         cubics = [splines.through(each[np.ix_(chosen, chosen)]) for each in functions]
-        self._cubics = np.concatenate(cubics, axis=-1).copy()
-        self._embedding = splines.through(tables.embedding[chosen][None]).copy()
-        self._grid = (1 / tables.dr, 1 / tables.drho, np.inf if is_angular else tables.rho_max)
+        embedding = splines.through(tables.embedding[chosen][None]).copy()
+        grid = (1 / tables.dr, 1 / tables.drho, np.inf if is_angular else tables.rho_max)
+        self.kernel, self.tables = _add, (np.concatenate(cubics, axis=-1).copy(), embedding, *grid)
         self.cutoffs = np.full(part.pairs.shape, tables.cutoff)
         self.cost = Cost(1e-7, 4e-8 if is_angular else 2e-8)
-
-    def add(self, points: Reals, heads: Indices, table: Indices, out: Reals) -> None:
-        _add(points, heads, table, self._cubics, self._embedding, *self._grid, out)
 
 
 @Kernel
@@ -55,6 +52,7 @@ def _add(
     per_drho: float,
     rho_max: float,
     out: Out2,
+    rounder: float,
 ) -> None:
     kept, is_angular = lanes.room(lanes.longest(heads) * _KEPT), cubics.shape[3] > _DIPOLE
     for batch in range(len(heads) - 1):
@@ -98,4 +96,4 @@ def _add(
                 lanes.push(kept, j, dipole, 0 - get(kept, j + _U))
                 lanes.push(kept, j, turned, -2 * r * get(kept, j + _W))
             lanes.push(kept, j, unit, push)
-        lanes.end(heads, table, batch, kept, _KEPT, own, out)
+        lanes.end(heads, table, batch, kept, _KEPT, own, out, rounder)

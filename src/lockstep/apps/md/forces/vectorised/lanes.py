@@ -6,9 +6,9 @@ those atoms, and then a row for each of their neighbours. Spare places name a po
 
 import itertools
 import math
-from abc import ABC, abstractmethod
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 
@@ -16,6 +16,7 @@ from lockstep.apps.md import elementary, simd
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.columns import FAR
 from lockstep.apps.md.forces.pair_style.engine import Part
+from lockstep.apps.md.forces.pairwise import is_tallying
 from lockstep.apps.md.kernel import (
     In2,
     Indices,
@@ -26,7 +27,7 @@ from lockstep.apps.md.kernel import (
     inlined,
     unsigned,
 )
-from lockstep.apps.md.layout import TYPE
+from lockstep.apps.md.layout import TYPE, VIRIAL
 
 WIDTH = simd.DOUBLES
 UNIT, R, PER_R, KIND, REAL, FORCE, ENERGY, KEPT = 0, 3, 4, 5, 6, 7, 10, 11
@@ -39,16 +40,16 @@ class Unsuited(Exception):
     """The style's files ask for something that only LAMMPS's code has."""
 
 
-class Terms(ABC):
+class Terms(Protocol):
     """The energy terms of one pair style. It is made from a `Part`."""
 
     cost: Cost
     cutoffs: Reals
     """For each type of atom and of neighbour."""
 
-    @abstractmethod
-    def add(self, points: Reals, heads: Indices, table: Indices, out: Reals) -> None:
-        """Adds to each point's force and energy."""
+    kernel: Callable[..., None]
+    tables: tuple[Any, ...]
+    """The kernel takes the points, their `batches`, these, and the `out` and `rounder` of `end`."""
 
 
 def words_in(file: Path) -> list[str]:
@@ -201,16 +202,37 @@ def push(kept: Reals, neighbour: int, direction: Any, factor: Any) -> None:
 
 @inlined
 def end(
-    heads: Indices, table: Indices, batch: int, kept: Reals, size: int, energy: Any, out: Reals
+    heads: Indices,
+    table: Indices,
+    batch: int,
+    kept: Reals,
+    size: int,
+    energy: Any,
+    out: Reals,
+    rounder: float,
 ) -> None:
-    """Adds the neighbours' forces and energies to `out`. The atoms get the recoil and `energy`."""
-    zero, far, at = simd.doubles(0.0), len(out) - 1, 0
-    x = y = z = zero
+    """Adds the neighbours' forces and energies to `out`. The atoms get the recoil and `energy`.
+
+    Each is rounded as in `pairwise`, so that sums over atoms do not depend on the domains.
+    """
+    zero, width, far, at = simd.doubles(0.0), out.shape[1], len(out) - 1, 0
+    x = y = z = virial = zero
     for row in range(heads[batch] + 1, heads[batch + 1]):
         (fx, fy, fz), share = get_three(kept, at + FORCE), get(kept, at + ENERGY)
-        simd.add_to_rows(out, 0, 4, table, row * WIDTH, far, 0, fx, fy, fz, share)
+        if is_tallying(out):
+            virial = simd.fma(
+                dot(get_three(kept, at + UNIT), (fx, fy, fz)), get(kept, at + R), virial
+            )
+        fx, fy, fz = fx + rounder - rounder, fy + rounder - rounder, fz + rounder - rounder
+        share = share + rounder - rounder
+        simd.add_to_rows(out, 0, width, table, row * WIDTH, far, 0, fx, fy, fz, share)
         x, y, z, at = x - fx, y - fy, z - fz, at + size
-    simd.add_to_rows(out, 0, 4, table, heads[batch] * WIDTH, far, 0, x, y, z, energy)
+    own = heads[batch] * WIDTH
+    simd.add_to_rows(out, 0, width, table, own, far, 0, x, y, z, energy + rounder - rounder)
+    if is_tallying(out):
+        simd.add_to_rows(
+            out, VIRIAL, width, table, own, far, 0, virial + rounder - rounder, zero, zero, zero
+        )
 
 
 @inlined

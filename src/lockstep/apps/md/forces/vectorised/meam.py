@@ -16,7 +16,7 @@ from lockstep.apps.md.forces.columns import FAR
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes, meam_files
 from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, UNIT, R, get, get_three, put
-from lockstep.apps.md.kernel import In2, In3, In4, Indices, IndicesIn, Kernel, Out2, Reals, inlined
+from lockstep.apps.md.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals, inlined
 
 _INTERVALS, _TABLE_CUTOFFS = 1000, 1.1  # Of LAMMPS's table of the pair energy.
 # In rows of four, for the types of an atom and its neighbour. A density is a height times the
@@ -30,18 +30,18 @@ _FACTOR, _REFERENCE, _ANGULAR, _FORM, _CUTOFF, _FADE_WIDTH, _SMOOTHING, _BELOW_Z
 _SCREEN, _FADING, _SCREENED, _ECHOES, _BEND, _KEPT = (lanes.KEPT + n for n in (0, 1, 2, 6, 9, 12))
 
 
-class Meam(lanes.Terms):
+class Meam:
     cost = Cost(2e-7, 8e-8)
 
     def __init__(self, part: Part) -> None:
         elements, screening, options = meam_files.read(part)
         mixing, cutoff = options["ialloy"], options["rc"]
-        self._parameters = np.empty((len(elements), len(elements), _PARAMETERS))
+        parameters = np.empty((len(elements), len(elements), _PARAMETERS))
         for (a, own), (b, other) in itertools.product(enumerate(elements), repeat=2):
             weights = np.array((own if mixing == 2 else other).weights)
             factors = weights if mixing == 1 else np.ones(3)
             heights = other.density * np.array([1, *factors])
-            self._parameters[a, b] = [
+            parameters[a, b] = [
                 *heights,
                 *other.decays,
                 *weights,
@@ -50,21 +50,18 @@ class Meam(lanes.Terms):
                 0,
             ]
         rest = [options[key] for key in ("rc", "delr", "gsmooth_factor", "emb_lin_neg")]
-        self._own = np.empty((len(elements), _REACH + 1))
+        owns = np.empty((len(elements), _REACH + 1))
         for at, each in enumerate(elements):
             reference = each.reference(screening[at, at, at], options["bkgd_dyn"])
             factor, reach = each.embedding * each.cohesion, part.cutoff / cutoff
-            self._own[at] = factor, *reference, each.form, *rest, reach
+            owns[at] = factor, *reference, each.form, *rest, reach
         least, greatest = np.moveaxis(screening, -1, 0)
-        self._screening = np.stack([least, 1 / (greatest - least), least, least], axis=-1)
+        ellipses = np.stack([least, 1 / (greatest - least), least, least], axis=-1)
         self.cutoffs = np.full(part.pairs.shape, part.cutoff)
         self._spacing = _TABLE_CUTOFFS * cutoff / _INTERVALS
-        self._cubics = np.zeros((*part.pairs.shape, 1, 4))
-        self._cubics = self._pair_energies(part, cutoff, options["delr"])
-
-    def add(self, points: Reals, heads: Indices, table: Indices, out: Reals) -> None:
-        tables = (self._parameters, self._own, self._screening, self._cubics)
-        _add(points, heads, table, *tables, 1 / self._spacing, out)
+        known = (parameters, owns, ellipses, 1 / self._spacing)
+        self.kernel, self.tables = _add, (*known, np.zeros((*part.pairs.shape, 1, 4)))
+        self.tables = (*known, self._pair_energies(part, cutoff, options["delr"]))
 
     def _pair_energies(self, part: Part, cutoff: float, fade_width: float) -> Reals:
         """At the knots of LAMMPS's table, with their slopes. Call it while they are still zero."""
@@ -77,7 +74,8 @@ class Meam(lanes.Terms):
             points[:-1, 1] = np.arange(len(r)).repeat(2) * 3 * cutoff
             points[1::2, 0], points[:-1, 3], points[-1, :3] = r, [a, b] * len(r), FAR
             out, limits = np.zeros_like(points), self.cutoffs * self.cutoffs
-            self.add(points, *lanes.batches(points, firsts, others, limits), out)
+            heads, table = lanes.batches(points, firsts, others, limits)
+            _add(points, heads, table, *self.tables, out, 0.0)
             energies, forces, *_ = part.evaluate(points[:-1])
             values = (energies - out[:-1, 3]).reshape(-1, 2).sum(axis=1) / fade
             slopes = (
@@ -222,9 +220,10 @@ def _add(
     parameters: In3,
     owns: In2,
     screening: In4,
-    cubics: In4,
     per_spacing: float,
+    cubics: In4,
     out: Out2,
+    rounder: float,
 ) -> None:
     kept, zero = lanes.room(lanes.longest(heads) * _KEPT), simd.doubles(0.0)
     for batch in range(len(heads) - 1):
@@ -290,7 +289,7 @@ def _add(
             lanes.push(kept, j, bend, 0 - across)
             _unscreen(kept, j, end, screening, kind, r * own[_REACH], strain)
             energy = energy + half * pair
-        lanes.end(heads, table, batch, kept, _KEPT, energy, out)
+        lanes.end(heads, table, batch, kept, _KEPT, energy, out, rounder)
 
 
 @inlined

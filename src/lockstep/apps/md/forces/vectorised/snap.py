@@ -34,7 +34,7 @@ _TWOJMAX = range(1, 15)
 _TERM_S, _ELEMENT_S = 1.5e-10, 1e-9
 
 
-class Snap(lanes.Terms):
+class Snap:
     def __init__(self, part: Part) -> None:
         files, labels = [part.files[word] for word in part.words], part.labels
         words = lanes.words_in(files[1])
@@ -48,19 +48,17 @@ class Snap(lanes.Terms):
         (radii, weights, constants), coefficients = chosen.T[:3], chosen[:, 3:]
         sizes = np.array([j + 1 for _, _, j in bispectrum.components(twojmax)])
         coefficients = coefficients / sizes if keys["bnormflag"] else coefficients
-        self._constants = constants - bool(keys["bzeroflag"]) * (coefficients * sizes).sum(axis=1)
-        self._tables = bispectrum.tables(twojmax, coefficients)
+        constants = constants - bool(keys["bzeroflag"]) * (coefficients * sizes).sum(axis=1)
+        tables = bispectrum.tables(twojmax, coefficients)
         self.cutoffs = cutoffs = np.add.outer(radii, radii) * keys["rcutfac"]
         rates, middles = (
             keys["rfac0"] * math.pi / cutoffs,
             cutoffs * (0.5 if keys["switchflag"] else 2),
         )
-        self._pairs = np.stack(np.broadcast_arrays(rates, weights, middles, cutoffs / 2), axis=-1)
-        terms, elements = self._tables.weights.shape[1], len(self._tables.starts)
+        pairs = np.stack(np.broadcast_arrays(rates, weights, middles, cutoffs / 2), axis=-1)
+        self.kernel, self.tables = _add, (pairs, constants, *tables)
+        terms, elements = tables.weights.shape[1], len(tables.starts)
         self.cost = Cost(_TERM_S * terms, _ELEMENT_S * elements)
-
-    def add(self, points: Reals, heads: Indices, table: Indices, out: Reals) -> None:
-        _add(points, heads, table, self._pairs, self._constants, *self._tables, out)
 
 
 @inlined
@@ -155,6 +153,7 @@ def _add(
     factors: IndicesIn,
     weights: In2,
     out: Out2,
+    rounder: float,
 ) -> None:
     size, zero, one = len(starts) - 1, simd.doubles(0.0), simd.doubles(1.0)
     sums, slopes = lanes.room(2 * size), lanes.room(2 * size)
@@ -198,4 +197,4 @@ def _add(
             lanes.push(kept, j, unit, weight * along - fading * _get(passed, 0)[0])
             lanes.push(kept, j, by_axis, simd.negative(weight * sine / r))
         # The energy is a cubic form, so its slopes give it three times over.
-        lanes.end(heads, table, batch, kept, KEPT, energy / 3 + constants[kind], out)
+        lanes.end(heads, table, batch, kept, KEPT, energy / 3 + constants[kind], out, rounder)

@@ -7,13 +7,13 @@ from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import ENERGY, KIND, PER_R, UNIT, R, get, put
-from lockstep.apps.md.kernel import In2, In4, Indices, IndicesIn, Kernel, Out2, Reals
+from lockstep.apps.md.kernel import In2, In4, IndicesIn, Kernel, Out2
 
 _PAIR, _POWERS, _ANGLE, _PARAMETERS = range(0, 16, 4)
 _FADE, _FADING, _KEPT = range(lanes.KEPT, lanes.KEPT + 3)
 
 
-class StillingerWeber(lanes.Terms):
+class StillingerWeber:
     cost = Cost(1.5e-7, 1e-8)
 
     def __init__(self, part: Part) -> None:
@@ -22,15 +22,15 @@ class StillingerWeber(lanes.Terms):
         if tolerance[part.pairs].any():
             raise lanes.Unsuited
         rows = [height * epsilon, core, sigma, a * sigma, p, q, gamma, gamma]
-        self._parameters = np.stack([*rows, bending * epsilon, centre, centre, centre], axis=-1)
+        parameters = np.stack([*rows, bending * epsilon, centre, centre, centre], axis=-1)
+        self.kernel, self.tables = _add, (parameters,)
         self.cutoffs = (a * sigma).diagonal(axis1=1, axis2=2)
-
-    def add(self, points: Reals, heads: Indices, table: Indices, out: Reals) -> None:
-        _add(points, heads, table, self._parameters, out)
 
 
 @Kernel
-def _add(points: In2, heads: IndicesIn, table: IndicesIn, parameters: In4, out: Out2) -> None:
+def _add(
+    points: In2, heads: IndicesIn, table: IndicesIn, parameters: In4, out: Out2, rounder: float
+) -> None:
     kept, kinds = lanes.room(lanes.longest(heads) * _KEPT), len(parameters)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
@@ -71,4 +71,4 @@ def _add(points: In2, heads: IndicesIn, table: IndicesIn, parameters: In4, out: 
                     lanes.push(kept, one, theirs, across)
                     put(kept, one + ENERGY, simd.fma(term, 1 / 3, get(kept, one + ENERGY)))
                 own = simd.fma(term, 1 / 3, own)
-        lanes.end(heads, table, batch, kept, _KEPT, own, out)
+        lanes.end(heads, table, batch, kept, _KEPT, own, out, rounder)

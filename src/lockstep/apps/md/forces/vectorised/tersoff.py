@@ -9,7 +9,7 @@ from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, REAL, UNIT, R, get, get_three, put
-from lockstep.apps.md.kernel import In2, In4, Indices, IndicesIn, Kernel, Out2, Reals, inlined
+from lockstep.apps.md.kernel import In2, In4, IndicesIn, Kernel, Out2, Reals, inlined
 
 # The parameters of three types, in rows of four.
 _ANGLE, _THIRD, _PAIR, _ORDER, _PARAMETERS = range(0, 20, 4)
@@ -19,7 +19,7 @@ _COSINE, _BY_COSINE, _BY_R, _KEPT = range(lanes.KEPT, lanes.KEPT + 4)
 _EXPONENT_MAX = 69.0776  # LAMMPS's.
 
 
-class Tersoff(lanes.Terms):
+class Tersoff:
     cost = Cost(2.5e-7, 2e-8)
 
     def __init__(self, part: Part) -> None:
@@ -27,11 +27,9 @@ class Tersoff(lanes.Terms):
         second, attraction, middle, half, first, repulsion = pair
         rows = [gamma, gamma * c * c / (d * d), d * d, h, third, m, middle, half]
         rows += [repulsion, first, attraction, second, beta, n, middle, half]
-        self._parameters = np.stack(rows, axis=-1)
+        parameters = np.stack(rows, axis=-1)
+        self.kernel, self.tables = _add, (parameters,)
         self.cutoffs = (middle + half).max(axis=1)
-
-    def add(self, points: Reals, heads: Indices, table: Indices, out: Reals) -> None:
-        _add(points, heads, table, self._parameters, out)
 
 
 @inlined
@@ -74,7 +72,9 @@ def _crowding(kept: Reals, j: int, end: int, parameters: Reals, first: int) -> t
 
 
 @Kernel
-def _add(points: In2, heads: IndicesIn, table: IndicesIn, parameters: In4, out: Out2) -> None:
+def _add(
+    points: In2, heads: IndicesIn, table: IndicesIn, parameters: In4, out: Out2, rounder: float
+) -> None:
     kept, kinds = lanes.room(lanes.longest(heads) * _KEPT), len(parameters)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
@@ -105,4 +105,4 @@ def _add(points: In2, heads: IndicesIn, table: IndicesIn, parameters: In4, out: 
                     lanes.push(kept, k, unit, there)
                     lanes.push(kept, k, other, strain * get(kept, k + _BY_R) - there * cosine)
             lanes.push(kept, j, unit, along)
-        lanes.end(heads, table, batch, kept, _KEPT, own, out)
+        lanes.end(heads, table, batch, kept, _KEPT, own, out, rounder)
