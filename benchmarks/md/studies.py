@@ -43,6 +43,8 @@ TANTALUM = Material("bcc", 3.316, (180.88,), "hybrid/overlay zbl 4.0 4.8 snap", 
 NICKEL = Material("fcc", 3.52, (58.69,), "meam", ("* * library.meam Ni4 Ni.meam Ni4",))
 SILICON = Material("diamond", 5.432, (28.085,), "tersoff", ("* * Si.tersoff Si",))
 SW_SILICON = Material("diamond", 5.432, (28.085,), "sw", ("* * Si.sw Si",))
+MOD_SILICON = Material("diamond", 5.432, (28.085,), "tersoff/mod", ("* * Si.tersoff.mod Si",))
+ADP_NICKEL = Material("fcc", 3.52, (58.69,), "adp", ("* * Ni.adp Ni",))
 COPPER = Material("fcc", 3.615, (63.55,), "eam", ("1 1 Cu_u3.eam",))
 ARGON = Material("fcc", 5.6, (39.95,), "lj/cut 8.5", ("1 1 0.0104 3.4",))
 _TWO = ("* * meam library.meam Ni4 Ni.meam Ni4 NULL", "* 2 morse 0.42 1.42 2.5 3.2")
@@ -97,6 +99,8 @@ class Study:
     dt: float = 0.001
     damping: float | None = None
     """Of a global thermostat."""
+    ensemble: str | None = None
+    """Nose-Hoover `nvt` or `npt`, in place of stochastic rescaling."""
     analysis: dict = field(default_factory=lambda: {"width": 640, "height": 360})
 
     def write(self, folder: Path, atoms: int, cores: int, more: list[str]) -> int:
@@ -122,7 +126,14 @@ class Study:
             *(f"pair_coeff {x}" for x in material.coefficients),
         ]
         lines += [f"velocity all create {self.temperature} 1 dist gaussian", "fix nve all nve"]
-        if self.damping:
+        if self.ensemble:
+            bath = {"kind": "nose-hoover", "temperature": self.temperature, "damping": self.damping}
+            keys["thermostat"] = bath
+            fix = f"{self.ensemble} temp {self.temperature} {self.temperature} {self.damping}"
+            if self.ensemble == "npt":
+                keys["barostat"], fix = {"pressure": 0, "damping": 1}, f"{fix} iso 0 0 1"
+            lines[-1] = f"fix bath all {fix}"
+        elif self.damping:
             bath = {"kind": "csvr", "temperature": self.temperature, "damping": self.damping}
             keys["thermostat"] = bath
             lines += [
@@ -158,6 +169,10 @@ STUDIES = {
     "sw": Study(SW_SILICON, crystal, 200, 10),
     "eam": Study(COPPER, crystal, 200, 10),
     "lj": Study(ARGON, crystal, 400, 10, temperature=300, dt=0.01),
+    "adp": Study(ADP_NICKEL, crystal, 100, 8),
+    "tersoff-mod": Study(MOD_SILICON, crystal, 200, 8),
+    "nvt": Study(NICKEL, crystal, 50, 8, damping=0.1, ensemble="nvt"),
+    "npt": Study(COPPER, crystal, 200, 8, damping=0.1, ensemble="npt"),
     "particle": Study(SILICON, particle, 150, 8, damping=0.1),
     "front": Study(COPPER, front, 400, 8, temperature=1500, dt=0.002),
     "film": Study(SILICON, film, 150, 8),

@@ -37,6 +37,7 @@ _Rule = tuple[float, float, float]
 _SMALL: list[_Rule] = [(32, 0.0002, 150), (64, 0.0015, 500), (64, 0.004, 60)]
 _LARGE: list[_Rule] = [(math.inf, 0.0012, 1_200), (1024, 0.02, 60), (math.inf, 0.08, 60)]
 _PAIR_DOMAIN_ATOMS, _DOMAIN_ATOMS_MIN = 10_000, 500
+_DOMAIN_S, _DOMAIN_S_MIN = 0.004, 0.0002
 _DOMAINS_A_PARTITION_MAX = 128
 
 
@@ -100,10 +101,13 @@ def divide(
     return Division(system, count, job.skin, job.margins, job.borders, given is not None)
 
 
-def for_cores(division: Division, cores: int) -> Division:
+def for_cores(division: Division, potential: Potential, cores: int) -> Division:
     """As many domains as cores, or a multiple. Only for runs whose digits do not depend on them."""
-    atoms = division.system.atoms
-    wanted = min(cores * math.ceil(atoms / cores / _PAIR_DOMAIN_ATOMS), atoms / _DOMAIN_ATOMS_MIN)
+    system = division.system
+    job = _Job(system.atoms, system.lengths, potential, system.units, 1, None)
+    each = math.ceil(max(system.atoms / _PAIR_DOMAIN_ATOMS, job.timestep_s / _DOMAIN_S) / cores)
+    most = max(system.atoms / _DOMAIN_ATOMS_MIN, job.timestep_s / _DOMAIN_S_MIN)
+    wanted = min(cores * each, most)
     count = min(max(round(wanted / division.system.grid.size), 1), _DOMAINS_A_PARTITION_MAX)
     return replace(division, count=count)
 

@@ -163,7 +163,7 @@ class Staging:
         planned = (self._earlier if is_new and self._earlier else self)._planned
         table = step.previous(snapshot.DOMAINS).value if snapshot.DOMAINS in step.names else ()
         if self._follows_cores and not len(table):
-            division = for_cores(division, step.cores)
+            division = for_cores(division, self._potential, step.cores)
         scale = min(np.divide(frame.lengths, system.lengths))
         if not len(table) or division.span > planned.span * scale:
             return division.regular_links(step.partition)
