@@ -17,7 +17,8 @@ class Held(Hold, dict=True):
 cdef class Board:
     cdef State *state
     cdef size_t size
-    cdef int fd, arena_fd, pid
+    cdef int fd, arena_fd, arrivals_fd, pid
+    cdef object arrivals
     cdef Window window
     cdef Mapping zone
     cdef dict postings  # By their `Part`.
@@ -46,6 +47,7 @@ cdef class Board:
             state.arena.small_bytes = self.zone.guard.start
         self.state, self.source, self.dropped = state, source, []
         self.postings, self.outboxes, self.nodes, self.origins = {}, {}, {}, {}
+        self.arrivals_fd = -1
         lock_init(&state.lock)
         state.rows, state.places = rows, <Place *>(state + 1)
         state.top = <char *>(<size_t>(state.places + rows) + LINE_BYTES & -LINE_BYTES)
@@ -88,6 +90,9 @@ cdef class Board:
 
     def limit(self, int64_t nbytes):
         self.state.arena.limit = min(nbytes, self.state.arena.size)
+
+    def announce_arrivals(self, arrivals):
+        self.arrivals, self.arrivals_fd = arrivals, arrivals.fileno()
 
     def collect(self):
         cdef State *state = self.state

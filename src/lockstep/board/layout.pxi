@@ -90,10 +90,10 @@ cdef struct Link:  # A cell's block goes on to another cell, or else to another 
     double since  # When it got there.
 
 
-cdef struct Sleeper:  # A sender with nothing to send.
+cdef struct Sleeper:  # A link's thread, while it has nothing to do.
     Sleeper *next
     Bell bell
-    bint awake
+    bint called
 
 
 cdef struct Outbox:  # The blocks for one other node.
@@ -101,7 +101,7 @@ cdef struct Outbox:  # The blocks for one other node.
     List links
     int64_t nbytes
     Sleeper *sleepers  # The latest first.
-    int awake  # How many senders will come back for more without a bell.
+    int called  # How many senders have been woken, and have yet to take their batch.
     bint announced  # The agent has been told of it, and has a link opened.
 
 
@@ -262,6 +262,7 @@ cdef struct State:  # Its places follow it.
     int64_t closed[SIDES]  # Steps up to here take no more mail.
     void *clock  # A Python function, in a simulation.
     double now  # When the lock was last taken.
+    double attended_until  # Until then, a worker without a task looks out for blocks that arrive.
     int cores, queued, watched  # See `Board.watch`.
     int idle  # Until `now`, so many of `cores` had no task to take.
     bint readied  # Since `now`, the watched program has got something new to do.

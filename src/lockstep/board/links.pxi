@@ -6,7 +6,11 @@
 cdef enum:
     BATCH_BLOCKS = 64
     CALL_BYTES_MAX = 1 << 30
+    GUEST_BYTES_MAX = 1 << 20  # A thread that has more to move lets the kernel find it a core.
+    BIO_CTRL_PENDING = 10
     BIO_CTRL_FLUSH = 11
+
+cdef double ATTENDED_S_MAX = 0.01
 
 ctypedef int (*Transfer)(void *, void *, int) noexcept nogil
 ctypedef long (*Control)(void *, int, long, void *) noexcept nogil
@@ -29,6 +33,9 @@ cdef class Carrier:
     cdef Control control
     cdef Heading headings[BATCH_BLOCKS]
     cdef int64_t count
+    cdef int socket
+    cdef Sleeper *sleeper
+    cdef int64_t moved  # Bytes, since it last woke.
 
     def __init__(self, stream, Board board not None):
         self.stream, self.board, self.mapping = stream, board, board.window.reach(0)
@@ -36,6 +43,26 @@ cdef class Carrier:
             self.chain, self.control = <void *><size_t>native[0], <Control><size_t>native[3]
             self.read_some = <Transfer><size_t>native[1]
             self.write_some = <Transfer><size_t>native[2]
+            self.socket = native[4]
+        if not board.lock():
+            raise Broken
+        try:
+            self.sleeper = <Sleeper *>allocate(board.state, sizeof(Sleeper))
+        finally:
+            unlock(board.state)
+
+    @cython.final
+    cdef bint sleep(self, uint32_t seen, double seconds) noexcept nogil:
+        """Whether its bell has rung. It then is where the one who rang has put it."""
+        global is_host
+        cdef bint rung = bell_wait(&self.sleeper.bell.futex, seen, seconds)
+        is_host, self.moved = self.sleeper.bell.futex.host != 0, 0
+        return rung
+
+    @cython.final
+    cdef void be_guest(self, bint is_guest) noexcept nogil:
+        self.sleeper.bell.futex.guest = thread_id() if is_guest else 0
+        bell_roam(&self.sleeper.bell.futex)
 
     @cython.final
     cdef char *bytes_of(self, Block *block) except NULL nogil:
@@ -48,6 +75,9 @@ cdef class Carrier:
     cdef int move(self, void *data, int64_t nbytes, bint writing) except -1 nogil:
         cdef Transfer transfer = self.write_some if writing else self.read_some
         cdef int moved
+        self.moved += nbytes
+        if self.moved > GUEST_BYTES_MAX:
+            bell_roam(&self.sleeper.bell.futex)
         if nbytes and not self.chain:
             return self.move_in_python(<char *>data, nbytes, writing)
         while nbytes:
@@ -83,7 +113,6 @@ cdef class Carrier:
 
 @cython.final
 cdef class Sender(Carrier):
-    cdef Sleeper *sleeper
     cdef public int64_t backlogs
 
     def send(self, node, double idle_s, int64_t bytes_max):
@@ -94,6 +123,7 @@ cdef class Sender(Carrier):
         cdef uint32_t bell
         cdef bint waited = False
         with nogil:
+            self.be_guest(True)
             try:
                 while sent < bytes_max:
                     insist(state)
@@ -104,16 +134,16 @@ cdef class Sender(Carrier):
                         unlock(state)
                     if self.count:
                         sent, waited = sent + self.write_batch(&batch), False
+                        self.flush()
                     elif waited:
                         break
                     else:
-                        self.flush()
-                        waited = not bell_wait(&self.sleeper.bell.futex, bell, idle_s)
-                self.flush()
+                        waited = not self.sleep(bell, idle_s)
             finally:
-                if self.sleeper and lock(state, WORKER_WAIT_TENTHS):
+                self.be_guest(False)
+                if lock(state, WORKER_WAIT_TENTHS):
                     drop_links(state, &batch)
-                    set_awake(outbox, self.sleeper, False)
+                    set_called(outbox, self.sleeper, False)
                     if outbox.links.first:  # This sender may not come back.
                         wake_sender(state, outbox)
                     unlock(state)
@@ -124,8 +154,6 @@ cdef class Sender(Carrier):
         cdef int64_t nbytes = 0
         cdef Link *link
         cdef Block *block
-        if not self.sleeper:
-            self.sleeper = <Sleeper *>allocate(state, sizeof(Sleeper))
         self.count = 0
         while outbox.links.first and self.count < BATCH_BLOCKS and nbytes < BATCH_BYTES:
             link = <Link *>shift(&outbox.links)
@@ -136,7 +164,7 @@ cdef class Sender(Carrier):
             )
             self.count, nbytes = self.count + 1, nbytes + block.nbytes
         outbox.nbytes -= nbytes
-        set_awake(outbox, self.sleeper, self.count > 0)
+        set_called(outbox, self.sleeper, False)
         if not self.count:
             self.sleeper.next, outbox.sleepers = outbox.sleepers, self.sleeper
         self.backlogs += outbox.nbytes >= BATCH_BYTES and outbox.sleepers == NULL
@@ -173,12 +201,31 @@ cdef class Receiver(Carrier):
         finally:
             unlock(state)
         with nogil:
-            while True:
-                self.read_headings()
-                self.make_room(state)
-                self.read_blocks(state)
-                if self.hand_in(state):
-                    write(agent_fd, &nudge, 1)
+            self.be_guest(True)
+            try:
+                while True:
+                    self.await_batch(state)
+                    self.read_headings()
+                    self.make_room(state)
+                    self.read_blocks(state)
+                    if self.hand_in(state):
+                        write(agent_fd, &nudge, 1)
+            finally:
+                self.be_guest(False)
+
+    cdef void await_batch(self, State *state) noexcept nogil:
+        """For as long as idle workers look out for one. After that, the kernel wakes this thread."""
+        cdef Futex *bell = &self.sleeper.bell.futex
+        cdef uint32_t seen
+        cdef double left_s
+        if not self.chain or self.control(self.chain, BIO_CTRL_PENDING, 0, NULL) > 0:
+            return
+        while not is_readable(self.socket):
+            seen, left_s = bell.rung, min(state.attended_until - seconds_now(), ATTENDED_S_MAX)
+            if not (left_s > 0 and expect_arrival(self.board.arrivals_fd, self.socket, bell)):
+                bell_roam(bell)
+                return
+            self.sleep(seen, left_s)
 
     cdef int read_headings(self) except -1 nogil:
         cdef int64_t count

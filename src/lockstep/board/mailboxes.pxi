@@ -182,22 +182,22 @@ cdef int enqueue(State *state, Link *link) except -1 nogil:
 
 
 cdef void wake_sender(State *state, Outbox *outbox) noexcept nogil:
-    """If those that are awake have a batch each to take."""
+    """If those that were called have a batch each to take."""
     cdef Sleeper *sleeper = outbox.sleepers
-    if sleeper and outbox.nbytes >= outbox.awake * BATCH_BYTES:
-        set_awake(outbox, sleeper, True)
+    if sleeper and outbox.nbytes >= outbox.called * BATCH_BYTES:
+        set_called(outbox, sleeper, True)
         ring(state, &sleeper.bell)
 
 
-cdef void set_awake(Outbox *outbox, Sleeper *sender, bint awake) noexcept nogil:
+cdef void set_called(Outbox *outbox, Sleeper *sender, bint called) noexcept nogil:
     """Either way, it is then not among the sleepers."""
     cdef Sleeper **at = &outbox.sleepers
     while at[0] and at[0] != sender:
         at = &at[0].next
     if at[0]:
         at[0] = sender.next
-    outbox.awake += awake - sender.awake
-    sender.awake = awake
+    outbox.called += called - sender.called
+    sender.called = called
 
 
 cdef inline void announce(State *state, Outbox *outbox) noexcept nogil:

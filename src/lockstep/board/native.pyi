@@ -1,3 +1,4 @@
+import select
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
@@ -37,6 +38,9 @@ class Board:
 
     def limit(self, nbytes: int) -> None:
         """A task that would take the arena's use above this gets a `MemoryError`."""
+
+    def announce_arrivals(self, arrivals: select.epoll) -> None:
+        """Its receivers then sleep until an idle worker finds their socket in this set."""
 
     def collect(self) -> tuple[list[Job], list[str], list[Any]] | None:
         """Ready tasks that are not short, nodes to which a link must be opened, and the owners of
@@ -197,10 +201,12 @@ class WorkerHandle:
     idle: bool
     """It has no task yet, and `next` would wait a moment for one."""
     clock: TaskClock
-    def __init__(self, address: int) -> None: ...
-    def next(self, wait: bool = True, spin_s: float = 0, with_inputs: bool = True) -> Call | None:
-        """The task to run, or None when the row goes back to the agent. A wait begins with
-        `spin_s` in which the core stays awake."""
+    def __init__(self, address: int, spin_s: float = 0, arrivals: int = -1) -> None:
+        """A worker with a core of its own stays awake for the first `spin_s` of a wait. It runs the
+        links' threads on that core, and finds in `arrivals` which of them has something to read."""
+
+    def next(self, wait: bool = True, with_inputs: bool = True) -> Call | None:
+        """The task to run, or None when the row goes back to the agent."""
 
     def allocate(self, sizes: list[int]) -> list[int]:
         """Offsets of fresh bytes in the arena. What the task does not return is freed after it."""

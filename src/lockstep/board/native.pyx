@@ -52,21 +52,32 @@ cdef extern from "sync.h" nogil:
     ctypedef struct Lock:
         pass
 
-    ctypedef struct Futex:
-        uint32_t rung
-
     int64_t lock_sleeps
     void lock_init(Lock *)
     bint lock_take(Lock *, int tenths_max)
     void lock_release(Lock *)
-    bint bell_wait(Futex *, uint32_t seen, double seconds)
-    bint bell_watch(Futex *, uint32_t seen, double until)
-    void bell_count(Futex *)
-    void bell_ring(Futex *)
     double seconds_now()
     double process_seconds()
     int64_t thread_sleeps()
     void set_errno(int)
+    int sched_yield()
+
+
+cdef extern from "bell.h" nogil:
+    ctypedef struct Futex:
+        uint32_t rung
+        int guest, host
+
+    bint is_host
+    bint has_rung(Futex *, uint32_t seen)
+    bint bell_wait(Futex *, uint32_t seen, double seconds)
+    void bell_count(Futex *)
+    void bell_ring(Futex *)
+    void bell_roam(Futex *)
+    int thread_id()
+    bint is_readable(int fd)
+    bint expect_arrival(int arrivals, int socket, Futex *)
+    Futex *take_arrival(int arrivals)
 
 
 cdef extern from "pages.h" nogil:

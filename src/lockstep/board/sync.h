@@ -1,7 +1,6 @@
-/* A lock and a bell that work between processes, any of which may die at any moment. */
+/* Clocks, and a lock that works between processes, any of which may die at any moment. */
 
 #include <errno.h>
-#include <linux/futex.h>
 #include <pthread.h>
 #include <sched.h>
 #include <stdint.h>
@@ -86,24 +85,6 @@ static void lock_release(Lock *lock) {
     pthread_mutex_unlock(&lock->mutex);
 }
 
-typedef struct {
-    uint32_t rung, asleep;
-} Futex;
-
-/* Whether the bell has rung since it was `seen`, after waiting for that. */
-static int bell_wait(Futex *bell, uint32_t seen, double seconds) {
-    struct timespec timeout = {(time_t)seconds, (long)(seconds * SECOND_NS) % SECOND_NS};
-    __atomic_store_n(&bell->asleep, 1, __ATOMIC_SEQ_CST);
-    if (seconds && __atomic_load_n(&bell->rung, __ATOMIC_SEQ_CST) == seen)
-        syscall(SYS_futex, &bell->rung, FUTEX_WAIT, seen, &timeout, NULL, 0);
-    __atomic_store_n(&bell->asleep, 0, __ATOMIC_RELAXED);
-    return __atomic_load_n(&bell->rung, __ATOMIC_ACQUIRE) != seen;
-}
-
-static void bell_count(Futex *bell) {
-    __atomic_add_fetch(&bell->rung, 1, __ATOMIC_SEQ_CST);
-}
-
 static double process_seconds(void) {
     struct timespec used;
     clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
@@ -117,21 +98,6 @@ static int64_t thread_sleeps(void) {
     return usage.ru_nvcsw;
 }
 
-/* Like `bell_wait`, but the core stays awake, and any other thread that wants it gets it. */
-static int bell_watch(Futex *bell, uint32_t seen, double until) {
-    while (__atomic_load_n(&bell->rung, __ATOMIC_ACQUIRE) == seen) {
-        if (seconds_now() >= until)
-            return 0;
-        sched_yield();
-    }
-    return 1;
-}
-
 static void set_errno(int number) {
     errno = number;
-}
-
-static void bell_ring(Futex *bell) {
-    if (__atomic_load_n(&bell->asleep, __ATOMIC_SEQ_CST))
-        syscall(SYS_futex, &bell->rung, FUTEX_WAKE, 1, NULL, NULL, 0);
 }

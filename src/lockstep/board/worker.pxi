@@ -36,28 +36,38 @@ cdef class Attachment:
 cdef class WorkerHandle:
     cdef Place *place
     cdef Task *task
-    cdef double linger_s
+    cdef char *end  # Of the board.
+    cdef double linger_s, spin_s
+    cdef int arrivals
     cdef uint32_t bell
     cdef int64_t wanted[SPARES_A_TASK]  # The sizes of spares that its task could have used.
     cdef int wanted_count
     cdef readonly TaskClock clock
 
-    def __init__(self, size_t address):
-        self.place = <Place *>address
-        self.task, self.clock = self.place.task, TaskClock()
+    def __init__(self, size_t address, double spin_s=0, int arrivals=-1):
+        global is_host
+        self.place, self.spin_s, self.arrivals = <Place *>address, spin_s, arrivals
+        self.end = self.place.state.end
+        self.task, self.clock, is_host = self.place.task, TaskClock(), spin_s > 0
 
     @property
     def idle(self):
         return self.linger_s > 0
 
-    def next(self, bint wait=True, double spin_s=0, bint with_inputs=True):
+    def next(self, bint wait=True, bint with_inputs=True):
         cdef Place *place = self.place
         cdef double began, linger_s = self.linger_s
         cdef bint rung
+        if self.spin_s:
+            self.host_receiver()
         if linger_s:
             with nogil:
                 began = seconds_now()
-                rung = bell_watch(&place.bell.futex, self.bell, began + spin_s)
+                while not (rung := has_rung(&place.bell.futex, self.bell)) and (
+                    seconds_now() < began + self.spin_s
+                ):
+                    if not self.host_receiver():
+                        sched_yield()  # Any other thread that wants the core gets it.
                 rung = rung or bell_wait(&place.bell.futex, self.bell, linger_s * wait)
                 place.idle_s += (seconds_now() - began) * wait
             self.linger_s = self.clock.read_at = 0
@@ -73,6 +83,15 @@ cdef class WorkerHandle:
             return None
         cdef int count = task.input_count * with_inputs
         return call_of(task, [blob_of(task.edges[at].cell.block, None) for at in range(count)])
+
+    cdef bint host_receiver(self) noexcept nogil:
+        """Has one run here, if blocks have arrived for it. It may serve another board of the run."""
+        cdef Futex *bell = take_arrival(self.arrivals)
+        if not <char *>self.place.state < <char *>bell < self.end:
+            return False
+        bell_count(bell)
+        bell_ring(bell)
+        return True
 
     def allocate(self, list sizes):
         return [self.take(nbytes).start for nbytes in sizes]
@@ -149,6 +168,8 @@ cdef class WorkerHandle:
             go_on(place)
             self.task, self.bell = place.task, place.bell.futex.rung
             self.linger_s = place.ready.linger_s if place.idle else 0.0
+            if place.idle:
+                state.attended_until = state.now + self.spin_s
             return place.ready != NULL and nudges(state, place.ready)
         except BaseException:
             state.broken = True

@@ -45,7 +45,7 @@ class Stream(Protocol):
     def close(self) -> None: ...
 
     def native(self) -> tuple[int, ...] | None:
-        """For compiled code: the addresses of its BIO, `BIO_read`, `BIO_write` and `BIO_ctrl`."""
+        """For compiled code: its BIO, `BIO_read`, `BIO_write`, `BIO_ctrl`, and its socket."""
 
     def count_written(self, nbytes: int) -> None:
         """Renews the key when that is due. `write` calls it."""
@@ -89,7 +89,8 @@ class NativeStream:
 
     def native(self) -> tuple[int, ...] | None:
         functions = (self._chain or 0, lib.BIO_read, lib.BIO_write, lib.BIO_ctrl)
-        return tuple(ctypes.cast(each, ctypes.c_void_p).value or 0 for each in functions)
+        addresses = (ctypes.cast(each, ctypes.c_void_p).value or 0 for each in functions)
+        return *addresses, self._socket.fileno()
 
     def count_written(self, nbytes: int) -> None:
         self._until_rekey -= nbytes

@@ -6,6 +6,7 @@ import functools
 import itertools
 import logging
 import os
+import select
 import signal
 import socket
 import time
@@ -104,11 +105,12 @@ class Pool:
         self._loaded = self._stopping = False
         self._last_words = ""
         self._server_fate: str | None = None
+        self._arrivals = select.epoll()
         with Path(start.files.output_log).open("ab") as log:
             self._server, connection = children.spawn(
                 "lockstep.worker",
                 [start.files.folder, self.mode],
-                host.core_locks,
+                [*host.core_locks, self._arrivals.fileno()],
                 cwd=start.files.folder,
                 env=os.environ | _ENVIRONMENT,
                 stdout=log,
@@ -124,7 +126,9 @@ class Pool:
         board = self._item(row).lane.board
         if worker.source != board.source:
             worker.source = board.source
-            self._outbox[worker].append(work.Attach(board.source, board.address))
+            board.announce_arrivals(self._arrivals)
+            attach = work.Attach(board.source, board.address, self._arrivals.fileno())
+            self._outbox[worker].append(attach)
         if isinstance(effect.message, work.Call):
             effect.message.seat = board.seat(row)
         self._outbox[worker].append(effect.message)

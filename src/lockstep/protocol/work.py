@@ -44,6 +44,7 @@ class Attach(Message):
 
     source: Source
     address: int
+    arrivals: int  # An inherited descriptor: see `Board.announce_arrivals`.
 
 
 Work = Call | Unfold | Serve

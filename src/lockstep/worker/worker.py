@@ -21,12 +21,13 @@ from lockstep.worker.agent_link import Line
 from lockstep.worker.values import Heap
 
 _ERROR_CHARS_MAX = 8000
-_SPIN_S = 0.0003
+_SPIN_S = float(os.environ.get("SPIN", 0.002))
 """Waking a core that sleeps takes up to 100 µs, and most waits for a halo are shorter than this."""
 
 
 class Worker(context.Context):
-    _heap: Heap  # Set by the agent's first message.
+    _heap: Heap  # Both are set by the agent's first message.
+    _arrivals: int
 
     def __init__(
         self, link: socket.socket, program: Program, cpu: int | None, timers: bool
@@ -87,7 +88,7 @@ class Worker(context.Context):
         if (attach := self._attach) is not None:
             self._board = None  # The next may lie at the same address.
             self._board = Attachment(attach.source, attach.address)
-            self._heap, self._attach = Heap(attach.source), None
+            self._heap, self._arrivals, self._attach = Heap(attach.source), attach.arrivals, None
         if isinstance(request, work.Serve):
             return self._serve(request)
         if isinstance(request, work.Unfold):
@@ -106,9 +107,9 @@ class Worker(context.Context):
             self.cores = 1
 
     def _serve(self, request: work.Serve) -> work.Served:
-        seat = self._seat = WorkerHandle(request.seat)
         spans, spin_s = [], 0.0 if self._cpu is None else _SPIN_S
-        while (call := seat.next(True, spin_s, False)) is not None:
+        seat = self._seat = WorkerHandle(request.seat, spin_s, self._arrivals)
+        while (call := seat.next(True, False)) is not None:
             outputs, usage, _ = self._call(call, seat)
             if request.traced:
                 spans.append(work.Span(*seat.where(), time.monotonic(), usage.wall_s))
