@@ -32,7 +32,7 @@ def first_time():
 
 {Fatal}
 def under_the_lock(number):
-    sys.modules["lockstep.worker.execute"].store = lambda *_: [Fatal(number)]
+    sys.modules["lockstep.worker.values"].Heap.write = lambda *_: [Fatal(number)]
 
 def fail():
     raise ValueError("no such atom")

@@ -11,7 +11,6 @@ from lockstep.node.boards import shared_board
 from lockstep.node.core.scheduling.core_table import Terms
 from lockstep.node.core.scheduling.partition_graph import Flow, Part
 from lockstep.protocol.graph import START, Side
-from lockstep.protocol.work import Usage
 from lockstep.worker import execute
 from lockstep.worker.values import Heap
 
@@ -32,10 +31,14 @@ def run(monkeypatch):
         part.post(1 << 30)
         board.steer([Terms(1), Terms()], False, 0)
         seat, made = WorkerHandle(Queue(board, Side.SIMULATION).seat(0)), []
-        while call := seat.next(with_inputs=False):
-            outputs = execute.run_task(heap, seat, call)[0]
-            made.append(outputs.blobs())
-            seat.finish(outputs, Usage(0, 0, 0))
+
+        def write(values):
+            made.append((outputs := Heap.write(heap, values)).blobs())
+            return outputs
+
+        heap.write, runner = write, execute.Runner(heap)
+        while runner.serve(seat, None):
+            pass
         board.unseat(0)
         saved, _ = part.close()
         board.make_room(soil := [type(made[0][0])(b"", -1, 0, 1 << n) for n in range(6, 22)])

@@ -4,7 +4,8 @@ from typing import Any
 
 from lockstep.protocol.arena import Source
 from lockstep.protocol.graph import Blob, Graph, Packed, Side
-from lockstep.protocol.work import Call, Usage
+from lockstep.protocol.result import Receipt
+from lockstep.protocol.work import Call, Span, Usage
 
 _Block = tuple[dict[str, int], Blob]
 """After its label: its program, step, address and turn."""
@@ -200,12 +201,11 @@ class WorkerHandle:
 
     idle: bool
     """It has no task yet, and `next` would wait a moment for one."""
-    clock: TaskClock
     def __init__(self, address: int, spin_s: float = 0, arrivals: int = -1) -> None:
         """A worker with a core of its own stays awake for the first `spin_s` of a wait. It runs the
         links' threads on that core, and finds in `arrivals` which of them has something to read."""
 
-    def next(self, wait: bool = True, with_inputs: bool = True) -> Call | None:
+    def next(self, wait: bool = True) -> Call | None:
         """The task to run, or None when the row goes back to the agent."""
 
     def allocate(self, sizes: list[int]) -> list[int]:
@@ -216,12 +216,6 @@ class WorkerHandle:
 
     def finish(self, made: Outputs | list[Blob], usage: Usage) -> bool:
         """Returns whether to nudge the agent."""
-
-class TaskClock:
-    waits: int
-    """As of the last reading: how often the thread has slept, other than on the board's lock."""
-    def cpu_s(self) -> float:
-        """The process's CPU time, to within 0.1 ms."""
 
 class Outputs:
     """Where a task's outputs lie in the arena."""
@@ -242,9 +236,6 @@ class Values:
     """Arrays of fewer bytes do not lie in the arena."""
     def __init__(self, path: bytes, numpy_capsule: object) -> None: ...
     def read(self, blob: Blob) -> Any: ...
-    def read_given(self) -> list[Any]:
-        """The inputs of the seat's task from the board, if it has one."""
-
     def shared_array(self, sizes: tuple[int, ...], dtype: Any) -> Any:
         """An unfilled array in the arena, or None if it belongs elsewhere."""
 
@@ -254,11 +245,26 @@ class Values:
     def write(self, values: Iterable[Any]) -> Outputs:
         """Arrays that lie in the task's own memory, or in its inputs, mostly stay there."""
 
-class Hole:
-    def __init__(self, index: int) -> None: ...
+class Caller:
+    """Runs tasks. A subclass has the methods that it calls for a new call, or an error."""
 
-def fill_holes(template: Any, values: list[Any]) -> Any:
-    """A copy of nested lists, tuples and dicts, with each `Hole`'s value in its place."""
+    in_task: bool
+    receipt: Receipt | None
+    """If the last task has packed a result."""
+    is_marking: bool
+    """A task's end must call `await_marks`."""
+    cores: int
+    slept_s: float
+    """The running task's `lockstep.sleep`."""
+    marked_at: float
+    """When it began, or last marked its progress."""
+    def __init__(self, heap: Values, timers: bool = False) -> None:
+        """With `timers`, the agent serves the tasks' sleep."""
+
+    def serve(self, seat: WorkerHandle, spans: list[Span] | None) -> bool:
+        """Takes tasks from the board. True to nudge the agent, False to give the row back."""
+
+    def call(self, seat: WorkerHandle, call: Call) -> tuple[Outputs, Usage]: ...
 
 class Sender:
     """Several may serve one node."""

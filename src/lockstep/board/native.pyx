@@ -42,10 +42,11 @@ from array import array
 
 from xxhash import xxh3_128_digest
 
-cdef object Blob, Call, Packed, order_of
+cdef object Blob, Call, Packed, Receipt, Traced, Usage, order_of
 from lockstep.protocol.arena import ALIGNMENT as PROTOCOL_ALIGNMENT
 from lockstep.protocol.graph import FORM_NONE, RANK_SHIFT, Blob, Hold, Packed, order_of
-from lockstep.protocol.work import Call
+from lockstep.protocol.result import Receipt
+from lockstep.protocol.work import Call, Span as Traced, Usage
 
 
 cdef extern from "sync.h" nogil:

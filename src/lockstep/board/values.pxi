@@ -106,15 +106,16 @@ cdef class Values:
         self.inputs, self.outputs = Window(path, False), Window(path, True)
         self.forms, self.canaries = [], []
 
-    def read_given(self):
+    cdef list read_given(self):
         # The task is this worker's alone and its inputs never change, so this needs no lock.
         cdef Task *task = self.seat.task
         cdef Block *block
-        cdef int at, count = task.input_count if task else 0
+        cdef int at, count = task.input_count
         for at in range(count):
             prefetch(task.edges[at].cell)
         for at in range(count):
             prefetch(task.edges[at].cell.block)
+            prefetch(<char *>task.edges[at].cell.block + LINE_BYTES)
         values = []
         for at in range(count):
             block = task.edges[at].cell.block
@@ -143,10 +144,21 @@ cdef class Values:
         self.canaries.append((offset + nbytes, guard, sizes))
         return array_over(start, self.outputs.fresh(offset, nbytes), dtype, len(sizes), shape, True)
 
+    cdef bint end_plainly(self) except -1:
+        """False if the task has kept or harmed an array, which the subclass's `end` deals with."""
+        self.seat = None
+        if self.inputs.is_touched() or self.outputs.is_touched() or self.damaged() is not None:
+            return False
+        self.canaries.clear()
+        return True
+
     def overrun(self):
+        sizes, self.canaries = self.damaged(), []
+        return sizes
+
+    cdef object damaged(self):
         cdef size_t offset, nbytes
-        canaries, self.canaries = self.canaries, []
-        for offset, nbytes, sizes in canaries:
+        for offset, nbytes, sizes in self.canaries:
             if memcmp(self.outputs.reach(offset + nbytes).guard.start + offset, <char *>CANARY, nbytes):
                 return sizes
 

@@ -105,6 +105,12 @@ cdef class Window:
     def lent(self):
         return bool(self.outgrown) or (self.mapping is not None and self.mapping.is_lent())
 
+    cdef inline bint is_touched(self) noexcept:
+        """Whether `take_back` has anything to do."""
+        if self.mapping is not None and (self.mapping.is_lent() or self.mapping.guard.written):
+            return True
+        return bool(self.outgrown)
+
     cpdef Span span(self, size_t offset, size_t nbytes):
         cdef Mapping mapping = self.reach(offset + nbytes)
         cdef Loan *head = &mapping.loans

@@ -3,6 +3,10 @@
 cdef double BRIEF_SPAN_S = 100e-6
 
 
+cdef struct Spent:  # A `Usage`.
+    double wall_s, cost_s, useful_s, owed_s, blocked_s
+
+
 @cython.final
 cdef class Attachment:
     cdef char *start
@@ -42,7 +46,7 @@ cdef class WorkerHandle:
     cdef uint32_t bell
     cdef int64_t wanted[SPARES_A_TASK]  # The sizes of spares that its task could have used.
     cdef int wanted_count
-    cdef readonly TaskClock clock
+    cdef TaskClock clock
 
     def __init__(self, size_t address, double spin_s=0, int arrivals=-1):
         global is_host
@@ -54,12 +58,20 @@ cdef class WorkerHandle:
     def idle(self):
         return self.linger_s > 0
 
-    def next(self, bint wait=True, bint with_inputs=True):
+    def next(self, bint wait=True):
+        cdef Task *task = self.await_task(wait)
+        if not task:
+            return None
+        inputs = [blob_of(task.edges[at].cell.block, None) for at in range(task.input_count)]
+        return call_of(task, inputs)
+
+    cdef Task *await_task(self, bint wait) noexcept:
         cdef Place *place = self.place
         cdef double began, linger_s = self.linger_s
         cdef bint rung
         if self.spin_s:
             self.host_receiver()
+            self.clock.read_at = 0
         if linger_s:
             with nogil:
                 began = seconds_now()
@@ -68,9 +80,12 @@ cdef class WorkerHandle:
                 ):
                     if not self.host_receiver():
                         sched_yield()  # Any other thread that wants the core gets it.
-                rung = rung or bell_wait(&place.bell.futex, self.bell, linger_s * wait)
+                    self.clock.read()  # Now, and not when a task is waiting.
+                if not rung:
+                    rung = bell_wait(&place.bell.futex, self.bell, linger_s * wait)
+                    self.clock.read_at = 0
                 place.idle_s += (seconds_now() - began) * wait
-            self.linger_s = self.clock.read_at = 0
+            self.linger_s = 0
             if rung:
                 self.task = place.task
             elif lock(place.state, WORKER_WAIT_TENTHS):
@@ -78,11 +93,7 @@ cdef class WorkerHandle:
                 if not self.task:
                     leave(place)
                 unlock(place.state)
-        cdef Task *task = self.task
-        if not task:
-            return None
-        cdef int count = task.input_count * with_inputs
-        return call_of(task, [blob_of(task.edges[at].cell.block, None) for at in range(count)])
+        return self.task
 
     cdef bint host_receiver(self) noexcept nogil:
         """Has one run here, if blocks have arrived for it. It may serve another board of the run."""
@@ -124,11 +135,14 @@ cdef class WorkerHandle:
         return task.part.side, task.part.step, task.part.partition, name_of(task)
 
     def finish(self, made, usage):
+        cdef Spent spent = Spent(usage.wall_s, usage.cost_s, usage.useful_s, 0, usage.blocked_s)
+        return self.end_task(made, &spent)
+
+    cdef bint end_task(self, made, Spent *spent) except -1:
         cdef Place *place = self.place
         cdef State *state = place.state
         cdef Task *task = self.running()
-        cdef double wall_s = usage.wall_s, cost_s = usage.cost_s, useful_s = usage.useful_s
-        cdef double blocked_s = usage.blocked_s
+        cdef double useful_s = spent.useful_s * (not task.builtin)
         cdef Outputs outputs
         check_outputs(task, len(made))
         self.task = NULL
@@ -143,11 +157,10 @@ cdef class WorkerHandle:
             if place.task != task:  # The agent has taken the row back.
                 return False
             kind.count, kind.output_bytes = kind.count + 1, 0
-            kind.wall_s += wall_s
-            kind.cost_s += cost_s
-            useful_s *= not task.builtin
+            kind.wall_s += spent.wall_s
+            kind.cost_s += spent.cost_s
             kind.useful_s += useful_s
-            count_task(place, useful_s, wall_s - cost_s, blocked_s)
+            count_task(place, useful_s, spent.wall_s - spent.cost_s, spent.blocked_s)
             outputs = made if type(made) is Outputs else self.outputs_of(made)
             for index in range(task.output_count):
                 output = &outputs.items[index]
@@ -199,16 +212,20 @@ cdef class TaskClock:
 
     cdef double read_at, read_s
     cdef int64_t sleeps
-    cdef readonly int64_t waits
+    cdef int64_t waits  # As of the last reading: the thread's sleeps, other than on the lock.
 
-    def cpu_s(self):
-        cdef double now = seconds_now(), elapsed_s = now - self.read_at, before_s = self.read_s
+    cdef double cpu_s(self) noexcept:
+        cdef double elapsed_s = seconds_now() - self.read_at
         if elapsed_s < BRIEF_SPAN_S and self.sleeps == lock_sleeps:
             return self.read_s + elapsed_s
+        self.read()
+        return self.read_s
+
+    cdef void read(self) noexcept nogil:
+        cdef double now = seconds_now(), elapsed_s = now - self.read_at, before_s = self.read_s
         self.read_at, self.read_s, self.sleeps = now, process_seconds(), lock_sleeps
         if fabs(self.read_s - before_s - elapsed_s) > BRIEF_SPAN_S / 10:  # It has left its core.
             self.waits = thread_sleeps() - lock_sleeps
-        return self.read_s
 
 
 cdef str refusal(Arena *arena, nbytes):

@@ -87,6 +87,7 @@ class _Runner(context.Context):
         self._board = shared_board(1)
         self._seat = WorkerHandle(self._board.seat(0))
         self._heap = Heap(self._board.source)
+        self._tasks = execute.Runner(self._heap)
         self._result: Blob | None = None
         self._pieces: Pieces = {}
         self.empty = self._heap.empty  # type: ignore[method-assign]
@@ -148,7 +149,7 @@ class _Runner(context.Context):
         flow = job.part.flow
         outer, context.current = context.current, self
         try:
-            blobs = execute.run_task(self._heap, self._seat, job.call())[0].blobs()
+            blobs = self._tasks.call(self._seat, job.call())[0].blobs()
         except Exception as error:
             where = f"{flow.side} step {flow.step}, partition {job.part.partition}"
             error.add_note(f"in task {job.name} of {where}")

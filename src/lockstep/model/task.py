@@ -13,15 +13,13 @@ from lockstep.model.builder import Block
 
 _loaded: dict[tuple[str, int], "Task"] = {}
 _loading: Counter[str] | None = None
-loads = 0
-"""How many programs this process has loaded. Each gives the tasks' numbers a new meaning."""
 
 
 @contextmanager
 def registering() -> Iterator[None]:
     """Numbers the tasks that loading a program makes, so that a call can name even a closure."""
-    global _loading, loads
-    _loading, loads = Counter(), loads + 1
+    global _loading
+    _loading = Counter()
     try:
         yield
     finally:

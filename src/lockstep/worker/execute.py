@@ -3,28 +3,56 @@
 import contextlib
 import functools
 import os
+import threading
 import traceback
-from collections.abc import Callable, Mapping, Sequence
-from typing import Any, TypeVar
+from collections.abc import Mapping, Sequence
+from typing import Any, NoReturn
 
-from lockstep.board import Outputs, TaskClock, WorkerHandle
+from lockstep.board import Caller
 from lockstep.errors import ProgramError
+from lockstep.model import builder, pickling
 from lockstep.model.program import Program
 from lockstep.model.task import Task
 from lockstep.model.unfold import unfold
 from lockstep.protocol.graph import Blob, Graph, Side
-from lockstep.protocol.result import Receipt
-from lockstep.protocol.work import Call
-from lockstep.worker import calls
 from lockstep.worker.values import Heap
 
-T = TypeVar("T")
+_DEPTH_MAX = 20
+_CONTAINERS = (tuple, list, dict)
 
-_SEQUENCES = (tuple, list)
-_pid = os.getpid()  # Asking for it is a system call.
 
-Outcome = tuple[Outputs, float, Receipt | None]
-"""With the CPU time inside the user's function."""
+class Runner(Caller):
+    """What the compiled path of a task leaves to Python."""
+
+    def __init__(self, heap: Heap, timers: bool = False) -> None:
+        super().__init__(heap, timers)
+        self.marking = threading.Lock()  # Held by a task's thread while it reports progress.
+
+    def open(self, call: bytes, inputs: Sequence[Any], turn: Any) -> tuple[Any, ...]:
+        function, *rest = builder.open_call(call, inputs, turn)
+        return function.function if type(function) is Task else function, *rest
+
+    def template(self, call: bytes, holes: Sequence[Any], turn: Any) -> tuple[Any, ...] | None:
+        """Only a call of plain values can be copied for each turn."""
+        if not pickling.is_plain(call):
+            return None
+        template = self.open(call, holes, turn)
+        return template if _is_tree(template, set(), 0) else None
+
+    def await_marks(self) -> None:
+        with self.marking:
+            self.is_marking = False
+
+    def explain(self, error: ValueError) -> None:
+        if "read-only" in str(error):
+            error.add_note("A task cannot change the arrays that it is given: change a copy.")
+
+    def miscounted(self, value: Any, count: int) -> ProgramError:
+        got = len(value) if isinstance(value, tuple | list) else f"one {type(value).__name__}"
+        return ProgramError(f"the task must return a tuple or list of {count} values, not {got}")
+
+    def end_child(self, error: BaseException | None) -> NoReturn:
+        _end_child(error)
 
 
 def unfold_piece(
@@ -37,61 +65,23 @@ def unfold_piece(
     cores: int = 1,
 ) -> Graph:
     readers = {name: functools.partial(heap.read, blob) for name, blob in piece.items()}
-    return _guarded(heap, unfold, program, side, step, partition, readers, cores)
-
-
-def run_task(heap: Heap, seat: WorkerHandle, call: Call) -> Outcome:
-    heap.begin(seat)
-    outcome = _guarded(heap, _compute, heap, seat.clock, call)
-    for index in call.hashed:
-        outcome[0].set_digest(index, heap.checksum(outcome[0].blob(index)))
-    return outcome
-
-
-def store(heap: Heap, values: Sequence[Any]) -> Outputs:
-    return heap.write(values)
-
-
-def _guarded(heap: Heap, function: Callable[..., T], *arguments: Any) -> T:
-    """Calls user code. Its arrays are gone with its frame, unless it has kept them."""
-    pid = _pid
+    pid = os.getpid()
     try:
-        value = function(*arguments)
+        graph = unfold(program, side, step, partition, readers, cores)
     except BaseException as error:
-        _end_if_forked(pid, error)
+        if os.getpid() != pid:
+            _end_child(error)
         raise
     else:
-        _end_if_forked(pid)
-        return value
+        if os.getpid() != pid:
+            _end_child(None)
+        return graph
     finally:
         heap.end()
 
 
-def _compute(heap: Heap, clock: TaskClock, call: Call) -> Outcome:
-    inputs = [*map(heap.read, call.inputs)] if call.inputs else heap.read_given()
-    function, args, kwargs, outputs = calls.open_call(call.call, inputs, call.turn)
-    del inputs
-    pid, began = _pid, clock.cpu_s()
-    try:
-        value = (function.function if type(function) is Task else function)(*args, **kwargs)
-    except ValueError as error:
-        if "read-only" in str(error):
-            error.add_note("A task cannot change the arrays that it is given: change a copy.")
-        raise
-    cpu_s = max(0.0, clock.cpu_s() - began)
-    _end_if_forked(pid)
-    if outputs is not None and (not isinstance(value, _SEQUENCES) or len(value) != outputs):
-        got = len(value) if isinstance(value, _SEQUENCES) else f"one {type(value).__name__}"
-        raise ProgramError(f"the task must return a tuple or list of {outputs} values, not {got}")
-    values = (value,) if outputs is None else value
-    receipt = values[-1] if isinstance(values[-1], Receipt) else None
-    return store(heap, values), cpu_s, receipt
-
-
-def _end_if_forked(pid: int, error: BaseException | None = None) -> None:
-    """A child that leaves the user's code must not go on as a second worker."""
-    if _pid == pid:
-        return
+def _end_child(error: BaseException | None) -> NoReturn:
+    """A forked process that leaves the user's code must not go on as a second worker."""
     if isinstance(error, SystemExit) and isinstance(error.code, int | None):
         os._exit(error.code or 0)
     if error is not None:
@@ -100,9 +90,16 @@ def _end_if_forked(pid: int, error: BaseException | None = None) -> None:
     os._exit(error is not None)
 
 
-def _note_fork() -> None:
-    global _pid
-    _pid = os.getpid()
-
-
-os.register_at_fork(after_in_child=_note_fork)
+def _is_tree(value: Any, seen: set[int], depth: int) -> bool:
+    """Whether a copy of its containers has all that a task could change, and no part twice."""
+    kind = type(value)
+    if kind not in _CONTAINERS:
+        return kind not in (set, frozenset, bytearray)
+    if id(value) in seen or depth > _DEPTH_MAX:
+        return False
+    if value != ():
+        seen.add(id(value))
+    if kind is dict and not all(type(key) in (str, int) for key in value):
+        return False
+    members = value.values() if kind is dict else value
+    return all(_is_tree(each, seen, depth + 1) for each in members)

@@ -3,19 +3,17 @@
 import math
 import os
 import socket
-import threading
 import time
 from collections.abc import Sequence
 from typing import Any
 
 from numpy.typing import DTypeLike, NDArray
 
-from lockstep.board import Attachment, Outputs, WorkerHandle, pack
+from lockstep.board import Attachment, WorkerHandle, pack
 from lockstep.model import context, tracebacks
 from lockstep.model.program import Program
 from lockstep.protocol import work
 from lockstep.protocol.graph import Side
-from lockstep.protocol.result import Receipt
 from lockstep.worker import execute, prints, threads
 from lockstep.worker.agent_link import Line
 from lockstep.worker.values import Heap
@@ -26,7 +24,8 @@ _SPIN_S = float(os.environ.get("SPIN", 0.002))
 
 
 class Worker(context.Context):
-    _heap: Heap  # Both are set by the agent's first message.
+    _heap: Heap  # These are set by the agent's first message.
+    _runner: execute.Runner
     _arrivals: int
 
     def __init__(
@@ -36,12 +35,9 @@ class Worker(context.Context):
         self._program = program
         self._cpu = cpu
         self._timers = timers
-        self._slept_s = self._marked_at = 0.0
         self._attach: work.Attach | None = None  # Until it is carried out.
         self._board: Attachment | None = None
         self._seat: WorkerHandle | None = None  # While it takes tasks from the board.
-        self._in_task = False
-        self._turn = threading.Lock()  # A task's own threads share the line to the agent.
 
     def run(self) -> None:
         context.current = self
@@ -66,21 +62,23 @@ class Worker(context.Context):
         return self._heap.empty(shape, dtype)
 
     def sleep(self, seconds: float) -> None:
-        self._slept_s += seconds
+        self._runner.slept_s += seconds
         if not self._timers:
             time.sleep(seconds)
 
     def progress(self, fraction: float) -> None:
-        with self._turn:  # A thread that a task has left behind may call this at any time.
-            if self._in_task and not self._timers and 0 < fraction < math.inf:
-                since, self._marked_at = self._marked_at, time.monotonic()
+        runner = self._runner
+        with runner.marking:  # A thread that a task has left behind may call this at any time.
+            runner.is_marking = True
+            if runner.in_task and not self._timers and 0 < fraction < math.inf:
+                since, runner.marked_at = runner.marked_at, time.monotonic()
                 side, step, partition, _ = self._seat.where() if self._seat else (0, 0, 0, "")
                 at = (Side(side), step, partition) if self._seat else None
-                wall_s = (self._marked_at - since) * self.cores
+                wall_s = (runner.marked_at - since) * self.cores
                 self._agent.tell(work.Marked(min(float(fraction), 1.0), wall_s, at))
 
     def _leave_to_parent(self) -> None:
-        context.current, self._in_task, self._turn = context.OUTSIDE, False, threading.Lock()
+        context.current = context.OUTSIDE
         self._agent.close()
 
     def _handle(self, request: work.Work) -> work.Reply:
@@ -89,6 +87,7 @@ class Worker(context.Context):
             self._board = None  # The next may lie at the same address.
             self._board = Attachment(attach.source, attach.address)
             self._heap, self._arrivals, self._attach = Heap(attach.source), attach.arrivals, None
+            self._runner = execute.Runner(self._heap, self._timers)
         if isinstance(request, work.Serve):
             return self._serve(request)
         if isinstance(request, work.Unfold):
@@ -107,41 +106,20 @@ class Worker(context.Context):
             self.cores = 1
 
     def _serve(self, request: work.Serve) -> work.Served:
-        spans, spin_s = [], 0.0 if self._cpu is None else _SPIN_S
-        seat = self._seat = WorkerHandle(request.seat, spin_s, self._arrivals)
-        while (call := seat.next(True, False)) is not None:
-            outputs, usage, _ = self._call(call, seat)
-            if request.traced:
-                spans.append(work.Span(*seat.where(), time.monotonic(), usage.wall_s))
-            if seat.finish(outputs, usage):
-                self._agent.tell(work.Nudge())
+        spin_s = 0.0 if self._cpu is None else _SPIN_S
+        self._seat = WorkerHandle(request.seat, spin_s, self._arrivals)
+        spans: list[work.Span] = []
+        while self._runner.serve(self._seat, spans if request.traced else None):
+            self._agent.tell(work.Nudge())
         return work.Served(spans)
 
     def _reply_to(self, request: work.Call, seat: WorkerHandle) -> work.Called:
-        outputs, usage, receipt = self._call(request, seat)
-        return work.Called(outputs.blobs(), usage, receipt)
-
-    def _call(
-        self, request: work.Call, seat: WorkerHandle
-    ) -> tuple[Outputs, work.Usage, Receipt | None]:
-        self._slept_s, clock = 0.0, seat.clock
-        cpu_began, waits = clock.cpu_s(), clock.waits
-        began = self._marked_at = time.monotonic()
-        self._in_task = True
+        self._runner.cores = self.cores
         try:
-            outputs, cpu_s, receipt = execute.run_task(self._heap, seat, request)
+            outputs, usage = self._runner.call(seat, request)
         finally:
-            with self._turn:
-                self._in_task = False
-        useful_s = cpu_s + self._slept_s
-        cost_s = max(cpu_s, clock.cpu_s() - cpu_began) + self._slept_s
-        owed_s = self._slept_s * self._timers
-        wall_s = cost_s if self._timers else (time.monotonic() - began) * self.cores
-        blocked_s = 0.0
-        if clock.waits > waits and not self._slept_s:
-            # It waited for something of its own, so the core is not to blame.
-            cost_s, blocked_s = wall_s, max(0.0, wall_s - cost_s)
-        return outputs, work.Usage(wall_s, cost_s, useful_s, owed_s, blocked_s), receipt
+            self._runner.cores = 1
+        return work.Called(outputs.blobs(), usage, self._runner.receipt)
 
 
 def _describe(error: BaseException) -> str:
