@@ -16,8 +16,6 @@ typedef struct {
     int host;  /* The CPU to which that thread is bound, plus one, or 0. */
 } Futex;
 
-static __thread int is_host; /* This thread has a core of its own to offer. */
-
 static int has_rung(Futex *bell, uint32_t seen) {
     return __atomic_load_n(&bell->rung, __ATOMIC_ACQUIRE) != seen;
 }

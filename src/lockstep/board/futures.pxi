@@ -165,21 +165,6 @@ cdef int send_off(State *state, Cell *cell, Outbox *outbox, Label label) except 
     return 0
 
 
-cdef void prefetch_end(Task *task) noexcept nogil:
-    """Before the lock is taken. Other cores wrote these last, and each would be a wait under it."""
-    cdef int at
-    for at in range(task.input_count):
-        prefetch_to_write(task.edges[at].cell)
-        prefetch_to_write(task.edges[at].cell.block)
-        prefetch_to_write(task.edges[at].cell.block.extent)
-        prefetch_to_write(&task.edges[at])
-    for at in range(task.output_count):
-        prefetch_to_write(task.outputs[at])
-    for at in range(task.output_count):
-        prefetch_to_write(task.outputs[at].edges.first)
-        prefetch_to_write(task.outputs[at].links.first)
-
-
 cdef int retire(State *state, Task *task) except -1 nogil:
     """Ends a task whose outputs are filled."""
     cdef Kind *kind = task.kind

@@ -59,28 +59,6 @@ cdef inline Address *next_address(Reader *reader, int64_t number) except NULL no
     return loop.addresses[reader.opened - 1]
 
 
-cdef void prefetch_boxes(Loop *loop) noexcept nogil:
-    """Level by level, so that the waits for other cores' caches overlap."""
-    cdef Address *address
-    cdef Box *box
-    cdef int level
-    for level in range(4):
-        for address in loop.addresses[: loop.address_count]:
-            if level == 0:
-                prefetch_to_write(address)
-                prefetch_to_write(&address.origin)
-                continue
-            box = &address.boxes[loop.turn & (address.room - 1)]
-            if level == 1:
-                prefetch_to_write(box)
-            elif level == 2:
-                prefetch_to_write(box.cell)
-            elif box.cell != NULL and box.cell.block != NULL:
-                prefetch_to_write(box.cell.block)
-            elif box.cell:
-                prefetch_to_write(box.cell.edges.first)
-
-
 cdef int post_words(Reader *reader, int64_t until) except -1 nogil:
     cdef int64_t operation
     while reader.at < until:
@@ -268,8 +246,6 @@ cdef int post_turn(State *state, Part *part, Loop *loop) except -1 nogil:
     )
     cdef int64_t at
     cdef size_t room = mail.room
-    if loop.resolved_in == room:
-        prefetch_boxes(loop)
     post_words(&reader, loop.end)
     loop.address_count, loop.resolved_in = reader.opened, room
     loop.turn += 1

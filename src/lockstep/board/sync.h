@@ -22,9 +22,11 @@
 
 typedef struct {
     pthread_mutex_t mutex;
-    volatile int taken; /* A hint to spin on: trying the mutex would take its cache line away. */
+    /* The holder's CPU, plus one. A hint to spin on: trying the mutex would take its line away. */
+    volatile int taken;
 } __attribute__((aligned(64))) Lock;
 
+static __thread int is_host;         /* This thread is bound to a core: see bell.h. */
 static __thread int64_t lock_sleeps; /* How often this thread found the lock taken for long. */
 
 static double seconds_now(void) {
@@ -42,7 +44,8 @@ static void lock_init(Lock *lock) {
     pthread_mutexattr_destroy(&kind);
 }
 
-/* Yields now and then, since the holder may be waiting for this very core. */
+/* Yields now and then, if the holder may be waiting for this very core. A guest that yields for
+   nothing waits for a whole task. */
 static int lock_spin(Lock *lock) {
     double began = seconds_now(), yielded = began, now;
     while ((now = seconds_now()) < began + LOCK_AWAKE_S) {
@@ -50,7 +53,7 @@ static int lock_spin(Lock *lock) {
         if (outcome != EBUSY)
             return outcome;
         relax();
-        if (now > yielded + LOCK_SPIN_S) {
+        if (now > yielded + LOCK_SPIN_S && (!is_host || lock->taken == sched_getcpu() + 1)) {
             sched_yield();
             yielded = now;
         }
@@ -76,7 +79,7 @@ static int lock_take(Lock *lock, int tenths_max) {
     if (outcome == EOWNERDEAD)
         pthread_mutex_unlock(&lock->mutex); /* Unrepaired, so that it fails for all from now on. */
     if (outcome == 0)
-        lock->taken = 1;
+        lock->taken = sched_getcpu() + 1;
     return outcome == 0;
 }
 

@@ -146,7 +146,7 @@ cdef class WorkerHandle:
         cdef Outputs outputs
         check_outputs(task, len(made))
         self.task = NULL
-        prefetch_end(task)
+        prefetch_end(state, self.end, task)
         if not lock(state, WORKER_WAIT_TENTHS):
             return False
         state.cache = &place.cache

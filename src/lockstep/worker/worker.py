@@ -19,8 +19,8 @@ from lockstep.worker.agent_link import Line
 from lockstep.worker.values import Heap
 
 _ERROR_CHARS_MAX = 8000
-_SPIN_S = float(os.environ.get("SPIN", 0.002))
-"""Waking a core that sleeps takes up to 100 µs, and most waits for a halo are shorter than this."""
+_SPIN_S = 0.005
+"""Waking a core takes up to 100 µs. Longer than a tick, so that links need no timer to be set."""
 
 
 class Worker(context.Context):
