@@ -234,6 +234,7 @@ cdef struct Place:  # A row of the core table.
     Ready *known  # Where the agent thinks it is.
     Bell bell
     bint idle
+    double absent_from  # Unless it is 0: from then on, another thread seems to have the core.
     double idle_s
     double since  # When it got its task.
     Cache cache

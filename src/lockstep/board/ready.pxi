@@ -35,7 +35,7 @@ cdef void unlock(State *state) noexcept nogil:
         if not has_match(state):
             break
         place = &state.places[row]
-        if place.idle and (state.lending or place.ready.count):
+        if place.idle and (state.lending or place.ready.count) and not is_absent(place):
             rouse(place)
     state.cache = NULL
     while state.bells.first:
@@ -121,7 +121,7 @@ cdef void go_on(Place *place) noexcept nogil:
     elif ready.rivals and (not ready.count or before(&ready.rival, &ready.heap[0])):
         ready.rivals -= 1
         leave(place)
-    elif ready.count:
+    elif ready.count and not is_absent(place):
         put_own_first(place)
         place.task, place.since = pop(ready, True), state.now
     elif ready.linger_s:
@@ -129,6 +129,10 @@ cdef void go_on(Place *place) noexcept nogil:
         ready.idle += 1
     else:
         leave(place)
+
+
+cdef inline bint is_absent(Place *place) noexcept nogil:
+    return 0 < place.absent_from < place.state.now
 
 
 cdef inline int seated_with(State *state, Ready *ready) noexcept nogil:

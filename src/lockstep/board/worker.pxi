@@ -40,9 +40,8 @@ cdef class Attachment:
 cdef class WorkerHandle:
     cdef Place *place
     cdef Task *task
-    cdef char *end  # Of the board.
-    cdef double linger_s, spin_s
-    cdef int arrivals
+    cdef Spinner spinner
+    cdef double linger_s
     cdef uint32_t bell
     cdef int64_t wanted[SPARES_A_TASK]  # The sizes of spares that its task could have used.
     cdef int wanted_count
@@ -50,9 +49,9 @@ cdef class WorkerHandle:
 
     def __init__(self, size_t address, double spin_s=0, int arrivals=-1):
         global is_host
-        self.place, self.spin_s, self.arrivals = <Place *>address, spin_s, arrivals
-        self.end = self.place.state.end
-        self.task, self.clock, is_host = self.place.task, TaskClock(), spin_s > 0
+        self.place, self.clock, self.spinner = <Place *>address, TaskClock(), Spinner()
+        self.task, self.spinner.place, self.spinner.end = self.place.task, self.place, self.place.state.end
+        self.spinner.seconds, self.spinner.arrivals, is_host = spin_s, arrivals, spin_s > 0
 
     @property
     def idle(self):
@@ -68,19 +67,14 @@ cdef class WorkerHandle:
     cdef Task *await_task(self, bint wait) noexcept:
         cdef Place *place = self.place
         cdef double began, linger_s = self.linger_s
-        cdef bint rung
-        if self.spin_s:
-            self.host_receiver()
+        cdef bint rung, spins = self.spinner.seconds > 0
+        if spins:
+            self.spinner.host_receiver()
             self.clock.read_at = 0
         if linger_s:
             with nogil:
                 began = seconds_now()
-                while not (rung := has_rung(&place.bell.futex, self.bell)) and (
-                    seconds_now() < began + self.spin_s
-                ):
-                    if not self.host_receiver():
-                        sched_yield()  # Any other thread that wants the core gets it.
-                    self.clock.read()  # Now, and not when a task is waiting.
+                rung = spins and self.spinner.spin(self.bell, linger_s, self.clock)
                 if not rung:
                     rung = bell_wait(&place.bell.futex, self.bell, linger_s * wait)
                     self.clock.read_at = 0
@@ -94,15 +88,6 @@ cdef class WorkerHandle:
                     leave(place)
                 unlock(place.state)
         return self.task
-
-    cdef bint host_receiver(self) noexcept nogil:
-        """Has one run here, if blocks have arrived for it. It may serve another board of the run."""
-        cdef Futex *bell = take_arrival(self.arrivals)
-        if not <char *>self.place.state < <char *>bell < self.end:
-            return False
-        bell_count(bell)
-        bell_ring(bell)
-        return True
 
     def allocate(self, list sizes):
         return [self.take(nbytes).start for nbytes in sizes]
@@ -146,7 +131,7 @@ cdef class WorkerHandle:
         cdef Outputs outputs
         check_outputs(task, len(made))
         self.task = NULL
-        prefetch_end(state, self.end, task)
+        prefetch_end(state, self.spinner.end, task)
         if not lock(state, WORKER_WAIT_TENTHS):
             return False
         state.cache = &place.cache
@@ -177,12 +162,15 @@ cdef class WorkerHandle:
                 self.wanted_count -= 1
                 set_aside(place, self.wanted[self.wanted_count])
             place.task, place.serial = NULL, place.serial + 1
+            place.absent_from = 0
             rouse_homes(state)
             go_on(place)
             self.task, self.bell = place.task, place.bell.futex.rung
             self.linger_s = place.ready.linger_s if place.idle else 0.0
-            if place.idle:
-                state.attended_until = state.now + self.spin_s
+            if place.idle and self.spinner.seconds:
+                place.absent_from = self.spinner.absent_from(state.now)
+                if is_host:
+                    state.attended_until = state.now + self.spinner.seconds
             return place.ready != NULL and nudges(state, place.ready)
         except BaseException:
             state.broken = True
