@@ -31,6 +31,10 @@ REACHES_OUT = re.compile(rb"(?m)^\s*(fix\s+\S+\s+\S+\s+(imd|ipi)|geturl|mdi|shel
 _machines = differential.Machines()
 
 
+def shortened(script: bytes) -> bytes:
+    return _MINIMIZE.sub(rb"\g<1>10", _RUN.sub(rb"\g<1>%d" % _SHORT, script))
+
+
 def judge(original: Path, seconds: float, on_trust: bool) -> dict[str, Any]:
     with tempfile.TemporaryDirectory() as scratch:
         folder = Path(scratch, "example")
@@ -43,8 +47,7 @@ def judge(original: Path, seconds: float, on_trust: bool) -> dict[str, Any]:
                 expected = differential.unbroken(script, seconds)
             except TimeoutError:
                 is_shortened = True
-                text = _RUN.sub(rb"\g<1>%d" % _SHORT, script.read_bytes())
-                script.write_bytes(_MINIMIZE.sub(rb"\g<1>10", text))
+                script.write_bytes(shortened(script.read_bytes()))
                 expected = differential.unbroken(script, 10 * seconds)
         except TimeoutError:
             return {"verdict": "too slow to compare"}

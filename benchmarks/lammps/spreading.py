@@ -3,7 +3,8 @@
     python -m benchmarks.lammps.spreading FOLDER OUT.jsonl --jobs 8
 
 Only scripts count that LAMMPS can set up, and that run timesteps of point atoms in three dimensions
-with a short-range potential, without bonds or charges. Their size is ignored.
+with a short-range potential, without bonds or charges. Their size is ignored. With `--compare`,
+those that spread and have no random thermostat are shortened, and compared with an unbroken LAMMPS.
 """
 
 import argparse
@@ -12,6 +13,8 @@ import io
 import json
 import multiprocessing
 import re
+import shutil
+import tempfile
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -20,13 +23,15 @@ from unittest import mock
 
 import lockstep
 from benchmarks.lammps import differential
-from benchmarks.lammps.examples import REACHES_OUT
+from benchmarks.lammps.examples import REACHES_OUT, shortened
 from lockstep.apps.lammps import rehearsal
 from lockstep.apps.lammps.spread import translator
 from lockstep.apps.md.forces.pair_style import styles
 from lockstep.model import loading
 
 _NUMBER = re.compile(rb"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?")
+_RUN = re.compile(rb"^(?=[ \t]*run\s)", re.MULTILINE)
+_EVERY_PAIR = b"neigh_modify every 1 delay 0 check no\n"
 _BONDED = {f"{kind}_style" for kind in ("bond", "angle", "dihedral", "improper", "kspace")}
 
 
@@ -59,7 +64,7 @@ def _words(name: str, data: bytes) -> list[bytes]:
     return _NUMBER.sub(b"", differential.comparable(name, data)).split()
 
 
-def judge(script: Path) -> dict[str, Any]:
+def judge(script: Path, compares: bool) -> dict[str, Any]:
     if any(REACHES_OUT.search(path.read_bytes()) for path in _scripts_beside(script)):
         return {"verdict": "not counted", "why": "it opens a socket or a shell"}
     try:
@@ -78,8 +83,22 @@ def judge(script: Path) -> dict[str, Any]:
         return {"verdict": "not counted", "why": "it is of another kind"}
     with mock.patch.object(translator, "ATOMS_MIN", 0), contextlib.redirect_stderr(io.StringIO()):
         why = loading.load(script).description.partition(" stays on one node: ")[2]
-    verdict = "stays on one node" if why else "runs across nodes"
-    return {"verdict": verdict, "why": why, "atoms": survey.atoms}
+        if "two dimensions" in why:
+            return {"verdict": "not counted", "why": why}
+        row = {"verdict": "stays on one node" if why else "runs across nodes", "why": why}
+        if compares and not why and not {"fix langevin", "fix temp/csvr"} & {*survey.features}:
+            row["differences"] = _compared(script)
+    return row | {"atoms": survey.atoms}
+
+
+def _compared(original: Path) -> list[str]:
+    with tempfile.TemporaryDirectory() as scratch:
+        script = Path(shutil.copytree(original.parent, Path(scratch, "example")), original.name)
+        script.write_bytes(_RUN.sub(_EVERY_PAIR, shortened(script.read_bytes())))
+        try:
+            return differences(script, loading.load(script))
+        except (lockstep.LockstepError, RuntimeError) as error:
+            return [repr(error)[:200]]
 
 
 def _scripts_beside(script: Path) -> list[Path]:
@@ -97,6 +116,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("out", type=Path, help="Scripts that it lists already are skipped.")
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--compare", action="store_true")
     given = parser.parse_args()
     given.out.touch()
     rows = [json.loads(line) for line in given.out.read_text().splitlines()]
@@ -105,11 +125,15 @@ def main() -> None:
     with ProcessPoolExecutor(
         given.jobs, multiprocessing.get_context("spawn"), max_tasks_per_child=1
     ) as pool:
-        for script, row in zip(scripts, pool.map(judge, scripts), strict=True):
+        judged = pool.map(judge, scripts, [given.compare] * len(scripts))
+        for script, row in zip(scripts, judged, strict=True):
             rows.append({"script": str(script)} | row)
             given.out.write_text("".join(json.dumps(row) + "\n" for row in rows))
     for verdict, count in Counter(row["verdict"] for row in rows).most_common():
         print(f"{count:4} {verdict}")
+    for row in (row for row in rows if row.get("differences")):
+        print(f"{row['script']} differs: {row['differences']}")
+    print(f"{sum(row.get('differences') == [] for row in rows):4} equal")
     reasons = Counter(_kind_of(row["why"]) for row in rows if row["verdict"] == "stays on one node")
     for reason, count in reasons.most_common(12):
         print(f"{count:4} {reason}")
