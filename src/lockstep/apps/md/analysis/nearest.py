@@ -8,13 +8,15 @@ from lockstep.apps.md import simd
 from lockstep.apps.md.analysis.cells import Cells, find_near, room_for_near
 from lockstep.apps.md.analysis.halo import Halo
 from lockstep.apps.md.analysis.pairs import gap_along, sort_points
-from lockstep.apps.md.kernel import Array, inlined, unsigned
+from lockstep.apps.md.kernel import Array, inlined, signed, unsigned
 from lockstep.apps.md.snapshot import Vector
 
 SQUARED = 3
 """The row of squared distances, after those of x, y and z."""
 
 RANKED_MAX = 2 * simd.FLOATS
+_RANK, _FAR = 4, np.float32(np.inf)
+_COUNTED_MAX = 4096  # The sum of more ranks would be rounded.
 
 
 class Search(NamedTuple):
@@ -23,8 +25,8 @@ class Search(NamedTuple):
     owned: int
     reach_squared: np.float32
     found: Array
-    gaps: Array  # Columns of a vector from the atom and its squared length, in single precision.
-    nearest: Array  # The same, nearest first. Its last column takes those beyond `RANKED_MAX`.
+    gaps: Array  # Columns of a vector from the atom, its squared length and its rank.
+    nearest: Array  # The first four rows, nearest first. One more column takes those beyond.
     which: Array  # Their points.
 
 
@@ -34,7 +36,7 @@ def prepare_search(positions: Array, halo: Halo, lengths: Vector, reach: float) 
     most = min(27 * int(np.diff(cells.starts).max()), len(points))
     return Search(
         *(cells, points, len(positions), np.float32(reach * reach), room_for_near(most)),
-        np.empty((4, most + simd.FLOATS), np.float32),
+        np.empty((5, most + 2 * simd.FLOATS), np.float32),
         np.zeros((4, RANKED_MAX + 1), np.float32),
         np.empty(RANKED_MAX + 1, np.uint32),
     )
@@ -56,15 +58,28 @@ def rank_neighbours(search: Search, point: int) -> int:
         count += unsigned(squared < search.reach_squared)
     total = int(np.int64(count))
     simd.store_at(gaps, SQUARED, total, simd.floats(np.inf))
+    simd.store_at(gaps, SQUARED, total + simd.FLOATS, simd.floats(np.inf))
 
     # Counting those that are nearer sorts without a branch to mispredict.
+    counted = np.float32(0)
+    for start in range(0, total, 2 * simd.FLOATS):
+        later, one = start + simd.FLOATS, simd.floats(1)
+        lanes, more = simd.load_at(gaps, SQUARED, start), simd.load_at(gaps, SQUARED, later)
+        ranks = more_ranks = simd.floats(0)
+        for index in range(total):
+            squared = gaps[SQUARED, unsigned(index)]
+            ranks = ranks + simd.where_less(squared, lanes, one)
+            more_ranks = more_ranks + simd.where_less(squared, more, one)
+        simd.store_at(gaps, _RANK, start, ranks)
+        simd.store_at(gaps, _RANK, later, more_ranks)
+        counted += simd.total(
+            simd.where_less(lanes, _FAR, ranks) + simd.where_less(more, _FAR, more_ranks)
+        )
+    has_ties = total > _COUNTED_MAX or counted != total * (total - 1) // 2
     for index in range(total):
-        at, rank, equal = unsigned(index), 0, 0
-        for start in range(0, total, simd.FLOATS):
-            lanes = simd.load_at(gaps, SQUARED, start)
-            rank += simd.count_less(lanes, gaps[SQUARED, at])
-            equal += count_bits(simd.equal_bits(lanes, gaps[SQUARED, at]))
-        if equal > 1 and rank < RANKED_MAX:
+        at = unsigned(index)
+        rank = signed(gaps[_RANK, at])
+        if has_ties and rank < RANKED_MAX:
             rank += _ahead_among_equals(gaps, total, index)
         place = unsigned(min(rank, RANKED_MAX))
         for row in range(4):

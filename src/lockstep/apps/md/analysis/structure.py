@@ -9,6 +9,7 @@ In diamond, the twelve second neighbours lie as the first ones do in fcc or hcp.
 """
 
 import math
+from typing import Any
 
 import numpy as np
 
@@ -32,6 +33,7 @@ USUAL = (FCC, HCP, BCC, ICO, OTHER)
 F = np.float32
 _BOND = F((1 + math.sqrt(2)) / 2)  # Halfway from the first shell of fcc to the second.
 _FIRST_TO_SECOND = F(2 / math.sqrt(3))  # In bcc.
+_PLACES = np.arange(simd.FLOATS, dtype=F)
 _DIAMOND_GAP = F(0.8)  # Of the first four distances to the next four. It is 0.61 in diamond.
 
 
@@ -73,13 +75,13 @@ def _identify(search: Search, second: Array, bonds: Array, structures: Array) ->
 @inlined
 def _close_packed(shell: Array, bonds: Array) -> int:
     """Of the first twelve columns."""
-    _find_bonds(shell, 12, _BOND * _sum_of_lengths(shell, 0, 12) / F(12), bonds)
+    distance = _BOND * _sum_of_lengths(shell, 0, 12) / F(12)
+    if not _find_bonds(shell, 12, distance, 1 << 4 | 1 << 5, bonds):
+        return OTHER
     apart = joined = rings = 0  # The signatures 421, 422 and 555.
     for neighbour in range(12):
         common = bonds[neighbour]
         shared = count_bits(common)
-        if shared < 4 or shared > 5:
-            return OTHER
         ends, touched = _bonds_among(bonds, common)
         if shared == 4 and ends == 4:
             apart += touched == common
@@ -98,13 +100,12 @@ def _close_packed(shell: Array, bonds: Array) -> int:
 @inlined
 def _is_bcc(shell: Array, bonds: Array) -> bool:
     edges = _FIRST_TO_SECOND * _sum_of_lengths(shell, 0, 8) + _sum_of_lengths(shell, 8, 14)
-    _find_bonds(shell, 14, _BOND * edges / F(14), bonds)
+    if not _find_bonds(shell, 14, _BOND * edges / F(14), 1 << 4 | 1 << 6, bonds):
+        return False
     squares = 0  # The signature 444. The other eight must be 666.
     for neighbour in range(14):
         common = bonds[neighbour]
         shared = count_bits(common)
-        if shared not in (4, 6):
-            return False
         ends, touched = _bonds_among(bonds, common)
         if ends != 2 * shared or (shared == 6 and not _hang_together(bonds, touched)):
             return False
@@ -117,40 +118,56 @@ def _find_second(nearest: Array, count: int, second: Array) -> bool:
     """The three atoms that are nearest to each of the first four, if those are twelve."""
     if _sum_of_lengths(nearest, 0, 4) > _DIAMOND_GAP * _sum_of_lengths(nearest, 4, 8):
         return False
-    taken = signed(0)
+    taken, low = signed(0), simd.load(_PLACES, 0)
+    high, never = low + F(simd.FLOATS), simd.floats(np.inf)
     for first in range(4):
-        own = signed(15)
+        near = _apart(nearest, 0, first) + simd.where_less(low, F(4), never)
+        far = _apart(nearest, simd.FLOATS, first) + simd.where_less(F(count - 1), high, never)
         for place in range(3 * first, 3 * first + 3):
-            best, least = signed(0), F(np.inf)
-            for other in range(4, count):
-                x = nearest[0, other] - nearest[0, first]
-                y = nearest[1, other] - nearest[1, first]
-                z = nearest[2, other] - nearest[2, first]
-                squared = F(np.inf) if own >> other & 1 else x * x + y * y + z * z
-                best, least = other if squared < least else best, min(squared, least)
-            own |= 1 << best
+            least = -simd.largest(F(0) - simd.minimum(near, far))
+            ties = simd.equal_bits(near, least) | simd.equal_bits(far, least) << simd.FLOATS
+            best = simd.lowest_bit(ties)
+            if taken >> best & 1:
+                return False
+            taken |= 1 << best
+            near = near + simd.where_less((low - F(best)) * (low - F(best)), F(1), never)
+            far = far + simd.where_less((high - F(best)) * (high - F(best)), F(1), never)
             for row in range(4):
                 second[row, place] = nearest[row, best]
-        taken |= own
-    return count_bits(taken) == 16
+    return True
+
+
+@inlined
+def _apart(shell: Array, start: int, centre: int) -> Any:
+    """The squared distances from one column to those from `start` on."""
+    x = simd.load_at(shell, 0, start) - shell[0, centre]
+    y = simd.load_at(shell, 1, start) - shell[1, centre]
+    z = simd.load_at(shell, 2, start) - shell[2, centre]
+    return x * x + y * y + z * z
 
 
 @inlined
 def _sum_of_lengths(shell: Array, first: int, end: int) -> np.float32:
-    total = F(0)
-    for column in range(first, end):
-        total += np.sqrt(shell[SQUARED, column])
+    lengths, places = simd.sqrt(simd.load_at(shell, SQUARED, 0)), simd.load(_PLACES, 0)
+    wanted = simd.where_less(F(first - 1), places, simd.where_less(places, F(end), lengths))
+    total: np.float32 = simd.total(wanted)
     return total
 
 
 @inlined
-def _find_bonds(shell: Array, count: int, distance: np.float32, bonds: Array) -> None:
-    """For each neighbour, a bit for each other one that is closer to it than `distance`."""
-    xs, ys, zs = simd.load_at(shell, 0, 0), simd.load_at(shell, 1, 0), simd.load_at(shell, 2, 0)
+def _find_bonds(shell: Array, count: int, distance: np.float32, usual: int, bonds: Array) -> bool:
+    """For each neighbour, a bit for each other one that is closer to it than `distance`.
+
+    Tells whether `usual` has a bit for each neighbour's number of them.
+    """
+    counts = signed(0)
     for each in range(count):
-        x, y, z = xs - shell[0, each], ys - shell[1, each], zs - shell[2, each]
-        near = simd.less_bits(x * x + y * y + z * z, distance * distance)
+        near = simd.less_bits(_apart(shell, 0, each), distance * distance)
         bonds[each] = near & (1 << count) - 1 & ~(1 << each)
+        counts |= 1 << count_bits(bonds[each])
+        if each == 3 and counts | usual != usual:  # Most atoms of a liquid end here.
+            break
+    return counts | usual == usual
 
 
 @inlined
