@@ -19,8 +19,10 @@ population counts.
 | bcc | 0.87, 0.85 | 2.37, 3.74 | 0.82, 1.05 | 2.14, 2.53 |
 | disordered | 1.04, 1.04 | 1.25, 1.21 | 0.81, 0.89 | 2.68, 2.90 |
 
-The goal of twice LAMMPS's speed is met in crystals and missed without order. There LAMMPS drops most atoms at once, because
-they lack exactly 12 or 14 neighbours in its fixed cutoff. The adaptive method has no such test, and must rank them all.
+That missed the goal of twice LAMMPS's speed without order. We blamed the ranking, because LAMMPS drops most such atoms before it ranks any,
+and made it count for 32 candidates at once. The total did not fall. Timing the parts showed 0.31 µs for search and ranking, and 0.53 after them:
+many disordered atoms pass the quick test for diamond, and then searched for twelve second neighbours one distance at a time. That search now takes
+sixteen distances at once, and ends at the first atom that it finds twice. Disordered atoms take 0.53 to 0.54 µs, against 1.36 to 1.55 in LAMMPS.
 
 We compared with OVITO 3.18 once, outside the tests. On 106,795 copper atoms with dislocations, one atom differed. In shaken fcc, hcp
 and bcc crystals with vacancies and surfaces, none of 4,640 did.

@@ -32,6 +32,22 @@ Results that steer the script keep it on one node.
 
 **Minimise last.** The translation first goes through the script with no iterations, so that a late obstacle does not waste a long minimisation.
 
+**The trial compares what is written.** It first compared only a run's last thermo line, positions and velocities. A search for differences found eleven, nearly all in prints, dumps and first lines.
+Now LAMMPS evaluates each formula where the script does, on every timestep, with periodic fixes acting on each. A formula's tolerance comes from its terms, so that a small difference of large numbers passes.
+
+**Each atom's stress is tallied with its energy**, in a step's last timestep, and only if something asks. The analysis could have worked it out from a snapshot, but it would need the potential,
+a halo twice as deep, and the exchanges of an embedded atom a second time. The derivative of each atom's energy by strain needs no change to any kernel, but under EAM it is not LAMMPS's number.
+
+**LAMMPS does what happens between timesteps.** Of 20 public scripts, two spread at first. Restart files, `cfg` dumps with `centro/atom`, and averages were in the way more often than physics was.
+
+| Option | Judgement |
+|---|---|
+| Write each format and compute again | It scales, but each is a chance of a wrong number, and the list has no end. Built for the common columns only. |
+| Carry a memory image of the set-up's LAMMPS | Exact, but as large as the whole system, and tied to one build. Not built. |
+| **Gather the atoms into a new LAMMPS, made from commands** | LAMMPS's own files and minimiser for about 400 lines. It uses one core, so it ends at 4 million atoms. |
+
+A command that changes atoms runs twice: the simulation needs the atoms, and the analysis, which alone knows the results of earlier runs, writes the files.
+
 ## Measurements
 
 | What | Result |
@@ -41,8 +57,13 @@ Results that steer the script keep it on one node.
 | The same on an overloaded machine | Script 41.6 and 43.6 s; run file 39.6 s twice; `thermo 10` 49.3 s. The script used no more CPU time. |
 | LAMMPS's examples, first list | 7 of 81 |
 | With `neigh_modify once no`, summed stresses, fixes without effect, and a mended count | 32 of 81 |
+| Counted again, with every example that LAMMPS can set up | 41 of 110, and then 45 with stresses, averages and LAMMPS between timesteps |
+| 20 public scripts, before and after those | 2 (by reading), and 6 |
 
-The aim was two thirds. Most of the rest show off one special fix each, which needs physics that `md` lacks. Scripts from papers have not been counted.
+The aim was two thirds. Most of the rest need physics that `md` lacks, each of another kind.
+The public scripts are from `ZiniaJoti/Mechanical-Properties-of-Metals`, `Feryalchemist/SiC-PKA-LAMMPS`, `icme-ufabc/dislo-glide`, `shahriarabdullah/Uniaxial-Tensile-InP`, `KriteshKG/ML4AtomisticSimulations`,
+`yfwang09/MG_ElastLim`, `bajpaianurag/Metallic_Glass_Indentation_Hold`, `wrj2018/MSMSE_2020`, `atomisticnet/aenet-lammps`, `simongravelle/lammps-input-files`, and four repositories of `shuozhixu` on GitHub.
+Two more that today's LAMMPS rejects, and one that calls `shell`, were not counted.
 
 ## Wrong guesses
 
@@ -50,3 +71,4 @@ The aim was two thirds. Most of the rest show off one special fix each, which ne
 - Seven examples seemed to fail in the trial. The count had built their programs outside a load, where tasks are pickled whole.
 - A log that LAMMPS had opened and not yet written to gave a first piece that replaced the thermo lines before it.
 - LAMMPS's gap between an `s` face and the atoms comes from the box as it was first made. The trial now measures it, and hands it to `md`.
+- The first pass skipped a `minimize` and still tried the timesteps, so atoms that were placed at random blew up, and the script stayed on one node.

@@ -30,6 +30,7 @@ from lockstep.apps.md.forces.pair_style import styles
 from lockstep.model import loading
 
 _NUMBER = re.compile(rb"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?")
+_ROWS = re.compile(rb"(ITEM: ATOMS id .*\n)((?:\d.*\n)+)")
 _RUN = re.compile(rb"^(?=[ \t]*run\s)", re.MULTILINE)
 _EVERY_PAIR = b"neigh_modify every 1 delay 0 check no\n"
 _BONDED = {f"{kind}_style" for kind in ("bond", "angle", "dihedral", "improper", "kspace")}
@@ -49,15 +50,18 @@ def differences(script: Path, program: lockstep.Program) -> list[str]:
 
 
 def _sorted(name: str, data: bytes) -> bytes:
-    """LAMMPS writes a data file's atoms in its own order."""
+    """LAMMPS writes atoms in its own order."""
+    if data.startswith(b"ITEM:"):
+        return _ROWS.sub(lambda m: m[1] + b"".join(sorted(m[2].splitlines(True), key=_id)), data)
     if not name.endswith(".data"):
         return data
     head, atoms, velocities = re.split(rb"\n(?:Atoms # atomic|Velocities)\n\n", data)
-    rows = (
-        sorted(each.splitlines(), key=lambda row: int(row.split()[0]))
-        for each in (atoms, velocities)
-    )
+    rows = (sorted(each.splitlines(), key=_id) for each in (atoms, velocities))
     return b"\n".join([head, *(row for each in rows for row in each)])
+
+
+def _id(row: bytes) -> float:
+    return float(row.split()[0])
 
 
 def _words(name: str, data: bytes) -> list[bytes]:

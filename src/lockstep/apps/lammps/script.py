@@ -71,3 +71,15 @@ def unquoted(word: str) -> str:
         if len(word) >= 2 * len(quote) and word.startswith(quote) and word.endswith(quote):
             return word[len(quote) : -len(quote)]
     return word
+
+
+def command_of(words: list[str]) -> str:
+    """From words that have lost their quotes."""
+    return " ".join(_quoted(word) for word in words)
+
+
+def _quoted(word: str) -> str:
+    if word and not re.search(r"""[\s#$"']""", word):
+        return word
+    quote = '"""' if "\n" in word or {'"', "'"} <= {*word} else "'" if '"' in word else '"'
+    return f"{quote}{word}{quote}"

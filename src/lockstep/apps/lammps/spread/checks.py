@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from lockstep.apps.lammps.script import Line
-from lockstep.apps.lammps.spread.plan import Formula, Frame, Run
+from lockstep.apps.lammps.spread.plan import Data, Formula, Frame, Run
 
 
 class Probe(NamedTuple):
@@ -25,3 +25,7 @@ class Watched(NamedTuple):
     words: list[str]  # Of `thermo_style`.
     sampled: dict[str, list[str]]  # The inputs of each `fix ave/time`.
     hastened: list[str]  # Commands that make periodic fixes act on every timestep.
+
+
+Entry = list[str] | Watched | Data | Probe | Shot
+"""What LAMMPS does next in the trial. A list has the words of a command."""

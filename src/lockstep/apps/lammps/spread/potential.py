@@ -9,8 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.script import Line
-from lockstep.apps.lammps.spread.definitions import command_of
+from lockstep.apps.lammps.script import Line, command_of
 from lockstep.apps.lammps.spread.fixes import Unfit, options
 from lockstep.apps.lammps.spread.plan import Obstacle
 from lockstep.apps.md.forces.pair_style import styles
@@ -77,6 +76,7 @@ class Potential:
         """After a run, for which LAMMPS has mixed the coefficients. `given` renames files."""
         kinds = range(1, lammps.extract_setting("ntypes") + 1)
         modify = [word for _, words in self.modifiers for word in words]
+        given = {word: _shipped_as(word) for word in self.words()} | given
         lines = [[given.get(word, word) for word in line] for line in self.coefficients]
         match self.style, lines:
             case ["lj/cut", cutoff], _ if "yes" not in modify and all(
@@ -97,6 +97,12 @@ class Potential:
             "pair_coeff": [*map(shlex.join, lines)],
             "pair_modify": shlex.join(modify) or None,
         }
+
+
+def _shipped_as(word: str) -> str:
+    """Where a path leads nowhere, LAMMPS looks for its last part among its own potentials."""
+    name = word.rpartition("/")[2]
+    return name if name and (library.potentials_folder() / name).is_file() else word
 
 
 def located(keys: dict[str, Any], travelling: Collection[str]) -> dict[str, Any]:

@@ -63,21 +63,25 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
         translator.translate(PurePath(job.script).name)
         if translator.has_minimised and not minimises:
             return None
-        groups, lammps, potential = _groups(translator), instance.lammps, translator.potential
+        groups, lammps, potential = (
+            _groups(translator),
+            instance.lammps,
+            translator.defined.potential,
+        )
         members, pieces = start.members_of(lammps, groups), translator.pieces
-        begun = start.write(lammps, translator.boundary, groups, members, pieces, target)
+        begun = start.write(lammps, translator.defined.boundary, groups, members, pieces, target)
         with interpreter.blamed_on(translator.first_line, "in a trial of the first timesteps: "):
             tried = trial.perform(translator, groups, members, sample)
         assert potential is not None
         named = {word: inputs.given[word] for word in potential.words() if word in inputs.given}
         plan = Plan(
             start=begun,
-            boundary=translator.boundary,
+            boundary=translator.defined.boundary,
             clearance=tried.clearance,
             potential=potential.keys(instance.lammps, named),
             seed=zlib.crc32(" ".join(translator.seeds).encode()),
             runs=translator.runs,
-            marks=[*translator.marks],
+            marks=[*translator.defined.marks],
             files=sorted({*inputs.given.values()} - {job.script}),
             potential_files=named,
             written_bytes=sum(len(each.data) for each in pieces),
@@ -88,14 +92,14 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
 
 def _groups(translator: Translator) -> list[str]:
     """Those that LAMMPS has filled and that the runs need. A bit of `all` is of no use to md."""
-    wanted = [*(formula for formula, _ in translator.marks), *translator.results]
+    wanted = [*(formula for formula, _ in translator.defined.marks), *translator.results]
     names: list[str] = []
     for run in translator.runs:
         wanted += run.formulas()
         names += [each.group for each in run.outputs if isinstance(each, Frame)]
         names += [*(each.group for each in run.reductions), *fixes.groups_named(run.stage)]
         names += [g for each in run.outputs if isinstance(each, Handover) for g in each.groups]
-        names += translator.late if run.opening else ()
+        names += translator.defined.vocabulary.late if run.opening else ()
     found = (re.match(r"(?:groups|atom\.in)\.([^.]+)", each) for each in formulas.names_in(*wanted))
     names += [each[1] for each in found if each]
     if unknown := {*names} - {*translator.lammps.available_ids("group"), EVERY_ATOM}:

@@ -73,7 +73,7 @@ def perform(
     size = int(np.clip(_TIMESTEP_S / translator.atom_s, *_ATOMS))
     if lammps.get_natoms() > size:
         members = _cut(lammps, size, members)
-    begun = start.write(lammps, translator.boundary, groups, members, [], target)
+    begun = start.write(lammps, translator.defined.boundary, groups, members, [], target)
     outcomes: list[Outcome] = []
     for entry in translator.script:
         if isinstance(entry, Watched):

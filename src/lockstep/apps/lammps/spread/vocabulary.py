@@ -161,7 +161,7 @@ class Vocabulary:
         match (self.computes if name[0] == "c" else self.fixes).get(name[2:]):
             case Defined(_, "stress/atom" | "pressure" | "temp", _):
                 return len(_TENSOR)
-            case Defined(_, "setforce" | "addforce", _):
+            case Defined(_, "setforce" | "addforce" | "com", _):
                 return 3
             case Defined(_, "reduce", [_, *inputs]):
                 return len(self.expanded(inputs))
@@ -266,6 +266,8 @@ class Vocabulary:
                 return _of_group(group, "temperature")
             case "ke", [], []:
                 return _of_group(group, "kinetic_energy")
+            case "com", [], ["1" | "2" | "3" as place]:
+                return self._lookup("xcm", [group, "xyz"[int(place) - 1]])
             case "pe", [] | ["pair"], []:
                 return "potential_energy"
             case "pressure", [thermometer], []:
