@@ -70,6 +70,8 @@ Under a hybrid style each type has the cost of its own parts: a crystal of which
 
 ## What still misses
 
+This is about LAMMPS's own code. [Vectorised kernels](md-vectorised-styles.md) have since replaced it for the commonest styles.
+
 MEAM's embedding is computed without an exchange, by evaluating border pairs on both sides and taking one side's pair terms away again. With 1,160 atoms a domain that is 1.23 times
 LAMMPS's time in its own code (6.96 against 5.64 µs an atom on one core). An exchange in the middle of `compute` needs the screening tables to outlive a task, and LAMMPS keeps those private.
 Its `scale` factor does not help, since it scales the embedding's share of a pair too.

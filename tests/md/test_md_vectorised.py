@@ -109,11 +109,19 @@ def test_the_kernel_of_the_key_eam_agrees_too(style, file, names):
     assert_same(ours, theirs, len(names))
 
 
-def test_a_file_for_each_type_of_eam(tmp_path):
-    lines = ["1 1 Cu_u3.eam", "2 2 Ni_u3.eam"]
-    ours = Vectorised(PairStyle(Commands("eam", lines, None), 2, "metal"))
+@pytest.mark.parametrize(
+    ("style", "lines"),
+    [
+        ("eam", ["1 1 Cu_u3.eam", "2 2 Ni_u3.eam"]),
+        ("zbl 2 3.5", ["1 1 74 74", "2 2 4 4"]),
+        ("zbl 2 3.5", ["* * 14 14", "1 2 74 2"]),
+    ],
+)
+def test_a_line_for_each_type(style, lines):
+    theirs = PairStyle(Commands(style, lines, None), 2, "metal")
+    ours = Vectorised(theirs)
     assert ours.terms
-    split_check.check(ours, 2, "metal", 1e-10)
+    assert_same(ours, theirs, 2)
 
 
 def test_a_file_whose_entries_disagree_is_left_to_lammps(tmp_path):
@@ -122,7 +130,7 @@ def test_a_file_whose_entries_disagree_is_left_to_lammps(tmp_path):
     assert "vectorised" not in load(tmp_path, **keys).description
 
 
-@pytest.mark.parametrize("name", ["tersoff", "sw", "meam", "adp", "snap of two"])
+@pytest.mark.parametrize("name", ["tersoff", "sw", "meam", "adp", "snap", "snap of two"])
 def test_the_domains_decide_no_digit(tmp_path, monkeypatch, name):
     monkeypatch.setenv("LAMMPS_POTENTIALS", str(SHIPPED))
     setup, keys = system(name, 26, 0.2, "velocity all create 4000 5 loop geom")

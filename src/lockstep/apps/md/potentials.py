@@ -107,7 +107,7 @@ def _pair_style(settings: keys.Settings, source: Source, units: str) -> Choice:
     if settings.vectorised is not False and (faster := Vectorised(potential)).terms:
         with contextlib.suppress(ProgramError):  # An option that only LAMMPS's code has, perhaps.
             split_check.check(faster, source.types, units, _VECTORISED_TOLERANCE)
-            description += f" ({' and '.join(faster.terms)} vectorised)"
+            description += f" ({', '.join(faster.terms)} vectorised)"
             return Choice(faster, description, [*given.files.values()], claims)
     split_check.check(potential, source.types, units)
     return Choice(potential, description, [*given.files.values()], claims)

@@ -73,15 +73,16 @@ class Commands:
             if line[3:][-types:][kind - 1 : kind] != ["NULL"]
         }
 
-    def arguments_of(self, name: str, kind: int) -> list[str]:
-        """Those of the style's last `pair_coeff` line for two atoms of one type, if it has any."""
+    def arguments_of(self, name: str, one: int, other: int) -> list[str]:
+        """Those of the style's last `pair_coeff` line for two types, if it has any."""
         named = [name] * self.style[0].startswith("hybrid")
         found = [
             line[2 + len(named) :]
             for line in self.coefficients
-            if line[2 : 2 + len(named)] == named and all(_covers(word, kind) for word in line[:2])
+            if line[2 : 2 + len(named)] == named
+            if any(all(map(_covers, line, kinds)) for kinds in ((one, other), (other, one)))
         ]
-        return found[-1] if found and name in self.style else []
+        return found[-1] if found else []
 
     def numbered(self, names: Mapping[int, str]) -> "Commands":
         """With numbers in place of the type labels that begin a `pair_coeff` line."""

@@ -40,8 +40,10 @@ class Part(NamedTuple):
     """One style, alone or within a hybrid one."""
 
     name: str
-    arguments: list[list[str]]
-    """Of `pair_coeff`, for each type."""
+    options: list[str]
+    """What follows its name in `pair_style`."""
+    arguments: list[list[list[str]]]
+    """Of `pair_coeff`, for each two types."""
     files: Mapping[str, Path]
     cutoff: float
     pairs: Array
@@ -54,11 +56,11 @@ class Part(NamedTuple):
     @property
     def words(self) -> list[str]:
         """Of a line for all types, up to their `labels`."""
-        return self.arguments[0][: -len(self.arguments)]
+        return self.arguments[0][0][: -len(self.arguments)]
 
     @property
     def labels(self) -> list[str]:
-        return self.arguments[0][-len(self.arguments) :]
+        return self.arguments[0][0][-len(self.arguments) :]
 
 
 class PairStyle(ManyBody):
@@ -104,9 +106,9 @@ class PairStyle(ManyBody):
 
     def part(self, name: str) -> Part | None:
         """The style of that name, if it is the only such part, and can be left out."""
-        words = [self._commands.arguments_of(name, kind + 1) for kind in range(self._types)]
+        commands, kinds = self._commands, range(1, self._types + 1)
         lists, pairs = self._shim.lists_of(name, self._types)
-        if not (any(words) and lists and self._shim.lends_lists) or self.rounds:
+        if not (name in commands.style and lists and self._shim.lends_lists) or self.rounds:
             return None
 
         def evaluate(points: Reals) -> Forces:
@@ -114,7 +116,9 @@ class PairStyle(ManyBody):
             box = np.array([points[:, :3].min(axis=0), points[:, :3].max(axis=0) + _SIDE])
             return self.forces_on(Atoms.of(rows, len(rows), True, self.cutoff, box), ~lists)
 
-        return Part(name, words, self._commands.files, self.cutoff, pairs, lists, evaluate)
+        options = commands.style[commands.style.index(name) + 1 :]
+        arguments = [[commands.arguments_of(name, a, b) for b in kinds] for a in kinds]
+        return Part(name, options, arguments, commands.files, self.cutoff, pairs, lists, evaluate)
 
     def ghost_work_without(self, parts: Container[str]) -> float:
         others = [name for name in self._names if name not in parts]

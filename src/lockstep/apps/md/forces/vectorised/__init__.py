@@ -19,6 +19,7 @@ from lockstep.apps.md.forces.vectorised.meam import Meam
 from lockstep.apps.md.forces.vectorised.snap import Snap
 from lockstep.apps.md.forces.vectorised.stillinger_weber import StillingerWeber
 from lockstep.apps.md.forces.vectorised.tersoff import Tersoff
+from lockstep.apps.md.forces.vectorised.zbl import Zbl
 from lockstep.apps.md.kernel import Indices, Reals
 from lockstep.apps.md.layout import ENERGY, FORCE, TALLY
 
@@ -31,6 +32,7 @@ _STYLES: dict[str, Callable[[Part], lanes.Terms]] = {
     "sw": StillingerWeber,
     "snap": Snap,
     "tersoff": Tersoff,
+    "zbl": Zbl,
 }
 
 

@@ -25,7 +25,8 @@ class AngularDependent:
         is_angular = part.name == "adp"
         angular: list[Reals] = []
         if part.name.removesuffix("/opt") == "eam":  # It has a file for each type.
-            names = [(each or max(part.arguments))[0] for each in part.arguments]
+            own = [row[at] for at, row in enumerate(part.arguments)]
+            names = [(each or max(own))[0] for each in own]
             tables = eam_files.combine([eam_files.read_file(part.files[n], n) for n in names])
             chosen = [*range(len(names))]
         else:
