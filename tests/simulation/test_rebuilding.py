@@ -2,6 +2,7 @@
 
 import pytest
 
+from lockstep.node.core.scheduling.memo import Memo
 from lockstep.protocol import client
 from lockstep.protocol.control import Broken
 from lockstep.protocol.record import Kind, Phase
@@ -155,7 +156,9 @@ def test_an_attempt_that_breaks_by_itself_is_redone_and_no_node_is_set_aside():
     story.finish()
 
 
-def test_work_that_is_lost_together_with_the_leader_counts_as_repeated():
+def test_work_that_is_lost_together_with_the_leader_counts_as_repeated(monkeypatch):
+    monkeypatch.setattr(Memo, "keep", lambda *_: None)  # As with tasks that are short.
+
     def repeated_s(*together):
         story = Story(costs_s=(8, 0.1), tasks=40, steps=5).reach(1)
         story.wait(4)

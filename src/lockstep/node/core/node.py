@@ -231,6 +231,8 @@ class Node:
         if item.lane.traced:
             run.logs.row_done(item, row, reply, now, held_s, self._hardware.unix_offset_s)
         ended = item.end(row) if isinstance(item, WorkerLease) else item
+        if isinstance(ended, OwnTask) and isinstance(reply, Called):
+            run.memo.keep(ended, reply.outputs, reply.usage)
         if ended is None or run.attempt is None or not run.is_current(ended):
             return
         if ended is item:
@@ -389,8 +391,8 @@ class Node:
             attempt.analysis.gauge(running[Side.ANALYSIS], speed),
         )
         counters = Counters(
-            run.busy_s,
-            attempt.repeated_s,
+            run.busy_s + run.memo.spared_s,
+            attempt.repeated_s - run.memo.spared_s,
             run.paused_s,
             attempt.shipping.tasks_shipped,
             sum(each.bytes_moved for each in (attempt.shipping, attempt.copies, attempt.handovers)),

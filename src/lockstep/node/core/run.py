@@ -8,12 +8,20 @@ from msgspec import structs
 
 from lockstep.board import Board
 from lockstep.node.core.attempt import Attempt
-from lockstep.node.core.effects import AskVault, CarryHalos, Effect, StartProgram, StopProgram
+from lockstep.node.core.effects import (
+    AskVault,
+    CarryHalos,
+    Effect,
+    SettleAgain,
+    StartProgram,
+    StopProgram,
+)
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.logs import RunLogs
 from lockstep.node.core.metrics.story import Story
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.repair import Duplication, Rebuild
+from lockstep.node.core.scheduling.memo import Memo
 from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask, Unfolding
 from lockstep.node.core.stealing.shipping import Ring
 from lockstep.protocol import vault
@@ -28,7 +36,7 @@ from lockstep.protocol.control import (
     Inventory,
 )
 from lockstep.protocol.graph import START, Side
-from lockstep.protocol.peer import PeerMessage
+from lockstep.protocol.peer import PeerMessage, Returned
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
 
 TRIES_MAX = 4
@@ -53,6 +61,7 @@ class Run:
         self.board: Board | None = None
         self.logs = RunLogs(record.id, out)
         self.story = Story()
+        self.memo = Memo(hardware.memory_bytes)
         self.program: Literal["absent", "unpacking", "loading", "loaded"] = "absent"
         self.busy_s = self.paused_s = 0.0
         self._me = me
@@ -91,6 +100,9 @@ class Run:
         if record.phase.stopped:
             self._altered_in = None
             self._lookahead = MemoryWindow(self._hardware.memory_bytes)
+        if not record.phase.active or record.spec != old.spec:
+            self.memo = Memo(self._hardware.memory_bytes)
+        self.memo.follow(record)
         self._recorded_s = self.busy_s
         if fresh:
             self._duplication = None
@@ -105,7 +117,11 @@ class Run:
 
     def collect(self, now: float) -> None:
         if self.attempt:
+            if self.memo.inherit_some(self.attempt.lanes):
+                self._out.append(SettleAgain())
             self.attempt.collect(now)
+            while self.memo.finish_ready(self.attempt.pipelines):
+                self.attempt.collect(now)
             if fault := self.attempt.board.fault:
                 self.fail(START, f"the run cannot go on on {self._me.name}: {fault}")
             elif self.attempt.board.broken:
@@ -143,6 +159,9 @@ class Run:
     def on_peer(self, node: str, message: PeerMessage, now: float) -> None:
         attempt, generation = self.attempt, self.record.generation
         if attempt and message.generation == generation and attempt.ready_for(node, message):
+            away = attempt.shipping.away
+            if isinstance(message, Returned) and message.usage and message.id in away:
+                self.memo.keep(away[message.id].item, message.blobs, message.usage)
             attempt.on_peer(node, message, now)
         elif message.generation > generation or (
             message.generation == generation and not self.record.phase.stopped
@@ -262,6 +281,10 @@ class Run:
         if isinstance(item, StolenTask):
             self.attempt.shipping.give_back(item, [], None)
             return
+        if out_of_memory and self.memo.nbytes:
+            self.memo.give_up()
+            item.lane.push(item)
+            return
         if out_of_memory and self._lookahead.narrow():
             cause = "ran out of memory, and will simulate fewer steps ahead of the analysis"
             self._announce(Broken(self.record.id, self.record.generation, cause=cause))
@@ -308,6 +331,8 @@ class Run:
             self.fail(key.step, f"{what}, on {self._me.name}, and not for the first time\n{cause}")
 
     def _announce(self, message: _News) -> None:
+        if isinstance(message, Broken) and message.cause:  # This node's memory is in doubt.
+            self.memo = Memo(self._hardware.memory_bytes)
         if message not in self._news:
             self._news.append(message)
             self._tell_leader(message)
@@ -344,6 +369,7 @@ class Run:
         elif record.phase is Phase.RUNNING and self._surveyed:
             start = structs.replace(record, saved=record.reach)  # Adopted steps are not redone.
             self.board = self.board or self._hardware.make_board(len(self._hardware.cpus))
+            self.memo.begin_attempt(self.board)
             self.attempt = Attempt(
                 self._me.name,
                 self._hardware,

@@ -156,6 +156,8 @@ class Accounts:
         if not self.admitted:
             return self._base
         sums = {name: getattr(self._base, name) + amount for name, amount in self._sums.items()}
+        # Nodes take back what they did not have to repeat, even if they never got to report it.
+        sums["repeated_core_s"] = max(0.0, sums.get("repeated_core_s", self._base.repeated_core_s))
         sums["spent"] = uses.rounded(uses.add(self._spent, self._spent_on_step))
         sums["services_cpu_s"] = uses.rounded(self._services_cpu_s)
         return structs.replace(self._base, wall_s=self._wall_s(now), **sums)

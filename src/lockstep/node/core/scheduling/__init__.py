@@ -1,4 +1,4 @@
 """Decides which task runs on each of a node's cores.
 
-In reading order: steps, partition_graph, ready_queue, core_table, priority, costs, chores.
+In reading order: steps, partition_graph, ready_queue, core_table, priority, costs, chores, memo.
 """

@@ -1,0 +1,145 @@
+"""Keeps the outputs of long tasks until their step is safe, so a recovery need not repeat them.
+
+They are used only for the same call on the same bytes. So nothing depends on what the recovery
+decides, nor on whether the tasks that it does repeat come out the same. See journal/lab-scale.md.
+"""
+
+import weakref
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import xxhash
+
+from lockstep.board import Board, board_of, bytes_of
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, ReadyQueue
+from lockstep.node.core.scheduling.steps import Pipeline
+from lockstep.protocol.graph import Blob, Side
+from lockstep.protocol.record import RunRecord
+from lockstep.protocol.work import Call, Usage
+
+_COST_MIN_S = 0.05
+_BYTES_A_SECOND = 20e6  # Of the task's cost. The agent alone reads them, for all the node's cores.
+_MEMORY_SHARE = 1 / 16
+_TURN_BYTES, _TASK_BYTES = 32 << 20, 1 << 16  # Some 30 ms of hashing and copying.
+
+
+@dataclass(slots=True)
+class Finished:
+    side: Side
+    step: int
+    partition: int
+    kind: str
+    call: Call | bytes  # After a recovery only its digest, so that its inputs are freed.
+    outputs: list[Blob]
+    usage: Usage
+    nbytes: int
+
+
+class Memo:
+    """For one run on one node, across its attempts. Until one ends, it only holds blocks."""
+
+    def __init__(self, memory_bytes: int) -> None:
+        self.nbytes = 0
+        self.spared_s = 0.0  # The cost of the tasks that this attempt did not have to run.
+        self._bytes_max = memory_bytes * _MEMORY_SHARE
+        self._boards: weakref.WeakSet[Board] = weakref.WeakSet()  # Of those attempts.
+        self._latest = 0  # The address of the last one.
+        self._own: list[Finished] = []
+        self._left: deque[Finished] = deque()  # By earlier attempts, in their arenas.
+        self._inherited: dict[tuple[Side, int], dict[bytes, list[Finished]]] = {}
+        self._seen: set[Item] = set()
+
+    def begin_attempt(self, board: Board) -> None:
+        self._boards.add(board)
+        self._left += self._own
+        for by_call in self._inherited.values():
+            self._left += (finished for each in by_call.values() for finished in each)
+        self._latest, self._own, self._inherited = board.address, [], {}
+        self.spared_s, self._seen = 0.0, set()
+
+    def keep(self, task: OwnTask, outputs: list[Blob], usage: Usage) -> None:
+        """Before the task's job is finished, or after its attempt has ended."""
+        job, board = task.job, task.lane.board
+        if usage.cost_s < _COST_MIN_S or job.builtin or board not in self._boards:
+            return
+        if len(outputs) != job.outputs:
+            return
+        nbytes = job.input_bytes + sum(blob.nbytes for blob in outputs)
+        if nbytes >= min(usage.cost_s * _BYTES_A_SECOND, self._bytes_max - self.nbytes):
+            return
+        where = (task.lane.side, task.step, task.part.partition)
+        finished = Finished(*where, job.kind, job.call(), outputs, usage, nbytes)
+        if not board.broken:
+            self.nbytes += nbytes
+            (self._own if board.address == self._latest else self._left).append(finished)
+
+    def inherit_some(self, lanes: Sequence[ReadyQueue]) -> bool:
+        """Takes over what earlier attempts have left. Returns whether there is more."""
+        room = _TURN_BYTES
+        while self._left and room > 0:
+            finished = self._left.popleft()
+            lane, room = lanes[finished.side], room - finished.nbytes - _TASK_BYTES
+            if isinstance(finished.call, Call):
+                finished.call = _digest(finished.partition, finished.call)
+            lane.board.adopt(finished.outputs)
+            if lane.board.broken:
+                self.give_up()
+                break
+            by_call = self._inherited.setdefault((finished.side, finished.step), {})
+            by_call.setdefault(finished.call, []).append(finished)
+            # Or it would pass for a short task, which a worker takes without asking.
+            nbytes = sum(blob.nbytes for blob in finished.outputs)
+            lane.predictor.learn(finished.kind, finished.partition, finished.usage.cost_s, nbytes)
+        return bool(self._left)
+
+    def finish_ready(self, pipelines: Sequence[Pipeline]) -> bool:
+        """Ends the queued tasks whose outputs it has. Returns whether there were any."""
+        found: dict[OwnTask, Finished] = {}
+        for pipeline in pipelines if self._inherited else ():
+            lane = pipeline.lane
+            new = [item for *_, item in lane.heap if item not in self._seen]
+            self._seen.update(new)
+            tasks = (item for item in new if isinstance(item, OwnTask))
+            if known := {task: finished for task in tasks if (finished := self._recall(task))}:
+                for item in [lane.pop() for _ in range(len(lane.heap))]:
+                    if item not in known:
+                        lane.push(item)
+                found |= known
+        for task, finished in found.items():
+            self.spared_s += finished.usage.cost_s
+            self.keep(task, finished.outputs, finished.usage)  # Another fault may follow.
+            pipelines[finished.side].finish(task, finished.outputs, finished.usage)
+        return bool(found)
+
+    def follow(self, record: RunRecord) -> None:
+        safe = (record.saved, record.published)  # By side.
+        self._own = [each for each in self._own if each.step > safe[each.side]]
+        self._left = deque(each for each in self._left if each.step > safe[each.side])
+        self._inherited = {at: each for at, each in self._inherited.items() if at[1] > safe[at[0]]}
+        if not self._inherited:
+            self._seen.clear()
+        lists = (each for by_call in self._inherited.values() for each in by_call.values())
+        self.nbytes = sum(one.nbytes for each in (self._own, self._left, *lists) for one in each)
+
+    def give_up(self) -> None:
+        """The memory is needed."""
+        self.nbytes = self._bytes_max = 0
+        self._own, self._left, self._inherited = [], deque(), {}
+
+    def _recall(self, task: OwnTask) -> Finished | None:
+        by_call = self._inherited.get((task.lane.side, task.step))
+        found = by_call.get(_digest(task.part.partition, task.job.call())) if by_call else None
+        if not found:
+            return None
+        self.nbytes -= found[-1].nbytes
+        return found.pop()
+
+
+def _digest(partition: int, call: Call) -> bytes:
+    state = xxhash.xxh3_128(b"%d %d %a %a" % (partition, call.turn, call.hashed, call.call))
+    for blob in call.inputs:
+        state.update(b"|%a %d %d|" % (blob.form, blob.rows, blob.nbytes))
+        if board_of(blob):  # Or else the form is all that there is.
+            state.update(bytes_of(blob))
+    return state.digest()

@@ -1,0 +1,32 @@
+"""A recovery repeats only the long tasks whose outputs or inputs were lost."""
+
+import pytest
+
+from lockstep.node.core.scheduling.memo import Memo
+from tests.simulation.stories import Story
+
+
+def lose_a_node_late_in_a_step(**options):
+    """Steps of 16 s. Returns the story, and the seconds from the loss until the step is saved."""
+    story = Story(8, (8.0, 0.1), "auto", **{"partitions": 32, "tasks": 16, "steps": 4} | options)
+    story.reach(1)
+    story.wait(11)
+    step, lost_at = story.record.saved + 1, story.clock.now
+    story.hosts[5].stop()
+    story.run_until(lambda: story.record.saved >= step)
+    return story, story.clock.now - lost_at
+
+
+def test_survivors_do_not_begin_their_step_again(monkeypatch):
+    story, waited_s = lose_a_node_late_in_a_step(deterministic=True)
+    story.finish()
+    monkeypatch.setattr(Memo, "keep", lambda *_: None)
+    forgetful, longer_s = lose_a_node_late_in_a_step(deterministic=True)
+    assert waited_s < longer_s - 8
+    assert story.record.totals.repeated_core_s < 0.3 * forgetful.record.totals.repeated_core_s
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_tasks_that_come_out_differently_still_make_one_history(seed):
+    story, _ = lose_a_node_late_in_a_step(seed=seed, deterministic=False)
+    story.finish()
