@@ -20,6 +20,7 @@ from benchmarks.md.goals import PEERS
 from benchmarks.scale import timeline
 
 _GRAIN = 1200  # Atoms a core.
+_MELT_ATOMS = 19_000_000
 _AGREEMENT = 0.02  # LAMMPS draws other random numbers.
 _SMALL = {"initial_temperature": 900, "dt": 0.001, "analysis": {"width": 640, "height": 360}}
 _MEAM = {
@@ -30,12 +31,21 @@ _MEAM = {
     "pair_coeff": "* * library.meam Ni4 Ni.meam Ni4",
     "masses": [58.69],
 }
+_MELT = {
+    "app": "md",
+    "steps": 16,
+    "initial_temperature": 1.44,
+    "analysis": {"width": 1920, "height": 1080},
+}
 _JOB = click.argument("job", type=Path)
 
 
 def _scene(name: str, folder: Path, cores: int, atoms: int | None) -> scenes.Table:
     if name == "snap":
         return scenes.prepare("uniform", folder, atoms or _GRAIN * cores) | _SMALL | {"steps": 60}
+    if name == "melt":  # For Lockstep alone.
+        lattice = {"cells": round(((atoms or _MELT_ATOMS) / 4) ** (1 / 3)), "density": 0.8442}
+        return _MELT | {"lattice": lattice}
     if name == "meam":
         cells = round(((atoms or _GRAIN * cores) / 4) ** (1 / 3))
         return _MEAM | _SMALL | {"lattice": {"kind": "fcc", "cells": cells, "constant": 3.52}}
@@ -48,7 +58,7 @@ def main() -> None:
 
 
 @main.command()
-@click.argument("scene", type=click.Choice(["snap", "meam", *scenes.NAMES]))
+@click.argument("scene", type=click.Choice(["snap", "meam", "melt", *scenes.NAMES]))
 @_JOB
 @click.option("--cores", default=112, help="Of all machines. It sizes snap and meam.")
 @click.option("--atoms", type=int, help="Roughly.")
