@@ -117,11 +117,10 @@ class Run:
 
     def collect(self, now: float) -> None:
         if self.attempt:
-            if self.memo.inherit_some(self.attempt.lanes):
-                self._out.append(SettleAgain())
+            self.memo.inherit_some(self.attempt.lanes)
             self.attempt.collect(now)
-            while self.memo.finish_ready(self.attempt.pipelines):
-                self.attempt.collect(now)
+            if self.memo.finish_some(self.attempt.pipelines):
+                self._out.append(SettleAgain())
             if fault := self.attempt.board.fault:
                 self.fail(START, f"the run cannot go on on {self._me.name}: {fault}")
             elif self.attempt.board.broken:
@@ -332,7 +331,7 @@ class Run:
 
     def _announce(self, message: _News) -> None:
         if isinstance(message, Broken) and message.cause:  # This node's memory is in doubt.
-            self.memo = Memo(self._hardware.memory_bytes)
+            self.memo.give_up()
         if message not in self._news:
             self._news.append(message)
             self._tell_leader(message)

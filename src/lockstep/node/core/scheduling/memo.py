@@ -21,7 +21,7 @@ from lockstep.protocol.work import Call, Usage
 _COST_MIN_S = 0.05
 _BYTES_A_SECOND = 20e6  # Of the task's cost. The agent alone reads them, for all the node's cores.
 _MEMORY_SHARE = 1 / 16
-_TURN_BYTES, _TASK_BYTES = 32 << 20, 1 << 16  # Some 30 ms of hashing and copying.
+_TURN_BYTES, _TURN_TASKS = 16 << 20, 32  # Some 30 ms of hashing and copying.
 
 
 @dataclass(slots=True)
@@ -48,6 +48,7 @@ class Memo:
         self._own: list[Finished] = []
         self._left: deque[Finished] = deque()  # By earlier attempts, in their arenas.
         self._inherited: dict[tuple[Side, int], dict[bytes, list[Finished]]] = {}
+        self._unchecked: deque[OwnTask] = deque()  # Ready, and out of their queues meanwhile.
         self._seen: set[Item] = set()
 
     def begin_attempt(self, board: Board) -> None:
@@ -56,7 +57,7 @@ class Memo:
         for by_call in self._inherited.values():
             self._left += (finished for each in by_call.values() for finished in each)
         self._latest, self._own, self._inherited = board.address, [], {}
-        self.spared_s, self._seen = 0.0, set()
+        self.spared_s, self._unchecked, self._seen = 0.0, deque(), set()
 
     def keep(self, task: OwnTask, outputs: list[Blob], usage: Usage) -> None:
         """Before the task's job is finished, or after its attempt has ended."""
@@ -74,12 +75,13 @@ class Memo:
             self.nbytes += nbytes
             (self._own if board.address == self._latest else self._left).append(finished)
 
-    def inherit_some(self, lanes: Sequence[ReadyQueue]) -> bool:
-        """Takes over what earlier attempts have left. Returns whether there is more."""
+    def inherit_some(self, lanes: Sequence[ReadyQueue]) -> None:
+        """Takes over some of what earlier attempts have left."""
         room = _TURN_BYTES
         while self._left and room > 0:
             finished = self._left.popleft()
-            lane, room = lanes[finished.side], room - finished.nbytes - _TASK_BYTES
+            lane = lanes[finished.side]
+            room -= max(finished.nbytes, _TURN_BYTES // _TURN_TASKS)
             if isinstance(finished.call, Call):
                 finished.call = _digest(finished.partition, finished.call)
             lane.board.adopt(finished.outputs)
@@ -91,26 +93,28 @@ class Memo:
             # Or it would pass for a short task, which a worker takes without asking.
             nbytes = sum(blob.nbytes for blob in finished.outputs)
             lane.predictor.learn(finished.kind, finished.partition, finished.usage.cost_s, nbytes)
-        return bool(self._left)
 
-    def finish_ready(self, pipelines: Sequence[Pipeline]) -> bool:
-        """Ends the queued tasks whose outputs it has. Returns whether there were any."""
-        found: dict[OwnTask, Finished] = {}
-        for pipeline in pipelines if self._inherited else ():
-            lane = pipeline.lane
-            new = [item for *_, item in lane.heap if item not in self._seen]
-            self._seen.update(new)
-            tasks = (item for item in new if isinstance(item, OwnTask))
-            if known := {task: finished for task in tasks if (finished := self._recall(task))}:
+    def finish_some(self, pipelines: Sequence[Pipeline]) -> bool:
+        """Ends ready tasks whose outputs it has. Returns whether it needs another turn."""
+        for lane in (each.lane for each in pipelines) if self._inherited else ():
+            if any(self._may_have(item) for *_, item in lane.heap):
                 for item in [lane.pop() for _ in range(len(lane.heap))]:
-                    if item not in known:
+                    if isinstance(item, OwnTask) and self._may_have(item):
+                        self._unchecked.append(item)
+                    else:
                         lane.push(item)
-                found |= known
-        for task, finished in found.items():
-            self.spared_s += finished.usage.cost_s
-            self.keep(task, finished.outputs, finished.usage)  # Another fault may follow.
-            pipelines[finished.side].finish(task, finished.outputs, finished.usage)
-        return bool(found)
+        if self._left:
+            return True
+        count = min(len(self._unchecked), _TURN_TASKS)
+        for task in [self._unchecked.popleft() for _ in range(count)]:
+            if finished := self._recall(task):
+                self.spared_s += finished.usage.cost_s
+                self.keep(task, finished.outputs, finished.usage)  # Another fault may follow.
+                pipelines[finished.side].finish(task, finished.outputs, finished.usage)
+            else:
+                self._seen.add(task)
+                task.lane.push(task)
+        return count > 0
 
     def follow(self, record: RunRecord) -> None:
         safe = (record.saved, record.published)  # By side.
@@ -123,9 +127,13 @@ class Memo:
         self.nbytes = sum(one.nbytes for each in (self._own, self._left, *lists) for one in each)
 
     def give_up(self) -> None:
-        """The memory is needed."""
+        """The memory is needed, or in doubt."""
         self.nbytes = self._bytes_max = 0
         self._own, self._left, self._inherited = [], deque(), {}
+
+    def _may_have(self, item: Item) -> bool:
+        is_new = isinstance(item, OwnTask) and item not in self._seen
+        return is_new and (item.lane.side, item.step) in self._inherited
 
     def _recall(self, task: OwnTask) -> Finished | None:
         by_call = self._inherited.get((task.lane.side, task.step))
