@@ -60,5 +60,8 @@ A sample cannot reach every branch, so the tests also try each shipped file and 
 With LAMMPS's code, the order of sums is out of reach. Here it takes two things. An atom's neighbours are listed by shell and then by id, from their anchors, so every domain would list them alike.
 And each neighbour's force is rounded to a fixed grid before it is added. That cost Tersoff 5%, and lets an even system's domains follow the cores.
 
-A thermostat's or a barostat's sums are still added domain by domain, and a plan for an uneven system is part of its snapshot. Those runs keep a fixed number of domains.
-Exact kinetic sums need a second level of rounding, and an exact virial needs it from each atom's total force. Neither was built.
+Most real runs have a thermostat, whose sums were added domain by domain. Those runs kept a fixed number, so 19 million EAM atoms under `nvt` would have used 2,048 of 16,384 cores.
+One rounding grid cannot serve both an atom at 1 K and the sum of 19 million hot ones, so each term is cut into limbs of 26 bits, which add up exactly in any order.
+The virial is harder, because domains share the force on a point, and a rounded product is not linear in that force. So both halves of the exact product go into the limbs.
+
+Two kinds of run still keep a fixed number. The plan for an uneven system is part of its snapshot, which must not depend on the cluster. And an atom that is held in place can bear any force, so no grid is sure to hold its sums.

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md import charts, noise, pacing
+from lockstep.apps.md import charts, exact_sums, noise, pacing
 from lockstep.apps.md.anchors import SWERVE_GROWTH
 from lockstep.apps.md.box import DT, Box
 from lockstep.apps.md.charts import owns
@@ -36,7 +36,6 @@ from lockstep.apps.md.kernel import (
     In3,
     IndicesIn,
     Kernel,
-    Out1,
     Out2,
     Reals,
     load_all,
@@ -77,7 +76,7 @@ class Dynamics(Integrator):
         return self._couplings.resume(saved, box, volume, is_new)
 
     def set_up(self, shared: Any, sums: Any) -> Any:
-        self._couplings.set_up(moment := self._couplings.moment(shared, sums))
+        self._couplings.set_up(moment := self._moment(shared, sums))
         self._pace(moment, sums)
         return moment.variables
 
@@ -104,15 +103,17 @@ class Dynamics(Integrator):
     def measure(
         self, atoms: Reals, forces: Reals, chart: Reals, virial: Reals | None, shared: Any
     ) -> Reals:
-        sums = np.zeros(self._couplings.sums)
+        """They are `exact_sums`, unless pacers come with them."""
+        sums = np.zeros((exact_sums.LIMBS, self._couplings.sums))
         if virial is not None:
-            sums[:VIRIAL] = virial[:VIRIAL]
-        roles, kick = (
-            (self._roles.bits, self._roles.table),
-            0.0 if shared is None else shared[DT] / 2,
+            sums[: len(virial), :VIRIAL] = virial[:, :VIRIAL]
+        kick = 0.0 if shared is None else shared[DT] / 2
+        _measure(
+            atoms, forces, chart, self._inertia, self._roles.bits, self._roles.table, kick, sums
         )
-        _measure(atoms, forces, chart, self._inertia, *roles, kick, sums[VIRIAL:])
-        return self._pacing.with_pacers(sums, atoms, forces, chart, kick) if self._pacing else sums
+        if self._pacing:
+            return self._pacing.with_pacers(exact_sums.total(sums), atoms, forces, chart, kick)
+        return sums
 
     def view(self, points: Reals, chart: Reals, timestep: int, shared: Any) -> View:
         if not self._changes_box:
@@ -135,8 +136,12 @@ class Dynamics(Integrator):
             _scale(corners := corners.copy(), chart, shared[SEEN] / shared[FRAME])
         return corners
 
+    def _moment(self, shared: Any, sums: Any) -> Moment:
+        is_plain = sums is None or self._pacing
+        return self._couplings.moment(shared, sums if is_plain else exact_sums.total(sums))
+
     def _end(self, timestep: int, shared: Any, sums: Any) -> Moment:
-        self._couplings.end(moment := self._couplings.moment(shared, sums), timestep)
+        self._couplings.end(moment := self._moment(shared, sums), timestep)
         is_due = self._pacing is not None and self._pacing.is_due(timestep)
         if is_due and self._paces_first:
             self._pace(moment, sums)
@@ -243,24 +248,21 @@ def _measure(
     bits: IndicesIn,
     roles: In2,
     kick: float,
-    sums: Out1,
+    sums: Out2,
 ) -> None:
     """Over the atoms that the chart's box owns, or all if it is empty, as if after the kick."""
-    i = 0
-    while i < len(atoms):  # A run of atoms that are alike adds up in registers.
-        kind, mask = atoms[i, TYPE], atoms[i, GROUPS]
-        role, mass = role_of(mask, bits), inertia[int(kind)]
-        x = y = z = count = 0.0
-        push = kick / mass
-        while i < len(atoms) and (atoms[i, TYPE] == kind) & (atoms[i, GROUPS] == mask):
-            weight = 1.0 if not len(chart) or owns(chart, atoms, i, ANCHOR) else 0.0
-            x += weight * (atoms[i, VELOCITY] + felt(forces[i, 0], roles, role, 0) * push) ** 2
-            y += weight * (atoms[i, VELOCITY + 1] + felt(forces[i, 1], roles, role, 1) * push) ** 2
-            z += weight * (atoms[i, VELOCITY + 2] + felt(forces[i, 2], roles, role, 2) * push) ** 2
-            count, i = count + weight, i + 1
-        at = row_of(roles, role) * ROW
-        for column, value in enumerate((mass * x, mass * y, mass * z, count * roles[role, COUNTS])):
-            sums[at + column] += value
+    kind, mask, role, mass, push, at = -1.0, -1.0, 0, 0.0, 0.0, 0
+    for i in range(len(atoms)):
+        if len(chart) and not owns(chart, atoms, i, ANCHOR):
+            continue
+        if (atoms[i, TYPE] != kind) | (atoms[i, GROUPS] != mask):
+            kind, mask = atoms[i, TYPE], atoms[i, GROUPS]
+            role, mass = role_of(mask, bits), inertia[int(kind)]
+            push, at = kick / mass, VIRIAL + row_of(roles, role) * ROW
+        for axis in range(3):
+            speed = atoms[i, VELOCITY + axis] + felt(forces[i, axis], roles, role, axis) * push
+            exact_sums.add(sums, at + axis, mass * speed * speed)
+        sums[0, at + 3] += roles[role, COUNTS]
 
 
 @Kernel

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import charts, elementary, noise
+from lockstep.apps.md import charts, elementary, exact_sums, noise
 from lockstep.apps.md.box import Box
 from lockstep.apps.md.conditions import Thermostat
 from lockstep.apps.md.kernel import (
@@ -142,7 +142,8 @@ class Integrator:
         """The corners of that box."""
         return chart[charts.FRAME, : charts.SKIN].reshape(2, 3)
 
-    def kinetic(self, atoms: Reals, rows: Indices) -> float:
+    def kinetic(self, atoms: Reals, rows: Indices) -> Reals:
+        """As `exact_sums`."""
         return _kinetic(atoms, rows, self._inertia)
 
     def _drift(
@@ -178,8 +179,8 @@ class Integrator:
     def _thermal_energy(self, thermostat: Thermostat, timestep: int) -> float:
         return self._units.boltzmann * self._stage.temperature(thermostat, timestep)
 
-    def _scale(self, timestep: int, kinetic: float | None) -> float:
-        if not kinetic:
+    def _scale(self, timestep: int, sums: Reals | None) -> float:
+        if sums is None or not (kinetic := float(exact_sums.total(sums)[0])):
             return 1.0
         assert self._thermostat is not None
         count, heat = freedoms(self._system.atoms), self._thermal_energy(self._thermostat, timestep)
@@ -237,11 +238,11 @@ def _move(
 
 
 @Kernel
-def _kinetic(atoms: In2, rows: IndicesIn, inertia: In1) -> float:
-    twice = 0.0
+def _kinetic(atoms: In2, rows: IndicesIn, inertia: In1) -> Reals:
+    sums = np.zeros((exact_sums.ENERGY_LIMBS, 1))
     for i in rows:
         square = 0.0
         for axis in range(3):
             square += atoms[unsigned(i), VELOCITY + axis] ** 2
-        twice += inertia[unsigned(atoms[unsigned(i), TYPE])] * square
-    return twice / 2
+        exact_sums.add(sums, 0, inertia[unsigned(atoms[unsigned(i), TYPE])] * square / 2)
+    return sums

@@ -12,7 +12,16 @@ from typing import Any
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import anchors, charts, grouping, halo, layout, neighbour_lists, snapshot
+from lockstep.apps.md import (
+    anchors,
+    charts,
+    exact_sums,
+    grouping,
+    halo,
+    layout,
+    neighbour_lists,
+    snapshot,
+)
 from lockstep.apps.md.domains import Links
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import Integrator
@@ -98,7 +107,7 @@ class Simulation:
     ) -> Piece:
         returned, last = post.to_cells([each[_STATE:] for each in state]), State(*state[0][:_STATE])
         virials = [State(*each[:_STATE]).sums for each in state]
-        piece = {snapshot.VIRIAL: add(virials)} if self._reports else {}
+        piece = {snapshot.VIRIAL: _add_up(virials)} if self._reports else {}
         if self._integrator.measures:
             shared = None if timestep is None else last.shared
             atoms, totals, own = self._arrive(returned, piece[snapshot.VIRIAL], shared)
@@ -173,7 +182,11 @@ class Simulation:
     def arrive(self, messages: list[Reals], virial: Reals, shared: Any) -> tuple[Reals, ...]:
         """As `Timestep.measure`, for a cell."""
         atoms, totals = self._unpack(messages)
-        return atoms, totals, self._integrator.measure(atoms, totals, _NO_CHART, virial, shared)
+        return (
+            atoms,
+            totals,
+            self._integrator.measure(atoms, totals, _NO_CHART, virial[None], shared),
+        )
 
     def collect(
         self, messages: list[Reals], timestep: int | None, shared: Any, more: list[str]
@@ -187,7 +200,8 @@ class Simulation:
             shared = self._integrator.set_up(shared, sums)
         else:
             shared = self._integrator.finish(atoms, totals, timestep, shared, sums)
-        kinetic = self._integrator.kinetic(atoms, np.arange(len(atoms), dtype=np.int32))
+        everyone = np.arange(len(atoms), dtype=np.int32)
+        [kinetic] = exact_sums.total(self._integrator.kinetic(atoms, everyone))
         return (
             atoms[:, ID].astype(np.int64),
             atoms[:, layout.TYPE].astype(np.int32) + 1,
@@ -266,8 +280,8 @@ def _later(first: int, count: int) -> tuple[int, int]:
 
 
 @lockstep.task
-def add(values: list[Any]) -> Any:
-    return sum(values)
+def _add_up(sums: list[Reals]) -> Reals:
+    return exact_sums.total(np.sum(sums, axis=0))
 
 
 @lockstep.task

@@ -27,6 +27,7 @@ from lockstep.apps.md.stages import Stage
 # How much a barostat may shrink the box in a step, besides what the skin allows: in the first step
 # of its stage, in one timestep, and as a multiple of the change in the step before.
 _FIRST_SHRINK, _TIMESTEP_SHRINK, _SHRINK_GROWTH = 0.25, 0.02, 2
+_HEADROOM = 2  # Of exact sums, for a later stage or a thicker skin.
 _PLANNED_REACH = 2  # In cutoffs and skins, so that a plan still holds in a box that has shrunk.
 
 
@@ -56,10 +57,10 @@ class Staging:
             integrator = Dynamics(system, stage, seed, self._couplings)
         self._integrator = integrator
         self.simulation = Simulation(potential, integrator, self._reports)
-        # Unless something is summed domain by domain, an exact potential leaves the domains free.
-        is_exact = earlier is None and potential.round_exactly(force_max(division, stage.dt))
-        is_summed = self._reports or integrator.rescales
-        self._follows_cores = is_exact and not (is_summed or division.is_given)
+        self._exact_below: float = earlier._exact_below if earlier else 0.0
+        """While forces stay below this, the domains decide no digit."""
+        if earlier is None and potential.round_exactly(largest := force_max(division, stage.dt)):
+            self._exact_below = _HEADROOM * largest
         self._has_changed_box: bool = bool(stage.keys.changing_axes)
         self._has_changed_box |= earlier is not None and earlier._has_changed_box
         reach = system.cutoff + division.skin
@@ -162,7 +163,10 @@ class Staging:
         division = self._widened(frame, system.cutoff * shrink / (1 - shrink))
         planned = (self._earlier if is_new and self._earlier else self)._planned
         table = step.previous(snapshot.DOMAINS).value if snapshot.DOMAINS in step.names else ()
-        if self._follows_cores and not len(table):
+        is_exact = force_max(division, self.stage.dt) < self._exact_below and _is_bounded(
+            self.stage
+        )
+        if is_exact and not (len(table) or division.is_given):
             division = for_cores(division, self._potential, step.cores)
         scale = min(np.divide(frame.lengths, system.lengths))
         if not len(table) or division.span > planned.span * scale:
@@ -179,13 +183,20 @@ class Staging:
         return dataclasses.replace(self._division, system=frame, skin=skin, margins=margins)
 
 
-def _is_plain(stage: Stage) -> bool:
-    """Whether `Integrator` can do all that it asks for."""
+def _is_bounded(stage: Stage) -> bool:
+    """Whether every atom yields to its force at a known timestep, which limits that force."""
     keys = stage.keys
     if keys.forces or keys.integrate not in (None, (ALL,)) or keys.freeze or keys.move:
         return False
+    return not (keys.adaptive_dt or keys.minimize)
+
+
+def _is_plain(stage: Stage) -> bool:
+    """Whether `Integrator` can do all that it asks for."""
+    keys = stage.keys
     return (
-        not (keys.changing_axes or keys.adaptive_dt or keys.minimize)
+        _is_bounded(stage)
+        and not keys.changing_axes
         and len(keys.thermostats) < 2
         and all(each.acts_on == ALL for each in keys.thermostats)
         and all(each.kind in ("langevin", "csvr") for each in keys.thermostats)

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import anchors, charts, halo
+from lockstep.apps.md import anchors, charts, exact_sums, halo
 from lockstep.apps.md.charts import LENGTHS, PLACE, Routes
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import Integrator
@@ -36,7 +36,7 @@ class State(NamedTuple):
     points: Any = None
     """This and the next are for the timestep's later rounds."""
     sums: Any = None
-    """After the last round, the virial tensor of the domain's terms, where that is wanted."""
+    """After the last round, `exact_sums` of the domain's virial tensor, where that is wanted."""
     parts: Any = None
     """Its own parts of what it has sent."""
 
@@ -114,7 +114,7 @@ class Timestep:
         return self._evaluate(chart, cells, done, atoms, lists, renewed, shared, points, sums)
 
     def load(self) -> None:
-        load_all(_merge, _virial)
+        load_all(_merge, exact_sums.virial)
 
     def _evaluate(
         self,
@@ -138,7 +138,7 @@ class Timestep:
         parts = lists.by_atom(values, width, len(atoms))
         virial = None
         if self._integrator.needs_virial or (self._reports and cells is not None):
-            virial = _virial(rows, values)
+            virial = exact_sums.virial(rows, values)
         if cells is not None:
             return virial, None, *_send_home(atoms, parts, lists.owned_atoms, cells)
         if renewed is None:
@@ -179,18 +179,6 @@ def _send_home(atoms: Reals, parts: Reals, owned: Indices, cells: bytes) -> list
     places = np.flatnonzero(is_owned[shared.rows])
     leaving = Routes(np.searchsorted(places, shared.starts).astype(np.int32), shared.rows[places])
     return halo.send(atoms, parts, shared, leaving)
-
-
-@Kernel
-def _virial(points: In2, forces: In2) -> Reals:
-    """A domain's forces add up to nothing, so any origin will do. A near one loses fewer digits."""
-    xx = yy = zz = xy = xz = yz = 0.0
-    for i in range(len(points) - 1):
-        x, y = points[i, 0] - points[0, 0], points[i, 1] - points[0, 1]
-        z, fx, fy, fz = points[i, 2] - points[0, 2], forces[i, 0], forces[i, 1], forces[i, 2]
-        xx, yy, zz = xx + x * fx, yy + y * fy, zz + z * fz
-        xy, xz, yz = xy + y * fx, xz + z * fx, yz + z * fy
-    return np.array([xx, yy, zz, xy, xz, yz])
 
 
 @Kernel

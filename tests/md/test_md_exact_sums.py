@@ -1,0 +1,49 @@
+"""An even system gets a domain for each core, and no byte of it depends on their number."""
+
+import math
+
+import numpy as np
+import pytest
+
+from lockstep.apps.md import exact_sums, staging
+from tests.md.harness import potential_file, run
+
+COPPER = {"eam": potential_file("Cu_u3.eam"), "lattice": {"cells": 9, "constant": 3.615}}
+SILICON = {"pair_style": "tersoff", "pair_coeff": "* * Si.tersoff Si", "masses": [28.0]}
+SILICON["lattice"] = {"kind": "diamond", "cells": 7, "constant": 5.431}
+BATH = {"kind": "nose-hoover", "temperature": 1500, "damping": 0.05}
+STAGES = {
+    "csvr": [{"thermostat": BATH | {"kind": "csvr"}}],
+    "npt": [{"thermostat": BATH, "barostat": {"pressure": {"x": 0, "z": 900}, "damping": 0.5}}],
+    "stretch": [{"thermostat": BATH}, {"thermostat": BATH, "deform": {"y": {"rate": 0.2}}}],
+}
+
+
+@pytest.mark.parametrize("stages", STAGES)
+@pytest.mark.parametrize("material", [COPPER, SILICON], ids=["eam", "tersoff"])
+def test_the_cores_decide_the_domains_and_no_digit(tmp_path, monkeypatch, material, stages):
+    keys = material | {"initial_temperature": 2000, "timesteps_per_step": 12, "grid": [2, 1, 1]}
+    first, *later = (each | {"steps": 2} for each in STAGES[stages])
+    keys |= first | {"stages": later}
+    found, asked, for_cores = [], [], staging.for_cores
+    for cores in (2, 6):
+
+        def as_if(division, potential, _, cores=cores):
+            asked.append((chosen := for_cores(division, potential, cores)).count)
+            return chosen
+
+        monkeypatch.setattr(staging, "for_cores", as_if)
+        asked.clear()
+        last = vars(run(tmp_path, **keys)[-1])
+        assert asked.count(cores // 2) >= 2 * len(STAGES[stages])
+        found.append({k: v.tobytes() if isinstance(v, np.ndarray) else v for k, v in last.items()})
+    assert found[0] == found[1]
+
+
+def test_the_virial_is_that_of_exact_arithmetic_however_forces_are_shared():
+    random = np.random.default_rng(0)
+    points = np.round(random.uniform(-700, 700, (1001, 4)) * 2**30) / 2**30
+    one, other = np.round(random.normal(0, 9, (2, 1001, 3)) * 2**20) / 2**20
+    shared = exact_sums.total(exact_sums.virial(points, one) + exact_sums.virial(points, other))
+    pairs = zip(points[:-1, 0] * 2**30, (one + other)[:-1, 1] * 2**20, strict=True)
+    assert shared[3] == math.ldexp(sum(int(x) * int(force) for x, force in pairs), -50)
