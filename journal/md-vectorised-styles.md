@@ -64,4 +64,5 @@ Most real runs have a thermostat, whose sums were added domain by domain. Those 
 One rounding grid cannot serve both an atom at 1 K and the sum of 19 million hot ones, so each term is cut into limbs of 26 bits, which add up exactly in any order.
 The virial is harder, because domains share the force on a point, and a rounded product is not linear in that force. So both halves of the exact product go into the limbs.
 
-Two kinds of run still keep a fixed number. The plan for an uneven system is part of its snapshot, which must not depend on the cluster. And an atom that is held in place can bear any force, so no grid is sure to hold its sums.
+The plan for an uneven system is part of its snapshot, which must not depend on the cluster. So it keeps its number, and each step cuts the planned boxes into equal volumes if there are cores for them.
+A stage that holds atoms in place keeps a fixed number: such an atom can bear any force, so no grid is sure to hold its sums.

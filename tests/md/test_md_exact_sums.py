@@ -1,12 +1,13 @@
-"""An even system gets a domain for each core, and no byte of it depends on their number."""
+"""A run gets a domain for each core, and no byte of it depends on their number."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from lockstep.apps.md import exact_sums, staging
-from tests.md.harness import potential_file, run
+from tests.md.harness import droplet_in_gas, potential_file, run, write_data
 
 COPPER = {"eam": potential_file("Cu_u3.eam"), "lattice": {"cells": 9, "constant": 3.615}}
 SILICON = {"pair_style": "tersoff", "pair_coeff": "* * Si.tersoff Si", "masses": [28.0]}
@@ -17,6 +18,10 @@ STAGES = {
     "npt": [{"thermostat": BATH, "barostat": {"pressure": {"x": 0, "z": 900}, "damping": 0.5}}],
     "stretch": [{"thermostat": BATH}, {"thermostat": BATH, "deform": {"y": {"rate": 0.2}}}],
 }
+
+
+def as_bytes(step):
+    return {k: v.tobytes() if isinstance(v, np.ndarray) else v for k, v in vars(step).items()}
 
 
 @pytest.mark.parametrize("stages", STAGES)
@@ -34,10 +39,21 @@ def test_the_cores_decide_the_domains_and_no_digit(tmp_path, monkeypatch, materi
 
         monkeypatch.setattr(staging, "for_cores", as_if)
         asked.clear()
-        last = vars(run(tmp_path, **keys)[-1])
+        found.append(as_bytes(run(tmp_path, **keys)[-1]))
         assert asked.count(cores // 2) >= 2 * len(STAGES[stages])
-        found.append({k: v.tobytes() if isinstance(v, np.ndarray) else v for k, v in last.items()})
     assert found[0] == found[1]
+
+
+def test_planned_domains_are_cut_further_for_more_cores(tmp_path, monkeypatch):
+    name = write_data(tmp_path / "start.data", *droplet_in_gas())
+    keys = {"input": name, "grid": [2, 2, 1], "steps": 3, "timesteps_per_step": 15}
+    keys["thermostat"] = BATH | {"temperature": 1.5, "damping": 0.5}
+    found, cuts, subdivided = [], set(), staging.subdivided
+    monkeypatch.setattr(staging, "subdivided", lambda t, n: cuts.add(n) or subdivided(t, n))
+    for n in (1, 6):
+        monkeypatch.setattr(staging, "for_cores", lambda d, *_, n=n: replace(d, count=d.count * n))
+        found.append(as_bytes(run(tmp_path, **keys)[-1]))
+    assert cuts == {1, 6} and found[0] == found[1]
 
 
 def test_the_virial_is_that_of_exact_arithmetic_however_forces_are_shared():

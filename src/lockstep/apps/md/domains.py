@@ -167,6 +167,19 @@ class Division:
         return found
 
 
+def subdivided(table: Reals, parts: int) -> Reals:
+    """Cuts each box into so many of one size, always across its longest side."""
+    while parts > 1:
+        count = next(each for each in range(2, parts + 1) if parts % each == 0)
+        table, parts = table.repeat(count, axis=0), parts // count
+        rows, axes = np.arange(len(table)), (table[:, HIGH:NUMBER] - table[:, :HIGH]).argmax(axis=1)
+        low, high, place = table[rows, axes], table[rows, HIGH + axes], rows % count
+        for column, share in ((axes, place / count), (HIGH + axes, (place + 1) / count)):
+            table[rows, column] = np.where(share < 1, low + (high - low) * share, high)
+        table[:, NUMBER] = table[:, NUMBER] * count + place
+    return table
+
+
 def _along(edges: list[float], length: float, low: float, high: float) -> Iterator[int]:
     """The intervals that meet some periodic image of the one from `low` to `high`."""
     for shift in (-length, 0, length):

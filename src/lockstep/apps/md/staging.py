@@ -15,7 +15,7 @@ from lockstep.apps.md.charts import HIGH
 from lockstep.apps.md.conditions import ALL
 from lockstep.apps.md.couplings import Couplings
 from lockstep.apps.md.decomposition import for_cores, force_max, margins_for
-from lockstep.apps.md.domains import Division, Links
+from lockstep.apps.md.domains import Division, Links, subdivided
 from lockstep.apps.md.dynamics import Dynamics
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import BlowUp, Integrator
@@ -163,19 +163,19 @@ class Staging:
         division = self._widened(frame, system.cutoff * shrink / (1 - shrink))
         planned = (self._earlier if is_new and self._earlier else self)._planned
         table = step.previous(snapshot.DOMAINS).value if snapshot.DOMAINS in step.names else ()
-        is_exact = force_max(division, self.stage.dt) < self._exact_below and _is_bounded(
-            self.stage
-        )
-        if is_exact and not (len(table) or division.is_given):
-            division = for_cores(division, self._potential, step.cores)
+        wanted, is_exact = division, force_max(division, self.stage.dt) < self._exact_below
+        if is_exact and _is_bounded(self.stage) and not division.is_given:
+            wanted = for_cores(division, self._potential, step.cores)
         scale = min(np.divide(frame.lengths, system.lengths))
         if not len(table) or division.span > planned.span * scale:
-            return division.regular_links(step.partition)
+            return wanted.regular_links(step.partition)
         table = np.array(table)
         for axis in np.flatnonzero(np.not_equal(frame.lengths, system.lengths)).tolist():
             ends, columns = (system.edges(axis, 1), frame.edges(axis, 1)), [axis, HIGH + axis]
             table[:, columns] = np.interp(table[:, columns], *ends)
-        return division.links(table, step.partition)
+        parts = max(wanted.count // division.count, 1)
+        division = dataclasses.replace(division, count=division.count * parts)
+        return division.links(subdivided(table, parts), step.partition)
 
     def _widened(self, frame: snapshot.System, extra: float) -> Division:
         skin = self._division.skin + extra
