@@ -34,6 +34,8 @@ These are µs for an atom of a warm crystal, in a domain of 1,200 atoms, on one 
 | ADP, aluminium and copper | 8.7, with its borders twice | 0.90 |
 | `eam/alloy`, copper | 1.7, with its borders twice | 0.34 |
 
+Compiled for AVX2 on the same core, Tersoff takes 0.19 µs, nickel's MEAM 1.3, and tantalum's SNAP with its ZBL 6.3.
+
 On 2 × 8 cores at 1,200 atoms a core, in one run each, the first version took Tersoff from 0.75 of the ideal peer to 1.62, and SNAP to 5.7.
 
 **SNAP.** Scaling each element of the Wigner matrices makes a row its parent times a linear polynomial, with no square roots. A linear model is a cubic in those elements,

@@ -21,6 +21,15 @@ RUNS = {
     "langevin": LIQUID | {"thermostat": {"temperature": 1, "damping": 1}, "analysis": PICTURE},
     "csvr": LIQUID | {"thermostat": {"kind": "csvr", "temperature": 1, "damping": 1}},
     "function": LIQUID | {"force": "../mine.py:pair"},
+    "vectorised": {
+        "lattice": {"kind": "bcc", "cells": 4, "constant": 3.3},
+        "masses": [181],
+        "pair_style": "hybrid/overlay zbl 4.0 4.8 snap",
+        "pair_coeff": ["1 1 zbl 73 73", "* * snap Ta06A.snapcoeff Ta06A.snapparam Ta"],
+        "thermostat": {"kind": "nose-hoover", "temperature": 900, "damping": 0.1},
+        "barostat": {"pressure": 0, "damping": 1},
+        "timesteps_per_step": 10,
+    },
 }
 FUNCTION = """
 from numpy import cos, exp, sin
