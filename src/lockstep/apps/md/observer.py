@@ -33,7 +33,7 @@ class Observer(ABC):
         """The values of `thermo`, and its own."""
 
     @abstractmethod
-    def per_atom(self, step: int, system: System, piece: Piece) -> Piece:
+    def per_atom(self, step: lockstep.Step, system: System, piece: Piece) -> Piece:
         """The `arrays` that are used."""
 
     @abstractmethod
@@ -64,7 +64,7 @@ class Observer(ABC):
         values = {at: self.measure(step, system, stage, at, piece) for at, piece in seen.items()}
         if values and step.partition == 0:
             step.save(_VALUES, _with(values, None, None))
-        for timestep, names in self.pauses(step.number).items():
+        for timestep, names in step.when(self.pauses).items():
             for name in names:
                 step.save(f"{name} at {timestep}", seen[timestep][name])
 

@@ -98,12 +98,12 @@ def assemble(
 
     def simulate(step: lockstep.SimulationStep) -> None:
         staging = stagings[step.when(lambda number: stages.place_of(schedule, number))]
-        pauses = observer.pauses(step.number) if observer else ()
+        pauses = step.when(observer.pauses) if observer else ()
         changed = observer.change(step, system, staging.stage) if observer else {}
         piece, seen = staging.declare(step, pauses, changed)
         if observer:
             observer.save(step, system, staging.stage, seen)
-            piece |= observer.per_atom(step.number, system, piece) if arrays else {}
+            piece |= observer.per_atom(step, system, piece)
         for name, block in piece.items():
             step.save(name, block)
         if step.partition == 0:

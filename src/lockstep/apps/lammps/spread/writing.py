@@ -70,8 +70,8 @@ class Writer(Observer):
         self._changed = lockstep.task(self.changed)
 
     def change(self, step: lockstep.SimulationStep, system: System, stage: Stage) -> dict[str, Any]:
-        number, run, begin, _ = self._place(step.number)
-        if run.opening is None or begin != run.first:
+        number = step.when(lambda each: self._place(each)[0])
+        if not (self._plan.runs[number].opening and step.when(self._firsts.__contains__)):
             return {}
         found, earlier = box.saved(step, system), self._plan.runs[number - 1]
         values = self.values(
@@ -122,10 +122,12 @@ class Writer(Observer):
         wanted = [*self._plan.formulas(), *(r.per_atom.get(n) for r in runs for n in arrays)]
         return snapshot.VIRIALS in per_atom.blocks_for("all", *wanted)
 
-    def per_atom(self, step: int, system: System, piece: dict[str, Any]) -> dict[str, Any]:
+    def per_atom(
+        self, step: lockstep.Step, system: System, piece: dict[str, Any]
+    ) -> dict[str, Any]:
         if not self._used:
             return {}
-        known, found = self._place(step)[1].per_atom, {}
+        known, found = self._plan.runs[step.when(lambda each: self._place(each)[0])].per_atom, {}
         for name in (name for name in self._used if name in known):
             blocks = {each: piece[each] for each in sorted(per_atom.blocks_for("all", known[name]))}
             found[name] = per_atom.column(known[name], blocks, _constants(system, ()))
