@@ -16,6 +16,7 @@ from lockstep.apps.md import (
     elements,
     first_shell,
     groups,
+    layout,
     potentials,
     remedies,
     snapshot,
@@ -81,6 +82,7 @@ def assemble(
     arrays = observer.arrays if observer else ()
     analysis = Analysis(system, with_gap(settings.analysis, system, gap), arrays=arrays)
 
+    has_starts = settings.analysis.msd or "displacement" in analysis.needs
     analyses = observer is None or observer.analyses
     needs_virials = observer and observer.needs_virials(analysis.needs.intersection(arrays))
     if needs_virials or snapshot.VIRIALS in analysis.needs:
@@ -104,6 +106,8 @@ def assemble(
         if observer:
             observer.save(step, system, staging.stage, seen)
             piece |= observer.per_atom(step, system, piece)
+        if snapshot.STARTS in step.names and (settings.keep_every or step.when(lambda n: n == 0)):
+            piece[snapshot.STARTS] = step.previous(snapshot.STARTS)
         for name, block in piece.items():
             step.save(name, block)
         if step.partition == 0:
@@ -127,8 +131,10 @@ def assemble(
         if analyses:
             analysis.warm_up()
 
+    more_bytes = 4 * bool(schedule[-1].groups) + 32 * bool(has_starts and settings.keep_every)
+    more_bytes += 48 * (choice.potential.tally_width > layout.TALLY)
     return lockstep.Program(
-        start=Start(system, source, temperature, settings.seed, stagings[0]).declare,
+        start=Start(system, source, temperature, settings.seed, stagings[0], has_starts).declare,
         simulate=simulate,
         analyse=analyse,
         partitions=system.grid.size,
@@ -141,7 +147,7 @@ def assemble(
         warm_up=warm_up,
         identity=_identity(settings, system, source, choice, schedule) | first_shell.note(gap),
         description=_describe(system, source, choice.description, stagings[0].domains, schedule),
-        snapshot_bytes=system.atoms * (snapshot.BYTES_PER_ATOM + 4 * bool(schedule[-1].groups)),
+        snapshot_bytes=system.atoms * (snapshot.BYTES_PER_ATOM + more_bytes),
     )
 
 
@@ -175,7 +181,7 @@ def _source(settings: Settings) -> Source:
         assert settings.input is not None
         source = read_configuration(settings.input, settings.frame, settings.atom_style, boundary)
     if not settings.keep_counting:
-        source.timestep, source.time = 0, 0.0
+        source.timestep, source.time, source.starts_at = 0, 0.0, None
     elif not source.is_snapshot:
         raise ProgramError("keep_counting needs a kept snapshot as the input")
     if settings.type_names is not None:

@@ -17,7 +17,11 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 | `box`        | float64 | (16,)  | A `box.Box`; absent if the run file has no use for it         |
 | `virial`     | float64 | (6,)   | This partition's share of the `TENSOR`; absent as `box` is    |
 | `variables`  | float64 | (k,)   | Those of `couplings`; absent in a stage that needs none       |
+| `starts`     | float64 | (m, 4) | Id and unwrapped position of the atoms that began here        |
 | `domains`    | float64 | (m, 7) | The next step's boxes (see `balance`); may be empty or absent |
+
+`starts` never changes. It is in step 0 if displacements are measured, and in every step if the run
+also has `keep_every`, so that a branch can go on with them.
 
 Pieces of earlier releases have a block `plan` or `domain` instead of `domains`, and a fifth sum.
 Those are not read.
@@ -42,6 +46,7 @@ IMAGES = "images"
 FORCES = "forces"
 ENERGIES = "energies"
 VIRIALS = "virials"
+STARTS = "starts"
 SUMS = "sums"
 DOMAINS = "domains"
 GROUPS = "groups"

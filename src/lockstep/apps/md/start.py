@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import numpy as np
+
 import lockstep
 from lockstep.apps.md import box, opening, snapshot
 from lockstep.apps.md.inputs.source import Source
@@ -12,8 +14,15 @@ from lockstep.apps.md.staging import Staging
 
 class Start:
     def __init__(
-        self, system: System, source: Source, temperature: float | None, seed: int, first: Staging
+        self,
+        system: System,
+        source: Source,
+        temperature: float | None,
+        seed: int,
+        first: Staging,
+        has_starts: bool,
     ) -> None:
+        self._starts = lockstep.task(self.starts) if has_starts else None
         self._system, self._source, self._first = system, source, first
         self._temperature, self._seed = temperature, seed
         self._place = lockstep.task(outputs=len(STATE))(self.place)
@@ -23,6 +32,9 @@ class Start:
         system, piece = self._system, dict(zip(STATE, self._place(step.partition), strict=True))
         if self._source.groups:
             piece[snapshot.GROUPS] = self._group(step.partition)
+        if self._starts:
+            blocks = (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES)
+            piece[snapshot.STARTS] = self._starts(*map(piece.get, blocks))
         if self._temperature is not None:
             velocities = opening.declare_thermal(step, system, piece, self._temperature, self._seed)
             piece[snapshot.VELOCITIES] = velocities
@@ -35,6 +47,11 @@ class Start:
 
     def place(self, partition: int) -> tuple[Any, ...]:
         return self._source.atoms_of(self._system, partition)
+
+    def starts(self, ids: Any, positions: Any, images: Any) -> Any:
+        earlier = self._source.starts_of(ids)
+        unwrapped = positions + images * self._system.lengths if earlier is None else earlier
+        return np.column_stack([ids, unwrapped])
 
     def group(self, partition: int) -> Any:
         return self._source.groups_of(self._system, partition)

@@ -1,4 +1,4 @@
-"""Mean squared displacement since the first snapshot.
+"""Mean squared displacement since the input, or since step 0 where the snapshot has no `starts`.
 
 Each partition carries its own atoms' starting points from step to step. When an atom leaves, its
 starting point is offered to the neighbours. The few that none of them claims, because the atom
@@ -36,6 +36,8 @@ def declare_displacement(step: lockstep.AnalysisStep, lengths: Vector, per_atom:
     """Publishes `msd`. With `per_atom`, returns a block of how far each atom has moved."""
     base, changes = step.carried(ORIGINS), step.carried(CHANGES)
     ids, carried = step.snapshot(snapshot.IDS), carried_origins(step)
+    if step.number == 0 and snapshot.STARTS in step.names:
+        carried = as_origins(step.snapshot(snapshot.STARTS))
     rows, newcomers, leavers = match_origins(carried, ids)
     arrivals, claimed = claim_origins(swap(step, leavers), newcomers)
     strays = step.allreduce(join_records, find_strays(leavers, swap(step, claimed)))
@@ -52,6 +54,13 @@ def declare_displacement(step: lockstep.AnalysisStep, lengths: Vector, per_atom:
     step.carry(CHANGES, changes)
     step.publish("msd", mean_of(step.reduce(np.add, sums)))
     return distances
+
+
+@lockstep.task
+def as_origins(starts: Array) -> Array:
+    origins = np.empty(len(starts), _ORIGIN)
+    origins["id"], origins["position"] = starts[:, 0], starts[:, 1:]
+    return origins
 
 
 @lockstep.task

@@ -18,7 +18,7 @@ from typing import Any
 import msgspec
 
 import lockstep
-from lockstep.apps.md.inputs.branch import read_kept
+from lockstep.apps.md.inputs.branch import append_starts, read_kept
 from lockstep.apps.md.inputs.configuration import Configuration
 from lockstep.apps.md.inputs.conversion import convert
 from lockstep.apps.md.inputs.data import read_data
@@ -62,6 +62,8 @@ def prepare(
             found = _find_frame(source, name, frame, atom_style)
             found.known |= {"boundary": boundary} if boundary else {}
             summary = convert(found, target)
+            if _is_snapshot(name):
+                summary.starts_at = append_starts(source, target)
         except BaseException:
             file.close()  # That ends the thread.
             raise

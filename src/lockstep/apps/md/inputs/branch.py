@@ -6,11 +6,25 @@ from pathlib import Path
 import numpy as np
 
 import lockstep
+from lockstep.apps.md import snapshot
 from lockstep.apps.md.inputs.frame import Batch, Columns, Frame
 from lockstep.apps.md.inputs.kept import Kept, Slice
 from lockstep.apps.md.inputs.table import Places
 
 _INHERITED = ("units", "type_names", "pair_style", "pairs", "boundary", "timestep", "time")
+
+
+def append_starts(path: Path, target: Path) -> int | None:
+    """Adds the snapshot's `starts` in the order of ids, a column at a time, and returns where."""
+    stored = lockstep.read_snapshot(path)
+    if snapshot.STARTS not in stored.piece(0):
+        return None
+    starts = np.concatenate([piece[snapshot.STARTS] for piece in stored])
+    with target.open("ab") as file:
+        offset, order = file.tell(), np.argsort(starts[:, 0])
+        for column in starts.T:
+            file.write(column[order].astype("<f8").data)
+    return offset
 
 
 def read_kept(path: Path, name: str) -> Frame:

@@ -33,6 +33,7 @@ class Summary(Struct, kw_only=True):
     boundary: str = "ppp"
     timestep: int = 0
     time: float | None = None
+    starts_at: int | None = None
     has_velocities: bool
     momenta: bool = False
     velocity_units_vary: bool = False
@@ -78,6 +79,13 @@ class Configuration(Source):
             self._numbers[[*new]] = [*new.values()]
             self.masses = {new[old]: mass for old, mass in self.masses.items()}
         super().name_types(names)
+
+    def starts_of(self, ids: Any) -> Reals | None:
+        if self.starts_at is None:
+            return None
+        assert self._path is not None
+        table = np.memmap(Path(self._path), "<f8", "r", self.starts_at, (4, self.count))
+        return np.array(table[1:, np.searchsorted(table[0], ids)].T)
 
     def atoms_of(self, system: System, partition: int) -> Atoms:
         atoms = self.atoms_within(

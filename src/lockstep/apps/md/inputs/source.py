@@ -58,10 +58,16 @@ class Source:
     numbered: bool = True
     """False if the input names its types without numbering them."""
     is_snapshot: bool = False
+    starts_at: int | None = None
+    """Where a branch's prepared file says how its parent's atoms began, if it goes on counting."""
     is_resumed: bool = False
     """The run has a saved step, so the numbers of its types are settled."""
     pair_style: str | None = None
     pair_coefficients: dict[tuple[int, int], list[float]] = field(default_factory=dict)
+
+    def starts_of(self, ids: NDArray[np.int64]) -> Reals | None:
+        """Where displacements count from, unless that is the input."""
+        return None
 
     def name_types(self, names: Sequence[str]) -> None:
         """There may be more names than types, as when a dump has no atom of the last type."""
