@@ -523,6 +523,13 @@ def test_the_analysis_has_the_scripts_own_values_for_each_atom(tmp_path, any_siz
     assert np.array_equal(shear, sxy) and np.array_equal(twice, 2 * kinetic) and shear.all()
 
 
+def test_on_one_node_stresses_need_the_scripts_own_compute(tmp_path):
+    path = run_file(tmp_path, LIQUID + RUN, threads=1)
+    path.write_text(path.read_text() + '\ndump_every = 1\ndump_columns = ["sxx"]')
+    with pytest.raises(lockstep.ProgramError, match="compute stress/atom"):
+        loading.load(path)
+
+
 def test_lammps_changes_the_atoms_on_a_cluster_as_in_one_process(tmp_path):
     script = LIQUID.replace("0 5", "0 8") + "compute c all centro/atom fcc\n"
     script += "dump 1 all custom 5 d id c_c\n" + RUN + "velocity all create 1 7\nrun 10"

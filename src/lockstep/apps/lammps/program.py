@@ -31,7 +31,7 @@ from lockstep.apps.md import remedies
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.md.analysis.shells import with_gap
-from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.snapshot import VIRIALS, System
 
 Value = str | int | float
 _BYTES_PER_ATOM = 80  # The analysis's arrays.
@@ -261,6 +261,11 @@ def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
     assert survey.sample is not None
     about = analysed_as(survey.sample, survey.atoms, settings.timesteps_per_step, settings.analysis)
     analysis = Analysis(*about, replicas, arrays=per_atom.AnyName())
+    if VIRIALS in analysis.needs:
+        raise ProgramError(
+            f"{settings.input} stays on one node, where [analysis] has no stresses of its own. "
+            "Define a `compute stress/atom`, and name its columns, such as c_stress[1]"
+        )
     for name in per_atom.among(analysis.needs):
         if name in per_atom.AnyName() and name not in survey.defined and survey.has_ended:
             raise ProgramError(
