@@ -12,7 +12,8 @@ The Lennard-Jones demo had flat costs, and its cores were in tasks for 0.29 of t
 | Stillinger-Weber, as silicon or as water | 0.3 to 0.8 | These liquids have four or five neighbours, and grow gels. |
 | The same with a cutoff of 2.4 and weak angles | 0.75 to 5 | Chosen. It packs closely, and its triplets grow with the square of the neighbours. |
 
-A timestep of 0.04 blew up in the hot vapour, so it stays at 0.025.
+A timestep of 0.04 blew up in the hot vapour. At 0.025 the full demo later stopped in step 60, when one hard collision threw an atom out of the new lists' skin; no test runs it that far.
+The hot stages now take 0.0125.
 
 Physics alone changes the frames' cost when it changes the simulation's, so the camera moves. Our first guess, that any close view costs more, was wrong:
 at 1080p the analysis stayed between 1.6 and 2.4 core-seconds, because the work for each atom outweighed that for each pixel. It takes 4K, a long
@@ -20,6 +21,9 @@ at 1080p the analysis stayed between 1.6 and 2.4 core-seconds, because the work 
 
 The first version had 204,800 atoms and 2,400 timesteps, and reached 0.69 on 32 cores: 15% of the time went to waits and 13% to the runtime. With 96 partitions for 54 and costlier frames,
 waits fell to 7%, but the runtime took 17%. So the demo now has more atoms, half the timesteps, and 64 partitions. It reaches 0.77, and waits for halos are its largest loss, at 7%.
+
+The camera first flew in while the droplets were at their costliest, so the two costs overlapped for a third of the run. It now flies in as they boil.
+On 16 cores a step's simulation goes from 3.7 to 18 core-seconds and back to 6, its analysis from 3.4 to 10, and the simulation uses between 11 cores and 4.
 
 ## The drift
 
@@ -35,7 +39,7 @@ That showed a fault of the analysis. One task measured all pairs of a partition,
 A far g(r) now has its own halo from 13 of the 26 directions, and is shared among tasks of 25 ms. Dealing out single atoms in turn cost 18 ns a pair against 11 undivided at a short range,
 for the cache's sake, so tasks take runs of 32.
 
-The scene is a poor case for moving cores: the analysis's share only falls from 77% to 44%, and a fixed split came within 3% of `auto`. A scene whose two costs rise at different times would test that better.
+The scene is a poor case for moving cores: the analysis's share only falls from 77% to 44%, and a fixed split came within 3% of `auto`. A scene whose two costs rise at different times tests that better: see [control-law.md](control-law.md#a-real-scene-against-every-fixed-split).
 
 The peer's inline analysis stays on the rank that owns a partition, and its Python loop costs about 10 ms a partition. On 343 partitions it took 131 s of the peer's 151 s, which says more about
 that loop than about LAMMPS. Read the peer's `simulating` time beside its total.
