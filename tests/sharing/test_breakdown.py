@@ -29,10 +29,13 @@ def judge(core_s, width=32, step_s=1.0, remedies=FOR_MD, before=""):
     nodes = dict.fromkeys("ab", amounts(**core_s))
     works = [Work(0, b"", 0, 0, [], [], [], width)]
     window = Window([_Period(0, step_s, 1, (1, 0), nodes, works=works)])
+    return Bottleneck(record_with(remedies), window, {}, 16).verdict(Verdict(before))
+
+
+def record_with(remedies):
     spec = RunSpec(name="", bundle=b"", partitions=8, steps=1, remedies=remedies)
     plan = SimpleNamespace(layout=lambda _: SimpleNamespace(partner_of={}))
-    record = SimpleNamespace(spec=spec, plan=plan, published=0)
-    return Bottleneck(record, window, {}, 16).verdict(Verdict(before))
+    return SimpleNamespace(spec=spec, plan=plan, published=0)
 
 
 FEW = {"simulation": 38, "worker_overhead": 2, "wait_task": 38, "wait_halo": 17, "wait_network": 5}
@@ -79,3 +82,14 @@ def test_a_cause_stays_named_while_the_efficiency_hovers_at_the_threshold():
 def test_a_bad_remedy_is_refused(remedies):
     with pytest.raises(lockstep.ProgramError, match="remedy"):
         lockstep.Program(simulate=id, analyse=id, partitions=1, steps=1, remedies=remedies)
+
+
+def test_an_idle_slow_node_is_not_blamed_for_a_serial_analysis_elsewhere():
+    spent = {"a": amounts(analysis=5, wait_analysis=5), "b": amounts(wait_commit=10)}
+    window = Window([_Period(0, 1, 1, (0, 5), spent)])
+    nodes = {
+        name: SimpleNamespace(report=SimpleNamespace(speed=speed, clock=1.0, meters=[]))
+        for name, speed in (("a", 1.0), ("b", 0.4))
+    }
+    line = Bottleneck(record_with({}), window, nodes, 4).verdict(Verdict()).line
+    assert line.startswith("analysis-bound") and "(100% of the lost time)" in line, line

@@ -119,7 +119,11 @@ class Bottleneck:
         lost = list(window.lost)
         # A slow node sheds its work, and then seems to wait for the nodes that took it.
         # With fewer partitions than nodes, it would have had none at any speed.
-        shedding = self._slow if self._record.spec.partitions >= len(window.nodes) else {}
+        # And if those nodes have idle cores themselves, the work that they took is not the limit.
+        pace = window.nodes[window.critical]
+        is_full = held_s(pace) > _LOPSIDED * sum(pace)
+        is_shared = self._record.spec.partitions >= len(window.nodes)
+        shedding = self._slow if is_full and is_shared else {}
         shed_s = sum(window.nodes[name][use] for name in shedding for use in FOR_OTHERS)
         waiting_s = sum(lost[use] for use in (Use.SIMULATION, Use.ANALYSIS, Use.NO_PARTITION))
         for use in (Use.SIMULATION, Use.ANALYSIS, Use.NO_PARTITION):
