@@ -25,6 +25,30 @@ steps, and has a wide dead band. Without lending, 6 cores cannot split 5:3. Ther
 rounds down above a lag of 2.6 and up below 1.8, which keeps both programs supplied. Alone, that gave 0.90 on
 the drift (3 × 5 cores, one run).
 
+## A real scene against every fixed split
+
+In `examples/md/boiling.toml` a liquid film is watched from afar, and then from close by as it boils away. A step's simulation falls from about 2 core-seconds to 0.5, and only then
+does its analysis rise tenfold. We built the scene to have that contrast, so it shows what moving cores can gain, and not what is usual.
+These are the seconds on 2 × 8 cores, in four rounds, with the machine's other 16 CPUs busy. Within each group of runs on one cluster, the energies were equal.
+
+| Policy | Round 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| `auto` | 11.8 | 15.3 | 11.6 | 12.5 |
+| `lend` | 14.4 | 11.1 | 12.1 | 12.2 |
+| `auto:no-grants` | | 12.3 | 13.2 | 24.4 |
+| `grants` | 16.5 | | | |
+| `turns` | 20.7 | | | |
+| `static:4` | 17.0 | 19.9 | 19.3 | 20.6 |
+| `static:3` | 17.7 | 20.4 | 21.5 | 20.0 |
+| `static:1`, `2`, `5`, `6`, `7` | 45.5, 24.0, 18.8, 23.7, 37.8 | | | |
+| The best fixed split ÷ `auto` | 1.45 | 1.31 | 1.67 | 1.60 |
+
+**Grants gain nothing over lending alone here.** The medians are 12.1 s and 12.2 s, and the rounds scatter by more than any difference. We did not find the cause of the one run of 24.4 s.
+Grants without lending came level with the best fixed split, in their one run. They follow the costs, but a core that waits between two halo rounds stays idle, and lending fills exactly those waits.
+What grants still decide is who wins a core that both programs want, and how runs share a node.
+
+A first version of the scene boiled under a Langevin thermostat with strong damping. Its friction kept the film from expanding, so the simulation's cost hardly fell.
+
 ## Wrong guesses
 
 - A dead band of 5% of a node looked ample. At 512 × 32 with ±15% noise it moved 0.50% of cores a second, exactly

@@ -40,6 +40,42 @@ near-empty tasks would be blamed for the runtime's work around them.
 The largest loss is not always the limit. A run that keeps waiting for its copies has slack everywhere else, so saving is named
 as soon as it takes a fifth of the time.
 
+## Advice, and following it
+
+Naming the largest use was not enough. On real `md` runs the line said "use longer tasks, or fewer partitions" in nearly every case, and "too few partitions" for a run whose
+32 domains filled its 16 cores. Neither names a key that would help, and a LAMMPS script has no partitions to choose. In the demo the verdict changed eight times, as the efficiency crossed 80% and back.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| The leader knows no program's keys | The client rewrites the line; the leader knows the bundled programs; the program words its remedies | The last. It is a few texts in the run's record, so every viewer shows the same line, and a researcher's program can do the same. |
+| How many tasks can run at once? | The partitions; tasks ÷ rounds; the most tasks of one name, round and depth | The last, counted as a graph is packed. For `md` it is exactly the domains. The second counts the rounds of a global sum too. |
+| More tasks, or fewer? | Whichever of waits and overhead is larger; a model | A model: doubling the tasks doubles the overhead and halves the waits. The first rule has no answer "leave it", which is the right one for the defaults. |
+| Steadiness | A longer window; hysteresis | Both: up to six periods, and a cause keeps its place until another is 1.4 times as large. |
+
+The model came from Tersoff at 1,200 atoms a core on 2 × 8 cores, which took 7.1, 5.1, 4.3 and 15.1 ms a timestep with 8, 16, 32 and 256 domains.
+
+`python -m benchmarks.advice` reads the line as a user would, and does what it says. These are single runs on 2 × 8 cores, with LAMMPS's own code for the pair styles. In each, one verdict stood for all of the 3 s that it was watched.
+
+| Run | Verdict | Advice | Promised | Gained |
+|---|---|---|---|---|
+| Tersoff and EAM at 1,200 atoms a core | short tasks | None | | |
+| Tersoff with 8 domains | too few tasks | `domains = 32` | 1.5 | 1.6 |
+| With 256 domains | too many tasks | `domains = 32` | 1.4 | 3.7 |
+| With one timestep a step | short steps | 10 times the timesteps | 3.4 | 5.6 |
+| A melt of a million atoms, one timestep a step | short steps | The same | 2.2 | 4.7 |
+| SNAP clusters in vacuum | simulation-bound | None | | |
+| The same with 8 domains | too few tasks | `domains = 64` | 2.3 | 3.7 |
+| A spread script, 5 timesteps a step | short steps | 10 times the timesteps | 1.8 | 1.7 |
+| A script that stays on one node | wide task | Change what keeps it there | 4.0 | 2.1 |
+| Two like runs on one cluster | simulation-bound | None | | 1.5 alone |
+| Two busy processes on each core of one node | slow node | End them | 1.7 | 2.4 |
+| An fsync of 0.3 s | disk-bound | 7 times the timesteps | 3.4 | 3.3 |
+| 200 Mbit/s, one timestep a step | network-bound, for copies | 26 times the timesteps | 12.5 | 5.9, and then its halos were the limit |
+| 200 Mbit/s, 200 timesteps a step | network-bound, for halos | A faster network | 8.3 | 5.0, against the first row |
+
+The last two ran in a network namespace whose loopback device had a token bucket. The estimates are rough, because the account cannot see inside a task: small domains repeat work on ghosts,
+and a step's first and last timesteps cost more than the others. We first called the gain of removing a cause "up to", and the slow node exceeded that, so every gain is now "about".
+
 ## What it costs
 
 Thread CPU time, on a busy machine:
@@ -61,6 +97,8 @@ real melt of 108,000 atoms on 2 × 2 cores they came to 49.0 of 49.8 core-second
 - **A node that only held copies counted one idle core**, by the rule that lets a run wait for its turn on a shared core. The test of shared cores
   passed by that mistake, while the queue had given each run a node of its own.
 - **A hot spot of two partitions was not named**, since neither had most of the waits. All hot partitions now count together.
+- **A slow network was called a slow disk.** The two vaults' meters both read zero, and the tie went to the disk. The partner's disk now has to show in its meter or in its own waits.
+- **A node that only seemed slow took the blame for a serial analysis.** Its waits counted as work that it had shed. They now do so only if the node that sets the pace is full.
 - **The services were one use.** In the melt above they took 4.6 core-seconds from tasks, and the advice was to make tasks longer. Of their
   8.1 s of CPU, 3.3 were the vault's and 2.9 the links', on which the length of tasks has no bearing.
 

@@ -13,7 +13,6 @@ import click
 
 from benchmarks.sharing.lab import Lab
 from lockstep.cluster.local import LocalCluster
-from lockstep.protocol.uses import Use
 
 SCENE = Path(__file__).parents[2] / "examples/md/boiling.toml"
 
@@ -35,8 +34,7 @@ def main(policies, file, shape, repeats) -> None:
             if energies != (expected := expected or energies):
                 raise click.ClickException(f"{policy} gave other results")
             totals = run.status().record.totals
-            loading_s = totals.spent[Use.RECOVERY] / (shape[0] * shape[1])
-            walls[policy].append(wall_s := totals.wall_s - loading_s)
+            walls[policy].append(wall_s := totals.wall_s)
             efficiency = totals.useful_core_s / (shape[0] * shape[1] * wall_s)
             click.echo(f"{policy}: {wall_s:.2f} s, efficiency {efficiency:.2f}")
             run.delete()
