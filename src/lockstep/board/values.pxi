@@ -68,6 +68,7 @@ cdef class Form:
 
     cdef bytes text
     cdef object dtype
+    cdef object twin  # An equal dtype. Numba's arrays have objects of their own.
     cdef bint builtin
     cdef int ndim
     cdef int64_t row_bytes
@@ -77,10 +78,17 @@ cdef class Form:
         self.text, self.dtype, self.builtin = text, dtype, dtype.isbuiltin == 1
         self.ndim, self.row_bytes = 1 + len(tail), lay_out(self.shape, (1, *tail), dtype)
 
-    cdef inline bint fits(self, Array *array) noexcept:
-        if not self.builtin or array.dtype != <void *>self.dtype or array.ndim != self.ndim:
+    cdef inline bint fits(self, Array *array) except -1:
+        if not self.builtin or array.ndim != self.ndim:
             return False
-        return not memcmp(array.shape + 1, self.shape + 1, (self.ndim - 1) * sizeof(Py_ssize_t))
+        if memcmp(array.shape + 1, self.shape + 1, (self.ndim - 1) * sizeof(Py_ssize_t)):
+            return False
+        dtype = <object>array.dtype
+        if dtype is not self.dtype and dtype is not self.twin:
+            if type(dtype) is not type(self.dtype) or dtype != self.dtype or dtype.metadata:
+                return False
+            self.twin = dtype
+        return True
 
 
 cdef object lay_out(Py_ssize_t *shape, tuple sizes, dtype):
@@ -98,7 +106,7 @@ cdef class Values:
     cdef readonly Window inputs, outputs
     cdef public WorkerHandle seat
     cdef public int64_t copied_below
-    cdef list forms  # The latest first.
+    cdef list forms  # The one that was used last comes first.
     cdef list canaries  # Offset, length, and array's shape.
 
     def __init__(self, bytes path, numpy_capsule):
@@ -203,9 +211,15 @@ cdef class Values:
         cdef Form form
         for form in self.forms:
             if len(form.text) == nbytes and not memcmp(<char *>form.text, text, nbytes):
-                return form
+                return self.used(form)
         form = Form(text[:nbytes], *self.parse(text[:nbytes]))
         self.forms = [form, *self.forms[: FORMS_KEPT - 1]]
+        return form
+
+    cdef inline Form used(self, Form form):
+        if self.forms[0] is not form:
+            self.forms.remove(form)
+            self.forms.insert(0, form)
         return form
 
     cdef object describe(self, Outputs outputs, Py_ssize_t at, value):
@@ -218,6 +232,7 @@ cdef class Values:
         if array:
             for form in self.forms:
                 if form.fits(array):
+                    self.used(form)
                     outputs.describe(at, form.text, array.shape[0], array.shape[0] * form.row_bytes)
                     outputs.items[at].source = array.data
                     return value
