@@ -167,3 +167,13 @@ def test_tasks_that_keep_many_arrays_do_not_use_up_the_mappings_of_their_process
         blob = bench.run(keep, blob)
     assert [each[0] for each in kept] == [turn + made for turn in range(2000) for made in (0, 1)]
     assert len(MAPS.read_text().splitlines()) < before + 500
+
+
+def test_only_an_equal_dtype_is_taken_for_a_known_one(bench):
+    twin = pickle.loads(pickle.dumps(np.dtype("f8")))  # As Numba's arrays have.
+    for dtype in ("f8", twin, ">f8", np.dtype("f8", metadata={"unit": "eV"}), twin, "i8"):
+        given = np.arange(6).astype(dtype).reshape(2, 3)
+        found = bench.heap.read(bench.run(given.copy))
+        assert (found.dtype, found.dtype.metadata) == (given.dtype, given.dtype.metadata)
+        assert found.tolist() == given.tolist()
+        del found

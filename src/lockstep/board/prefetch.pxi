@@ -3,7 +3,7 @@
 # that those waits overlap. Without the lock a pointer may be stale, so each is checked.
 
 cdef enum:
-    FETCHED_MAX = 256
+    FETCHED_MAX = 1024
 
 cdef enum Fetched:
     NOTHING_MORE, INPUT, INPUT_BLOCK, OUTPUT, OUTPUT_LINK, OUTPUT_EDGE, ADDRESS, BOX, BOX_CELL
