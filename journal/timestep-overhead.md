@@ -32,7 +32,7 @@ Fetching them together, level by level, and giving each row the memory that it f
 200 tries had ended in a sleep, and waking cost far more than the hold. Waking a worker that was only spinning had cost 13 µs a time.
 
 A design with a lock for each cell and address would let workers finish side by side. It was not built, since about ten places would need atomic counts and each could give a wrong answer.
-With 16 workers the one lock is still taken for 150 to 270 µs of every round, and is the next thing to remove.
+With 16 workers the one lock was still taken for 150 to 270 µs of every round.
 
 **Links.** A sending thread moves about 1 GB/s here, of which AES-GCM in OpenSSL 3.0 (2.2 GB/s) is half. A link that falls behind now opens more (9a521b9). On 2 × 16 cores of a quiet machine, one run each:
 
@@ -44,6 +44,25 @@ With 16 workers the one lock is still taken for 150 to 270 µs of every round, a
 
 Pinning lost, probably because a pinned thread stops a task while other cores spin. Spinning for 3 ms instead of 0.3 before sleeping gained nothing on EAM (3.3 and 3.9 s against 3.2 and 2.6).
 Idle workers cannot use `SCHED_IDLE` to draw the link threads to their cores, since leaving that policy needs a privilege.
+
+[Links now run on the workers' own cores](links-on-idle-cores.md), which replaced most of that.
+
+## The second pass
+
+Real tasks leave the caches cold. These are medians in µs on 2 × 8 cores, from one traced run each.
+
+| Part of a task's path | Before | After | What changed |
+|---|---|---|---|
+| From taking the task to its function, without making its arrays | 11.6 | 5.2 | `board/calls.pxi` replaces the Python around a task. An idle worker reads its CPU clock while it waits. |
+| From the function's end to the lock, without its outputs | 13.7 | 6.3 | The same |
+| Filling the outputs, under the lock | 5.2 | 3.1 | `board/prefetch.pxi` follows the pointers to the waiting tasks, before the lock is taken. |
+| Waiting for the lock, at the 90th percentile | 31 | 16 | The same. Fetching costs 1.6. |
+| Posting the next turn, at the 90th percentile | 21 | 20 | Fetching its boxes early gained nothing. |
+
+Numba gives its arrays a dtype that equals NumPy's own but is another object. So every array that a kernel returned had missed the compiled path, which we saw only by counting the calls of the slow one.
+
+The one lock stays. With 16 workers and EAM, the median wait for it is 1 µs and the mean 12, in a round of 1,000. With a thermostat and twice as many messages the mean is 42,
+but those who wait are mostly the early ones, and a round ends with the last.
 
 ## Analysis beside a lattice
 
