@@ -99,6 +99,7 @@ real melt of 108,000 atoms on 2 × 2 cores they came to 49.0 of 49.8 core-second
 - **A hot spot of two partitions was not named**, since neither had most of the waits. All hot partitions now count together.
 - **A slow network was called a slow disk.** The two vaults' meters both read zero, and the tie went to the disk. The partner's disk now has to show in its meter or in its own waits.
 - **A node that only seemed slow took the blame for a serial analysis.** Its waits counted as work that it had shed. They now do so only if the node that sets the pace is full.
+- **The demo went back and forth between `short tasks` and `overhead-bound`.** Hysteresis cannot help when a cause changes its name. They have the same remedy, none, and are now one cause.
 - **The services were one use.** In the melt above they took 4.6 core-seconds from tasks, and the advice was to make tasks longer. Of their
   8.1 s of CPU, 3.3 were the vault's and 2.9 the links', on which the length of tasks has no bearing.
 

@@ -23,7 +23,7 @@ The first version had 204,800 atoms and 2,400 timesteps, and reached 0.69 on 32 
 waits fell to 7%, but the runtime took 17%. So the demo now has more atoms, half the timesteps, and 64 partitions. It reaches 0.77, and waits for halos are its largest loss, at 7%.
 
 The camera first flew in while the droplets were at their costliest, so the two costs overlapped for a third of the run. It now flies in as they boil.
-On 16 cores a step's simulation goes from 3.7 to 18 core-seconds and back to 6, its analysis from 3.4 to 10, and the simulation uses between 11 cores and 4.
+On 16 cores a step's simulation goes from 4.3 to 20 core-seconds and back to 7, its analysis from 3.7 to 10, and the simulation uses between 12 cores and 5.
 
 ## The drift
 

@@ -39,6 +39,9 @@ class Cause(NamedTuple):
     gain: float | None = None  # By default, that of removing the cause's own time.
 
 
+_FINE_GRAIN = Cause("short tasks", "the work around them and the waits for them add up", "")
+
+
 class Bottleneck:
     def __init__(
         self, record: RunRecord, window: Window, nodes: Mapping[str, NodeState], cores: int
@@ -85,9 +88,7 @@ class Bottleneck:
     def _causes(self, lost: list[float]) -> dict[Use, Cause]:
         """Uses that have the same remedy are one cause."""
         window, by_use = self._window, {use: self._cause(use, lost) for use in Use}
-        if by_use[Use.WAIT_TASK].kind == "short tasks":
-            by_use |= dict.fromkeys(grain.AROUND_TASKS, by_use[Use.WAIT_TASK])
-        elif self._grain.width < window.width:
+        if self._grain.width < window.width or by_use[Use.WAIT_TASK] is _FINE_GRAIN:
             by_use[Use.LINKS] = by_use[Use.WORKER_OVERHEAD]
         if window.step_s < _SHORT_STEP_S:
             uses = (*_FOR_EACH_STEP, *grain.AROUND_TASKS)
@@ -186,10 +187,9 @@ class Bottleneck:
             case Use.WAIT_COMMIT:
                 detail = "every node waits for the others' copies and for the leader"
                 return Cause("publishing", detail, self._remedy("step", _LONGER))
-        detail = "the runtime's work around each task is the limit"
         if self._grain.width < window.width:
             return self._regrained("too many tasks")
-        return Cause("overhead-bound", detail, "")
+        return _FINE_GRAIN
 
     def _dependences(self, lost: list[float]) -> Cause:
         """Cores wait for the simulation's own tasks, on their node or on a busier one."""
@@ -221,8 +221,7 @@ class Bottleneck:
             self._grain.width == window.width
             and around_s > _SHORT_TASKS * window.total[Use.SIMULATION]
         ):
-            detail = f"each round of the simulation has too little work for {self._cores:,} cores"
-            return Cause("short tasks", detail, "")
+            return _FINE_GRAIN
         name = f", most for {task.name}" if task else ""
         return Cause("dependences", f"tasks wait for each other{name}", "")
 
