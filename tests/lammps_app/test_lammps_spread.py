@@ -404,6 +404,8 @@ STAYING = [  # A script's last lines, and the one that keeps it on one node.
     (RUN + "fix 2 all box/relax iso 0\nminimize 0 0 5 5\nreset_timestep 0\nrun 7", "minimize"),
     (RUN + "variable a equal $(temp)\nvelocity all set v_a 0 0\nrun 7", "velocity"),
     (RUN + "pair_coeff 1 1 2 1\nrun 10", "pair_coeff 1 1 2"),
+    (RUN + "variable r atom random(0,1,7)\nvelocity all set v_r 0 0\nrun 7", "velocity"),
+    ("fix 1 all move linear 0 0 1\nrun 7\ndisplace_atoms all random 0.1 0 0 1\nrun 7", "displace"),
     (RUN + "delete_atoms overlap 1 all all", "delete_atoms"),
     (RUN + 'if "$(temp) < 1.9" then "run 10"', "if "),
     (RUN + "variable a equal v_b\nvariable b equal temp\nfix 2 all addforce $a 0 0", "fix 2"),

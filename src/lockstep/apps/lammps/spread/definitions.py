@@ -24,6 +24,7 @@ STATELESS = {
 """Computes that depend only on the atoms as they are."""
 
 _SETTINGS = ("lattice", "neighbor", "neigh_modify", "comm_modify", "min_style", "min_modify")
+_STATEFUL = re.compile(r"\b(random|normal|next)\(")
 _IDLE = ["all", "print", "2000000000", "", "screen", "no"]
 _LISTS = dict.fromkeys(("every", "delay", "check", "one", "page", "binsize", "once"), 1)
 _CONSTANT = ("index", "loop", "string", "delete")
@@ -159,6 +160,8 @@ class Definitions:
         self, line: Line, groups: list[str], defined: list[str], commands: list[str]
     ) -> Handover:
         assert self.potential is not None
+        if found := _STATEFUL.search("\n".join([*defined, *commands])):
+            raise Obstacle.at(line, f"{found[1]}() would begin anew in each LAMMPS that md starts")
         for name in ("q", "molecule"):
             if self.lammps.extract_setting(f"{name}_flag") and atoms.read(self.lammps, name).any():
                 raise Obstacle.at(line, "md keeps no charges or molecules")

@@ -175,6 +175,9 @@ class Gap:
             raise Unfit(f"md has no equivalent of `group {plain[2]}` after a run")
         if reports.MARK[:-3] in str(definitions.needed(self._defined.listed(False), plain)):
             raise Unfit("it depends on the results of a run")
+        moves = any(fix.style == "move" for fix in self._defined.fixes.values())
+        if moves and plain[0] in ("displace_atoms", "minimize"):
+            raise Unfit("`fix move` would put its atoms back, and md does not")
         self._script.append(words)
         try:
             if self.changes_atoms or plain[0] not in ("velocity", "group"):
