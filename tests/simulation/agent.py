@@ -15,7 +15,6 @@ from tests.promises.history import Granted
 from tests.simulation import controller
 from tests.simulation.clock import Shell
 from tests.simulation.halos import HaloLinks
-from tests.simulation.vault import Vault
 from tests.simulation.workers import Pool
 
 _PRESENT_EVERY_S = _CONNECT_S = 1.0
@@ -23,18 +22,18 @@ _MEMORY_BYTES = 1 << 40
 
 
 class Agent(Shell):
-    def __init__(self, world, host, port):
+    def __init__(self, world, host, vault, port):
         super().__init__(world.clock, host.machine)
         self.host = host
         self.pools = {}
         self.log = []
-        self.vault = Vault(world, host, self, port + 1)
+        self.vault = vault
         incarnation = self.clock.random.getrandbits(48)
         me = Member(host.name, host.machine, incarnation, host.machine, port, port + 1)
         board = functools.partial(Board, clock=lambda: self.now)
         cpus = tuple(range(host.cores))
         hardware = Hardware(cpus, _MEMORY_BYTES, controller.VERSION, make_board=board)
-        self.node = Node(me, hardware, self.vault.opened())
+        self.node = Node(me, hardware, vault.opened)
         self._probe_noise = random.Random(incarnation)
         self._probe_bias = self._probe_noise.uniform(0.95, 1.05)
         self._world = world

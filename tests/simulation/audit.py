@@ -127,7 +127,7 @@ class Audit:
         return {
             host.machine
             for host in self._world.hosts
-            if (file := host.disk.files.get(key) or host.disk.results.get(key)) and not file.corrupt
+            if key in host.disk.files or key in host.disk.results
         }
 
     def _was_saved(self, key):

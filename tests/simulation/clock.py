@@ -6,9 +6,16 @@ import random
 
 
 class Clock:
+    _latest = None
+
     def __init__(self, seed):
+        """It ends the threads of the last clock, which no garbage collector would free."""
+        for scheduler in Clock._latest.schedulers if Clock._latest else ():
+            scheduler.end()
+        Clock._latest = self
         self.now = 0.0
         self.random = random.Random(seed)  # The only source of chance.
+        self.schedulers = []
         self._agenda = []
         self._order = itertools.count()
 
@@ -16,6 +23,7 @@ class Clock:
         heapq.heappush(self._agenda, (when, next(self._order), process, action, arguments))
 
     def run_for(self, seconds):
+        assert self is Clock._latest, "only the latest world can go on"
         agenda, end = self._agenda, self.now + seconds
         while agenda and agenda[0][0] <= end:
             self.now, _, process, action, arguments = heapq.heappop(agenda)
@@ -34,12 +42,12 @@ class Process:
         self.pauses = 0
         self.backlog = []
         self.offset_s = clock.random.uniform(1, 1e5)
-        self._rate = clock.random.uniform(0.999, 1.001)
+        self.rate = clock.random.uniform(0.999, 1.001)
 
     @property
     def now(self):
         """What this process's monotonic clock shows."""
-        return self.offset_s + self.clock.now * self._rate
+        return self.offset_s + self.clock.now * self.rate
 
     def after(self, delay_s, action, *arguments):
         self.clock.at(self.clock.now + delay_s, self, action, arguments)

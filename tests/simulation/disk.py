@@ -1,46 +1,230 @@
-"""What a node's disk holds. It outlives the node's processes, but not every fault."""
+"""What a node's disk holds for certain: the copies and records that no power cut can take.
 
-from dataclasses import dataclass, field, replace
+It reads the files by docs/formats.md and asks no vault, so a vault cannot claim a copy into being.
+"""
 
+import functools
+import struct
+
+import msgspec
+import xxhash
+
+from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.deletions import Deletions
-from lockstep.protocol.record import Copy, Term
-from lockstep.vault.rules import Urgency
+from lockstep.protocol.record import RunRecord, Term
+from tests.simulation.file_system import FOLDER, Volume
+
+ROOT = "/data"
+
+_REGISTER = struct.Struct("<16s8sHQI")
+_SEGMENT = struct.Struct("<8sHH")
+_ENTRY = struct.Struct("<?IQQQ")
+_HEAD_BYTES, _ALIGNMENT = 512, 64
+_WHERE = "WHERE step = ? AND generation = ? AND partition = ?"
+_MANIFEST = msgspec.msgpack.Decoder(Manifest)
 
 
-@dataclass(frozen=True)
-class File:
-    copy: Copy
-    blobs: dict
-    synced: bool = True
-    corrupt: bool = False
+class Disk(Volume):
+    def __init__(self):
+        super().__init__()
+        self.files = {}  # By key: the manifest of each good piece or carried state.
+        self.results = {}  # And kept pieces.
+        self._copies = {}  # By file and key.
+        self._on_stored = self._on_deleted = lambda _: None
 
+    @property
+    def term(self):
+        return self._register(f"{ROOT}/term", Term) or Term()
 
-@dataclass
-class Disk:
-    term: Term = field(default_factory=Term)
-    records: dict = field(default_factory=dict)
-    files: dict = field(default_factory=dict)  # Pieces and carried state, by key.
-    results: dict = field(default_factory=dict)  # And kept pieces.
-    deletions: Deletions = field(default_factory=Deletions)
-    drains: dict = field(default_factory=dict)
-    bundles: set = field(default_factory=set)
-    unreadable: bool = False  # It has files so ruined that nothing says what they held.
+    @property
+    def deletions(self):
+        return self._register(f"{ROOT}/deletions", Deletions) or Deletions()
+
+    @property
+    def records(self):
+        stems = dict.fromkeys(path[:-2] for path in self.below(f"{ROOT}/records"))
+        return {each.id: each for stem in stems if (each := self._register(stem, RunRecord))}
+
+    @property
+    def bundles(self):
+        """The runs whose program it has."""
+        return {path.split("/")[3] for path in self.inodes if path.endswith(".zip")}
+
+    def watch(self, on_stored, on_deleted):
+        self._on_stored, self._on_deleted = on_stored, on_deleted
+        self._read_all()
 
     def image(self):
-        held = {name: getattr(self, name).copy() for name in ("records", "files", "results")}
-        return replace(self, bundles=self.bundles.copy(), **held)
+        twin = Disk()
+        inodes = filter(None, (*self.inodes.values(), *self.unsynced.values()))
+        twins = {inode: inode.copy() for inode in inodes} | {FOLDER: FOLDER, None: None}
+        twin.inodes = {path: twins[inode] for path, inode in self.inodes.items()}
+        twin.unsynced = {path: twins[inode] for path, inode in self.unsynced.items()}
+        twin.files, twin.results = self.files.copy(), self.results.copy()
+        twin._copies = self._copies.copy()
+        return twin
 
-    def lose_power(self):
-        for shelf in (self.files, self.results):
-            for key in [key for key, file in shelf.items() if not file.synced]:
-                del shelf[key]
+    def lose_power(self, random):
+        super().lose_power(random)
+        self._read_all()
+
+    def corrupt(self, keys):
+        """Flips a bit in the bytes of each of these pieces and carried states."""
+        self._damage(set(keys), lambda inode, head, at: _flip(inode, at))
+
+    def erase(self, keys):
+        """As if these copies had never come. A vault that is running may still list them."""
+        self._damage(set(keys), _unmark)
+        for key in (key for key in list(keys) if key in self.results):
+            path = next(path for path, copies in self._copies.items() if key in copies)
+            self.inodes[path].database.execute(f"DELETE FROM results {_WHERE}", _row_id(key))
+            self.inodes[path].database.commit()
+            self._note(path, self._read_archive(path), tell_of_losses=False)
+
+    def on_change(self, path):
+        if path.endswith(".segment"):
+            self._note(path, self._read_segment(path))
+        elif path.endswith(".db"):
+            self._note(path, self._read_archive(path))
+        elif self.inodes.get(path) is FOLDER:
+            for each in self.below(path):
+                self.on_change(each)
+
+    on_commit = on_change
+
+    def _damage(self, keys, spoil):
+        for path, copies in list(self._copies.items()):
+            if path.endswith(".segment") and not keys.isdisjoint(copies):
+                inode = self.inodes[path]
+                for manifest, head, at in list(_entries(inode.durable)):
+                    if manifest.key in keys:
+                        spoil(inode, head, at)
+                self._note(path, self._read_segment(path), tell_of_losses=False)
+
+    def _read_all(self):
+        for path in [*self._copies, *self.inodes]:
+            if path.endswith((".segment", ".db")):
+                read = self._read_archive if path.endswith(".db") else self._read_segment
+                self._note(path, read(path), tell_of_losses=False)
+
+    def _note(self, path, copies, tell_of_losses=True):
+        if (before := self._copies.get(path, {})) == copies:
+            return
+        self._copies[path] = copies
+        held = self.results if path.endswith(".db") else self.files
+        for key in before:
+            if key not in copies and not any(key in each for each in self._copies.values()):
+                del held[key]
+                if tell_of_losses:
+                    self._on_deleted(key)
+        for key, manifest in copies.items():
+            if key not in held:
+                held[key] = manifest
+                self._on_stored(manifest.copy)
+
+    def _read_segment(self, path):
+        """A copy is gone as soon as its file is reused, although a power cut may bring it back."""
+        inode = self.durable(path)
+        if inode is None or _salt(inode.data) != _salt(inode.durable):
+            return {}
+        if inode.parsed[0] is not inode.durable:
+            found = {manifest.key: manifest for manifest, _, _ in _entries(inode.durable)}
+            inode.parsed = inode.durable, found
+        return inode.parsed[1]
+
+    def _read_archive(self, path):
+        inode = self.durable(path)
+        if not (inode and inode.database and _format(inode.database)):
+            return {}
+        known = {_row_id(key): each for key, each in self._copies.get(path, {}).items()}
+        rows = inode.database.execute("SELECT step, generation, partition FROM results").fetchall()
+        found = (known.get(row) or self._read_row(path, row) for row in rows)
+        return {manifest.key: manifest for manifest in found if manifest}
+
+    def _read_row(self, path, row):
+        query = f"SELECT manifest, data FROM results {_WHERE}"
+        packed, data = self.inodes[path].database.execute(query, row).fetchone()
+        manifest = _MANIFEST.decode(packed)
+        if data is None:
+            large = self.durable("{0}/large/{1}-{3}-{2}".format(path.rpartition("/")[0], *row))
+            data = large.durable[-manifest.nbytes :] if large else b""
+        return manifest if _is_intact(manifest, data, 0) else None
+
+    def _register(self, stem, kind):
+        inodes = filter(None, (self.durable(f"{stem}.{side}") for side in (0, 1)))
+        found = [each for inode in inodes if (each := _read_register(inode.durable))]
+        return _decode(max(found)[1], kind) if found else None
 
 
-@dataclass
-class Drive:
-    """How the device under a disk behaves now."""
+def _read_register(data):
+    if len(data) < _REGISTER.size:
+        return None
+    checksum, _, _, sequence, length = _REGISTER.unpack_from(data)
+    if xxhash.xxh3_128_digest(data[16 : _REGISTER.size + length]) != checksum:
+        return None
+    return sequence, data[_REGISTER.size :][:length]
 
-    room: int = Urgency.LATER  # The least urgent write that fits. Below 0, nothing does.
-    failing: bool = False
-    hung: bool = False  # Nothing that it begins ends.
-    write_s: float = 0.02
+
+@functools.lru_cache(maxsize=64)
+def _decode(body, kind):
+    return msgspec.msgpack.decode(body, type=kind)
+
+
+def _salt(segment):
+    """None for a spare, and for a file without a good head."""
+    head = bytes(segment[:_HEAD_BYTES])
+    if xxhash.xxh3_64_digest(head[:-8]) != head[-8:]:
+        return None
+    key, _, salt, _ = msgspec.msgpack.decode(head[_SEGMENT.size :][: _SEGMENT.unpack_from(head)[2]])
+    return key and salt
+
+
+def _entries(segment):
+    """Each good copy, with the offsets of its entry and of its bytes."""
+    salt, at = _salt(segment), _HEAD_BYTES
+    while salt and at + _ENTRY.size <= len(segment):
+        whole, length, nbytes, checksum, _ = _ENTRY.unpack_from(segment, at)
+        if not segment.startswith(_entry_head(salt, at, whole, length, nbytes, checksum), at):
+            return
+        data_at = at + _ENTRY.size + length
+        packed = segment[at + _ENTRY.size : data_at]
+        if whole and xxhash.xxh3_64_intdigest(packed) == checksum:
+            manifest = _MANIFEST.decode(packed)
+            if _is_intact(manifest, segment, data_at):
+                yield manifest, at, data_at
+        at = data_at + nbytes + -(data_at + nbytes) % _ALIGNMENT
+
+
+def _entry_head(salt, at, *fields):
+    data = _ENTRY.pack(*fields, 0)[:-8]
+    return data + xxhash.xxh3_64_digest(data, seed=salt ^ at)
+
+
+def _is_intact(manifest, data, at):
+    for blob in manifest.blobs.values():
+        if xxhash.xxh3_128_digest(memoryview(data)[at : (at := at + blob.nbytes)]) != blob.digest:
+            return False
+    return True
+
+
+def _overwrite(inode, data, at):
+    inode.data[at : at + len(data)] = data
+    inode.durable = inode.durable[:at] + data + inode.durable[at + len(data) :]
+
+
+def _flip(inode, at):
+    _overwrite(inode, bytes([inode.durable[at] ^ 1]), at)
+
+
+def _unmark(inode, head, at):
+    fields = _ENTRY.unpack_from(inode.durable, head)[1:-1]
+    _overwrite(inode, _entry_head(_salt(inode.durable), head, False, *fields), head)
+    _flip(inode, at)
+
+
+def _row_id(key):
+    return key.step, key.generation, key.partition
+
+
+def _format(database):
+    return database.execute("PRAGMA user_version").fetchone()[0]

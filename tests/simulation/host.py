@@ -1,8 +1,14 @@
 """One node's place in the cluster: what stays the same when its processes restart."""
 
+import functools
+
 from tests.promises.history import Running, Worked
 from tests.simulation.agent import Agent
-from tests.simulation.disk import Disk, Drive
+from tests.simulation.disk import Disk
+from tests.simulation.file_system import Drive
+from tests.simulation.vault import Vault
+
+_RESTART_S = 1.0
 
 
 class Host:
@@ -13,7 +19,6 @@ class Host:
         self.speed = 1.0  # The share of its cores that other processes leave to it.
         self.clock = 1.0  # A slow CPU shows in CPU time too, so no task reveals it.
         self.load_s = 0.6  # The longest that a program takes to load.
-        self.disk = Disk()
         self.drive = Drive()
         self.agent = None
         self.outages = 0  # The faults that keep it from starting.
@@ -22,20 +27,36 @@ class Host:
         self.reported = set()  # The programs that have a `Worked` since it was last healed.
         self._world = world
         self._port = 0
+        self.mount(Disk())
         self._threads = self._threads_max = 0
+
+    def mount(self, disk):
+        self.disk, audit = disk, self._world.audit
+        disk.watch(functools.partial(audit.stored, self), functools.partial(audit.deleted, self))
 
     def start(self):
         if not self._port or self._world.clock.random.random() < 0.5:
             self._port = next(self._world.ports)
         self._threads = 0
-        self.agent = Agent(self._world, self, self._port)
+        vault = Vault(self._world, self, self._port + 1)
+        if vault.opened:
+            self.agent = vault.agent = Agent(self._world, self, vault, self._port)
+        else:
+            vault.stop()
+            self.crash()
 
     def stop(self):
         self.outages += 1
         if agent := self.agent:
-            self.agent, agent.alive, agent.vault.alive = None, False, False
-            agent.vault.crash()
+            self.agent, agent.alive = None, False
             self._world.network.bury(agent)
+            self._world.network.bury(agent.vault)
+            agent.vault.stop()
+
+    def crash(self):
+        """Its supervisor starts it again."""
+        self.stop()
+        self._world.network.kernel.after(_RESTART_S, self.restart)
 
     def restart(self):
         self.outages -= 1

@@ -19,6 +19,8 @@ class End:
         self.other = None  # Until it is connected.
         self.closed = False
         self.held = []
+        self.silence_s = SILENCE_S  # For how long it outlives a cut.
+        self.cut_at = None
         self._network = network
         self._arrives_at = 0.0
         network.ends[self] = None
@@ -92,11 +94,14 @@ class Network:
         self._blocked.update(pairs)
         for end in self._open_ends():
             if not self.joins(end.process, end.other.process):
+                end.cut_at = end.cut_at or self.clock.now
                 self._time_out_later(end)
 
     def heal(self, pairs):
         self._blocked -= Counter(pairs)
         for end in self.ends:
+            if end.cut_at and self.joins(end.process, end.other.process):
+                end.cut_at = None
             if end.held and end.other:
                 self.kernel.after(self.clock.random.uniform(0, 0.5), end.flush)
 
@@ -117,7 +122,7 @@ class Network:
         return [end for end in self.ends if end.other and not end.closed]
 
     def _time_out_later(self, end):
-        self.kernel.after(SILENCE_S + self.clock.random.random(), self._time_out, end)
+        self.kernel.after(end.silence_s + self.clock.random.random(), self._time_out, end)
 
     def _time_out(self, end):
         if not self.joins(end.process, end.other.process):

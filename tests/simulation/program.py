@@ -9,6 +9,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import msgspec
+
+from lockstep.protocol import result as results
 from lockstep.protocol.graph import (
     DIGEST,
     FORM_LITERAL,
@@ -22,7 +25,6 @@ from lockstep.protocol.graph import (
     Task,
     add_digests,
 )
-from lockstep.protocol.result import Receipt
 from tests.promises.history import Line
 
 _FAN_IN = 8
@@ -56,14 +58,14 @@ def value_of(blob):
 
 
 def receipt_of(blob):
-    return _load(blob).receipt
+    return results.receipt_of(_load(blob).data)
 
 
 class Packed(NamedTuple):
-    """A result, from which its receipt can be read."""
+    """A result, and its bytes."""
 
     line: object
-    receipt: Receipt
+    data: bytes
 
 
 class Sums(NamedTuple):
@@ -81,6 +83,7 @@ class Program:
     cost_s: Callable[[Side, int, int], float]  # Of a side, step and partition.
     tasks: int = 2
     piece_bytes: int = 1000
+    stored_bytes: int = 500  # What a vault really gets of each block. The cores see `piece_bytes`.
     deterministic: bool = True
     wide: bool = False
     flaw: str = ""  # "crashes", "raises" or "stalls", in partition 0 of `flawed_step`.
@@ -103,6 +106,12 @@ class Program:
         blobs = [self._blob(value, index in call.hashed) for index, value in enumerate(values)]
         return blobs, values[1] if code.function is _pack else None
 
+    def content(self, form):
+        """The bytes of a block that goes to disk."""
+        if isinstance(value := pickle.loads(form), Packed):
+            return value.data
+        return (form * (self.stored_bytes // len(form) + 1))[: self.stored_bytes]
+
     def expected(self):
         """Each step's content, worked out in one loop with none of the runtime."""
         ring = range(self.partitions)
@@ -123,7 +132,8 @@ class Program:
     def _blob(self, value, hashed):
         if not hashed:
             return Blob(pickle.dumps(value), -1, 0, 100)
-        return Blob(pickle.dumps(value), -1, 0, self.piece_bytes // 2, repr(value).encode())
+        form = pickle.dumps(value)
+        return Blob(form, -1, 0, self.piece_bytes // 2, results.hash_of(self.content(form)))
 
     def _chunk_tasks(self, side, step, partition, inputs, slot):
         cost_s = self.cost_s(side, step, partition) / self.tasks
@@ -174,7 +184,7 @@ class Program:
         if partition:
             graph.exports.append(Export(sums, partition, 1))
         else:
-            code = Code(_pack, 0.001, step)
+            code = Code(_pack, 0.001, (step, 2 * self.stored_bytes))
             tasks.append(
                 _task("pack", code, [sums, receipt], result, 2, 3, hashed=[0, 1], builtin=True)
             )
@@ -202,9 +212,10 @@ def _reduce(_, inputs):
     return [Sums(sum(p.state for p in parts), sum(p.parent for p in parts), snapshot)]
 
 
-def _pack(step, inputs):
-    sums, before = inputs
+def _pack(constant, inputs):
+    (step, nbytes), (sums, before) = constant, inputs
     state = str(sums.state)
     line = Line(step, state, sums.snapshot.hex(), state, str(sums.parent))
-    receipt = Receipt(step, sums.snapshot, before.hash if before else b"", state.encode())
-    return [Packed(line, receipt), receipt]
+    heading = step, sums.snapshot, before.hash if before else b""
+    data = results.pack(results.Result(*heading, msgspec.json.encode(line), {"f": bytes(nbytes)}))
+    return [Packed(line, data), results.receipt_of(data)]

@@ -5,15 +5,18 @@ each burst of faults, all that is left of what a run needs must come to be on tw
 a node that is called drained must hold nothing that lacks two copies elsewhere.
 """
 
+import pickle
 import traceback
 
 from lockstep.protocol import client
-from lockstep.protocol.record import Copy, Key, Kind, Phase, RunSpec
+from lockstep.protocol.bulk import Manifest
+from lockstep.protocol.graph import Blob
+from lockstep.protocol.record import Key, Kind, Phase, RunSpec
+from lockstep.protocol.result import hash_of
 from tests.simulation import faults as scripts
-from tests.simulation.disk import File
 from tests.simulation.storage import settle
 from tests.simulation.stories import RUN, Story
-from tests.simulation.users import Client
+from tests.simulation.users import BUNDLE_DIGEST, Client
 
 QUEUED = "queued"
 _FAULTS = [
@@ -35,14 +38,14 @@ def rest(seed, nodes=None, faults=None):
 def queue_checkpoint(world, partitions=3, step=7):
     """Submits a run from a checkpoint that waits for more nodes than there are."""
     user = Client(world, "ada")
-    spec = RunSpec(name=QUEUED, bundle=bytes(16), partitions=partitions, steps=99, nodes_min=99)
+    spec = RunSpec(name=QUEUED, bundle=BUNDLE_DIGEST, partitions=partitions, steps=99, nodes_min=99)
     world.programs[QUEUED], world.readers[QUEUED] = world.programs[RUN], []
     origin = client.Origin(step, bytes(16), bytes(16))
     status = yield from user.ask(client.Submit(QUEUED, spec, origin=origin))
-    for disk in (world.host(name).disk for name in status.record.keepers):
-        disk.bundles.add(QUEUED)
-        for key in needed(status.record):
-            disk.files[key] = File(Copy(key, bytes(16), 0), {})
+    data = world.programs[RUN].content(form := pickle.dumps(0))
+    blobs = {"state": Blob(form, -1, 0, len(data), hash_of(data))}
+    copies = [(Manifest(key, blobs), data) for key in needed(status.record)]
+    assert (yield from user.upload(status, copies))
     yield from user.ask(client.Resume(QUEUED))
 
 

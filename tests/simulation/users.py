@@ -1,17 +1,36 @@
 """Simulated clients: the owner of a run, who sees it through, and readers of its results."""
 
+import io
 import itertools
+import zipfile
+
+import msgspec
 
 from lockstep.controller.core.api.requests import User
-from lockstep.protocol import client
+from lockstep.errors import LockstepError
+from lockstep.net.credentials import Identity, Role
+from lockstep.net.vault_client import Unavailable
+from lockstep.protocol import bulk, client, result
 from lockstep.protocol.record import Phase
 from tests.promises.checkers import saved_snapshots
-from tests.promises.history import Seen
+from tests.promises.history import Line, Seen
+from tests.simulation.bulk_links import Network
 from tests.simulation.clock import Process
 from tests.simulation.controller import PORT
-from tests.simulation.program import value_of
+from tests.simulation.threads import Scheduler
 
+_STORE_PATIENCE_S = 10.0
 _PATIENCE_S = 1.5
+
+
+def _zipped():
+    with zipfile.ZipFile(data := io.BytesIO(), "w") as bundle:
+        bundle.writestr(zipfile.ZipInfo("program.py"), "")
+    return data.getvalue()
+
+
+BUNDLE = _zipped()
+BUNDLE_DIGEST = result.hash_of(BUNDLE)
 
 
 def is_resumable(record):
@@ -24,7 +43,10 @@ class Client(Process):
     def __init__(self, world, name):
         super().__init__(world.clock, "desk")
         self.user = User(name, name, admin=True)
+        self.identity = Identity(Role.ADMIN, name, name)
+        self.threads = Scheduler(self)
         self._world = world
+        self._stores = Network(world.network, self.threads)
         self._controllers = itertools.cycle(list(world.controllers))
         self._link = None
         self._replies = []
@@ -46,9 +68,31 @@ class Client(Process):
             self._link.close()
             yield 0.05
 
-    def _vaults(self, members):
-        found = (self._world.network.listener(self, (m.host, m.vault_port)) for m in members)
-        return [vault for vault in found if vault and not vault.pauses]
+    def upload(self, status, copies=()):
+        """Gives the keepers the program, and each manifest and bytes. True if all have them."""
+        record = status.record
+        uploads = [(bulk.PutBundle(record.id, BUNDLE_DIGEST, len(BUNDLE)), BUNDLE)]
+        uploads += [(bulk.PutCopy(manifest), data) for manifest, data in copies]
+        keepers, stored = self._awake(s for s in status.stores if s.name in record.keepers), 0
+        for keeper in keepers:
+            stored += yield from self.threads.call(self._put, keeper, uploads)
+        return stored == len(record.keepers)
+
+    def _put(self, keeper, uploads):
+        try:
+            with self._stores.client(keeper, _STORE_PATIENCE_S) as vault:
+                for request, data in uploads:
+                    vault.upload(request, [data], "the upload")
+        except (OSError, LockstepError):
+            return False
+        return True
+
+    def _awake(self, members):
+        """It spares itself the timeouts, which real clients' own tests cover."""
+        listener = self._world.network.listener
+        return [
+            m for m in members if (v := listener(self, (m.host, m.vault_port))) and not v.pauses
+        ]
 
 
 class Owner(Client):
@@ -75,11 +119,11 @@ class Owner(Client):
             if unknown:
                 status = yield from self.ask(submit)
                 assert isinstance(status, client.RunStatus), status
-                if self._upload(status):
+                if (yield from self.upload(status)):
                     yield from self.ask(client.Resume(self.run))
             elif is_resumable(status.record) and not self.holds:
                 status = yield from self.ask(client.Prepare(self.run))
-                if isinstance(status, client.RunStatus) and self._upload(status):
+                if isinstance(status, client.RunStatus) and (yield from self.upload(status)):
                     yield from self.ask(client.Resume(self.run))
             if isinstance(status, client.RunStatus):
                 self.status = status
@@ -89,13 +133,6 @@ class Owner(Client):
         """Whether the run has saved a step, whatever the ledger says of it now."""
         return any(each.run == self.run for each in saved_snapshots(self._world.history))
 
-    def _upload(self, status):
-        keepers = status.record.keepers
-        vaults = self._vaults(each for each in status.stores if each.name in keepers)
-        for vault in vaults:
-            vault.disk.bundles.add(self.run)
-        return len(vaults) == len(keepers)
-
 
 class Reader(Client):
     """Follows a run from any store that the leader has ever named."""
@@ -103,27 +140,46 @@ class Reader(Client):
     def __init__(self, world, name, owner):
         super().__init__(world, name)
         self.lines = []
+        self._hashes = {}  # By step.
         self._owner = owner
-        self._stores = {}
-        self.spawn(self._follow())
+        self._known = {}
+        self._open = {}
+        self.threads.spawn(self._follow)
 
     def _follow(self):
-        run, random = self._owner.run, self.clock.random
+        random = self.clock.random
         while True:
             if status := self._owner.status:
-                self._stores.update((each.name, each) for each in status.stores)
+                self._known.update((each.name, each) for each in status.stores)
                 self._move_aside(status.record.replaced)
-            vaults = self._vaults(self._stores.values())
-            vault = random.choice(vaults) if vaults else None
-            while vault and (file := vault.result(run, len(self.lines))):
-                line = value_of(file.blobs["result"])
-                if self.lines and line.parent != self.lines[-1].state:
-                    break  # Like a real client, it mixes no trajectories.
-                self.lines.append(line)
-                self._world.note(Seen, self.user.name, run, line)
-            yield random.uniform(0.05, 0.6)
+            if stores := self._awake(self._known.values()):
+                self._read_on(random.choice(stores))
+            self.threads.sleep(random.uniform(0.05, 0.6))
+
+    def _read_on(self, store):
+        try:
+            if store not in self._open:
+                self._open[store] = self._stores.client(store, _STORE_PATIENCE_S)
+            while self._take(self._open[store]):
+                pass
+        except Unavailable:
+            pass
+        except (OSError, LockstepError):
+            if vault := self._open.pop(store, None):
+                vault.close()
+
+    def _take(self, vault):
+        run, step = self._owner.run, len(self.lines)
+        packed = vault.result(run, step)
+        line = msgspec.json.decode(result.unpack(packed).line, type=Line)
+        if step != len(self.lines) or (self.lines and line.parent != self.lines[-1].state):
+            return False  # Like a real client, it mixes no trajectories.
+        self.lines.append(line)
+        self._hashes[step] = result.hash_of(packed)
+        self._world.note(Seen, self.user.name, run, line)
+        return True
 
     def _move_aside(self, replaced):
         for step, old in replaced:
-            if step < len(self.lines) and self.lines[step].state.encode() == old:
+            if step < len(self.lines) and self._hashes[step] == old:
                 del self.lines[step:]

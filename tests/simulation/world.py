@@ -11,7 +11,7 @@ from tests.simulation.controller import ControllerProcess
 from tests.simulation.host import Host
 from tests.simulation.ledger import Ledger
 from tests.simulation.network import Network
-from tests.simulation.users import Client, Owner, Reader
+from tests.simulation.users import BUNDLE_DIGEST, Client, Owner, Reader
 
 
 class World:
@@ -80,7 +80,7 @@ class World:
         size = program.piece_bytes * program.partitions
         spec = RunSpec(
             name=run,
-            bundle=bytes(16),
+            bundle=BUNDLE_DIGEST,
             partitions=program.partitions,
             steps=program.steps,
             policy=Policy.parse(policy),

@@ -111,7 +111,7 @@ class VaultClient:
         digest = file_digest(path)
         with path.open("rb") as file:
             nbytes = os.fstat(file.fileno()).st_size
-            self._upload(bulk.PutBundle(run, digest, nbytes), read_chunks(file, nbytes), path)
+            self.upload(bulk.PutBundle(run, digest, nbytes), read_chunks(file, nbytes), str(path))
         return digest
 
     def download_bundle(self, run: str, digest: bytes, path: Path) -> None:
@@ -148,8 +148,24 @@ class VaultClient:
             old = read_manifest(file)
             key = msgspec.structs.replace(old.key, run=run, generation=0)
             manifest = Manifest(key, old.blobs)
-            self._upload(bulk.PutCopy(manifest), read_chunks(file, manifest.nbytes), path)
+            self.upload(bulk.PutCopy(manifest), read_chunks(file, manifest.nbytes), str(path))
         return manifest.copy
+
+    def upload(self, request: bulk.Request, chunks: Iterable[Chunk], name: str) -> None:
+        """Errors call what is uploaded `name`."""
+        self._send(request, DISK_TIMEOUT_S)
+        if self._expect(bulk.Wanted).each[0]:
+            for chunk in chunks:
+                self._channel.socket.sendall(chunk)
+        match self._expect(bulk.Verdicts).each[0]:
+            case Verdict.CORRUPT:
+                raise Damaged(f"{name} is damaged: it does not match its checksum")
+            case Verdict.FENCED:
+                raise LockstepError(f"the run no longer takes {name}")
+            case Verdict.FULL:
+                raise Unavailable(f"node {self.member.name} has no room for {name}")
+            case Verdict.DISK_ERROR:
+                raise Unavailable(f"the disk of node {self.member.name} could not store {name}")
 
     def _connect(self, credential: Credential) -> tuple[socket.socket, Identity]:
         host, port = self.member.host, self.member.vault_port
@@ -186,23 +202,6 @@ class VaultClient:
             yield
         except Damaged as error:
             raise Unavailable(f"from node {self.member.name}, {error}") from None
-
-    def _upload(self, request: bulk.Request, chunks: Iterable[Chunk], path: Path) -> None:
-        self._send(request, DISK_TIMEOUT_S)
-        if self._expect(bulk.Wanted).each[0]:
-            for chunk in chunks:
-                self._channel.socket.sendall(chunk)
-        match self._expect(bulk.Verdicts).each[0]:
-            case Verdict.CORRUPT:
-                raise Damaged(f"{path} is damaged: it does not match its checksum")
-            case Verdict.FENCED:
-                raise LockstepError(f"the run no longer takes {path.name}")
-            case Verdict.FULL:
-                raise Unavailable(f"node {self.member.name} has no room for {path.name}")
-            case Verdict.DISK_ERROR:
-                raise Unavailable(
-                    f"the disk of node {self.member.name} could not store {path.name}"
-                )
 
 
 def check_welcome(reply: bulk.Reply, member: Member) -> None:

@@ -1,7 +1,5 @@
 """Disks that are emptied, put back, corrupted, full, failing or slow."""
 
-import dataclasses
-
 from lockstep.protocol.record import Kind
 from lockstep.vault.rules import Urgency
 from tests.promises.history import Disturbed
@@ -10,8 +8,9 @@ from tests.simulation.faults.script import changed, fault, victim_of
 
 
 def replace_disk(world, host, disk):
-    old, host.disk = host.disk, disk
-    kept = {key for key, file in (disk.files | disk.results).items() if not file.corrupt}
+    old = host.disk
+    host.mount(disk)
+    kept = disk.files | disk.results
     world.audit.destroyed(host, [key for key in old.files | old.results if key not in kept])
     world.audit.look_for_traces()
 
@@ -61,8 +60,7 @@ def ruin_piece(world, lasts_s, key=None):
 
 
 def _corrupt(world, host, keys):
-    for key in keys:
-        host.disk.files[key] = dataclasses.replace(host.disk.files[key], corrupt=True)
+    host.disk.corrupt(keys)
     world.audit.destroyed(host, keys)
     world.destructions += 1
 

@@ -86,7 +86,7 @@ def power_off(world, machines):
     world.network.cut(pairs)
     for host in hosts_on(world, machines):
         host.stop()
-        host.disk.lose_power()
+        host.disk.lose_power(world.random)
     return pairs
 
 
