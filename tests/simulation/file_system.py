@@ -322,8 +322,10 @@ class Connection:
         self._database = database
 
     def executescript(self, script):
-        if "COMMIT" in script:
-            self._begin_commit()
+        if "journal_mode" in script:
+            assert "synchronous = FULL" in script, "without it, a commit is not durable"
+            return
+        self._begin_commit()
         self._database.executescript(script)
 
     def __enter__(self):

@@ -4,8 +4,10 @@ import functools
 
 from tests.promises.history import Running, Worked
 from tests.simulation.agent import Agent
+from tests.simulation.clock import Process
 from tests.simulation.disk import Disk
-from tests.simulation.file_system import Drive
+from tests.simulation.file_system import Drive, FileSystem
+from tests.simulation.threads import Scheduler
 from tests.simulation.vault import Vault
 
 _RESTART_S = 1.0
@@ -33,6 +35,12 @@ class Host:
     def mount(self, disk):
         self.disk, audit = disk, self._world.audit
         disk.watch(functools.partial(audit.stored, self), functools.partial(audit.deleted, self))
+
+    def file_system(self):
+        """For scripts that put something on the disk. It takes no time."""
+        threads = Scheduler(Process(self._world.clock, self.machine))
+        threads.hurried = True
+        return FileSystem(self.disk, Drive(), threads, self.name)
 
     def start(self):
         if not self._port or self._world.clock.random.random() < 0.5:

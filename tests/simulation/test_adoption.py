@@ -96,7 +96,7 @@ def test_a_drain_gives_a_silent_node_up_only_if_it_says_so():
     ahead_of_the_ledger(story)
     story.begin(faults.destroy_machine, 0, silent)
     story.begin(faults.kill_node, 0, partner)
-    partner.disk.files = {k: f for k, f in partner.disk.files.items() if k.step <= 4}
+    partner.disk.erase([key for key in partner.disk.files if key.step > 4])
     story.wait(30)
     story.spawn(story.request(first))
     story.wait(30)
@@ -256,8 +256,7 @@ def test_a_run_that_cannot_go_on_after_it_names_the_snapshot_as_the_cause():
     step = story.record.published + 1
     story.begin(faults.ruin_piece, 0, story.record.key(Kind.PIECE, step, 3))
     for host in story.holders(3):
-        for key in [key for key in host.disk.files if key.kind is Kind.CARRY and key.step >= step]:
-            del host.disk.files[key]
+        host.disk.erase([k for k in host.disk.files if k.kind is Kind.CARRY and k.step >= step])
     story.run_until(lambda: story.record.phase is Phase.FAILED)
     assert story.record.published >= step
     assert f"partition 3 of step {step}'s snapshot is lost" in story.record.error
@@ -269,7 +268,8 @@ def test_it_does_not_stand_in_for_a_piece_that_a_silent_node_may_hold():
     ahead_of_the_ledger(story)
     published, (partner, silent) = story.record.published, story.holders()
     image = partner.disk.image()
-    del image.files[story.record.key(Kind.PIECE, story.record.saved + 1, 0)]
+    assert (key := story.record.key(Kind.PIECE, story.record.saved + 1, 0)) in image.files
+    image.erase([key])
     story.begin(faults.lose_power, 60, silent)
     story.begin(faults.old_disk, 0, partner, image)
     story.wait(59)
@@ -283,7 +283,7 @@ def test_a_run_that_must_fail_first_waits_for_the_keeper_that_may_hold_the_resul
     first, second = map(story.host, story.record.keepers)
     story.begin(faults.ruin_piece, 0, story.record.key(Kind.PIECE, story.record.published + 1, 5))
     story.begin(faults.lose_power, 60, first)
-    second.disk.results.clear()
+    second.disk.erase(list(second.disk.results))
     story.wait(59)
     assert story.record.phase is Phase.RECOVERING and first.name in story.reason
     story.finish()

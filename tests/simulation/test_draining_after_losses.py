@@ -101,9 +101,9 @@ def test_a_running_run_that_has_lost_results_lets_its_nodes_go():
     story = Story(nodes=6, costs_s=(0.1, 0.1), steps=100_000).reach(100)
     first = [key for key in storage.stored(story.record) if key.step < 20]
     for host in story.hosts:
-        for key in first:
-            host.disk.results.pop(key, None)
-        host.agent.vault.spreader.doubt(RUN)
+        host.disk.erase(first)
+        vault = host.agent.vault
+        vault.threads.spawn(vault.service._disk.run(RUN).doubt)  # As after the daily check.
     for host in story.hosts[:3]:
         ask(story, host)
         story.run_until(lambda host=host: status_of(story, host).state == "drained", limit_s=30)

@@ -1,16 +1,20 @@
 """Without the ledger, a node's record is only a lower bound on where its run has got to."""
 
+from pathlib import Path
+
 import pytest
 from msgspec import msgpack, structs
 
 from lockstep.controller.core.runs.stored import RUNS_PREFIX
 from lockstep.errors import LockstepError
 from lockstep.protocol import client
-from lockstep.protocol.record import RECORD_FORMAT, Phase
+from lockstep.protocol.record import RECORD_FORMAT, Phase, Term
+from lockstep.vault.util import threads
+from lockstep.vault.util.files import Register
 from tests.simulation import faults, storage
+from tests.simulation.disk import ROOT
 from tests.simulation.stories import RUN, Story
 from tests.simulation.users import Client
-from tests.simulation.vault import Vault
 
 
 def test_nodes_with_stale_records_do_not_fork_the_run():
@@ -103,7 +107,7 @@ def test_a_step_is_saved_although_no_disk_has_the_record_that_allowed_it(unkept,
     story = Story().reach(3)
     story.wait(0.1)
     with monkeypatch.context() as patch:
-        patch.setattr(Vault, "_keep_latest", lambda *_: iter(()))
+        patch.setattr(Register, "save", lambda *_, **__: threads.sleep(1000))
         story.reach(3 + unkept)
         story.run_until(lambda: story.record.saved == 6 + unkept)
         story.begin(faults.lose_ledger, 0.5)
@@ -117,7 +121,8 @@ def test_no_generation_goes_on_once_a_node_knows_a_leader_that_the_ledger_does_n
     story = Story().reach(3)
     stranger = story.add_node("machine-9", 2)
     stranger.stop()
-    stranger.disk.term = structs.replace(story.leader.core.election.term, holder="forgotten")
+    term = structs.replace(story.leader.core.election.term, holder="forgotten")
+    Register(stranger.file_system(), Path(ROOT, "term"), Term).save(term)
     generation = story.record.generation
     stranger.restart()
     story.wait(5)

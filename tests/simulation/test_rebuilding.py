@@ -1,7 +1,10 @@
 """A second fault strikes before the copies that the first one cost have been made again."""
 
+from pathlib import Path
+
 import pytest
 
+from lockstep import durable
 from lockstep.node.core.scheduling.memo import Memo
 from lockstep.protocol import client
 from lockstep.protocol.control import Broken
@@ -9,6 +12,7 @@ from lockstep.protocol.record import Kind, Phase
 from lockstep.vault.rules import Urgency
 from tests.promises.checkers import saved_snapshots
 from tests.simulation import faults
+from tests.simulation.disk import ROOT
 from tests.simulation.stories import RUN, Story
 
 
@@ -223,7 +227,8 @@ def test_a_lone_machine_shows_no_step_that_may_never_have_been_on_two(loses_its_
 def test_files_that_were_ruined_before_a_process_began_do_not_discredit_it():
     story = Story(nodes=2, costs_s=(0.4, 0.1)).reach(3)
     witness, silent = story.hosts
-    witness.disk.unreadable = True
+    ruined = Path(ROOT, "runs", RUN, "pieces", "99.segment")
+    durable.replace_file(ruined, b"ruined", fs=witness.file_system())
     story.begin(faults.kill_node, 0, witness)
     story.recover()
     story.add_node("machine-2", 0)

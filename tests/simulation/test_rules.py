@@ -1,6 +1,5 @@
 """The eighteen safety rules, each as the execution that it closes."""
 
-import dataclasses
 import itertools
 import os
 import subprocess
@@ -350,9 +349,8 @@ def test_rule_16_the_saved_steps_before_a_lost_one_are_still_published():
     story.wait(0.2)
     saved = story.record.saved
     for host in story.holders(3):
-        files = host.disk.files
         keys = [key for key in pieces(host) if key.step == saved]
-        files.update((key, dataclasses.replace(files[key], corrupt=True)) for key in keys)
+        host.disk.corrupt(keys)
         story.audit.destroyed(host, keys)
     story.begin(faults.kill_node, 0, story.hosts[0])
     assert judge(story) == []

@@ -1,7 +1,5 @@
 """The checkers can fail: each story passes as it is, and is caught with one safeguard off."""
 
-import dataclasses
-
 import pytest
 from msgspec import structs
 
@@ -11,8 +9,8 @@ from lockstep.node.core.fencing import Follower
 from lockstep.protocol.record import Key, Kind, RunRecord
 from lockstep.vault import rules
 from tests.simulation import faults
+from tests.simulation.disk import Disk
 from tests.simulation.stories import RUN, Story
-from tests.simulation.vault import Vault
 from tests.simulation.verdict import judge
 
 
@@ -28,9 +26,13 @@ def a_frozen_leader_wakes():
 
 
 def no_second_fsync(patch):
-    patch.setattr(
-        Vault, "sync", lambda _, file, second: dataclasses.replace(file, synced=not second)
-    )
+    """The drive calls its pieces synced, and has them only in a cache of its own."""
+
+    def lose_power(disk, random, real=Disk.lose_power):
+        disk.erase(list(disk.files))
+        real(disk, random)
+
+    patch.setattr(Disk, "lose_power", lose_power)
 
 
 def one_holder_loses_power_and_the_other_its_disk():

@@ -1,7 +1,5 @@
 """A reader sees results whose commits one keeper misses. Then the other and the ledger are lost."""
 
-import dataclasses
-
 import pytest
 
 from lockstep.protocol.record import LAG_STEPS_MAX, Kind
@@ -25,8 +23,7 @@ def _seen_but_unheard(**options):
 def _corrupt_carried_state(story, host):
     published = host.disk.records[RUN].published
     keys = [key for key in host.disk.files if key.kind is Kind.CARRY and key.step > published]
-    for key in keys:
-        host.disk.files[key] = dataclasses.replace(host.disk.files[key], corrupt=True)
+    host.disk.corrupt(keys)
     story.audit.destroyed(host, keys)
 
 
@@ -54,10 +51,8 @@ def test_without_their_carried_state_they_come_out_the_same_or_the_run_stops(det
 
 def test_a_run_that_has_lost_its_snapshots_too_fails_and_keeps_them():
     story, deaf, other = _seen_but_unheard(nodes=2)
-    deaf.disk.files.update(
-        {key: dataclasses.replace(file, corrupt=True) for key, file in deaf.disk.files.items()}
-    )
-    story.audit.destroyed(deaf, list(deaf.disk.files))
+    deaf.disk.corrupt(keys := list(deaf.disk.files))
+    story.audit.destroyed(deaf, keys)
     story.begin(faults.empty_disk, 1, other)
     story.begin(faults.lose_ledger, 0.5)
     assert judge(story) == []
