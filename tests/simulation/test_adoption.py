@@ -268,7 +268,8 @@ def test_it_does_not_stand_in_for_a_piece_that_a_silent_node_may_hold():
     ahead_of_the_ledger(story)
     published, (partner, silent) = story.record.published, story.holders()
     image = partner.disk.image()
-    assert (key := story.record.key(Kind.PIECE, story.record.saved + 1, 0)) in image.files
+    key = story.record.key(Kind.PIECE, story.record.saved + 1, 0)
+    assert key in image.files
     image.erase([key])
     story.begin(faults.lose_power, 60, silent)
     story.begin(faults.old_disk, 0, partner, image)
