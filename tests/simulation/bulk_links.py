@@ -122,12 +122,12 @@ class Network:
     def connect(self, target, timeout_s):
         return Link(self._threads).connect(self._network, target, timeout_s)
 
-    def client(self, member, timeout_s):
-        return _Client(self, member, timeout_s)
+    def client(self, member, timeout_s, connect_s=0.0):
+        return _Client(self, member, timeout_s, connect_s)
 
 
 class _Client(VaultClient):
-    def _connect(self, network):
-        link = network.connect(self.member, self._timeout_s)
+    def _connect(self, network, connect_s):
+        link = network.connect(self.member, connect_s or self._timeout_s)
         link.set_timeout(self._timeout_s)
         return link, link.peer

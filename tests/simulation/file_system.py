@@ -36,10 +36,15 @@ class Drive:
     failing: bool = False
     hung: bool = False  # No fsync ends.
     write_s: float = 0.02
+    copies_on_write: bool = True  # As on Btrfs and ZFS, even an overwrite needs room.
 
     @property
     def is_full(self):
         return self.room <= Urgency.ESSENTIAL
+
+    def refuses(self, path):
+        """Pieces are the first to lack room, being the largest."""
+        return self.copies_on_write and (self.is_full if "/pieces/" in path else self.room < 0)
 
 
 class Inode:
@@ -261,9 +266,7 @@ class File(OpenFile):
 
     def write_at(self, data, offset):
         inode, end = self.inode, offset + len(data)
-        # Directed tests use a full disk to hold pieces back, so an overwrite needs room for those,
-        # as every write does where the file system copies on write.
-        if self._fs.drive.is_full and "/pieces/" in self.name:
+        if self._fs.drive.refuses(self.name):
             raise _error(errno.ENOSPC)
         self._resize(max(inode.size, end))
         inode.data.extend(bytes(max(offset - len(inode.data), 0)))

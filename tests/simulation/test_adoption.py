@@ -81,7 +81,7 @@ def test_it_holds_also_if_both_disks_of_another_pair_lose_their_second_copies(no
         image = host.disk.image()
         for partition in range(nodes):
             if story.holders(partition)[1] is host:
-                del image.files[Key(RUN, step, Kind.PIECE, partition, story.record.attempt)]
+                image.erase([Key(RUN, step, Kind.PIECE, partition, story.record.attempt)])
         story.begin(faults.old_disk, 0, host, image)
     story.wait(59)
     assert story.record.phase is Phase.RECOVERING and silent.name in story.reason
@@ -166,7 +166,7 @@ def test_no_number_of_restarted_disks_proves_a_step_unsaved():
         image = host.disk.image()
         for partition in range(8):
             if story.holders(partition)[1] is host:
-                del image.files[Key(RUN, step, Kind.PIECE, partition, story.record.attempt)]
+                image.erase([Key(RUN, step, Kind.PIECE, partition, story.record.attempt)])
         story.begin(faults.old_disk, 0, host, image)
     story.wait(59)
     assert story.record.phase is Phase.RECOVERING and silent.name in story.reason

@@ -177,7 +177,10 @@ def test_a_run_stops_when_another_history_turns_up(steps_on_the_fork, failover):
     assert record.phase is Phase.FAILED and record.rivals
     assert record.error.startswith("the run has two histories")
     for host, disk in zip(others, disks, strict=True):
-        assert (host.disk.files, host.disk.results) == (disk.files, disk.results)
+        # A power cut brings back copies that the disk's own record had made obsolete.
+        obsolete = disk.records[RUN].is_obsolete
+        needed = {key: copy for key, copy in disk.files.items() if not obsolete(key)}
+        assert (host.disk.files, host.disk.results) == (needed, disk.results)
     story.begin(faults.lose_ledger, 1)
     story.wait(20)
     assert coordinator().record.rivals

@@ -18,7 +18,8 @@ def break_attempt(story):
 
 
 def restart_a_holder(story):
-    story.begin(faults.kill_node, 0, story.holders()[0])
+    """Its links end later than a killed process's, so the leader hears of the restart first."""
+    story.begin(faults.lose_power, 0, story.holders()[0])
 
 
 def strike(story, fault, times, every_s):

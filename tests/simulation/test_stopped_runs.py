@@ -137,7 +137,8 @@ def test_an_emptied_disk_is_refilled_while_another_pair_is_silent():
     story.wait(10)
     story.begin(faults.empty_disk, 1, story.holders(2)[0])
     story.wait(10)
-    assert "waiting for" in story.reason and list(resting.single_copies(story)) == []
+    assert "waiting for" in story.leader.core.leader.docket.runs[RUN].unmended
+    assert "out of reach" in story.reason and list(resting.single_copies(story)) == []
 
 
 def test_an_emptied_disk_is_refilled_while_a_resumed_run_loads_its_program():
@@ -153,7 +154,7 @@ def test_an_emptied_disk_is_refilled_while_a_resumed_run_loads_its_program():
 
 def test_the_status_names_a_result_that_every_keeper_lacks():
     story = stopped(faults.pause_run)
-    story.wait(3)  # Until the vaults have nothing new to say themselves.
+    story.wait(15)  # Until the vaults have nothing new to say themselves.
     first, _ = story.record.keepers
     reasons = ["", f"its copies on {first} are being checked"]  # The other may have the last one.
     for keeper, reason in zip(story.record.keepers, reasons, strict=True):

@@ -10,9 +10,9 @@ from lockstep.protocol import client
 from lockstep.protocol.control import Hello
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.record import Kind, Phase
+from lockstep.vault.store.run import Run
 from tests.simulation import faults, storage
 from tests.simulation.program import Program
-from tests.simulation.spreader import Spreader
 from tests.simulation.stories import RUN, Story
 
 _BATCH = 10
@@ -25,7 +25,7 @@ def test_lasting_copies_stay_and_deleted_runs_go(first):
 
 
 def test_the_seeds_catch_a_keeper_that_does_not_wait_for_the_homes():
-    with mock.patch.object(Spreader, "vouches", lambda self, key: True):
+    with mock.patch.object(Run, "vouch", lambda self, key: True):
         assert any("and left" in "".join(storage.store(seed)[1]) for seed in range(10))
 
 

@@ -42,11 +42,20 @@ def tune(sock: socket.socket, timeout_s: float) -> None:
 
 
 def connect(
-    credential: Credential, host: str, port: int, role: Role, timeout_s: float
+    credential: Credential,
+    host: str,
+    port: int,
+    role: Role,
+    timeout_s: float,
+    connect_s: float = 0.0,
 ) -> ssl.SSLSocket:
-    """Opens a link to a server of `role`, or raises `OSError`. The socket keeps the timeout."""
+    """Opens a link to a server of `role`, or raises `OSError`. The socket keeps the timeout.
+
+    `connect_s` is a shorter one for the other kernel's answer, which no busy process delays.
+    """
     context = credential.client_context()
-    with socket.create_connection((host, port), timeout_s) as plain:
+    with socket.create_connection((host, port), connect_s or timeout_s) as plain:
+        plain.settimeout(timeout_s)
         tune(plain, timeout_s)
         secure = context.wrap_socket(plain)
     try:

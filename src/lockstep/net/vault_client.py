@@ -45,10 +45,16 @@ class Unavailable(LockstepError):
 class VaultClient:
     """One link, for one thread."""
 
-    def __init__(self, credential: Credential, member: Member, timeout_s: float = 10.0) -> None:
+    def __init__(
+        self,
+        credential: Credential,
+        member: Member,
+        timeout_s: float = 10.0,
+        connect_s: float = 0.0,
+    ) -> None:
         self.member = member
         self._timeout_s = timeout_s
-        connection, self.peer = self._connect(credential)
+        connection, self.peer = self._connect(credential, connect_s)
         self._channel = Channel(connection, _REPLIES)
         try:
             check_welcome(self._channel.receive(), member)
@@ -167,9 +173,9 @@ class VaultClient:
             case Verdict.DISK_ERROR:
                 raise Unavailable(f"the disk of node {self.member.name} could not store {name}")
 
-    def _connect(self, credential: Credential) -> tuple[socket.socket, Identity]:
+    def _connect(self, credential: Credential, connect_s: float) -> tuple[socket.socket, Identity]:
         host, port = self.member.host, self.member.vault_port
-        connection = tls.connect(credential, host, port, Role.NODE, self._timeout_s)
+        connection = tls.connect(credential, host, port, Role.NODE, self._timeout_s, connect_s)
         return connection, identity_of(connection)
 
     def _send(self, request: bulk.Request, timeout_s: float = 0.0) -> None:

@@ -24,7 +24,7 @@ from lockstep.vault.store.scrub import Scrubber
 from lockstep.vault.transfer.dispatch import Dispatcher
 from lockstep.vault.transfer.fetcher import Fetcher
 from lockstep.vault.transfer.job import Job
-from lockstep.vault.transfer.links import Dialer
+from lockstep.vault.transfer.links import RepeatDialer
 from lockstep.vault.transfer.network import Network
 from lockstep.vault.transfer.repair import HolderRepair, HomeRepair, KeeperRepair
 from lockstep.vault.transfer.sender import Outlet
@@ -63,7 +63,7 @@ class Service:
         self._shell = shell
         self._stirred = threads.event()
         self._revoked: set[str] = set()
-        dialer = Dialer(network, self._revoked)
+        dialer = RepeatDialer(network, self._revoked)
         self._fetcher = Fetcher(dialer, node)
         self._as_holder = HolderRepair(dialer, node)
         self._as_keeper = KeeperRepair(dialer, node, self._fetcher)

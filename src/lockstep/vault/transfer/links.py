@@ -9,10 +9,13 @@ from lockstep.net.credentials import WrongPeer
 from lockstep.net.vault_client import VaultClient
 from lockstep.protocol.record import Member
 from lockstep.vault.transfer.network import Network
+from lockstep.vault.util import threads
 
 T = TypeVar("T")
 
 _OPEN_MAX = 8
+_CONNECT_S = 2.0
+"""More patience is for a busy process, and its kernel answers regardless."""
 
 
 class Dialer:
@@ -21,11 +24,50 @@ class Dialer:
         self._revoked = revoked
 
     def connect(self, member: Member, timeout_s: float) -> VaultClient:
-        client = self._network.client(member, timeout_s)
+        client = self._network.client(member, timeout_s, min(timeout_s, _CONNECT_S))
         if client.peer.serial in self._revoked:
             client.close()
             raise WrongPeer(f"the credential of node {member.name} has been revoked")
         return client
+
+
+class RepeatDialer(Dialer):
+    """For work that is tried again and again. A machine that is off delays only the first try.
+
+    Otherwise each pass of a repair would wait for every such machine in turn.
+    """
+
+    def __init__(self, network: Network, revoked: set[str]) -> None:
+        super().__init__(network, revoked)
+        self._lock = threads.lock()
+        self._silent: dict[Member, bool] = {}  # Whether a thread is trying it now.
+
+    def connect(self, member: Member, timeout_s: float) -> VaultClient:
+        with self._lock:
+            if member in self._silent:
+                if not self._silent[member]:
+                    self._silent[member] = True
+                    threads.spawn(self._probe, member, timeout_s)
+                raise TimeoutError(f"node {member.name} has not answered since it timed out")
+        return self._try(member, timeout_s)
+
+    def _probe(self, member: Member, timeout_s: float) -> None:
+        with contextlib.suppress(OSError, LockstepError):
+            self._try(member, timeout_s).close()
+
+    def _try(self, member: Member, timeout_s: float) -> VaultClient:
+        silent = False
+        try:
+            return super().connect(member, timeout_s)
+        except TimeoutError:
+            silent = True
+            raise
+        finally:
+            with self._lock:
+                if silent:
+                    self._silent[member] = False
+                else:
+                    self._silent.pop(member, None)
 
 
 class Links:

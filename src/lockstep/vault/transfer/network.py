@@ -80,5 +80,5 @@ class Network:
             connection.setsockopt(socket.IPPROTO_TCP, option, 1)
         return Transport(connection, secure(connection))
 
-    def client(self, member: Member, timeout_s: float) -> VaultClient:
-        return VaultClient(self._credential, member, timeout_s)
+    def client(self, member: Member, timeout_s: float, connect_s: float) -> VaultClient:
+        return VaultClient(self._credential, member, timeout_s, connect_s)
