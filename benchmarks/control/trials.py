@@ -96,15 +96,12 @@ def run(failure, is_naive, nodes, cores, seconds, seed=0):
 
 def _sample(world, at_s):
     healthy = [host.agent.node.table for host in world.hosts if host.speed == 1]
-    held = [
-        [file.copy for key, file in host.disk.files.items() if key.kind is Kind.PIECE]
-        for host in world.hosts
-    ]
+    held = [[key for key in host.disk.files if key.kind is Kind.PIECE] for host in world.hosts]
     return Sample(
         at_s,
         sum(host.cores_moved for host in world.hosts),
         statistics.fmean(table.owned[RUN, Side.ANALYSIS] for table in healthy),
-        max(sum(copy.nbytes for copy in copies) for copies in held),
-        max(len({copy.key.step for copy in copies}) for copies in held),
+        max(map(len, held)) * world.programs[RUN].piece_bytes,
+        max(len({key.step for key in keys}) for keys in held),
         world.audit.published[RUN],
     )

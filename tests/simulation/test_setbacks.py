@@ -18,8 +18,7 @@ def break_attempt(story):
 
 
 def restart_a_holder(story):
-    """Its links end later than a killed process's, so the leader hears of the restart first."""
-    story.begin(faults.lose_power, 0, story.holders()[0])
+    story.begin(faults.kill_node, 0, story.holders()[0])
 
 
 def strike(story, fault, times, every_s):
@@ -50,6 +49,8 @@ def test_a_finished_step_starts_the_count_again():
 def test_a_run_that_keeps_killing_its_nodes_outlasts_a_burst_and_then_fails():
     story = with_long_steps()
     strike(story, restart_a_holder, 40, 5)
-    assert story.record.phase.active and "is gone or has restarted" in story.reason
+    name = story.holders()[0].name  # The leader hears of its restart or of its broken link first.
+    causes = (f"{name} is gone or has restarted", f"lost its link to {name}")
+    assert story.record.phase.active and any(cause in story.reason for cause in causes)
     strike(story, restart_a_holder, 90, 8)
     assert story.record.phase is Phase.FAILED and "without finishing a step" in story.record.error
