@@ -72,6 +72,14 @@ class Disk(Volume):
         """Flips a bit in the bytes of each of these pieces and carried states."""
         self._damage(set(keys), lambda inode, head, at: _flip(inode, at))
 
+    def rot(self, random):
+        """Flips a bit anywhere in a segment: a head, a manifest or a copy. Returns the keys lost."""
+        held, paths = list(self.files), [path for path in self.inodes if path.endswith(".segment")]
+        if paths and (inode := self.inodes[path := random.choice(paths)]).durable:
+            _flip(inode, int(len(inode.durable) * random.random() ** 2))
+            self._note(path, self._read_segment(path), tell_of_losses=False)
+        return [key for key in held if key not in self.files]
+
     def erase(self, keys):
         """As if these copies had never come. A vault that is running may still list them."""
         self._damage(set(keys), _unmark)
@@ -108,7 +116,7 @@ class Disk(Volume):
                 self._note(path, read(path), tell_of_losses=False)
 
     def _note(self, path, copies, tell_of_losses=True):
-        if (before := self._copies.get(path, {})) == copies:
+        if (before := self._copies.get(path, {})).keys() == copies.keys():
             return
         self._copies[path] = copies
         held = self.results if path.endswith(".db") else self.files
@@ -125,12 +133,13 @@ class Disk(Volume):
     def _read_segment(self, path):
         """A copy is gone as soon as its file is reused, although a power cut may bring it back."""
         inode = self.durable(path)
-        if inode is None or _salt(inode.data) != _salt(inode.durable):
+        if inode is None:
             return {}
         if inode.parsed[0] is not inode.durable:
             found = {manifest.key: manifest for manifest, _, _ in _entries(inode.durable)}
-            inode.parsed = inode.durable, found
-        return inode.parsed[1]
+            inode.parsed = inode.durable, found, _salt(inode.durable)
+        _, found, salt = inode.parsed
+        return found if found and _salt(inode.data) == salt else {}
 
     def _read_archive(self, path):
         inode = self.durable(path)
@@ -208,7 +217,8 @@ def _is_intact(manifest, data, at):
 
 
 def _overwrite(inode, data, at):
-    inode.data[at : at + len(data)] = data
+    if inode.data[at : at + len(data)] == inode.durable[at : at + len(data)]:
+        inode.data[at : at + len(data)] = data
     inode.durable = inode.durable[:at] + data + inode.durable[at + len(data) :]
 
 

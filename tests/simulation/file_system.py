@@ -57,7 +57,7 @@ class Inode:
         self.dropped = set()  # The pages that a failed fsync has called clean.
         self.written_at = 0.0
         self.database = None
-        self.parsed = None, None  # For `Disk`: some durable bytes, and what it found in them.
+        self.parsed = (None,)  # For `Disk`: some durable bytes, and what it found in them.
 
     def copy(self):
         twin = Inode()
@@ -148,6 +148,7 @@ class FileSystem:
         self.disk = volume
         self.drive = drive
         self.threads = threads
+        self.syncing = 0
         self._name = name
 
     def open(self, path, flags=os.O_RDONLY, mode=0o666):
@@ -238,9 +239,11 @@ class FileSystem:
         threads = self.threads
         threads.check()
         if not threads.hurried:
+            self.syncing += 1
             threads.sleep(share * self.drive.write_s * (0.1 + 3 * threads.random.random() ** 4))
             while self.drive.hung:
                 threads.sleep(_HUNG_S)
+            self.syncing -= 1
 
     def _inode(self, path):
         if inode := self.disk.inodes.get(path):

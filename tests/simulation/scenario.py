@@ -33,6 +33,7 @@ _THEMES = [  # Faults that are dangerous together, and would seldom meet by chan
     "kill_controllers stop_ledger ruin_piece lose_power lose_last_machine",
     "take_turns restore_ledger lose_ledger retire_node lose_all_power old_disk kill_leader",
     "pause_run cancel_run cut_from_peer empty_disk",
+    "tear_write fail_disk fill_disk kill_node lose_all_power empty_disk rot_segments lose_ledger",
 ]
 
 

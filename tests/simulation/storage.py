@@ -24,7 +24,7 @@ from tests.simulation.verdict import STANDSTILL_S, judge
 _AT_REST = [
     *("kill_node", "lose_power", "lose_all_power", "destroy_machine", "empty_disk", "old_disk"),
     *("join_node", "drain_node", "cut_from_all", "cut_from_peer", "pause_node", "fill_disk"),
-    *("kill_leader", "lose_ledger", "restore_ledger"),
+    *("kill_leader", "lose_ledger", "restore_ledger", "tear_write", "fail_disk"),
 ]
 
 

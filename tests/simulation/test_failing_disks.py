@@ -4,6 +4,7 @@ import pytest
 
 from lockstep.protocol import vault
 from lockstep.protocol.record import Phase
+from lockstep.vault.rules import Urgency
 from tests.simulation import faults, resting
 from tests.simulation.faults.disks import hang_disk
 from tests.simulation.stories import RUN, Story
@@ -91,3 +92,12 @@ def test_a_block_that_changes_in_memory_is_blamed_on_no_disk(times):
     assert story.record.phase is (Phase.FINISHED if times == 1 else Phase.FAILED)
     assert times == 1 or "writes outside its arrays" in story.record.error
     assert not [line for line in story.story if "disk" in line]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_disk_that_says_it_is_full_only_when_a_batch_is_committed_has_not_failed(seed):
+    """The owner's pieces and its partner's share a file, and so share a failed fsync."""
+    story = Story(costs_s=(0.4, 0.1), seed=seed).reach(3)
+    story.begin(faults.fill_disk, 10, story.holders()[1], Urgency.ESSENTIAL)
+    story.reach(6)
+    assert story.record.totals.recoveries == 0

@@ -27,6 +27,7 @@ from tests.simulation.faults.disks import (
     fail_disk,
     fill_disk,
     old_disk,
+    rot_segments,
     ruin_piece,
     slow_disk,
 )
@@ -53,6 +54,7 @@ from tests.simulation.faults.nodes import (
     pause_worker,
     replace_destroyed_machines,
     slow_node,
+    tear_write,
 )
 from tests.simulation.faults.people import (
     cancel_run,

@@ -59,6 +59,17 @@ def ruin_piece(world, lasts_s, key=None):
     yield 0
 
 
+@fault
+def rot_segments(world, lasts_s, host=None):
+    host = victim_of(world, host)
+    host.stop()
+    for _ in range(world.random.choice([1, 3, 10])):
+        world.audit.destroyed(host, host.disk.rot(world.random))
+    world.destructions += 1
+    yield lasts_s
+    host.restart()
+
+
 def _corrupt(world, host, keys):
     host.disk.corrupt(keys)
     world.audit.destroyed(host, keys)

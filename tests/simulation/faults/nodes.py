@@ -105,6 +105,23 @@ def lose_power(world, lasts_s, host=None):
 
 
 @fault
+def tear_write(world, lasts_s, host=None):
+    """The power fails during an fsync, or soon after the process was killed in one."""
+    host = victim_of(world, host)
+    for _ in range(1000):
+        if host.agent and host.agent.vault.fs.syncing and world.random.random() < 0.2:
+            break
+        yield 0.002
+    if world.random.random() < 0.3:
+        host.stop()
+        host.restart()
+        yield world.random.random() ** 3
+    pairs = power_off(world, [host.machine])
+    yield lasts_s
+    power_on(world, [host.machine], pairs)
+
+
+@fault
 def destroy_machine(world, lasts_s, host=None):
     """It never returns, unless the run cannot go on without word from it."""
     machine = victim_of(world, host).machine

@@ -92,7 +92,7 @@ class Segment:
         self.entries: dict[int, Entry] = {}  # By partition.
         self.damaged: set[int] = set()
         self.appendable = False
-        self.failed = False  # An fsync did. Later ones would prove nothing.
+        self.failed = 0  # The error number of an fsync. Later ones would prove nothing.
         self.pins = 0
         self.end = HEAD_BYTES
         self.capacity = fs.size(path)
@@ -168,7 +168,7 @@ class Segment:
         needed = self._syncs_begun + 1
         with self._syncing:
             if self.failed:
-                raise OSError(errno.EIO, f"an fsync of {self.path} has failed")
+                raise OSError(self.failed, f"an fsync of {self.path} has failed")
             if self._syncs_done >= needed:
                 return
             self._syncs_begun += 1
@@ -178,8 +178,8 @@ class Segment:
                 for offset, data in _joined(staged):
                     self.write(data, offset)
                 self._file.sync(data_only=True)
-            except OSError:
-                self.failed, self.appendable = True, False
+            except OSError as error:
+                self.failed, self.appendable = error.errno or errno.EIO, False
                 raise
             self._syncs_done, self._synced_end = self._syncs_begun, end
 
