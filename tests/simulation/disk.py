@@ -73,7 +73,7 @@ class Disk(Volume):
         self._damage(set(keys), lambda inode, head, at: _flip(inode, at))
 
     def rot(self, random):
-        """Flips a bit anywhere in a segment: a head, a manifest or a copy. Returns the keys lost."""
+        """Flips a bit anywhere in a segment, heads included. Returns the keys that are lost."""
         held, paths = list(self.files), [path for path in self.inodes if path.endswith(".segment")]
         if paths and (inode := self.inodes[path := random.choice(paths)]).durable:
             _flip(inode, int(len(inode.durable) * random.random() ** 2))

@@ -10,6 +10,7 @@ from lockstep.protocol.record import Key, Kind, RunRecord
 from lockstep.vault import rules
 from tests.simulation import faults
 from tests.simulation.disk import Disk
+from tests.simulation.file_system import File, FileSystem
 from tests.simulation.stories import RUN, Story
 from tests.simulation.verdict import judge
 
@@ -101,3 +102,17 @@ def test_a_missing_safeguard_is_caught(promise, switch_off, tell, monkeypatch):
     assert judge(tell()) == []
     switch_off(monkeypatch)
     assert promise in {problem[:2] for problem in judge(tell())}
+
+
+@pytest.mark.parametrize(
+    ("kind", "where"),
+    [(File, ".segment"), (FileSystem, "/pieces"), (FileSystem, "/results"), (FileSystem, "/runs")],
+)
+def test_a_vault_that_skips_an_fsync_is_caught_without_any_fault(kind, where, monkeypatch):
+    def sync(self, *path, real=kind.sync, **options):
+        if not str(path[0] if path else self.name).endswith(where):
+            real(self, *path, **options)
+
+    monkeypatch.setattr(kind, "sync", sync)
+    with pytest.raises(AssertionError, match=r"with one copy|before its step was saved"):
+        Story().reach(1)
