@@ -8,8 +8,8 @@ real processes takes tens of seconds and does not repeat.
 
 ## What is real and what is modelled
 
-`tests/simulation` runs the production `Node` and `Controller`, and `vault/rules.py`. It models the
-shells: clocks, TCP, the ledger, the vault, the disk and the workers. One generator makes every
+`tests/simulation` runs the production `Node`, `Controller` and vault. It models clocks, TCP, the
+ledger, the file system, threads and the workers. `simulated-vault.md` says how the vault runs. One generator makes every
 choice, so a seed and a commit replay a failure; a test compares two values of `PYTHONHASHSEED`.
 
 | Choice | Instead of | Why |
@@ -20,7 +20,7 @@ choice, so a seed and a commit replay a failure; a test compares two values of `
 | Faults come in bursts, aimed at steps and at recoveries, often from one theme | Independent faults | The first 1,500 seeds with independent faults found one bug after the first round of fixes. With themes, 3,000 seeds found four more. |
 | The checkers in `tests/promises` read only a history | Assertions in the cores | Real runs are judged by the same code, which shares no constant with Lockstep. |
 
-It cannot find a bug in a shell, in the real vault or in etcd. Core locks, and workers that outlive
+It cannot find a bug in a shell, in SQLite or in etcd. Core locks, and workers that outlive
 their agent, appear only as a delayed restart.
 
 ## What it found
