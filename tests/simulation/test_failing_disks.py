@@ -101,3 +101,19 @@ def test_a_disk_that_says_it_is_full_only_when_a_batch_is_committed_has_not_fail
     story.begin(faults.fill_disk, 10, story.holders()[1], Urgency.ESSENTIAL)
     story.reach(6)
     assert story.record.totals.recoveries == 0
+
+
+def test_a_copy_that_a_node_fetches_after_its_inventory_counts():
+    """A full disk holds the recovery up, while the emptied node fetches the pieces from it."""
+    story = Story(nodes=2, costs_s=(0.4, 0.1)).reach(3)
+    first, second = story.hosts
+    story.wait(0.2)
+    first.drive.room = -1
+    story.begin(faults.empty_disk, 1, second)
+    story.wait(4)
+    assert story.record.phase is Phase.RECOVERING and second.disk.files
+    story.begin(faults.empty_disk, 1, first)
+    first.drive.room = Urgency.LATER
+    story.wait(10)
+    assert story.record.phase is Phase.RUNNING, story.record.error
+    story.reach(story.record.saved + 2)

@@ -65,7 +65,7 @@ class Service:
         self._revoked: set[str] = set()
         dialer = RepeatDialer(network, self._revoked)
         self._fetcher = Fetcher(dialer, node)
-        self._as_holder = HolderRepair(dialer, node)
+        self._as_holder = HolderRepair(dialer, node, self._announce)
         self._as_keeper = KeeperRepair(dialer, node, self._fetcher)
         self._as_home = HomeRepair(dialer, node)
         self._repairs = (self._as_holder, self._as_keeper, self._as_home)

@@ -14,6 +14,8 @@ from lockstep.vault.store.run import Run
 from lockstep.vault.util import threads
 from lockstep.vault.util.files import is_full
 
+Announce = Callable[[list[Copy]], None]
+
 _METERED_BYTES = 1 << 14
 _UNMETERED = contextlib.nullcontext()
 
@@ -65,7 +67,7 @@ class WriteBatch:
             if index in self._slots:
                 self._drop(index, Verdict.CORRUPT)
 
-    def commit(self, announce: Callable[[list[Copy]], None] | None = None) -> None:
+    def commit(self, announce: Announce | None = None) -> None:
         run = self._run
         with run.changed:
             if rules.is_fenced(run.latest, self._generation):
@@ -85,7 +87,7 @@ class WriteBatch:
             with run.changed:
                 run.committing.discard(self)
                 run.committed.notify_all()
-                if announce is not None:
+                if announce and self._manifests[0].key.kind in (Kind.PIECE, Kind.CARRY):
                     announce(self._stored())
 
     def _stored(self) -> list[Copy]:

@@ -1,20 +1,19 @@
 """Answers the requests of one authenticated link. A `LockstepError` refuses one and ends it."""
 
 import contextlib
-from collections.abc import Callable
 
 from lockstep.errors import LockstepError
 from lockstep.net.credentials import Identity, Role
 from lockstep.net.frames import frame
 from lockstep.protocol import bulk, homes
 from lockstep.protocol.bulk import Damaged, Lacking, Manifest, Verdict, describe
-from lockstep.protocol.record import Copy, Key, Kind, Phase, RunRecord
+from lockstep.protocol.record import Key, Kind, Phase, RunRecord
 from lockstep.protocol.result import RESULT_BYTES_MAX
 from lockstep.vault import rules
 from lockstep.vault.rules import Urgency
 from lockstep.vault.store.disk import DataFolder
 from lockstep.vault.store.run import Run
-from lockstep.vault.store.write_batch import WriteBatch
+from lockstep.vault.store.write_batch import Announce, WriteBatch
 from lockstep.vault.transfer import dedup
 from lockstep.vault.transfer.links import Dialer
 from lockstep.vault.transfer.relay import Relay
@@ -37,7 +36,7 @@ class Connection:
         peer: Identity,
         disk: DataFolder,
         dialer: Dialer,
-        announce: Callable[[list[Copy]], None],
+        announce: Announce,
     ) -> None:
         self.wire = wire
         self.peer = peer
@@ -97,8 +96,7 @@ class Connection:
         key = offer.manifests[0].key
         if offer.serial and offer.serial in self._disk.deletions:
             raise LockstepError(f"run {key.run} has been deleted")
-        announce = self._announce if key.kind in (Kind.PIECE, Kind.CARRY) else None
-        self._take(self._disk.run(key.run), offer, announce)
+        self._take(self._disk.run(key.run), offer, self._announce)
 
     def _take_checkpoint(self, manifest: Manifest) -> None:
         _check([manifest])
@@ -110,9 +108,7 @@ class Connection:
             raise LockstepError(f"run {run.id} has no partition {manifest.key.partition}")
         self._take(run, bulk.Offer(record.generation, [manifest], eager=False), None)
 
-    def _take(
-        self, run: Run, offer: bulk.Offer, announce: Callable[[list[Copy]], None] | None
-    ) -> None:
+    def _take(self, run: Run, offer: bulk.Offer, announce: Announce | None) -> None:
         with WriteBatch(run, offer.generation, offer.manifests) as intake:
             wanted = intake.wanted
             if not offer.eager:

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from lockstep.errors import LockstepError
 from lockstep.net.frames import ProtocolError
@@ -15,7 +15,7 @@ from lockstep.vault.rules import Urgency
 from lockstep.vault.store.archive import ROW_BYTES_MAX
 from lockstep.vault.store.bundles import BadBundle
 from lockstep.vault.store.run import Run
-from lockstep.vault.store.write_batch import WriteBatch
+from lockstep.vault.store.write_batch import Announce, WriteBatch
 from lockstep.vault.transfer.links import Dialer, Links
 from lockstep.vault.util import threads
 from lockstep.vault.util.batch_pool import RETRY_S
@@ -104,7 +104,12 @@ class Fetcher:
 
 
 def get_copies(
-    run: Run, generation: int, keys: list[Key], sources: Iterable[Member], links: Links
+    run: Run,
+    generation: int,
+    keys: list[Key],
+    sources: Iterable[Member],
+    links: Links,
+    announce: Announce | None,
 ) -> bool:
     """Stores those of `keys`, all of one kind, that one of the `sources` has.
 
@@ -112,8 +117,21 @@ def get_copies(
     """
     lacking, verdicts = dict.fromkeys(keys), dict[Key, Verdict]()
 
+    def commit(batch: list[Found]) -> None:
+        copies, batch[:] = batch[:], []
+        if not copies:
+            return
+        with WriteBatch(run, generation, [manifest for manifest, _ in copies]) as intake:
+            for index, (_, chunks) in enumerate(copies):
+                intake.fill(index, chunks)
+            intake.commit(announce)
+        for (manifest, _), verdict in zip(copies, intake.verdicts, strict=True):
+            verdicts[manifest.key] = verdict
+            if verdict is not Verdict.CORRUPT:  # Or else another node may have a good one.
+                lacking.pop(manifest.key, None)
+
     def store(found: Iterator[Found]) -> None:
-        _store(run, generation, lacking, verdicts, found)
+        _store(lacking, found, commit)
 
     with contextlib.suppress(Damaged):
         store(_salvaged(run, keys))
@@ -134,18 +152,14 @@ def _salvaged(run: Run, keys: list[Key]) -> Iterator[Found]:
 
 
 def _store(
-    run: Run,
-    generation: int,
-    lacking: dict[Key, None],
-    verdicts: dict[Key, Verdict],
-    found: Iterator[Found],
+    lacking: dict[Key, None], found: Iterator[Found], commit: Callable[[list[Found]], None]
 ) -> None:
     """Small copies share an fsync, and large ones are never whole in memory."""
     batch: list[Found] = []
     nbytes = 0
     with contextlib.ExitStack() as stack:
         # Also what came before a link failed.
-        stack.callback(_commit, run, generation, lacking, verdicts, batch)
+        stack.callback(commit, batch)
         for manifest, chunks in found:
             if manifest.key not in lacking:
                 raise ProtocolError(f"{describe(manifest.key)} was not asked for")
@@ -153,24 +167,5 @@ def _store(
             batch.append((manifest, list(chunks) if small else chunks))
             nbytes += manifest.nbytes
             if not small or nbytes >= _BATCH_BYTES:
-                _commit(run, generation, lacking, verdicts, batch)
+                commit(batch)
                 nbytes = 0
-
-
-def _commit(
-    run: Run,
-    generation: int,
-    lacking: dict[Key, None],
-    verdicts: dict[Key, Verdict],
-    batch: list[Found],
-) -> None:
-    copies, batch[:] = batch[:], []
-    if copies:
-        with WriteBatch(run, generation, [manifest for manifest, _ in copies]) as intake:
-            for index, (_, chunks) in enumerate(copies):
-                intake.fill(index, chunks)
-            intake.commit()
-        for (manifest, _), verdict in zip(copies, intake.verdicts, strict=True):
-            verdicts[manifest.key] = verdict
-            if verdict is not Verdict.CORRUPT:  # Or else another node may have a good one.
-                lacking.pop(manifest.key, None)

@@ -19,6 +19,7 @@ from lockstep.net.vault_client import VaultClient
 from lockstep.protocol import homes, replicas
 from lockstep.protocol.record import Key, Kind, Member, Phase, RunRecord
 from lockstep.vault.store.run import Run
+from lockstep.vault.store.write_batch import Announce
 from lockstep.vault.transfer.failed_lookups import Searches, plan_serial
 from lockstep.vault.transfer.fetcher import Fetcher, get_copies, rounds
 from lockstep.vault.transfer.links import Dialer, Links
@@ -43,6 +44,7 @@ class Repair(ABC):
     def __init__(self, dialer: Dialer, node: str, searches: Searches) -> None:
         self.searches = searches
         self.missing: dict[str, int] = {}  # By run: the first result that the last pass left out.
+        self._announce: Announce | None = None
         self._dialer = dialer
         self._node = node
         self._lock = threads.lock()
@@ -112,7 +114,7 @@ class Repair(ABC):
         stored = True
         for names, group in _grouped(keys, functools.partial(sources, record)):
             members = self._members(record, names)
-            stored &= get_copies(run, record.generation, group, members, links)
+            stored &= get_copies(run, record.generation, group, members, links, self._announce)
         return stored
 
     def _members(self, record: RunRecord, names: Iterable[str]) -> list[Member]:
@@ -128,8 +130,9 @@ class Repair(ABC):
 class HolderRepair(Repair):
     """The snapshots and carried state from which a run that is not running will go on."""
 
-    def __init__(self, dialer: Dialer, node: str) -> None:
+    def __init__(self, dialer: Dialer, node: str, announce: Announce) -> None:
         super().__init__(dialer, node, Searches(plan_serial))
+        self._announce = announce  # A recovery may have this node's inventory already.
 
     def _is_due(self, run: Run, kept: RunRecord) -> bool:
         return bool(run.count_lacking() or run.rotten(kept))

@@ -8,8 +8,8 @@ from lockstep.errors import LockstepError
 from lockstep.net.credentials import Identity, Role
 from lockstep.net.frames import REQUEST_BYTES_MAX, Codec
 from lockstep.protocol import bulk
-from lockstep.protocol.record import Copy
 from lockstep.vault.store.disk import DataFolder
+from lockstep.vault.store.write_batch import Announce
 from lockstep.vault.transfer.connection import Connection
 from lockstep.vault.transfer.links import Dialer
 from lockstep.vault.transfer.network import Network
@@ -32,7 +32,7 @@ class Server:
         network: Network,
         disk: DataFolder,
         revoked: set[str],
-        announce: Callable[[list[Copy]], None],
+        announce: Announce,
         on_request: Callable[[], None],
     ) -> None:
         self._network = network

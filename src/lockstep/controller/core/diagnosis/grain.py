@@ -31,5 +31,5 @@ def best(window: Window, cores: int) -> Grain:
         saved_s = around_s * (1 - other / width) + waits_s * (1 - width / other)
         return Grain(other, whole_s / (whole_s - saved_s))
 
-    found = max((at(each * cores) for each in _TASKS_A_CORE), key=lambda grain: grain.gain)
+    found = max((at(each * max(cores, 1)) for each in _TASKS_A_CORE), key=lambda grain: grain.gain)
     return found if found.gain >= WORTHWHILE else Grain(width, 1.0)
