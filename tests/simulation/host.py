@@ -1,7 +1,5 @@
 """One node's place in the cluster: what stays the same when its processes restart."""
 
-import functools
-
 from tests.promises.history import Running, Worked
 from tests.simulation.agent import Agent
 from tests.simulation.clock import Process
@@ -34,7 +32,8 @@ class Host:
 
     def mount(self, disk):
         self.disk, audit = disk, self._world.audit
-        disk.watch(functools.partial(audit.stored, self), functools.partial(audit.deleted, self))
+        # Looked up at each call, since `storage` wraps the audit's methods later.
+        disk.watch(lambda copy: audit.stored(self, copy), lambda key: audit.deleted(self, key))
 
     def file_system(self):
         """For scripts that put something on the disk. It takes no time."""

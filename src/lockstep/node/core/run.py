@@ -79,6 +79,7 @@ class Run:
         self._duplication: Duplication | None = None
         self._surveyed = False
         self._held: dict[Key, Copy] = {}
+        self._unlisted = False  # A copy has come since the last inventory.
         self._early: list[tuple[str, PeerMessage]] = []
         self._news: list[_News] = []
         self._failures: list[Fatal] = []  # Of the program, until the disk is found well.
@@ -116,6 +117,8 @@ class Run:
         self._proceed(now)
 
     def collect(self, now: float) -> None:
+        if self._unlisted:
+            self._amend_inventory()
         if self.attempt:
             self.memo.inherit_some(self.attempt.lanes)
             self.attempt.collect(now)
@@ -189,6 +192,7 @@ class Run:
     def on_arrived(self, copy: Copy) -> None:
         if not self.record.is_obsolete(copy.key):
             self._held[copy.key] = copy
+            self._unlisted |= self._is_asked()
             if self.attempt:
                 self.attempt.copies.arrived(copy)
                 self._report_rebuilt()
@@ -335,6 +339,13 @@ class Run:
         if message not in self._news:
             self._news.append(message)
             self._tell_leader(message)
+
+    def _amend_inventory(self) -> None:
+        """The vault fetches saved pieces during a search too, and their source may then be lost."""
+        self._unlisted = False
+        for old in [each for each in self._news if isinstance(each, Inventory)]:
+            self._news.remove(old)
+            self._announce(structs.replace(old, copies=Holding.of(list(self._held.values()))))
 
     def _report_rebuilt(self) -> None:
         if self._rebuild and (news := self._rebuild.news(self.record, self._held)):
