@@ -45,7 +45,7 @@ Old and new ran in turns, on a shared machine.
 | Seeds among the first ten that catch a home that vouches for anything | 4 | 6 |
 
 The interfaces cost the real vault 2 µs for each file that it opens, and 0.04 µs for each look at the clock. `benchmarks.vault bulk` took 2.50 to 2.62 core-s/GB before, and 2.38 to 2.56 after.
-`benchmarks.vault steps` gave 218 to 235 steps a second before and 194 to 230 after, and in another series 218 to 277 and 225 to 286. A loss of a few percent there is not ruled out.
+`benchmarks.vault steps` gave 218 to 235 steps a second before and 194 to 230 after, and in another series 220 to 277 and 218 to 286. A loss of a few percent there is not ruled out.
 
 ## Wrong guesses
 
