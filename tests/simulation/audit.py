@@ -41,7 +41,7 @@ class Audit:
         self.ledgers = 0  # How often the ledger was lost or restored.
         self.ledger_of = {}  # By term: the last ledger that had it, counting rebuilds as new ones.
         self.tombstones = set()  # The runs that some ledger has called deleted.
-        self.pairs = set()  # The names of every two nodes that a record has made partners.
+        self.pairings = set()  # Of every layout: its pairs of holders, and its voters.
         self._lives = 0
         self._world = world
         self._machines = defaultdict(set)  # That have ever had a copy, by key.
@@ -139,7 +139,7 @@ class Audit:
         if record.phase is Phase.DELETED:
             self.tombstones.add(run)
         for layout in record.plan.layouts:
-            self.pairs.update(map(frozenset, layout.partner_of.items()))
+            self.pairings.add((frozenset(map(frozenset, layout.partner_of.items())), layout.voters))
         self._written_to[run, record.mark] = self.ledgers
         self._last_in[run, self.ledgers] = record
         old = self.records.get(run)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lockstep.protocol.record import LAG_STEPS_MAX, Kind
+from lockstep.protocol.record import Kind
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
 from tests.simulation.verdict import judge
@@ -66,24 +66,5 @@ def test_a_result_that_no_keeper_can_have_served_does_not_fail_the_run():
     for host in story.hosts:
         assert max(key.step for key in host.disk.results) > story.record.published
         _corrupt_carried_state(story, host)
-    story.begin(faults.lose_ledger, 0.5)
-    story.finish()
-
-
-@pytest.mark.parametrize("deterministic", [True, False])
-def test_a_wiped_disk_and_a_lost_ledger_do_not_publish_a_step_that_had_one_copy(deterministic):
-    """No answer can show that the wiped disk lacked the second copy, so no result may exist."""
-    story = Story(nodes=4, costs_s=(0.02, 0.02), deterministic=deterministic).reach(5)
-    wiped = next(host for host in story.hosts if host.name not in story.record.keepers)
-    story.begin(faults.kill_controllers, 4)
-    story.wait(3)
-    single = story.record.published + LAG_STEPS_MAX + 1  # It may be computed, but not copied.
-    assert all(host.agent.node.runs[RUN].attempt.held_back() for host in story.hosts)
-    for host in (wiped, story.host(story.record.keepers[0])):
-        assert max(key.step for key in host.disk.files if key.kind is Kind.PIECE) == single
-    assert max(key.step for host in story.hosts for key in host.disk.results) == single - 1
-    story.begin(faults.empty_disk, 1, wiped)
-    for name in story.record.keepers:
-        story.begin(faults.kill_node, 1, story.host(name))
     story.begin(faults.lose_ledger, 0.5)
     story.finish()

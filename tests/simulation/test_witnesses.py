@@ -2,9 +2,11 @@
 
 import pytest
 
+from lockstep.protocol.record import Kind
 from tests.promises.checkers import saved_snapshots
 from tests.simulation import faults
 from tests.simulation.stories import Story
+from tests.simulation.verdict import judge
 
 
 def one_pair_and_an_arbiter():
@@ -58,8 +60,7 @@ def test_so_a_destroyed_arbiter_needs_an_operator_only_if_a_holder_has_restarted
     if restarts:
         story.begin(faults.lose_power, 3, holder)
     story.wait(15)
-    assert waits_for(story, arbiter) == restarts
-    faults.give_up_destroyed_machines(story)
+    assert waits_for(story, arbiter) == story.may_wait_for_the_dead == restarts
     story.finish()
 
 
@@ -93,3 +94,17 @@ def test_so_from_then_on_no_machine_goes_on_alone():
     story.begin(faults.kill_controllers, 3)
     story.begin(faults.restore_ledger, 0.5, backup)
     story.finish()
+
+
+def test_a_run_that_fails_after_its_stored_results_names_a_piece_that_was_destroyed():
+    story = Story(nodes=4).reach(3)
+    story.run_until(lambda: story.record.saved == story.record.published + 3)
+    story.begin(faults.kill_controllers, 6)
+    story.wait(5)
+    first = story.record.published + 1
+    story.begin(faults.ruin_piece, 0, story.record.key(Kind.PIECE, first, 3))
+    for step in range(first, first + 3):
+        story.begin(faults.ruin_piece, 0, story.record.key(Kind.CARRY, step, 3))
+    assert judge(story) == []
+    assert f"step {first}'s snapshot is lost" in story.record.error
+    assert story.record.published > first

@@ -118,7 +118,9 @@ def _is_excused(world, record, program):
     if lost is None:
         return False
     kind = Kind.PIECE if lost[3] == "snapshot" else Kind.CARRY
-    key = record.key(kind, int(lost[2]), int(lost[1]))
+    # A step whose stored result was published in its place is listed only in the way back.
+    live = (*record.live, *(record.fallback.live if record.fallback else ()))
+    key = structs.replace(record, live=live).key(kind, int(lost[2]), int(lost[1]))
     if key.step > record.reach:  # The ledger never heard of it, so the last attempt made it.
         key = structs.replace(key, generation=record.attempt)
     if world.audit.ledgers and not world.audit.holders(key):

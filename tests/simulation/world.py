@@ -58,12 +58,18 @@ class World:
 
     @property
     def may_wait_for_the_dead(self):
-        """After a single loss, partners that have not restarted can say what the machine had."""
+        """After a single loss, only restarts can leave too few witnesses."""
         gone = [machine for machine, _ in self.gone]
         dead = {host.name for host in self.hosts if host.machine in gone}
-        partners = {name for pair in self.audit.pairs if pair & dead for name in pair - dead}
-        further = self.destructions + self.audit.ledgers > 1
-        return bool(gone) and (further or bool(partners & self.restarted))
+        restarted = self.restarted - dead
+
+        def lacks_witnesses(pairs, voters):
+            of_pieces = any(pair & dead and pair & restarted for pair in pairs)
+            no_whole_pair = all(pair & (dead | restarted) for pair in pairs)
+            return of_pieces or bool(voters & dead and voters & restarted and no_whole_pair)
+
+        further, pairings = self.destructions + self.audit.ledgers > 1, self.audit.pairings
+        return bool(gone) and (further or any(itertools.starmap(lacks_witnesses, pairings)))
 
     @property
     def machines(self):
