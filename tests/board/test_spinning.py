@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from lockstep.board import Board, WorkerHandle, bytes_of
+from lockstep.board import Board, Stopwatch, WorkerHandle, bytes_of
 from lockstep.node.boards import shared_board
 from lockstep.protocol.graph import Blob, Export, Graph, Imports, Task
 from tests.board.test_board import USAGE, number, open_queue, post
@@ -52,6 +52,16 @@ def test_a_task_waits_for_any_core_and_not_for_an_absent_one(cpu):
     post(board, [lone("second"), lone("third")], step=2)
     assert board.running(0) is None and board.running(1)[-1] == "second"
     assert absent.next() and absent.where()[-1] == "third"
+
+
+def test_the_wait_for_an_absent_worker_counts_as_time_off_its_core(cpu):
+    now = [1.0]
+    (stopwatch := Stopwatch(board := Board(1, clock=lambda: now[0]))).watch(1, 0, None)
+    idle_seat(board, 0, 0, LONG_S)
+    now[0] += 1
+    post(board, [lone("second")], step=1)
+    now[0] += 3
+    assert stopwatch.times()["off_cpu_s"] == [3, 0] and stopwatch.watch(1, 0, None) == 0
 
 
 def test_a_worker_that_has_gone_to_sleep_is_woken_for_a_task(cpu):

@@ -15,9 +15,14 @@ cdef void pass_time(State *state) noexcept nogil:
         state.now = seconds_now()
     cdef double elapsed_s = state.now - before
     cdef int64_t idle = state.cores, queued = state.queued + (state.handed.first != NULL)
-    cdef int side, busy
+    cdef int side, busy, absent
+    cdef int lendable = state.ready[0].idle + state.ready[1].idle
     for side in range(SIDES):
-        busy = state.ready[side].seated - state.ready[side].idle
+        # A task stays in the queue beside an idle row only if another thread has that row's core.
+        absent = min(state.ready[side].count, lendable if state.lending else state.ready[side].idle)
+        lendable, queued = lendable - absent, queued - absent
+        times.off_cpu_s[side] += absent * elapsed_s
+        busy = state.ready[side].seated - state.ready[side].idle + absent
         times.busy_s[side] += busy * elapsed_s
         idle, queued = idle - busy, queued + state.ready[side].count
     idle = max(idle, 0)
