@@ -72,3 +72,4 @@ Two more that today's LAMMPS rejects, and one that calls `shell`, were not count
 - A log that LAMMPS had opened and not yet written to gave a first piece that replaced the thermo lines before it.
 - LAMMPS's gap between an `s` face and the atoms comes from the box as it was first made. The trial now measures it, and hands it to `md`.
 - The first pass skipped a `minimize` and still tried the timesteps, so atoms that were placed at random blew up, and the script stayed on one node.
+- A `minimize` after the last run was first handed to LAMMPS too (11ddfe7). Its files were right, but the last step's values and export were those from before it. It stays on one node again.

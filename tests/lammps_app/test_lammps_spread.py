@@ -406,6 +406,9 @@ STAYING = [  # A script's last lines, and the one that keeps it on one node.
     (RUN + "pair_coeff 1 1 2 1\nrun 10", "pair_coeff 1 1 2"),
     (RUN + "variable r atom random(0,1,7)\nvelocity all set v_r 0 0\nrun 7", "velocity"),
     ("fix 1 all move linear 0 0 1\nrun 7\ndisplace_atoms all random 0.1 0 0 1\nrun 7", "displace"),
+    (RUN + "minimize 0 0 5 5\nwrite_data end.data", "minimize"),
+    (RUN + "velocity all set 0 0 0", "velocity"),
+    (RUN + "thermo_style custom lx\nrun 0", "run 0"),
     (RUN + "delete_atoms overlap 1 all all", "delete_atoms"),
     (RUN + 'if "$(temp) < 1.9" then "run 10"', "if "),
     (RUN + "variable a equal v_b\nvariable b equal temp\nfix 2 all addforce $a 0 0", "fix 2"),
@@ -476,22 +479,6 @@ def test_random_thermostats_hold_their_temperature(style, tmp_path, any_size):
     assert program.partitions > 1
     temperatures = [each["T"] for each in lockstep.run_inline(program)]
     assert np.mean(temperatures[5:]) == pytest.approx(0.5, rel=0.04)
-
-
-def test_a_last_minimisation_gives_the_files_of_lammps(tmp_path, any_size):
-    ending = """run 20
-    variable before equal $(pe)
-    unfix 1
-    thermo_style custom step pe press lx
-    fix 2 all box/relax iso 0
-    minimize 0 0 12 100
-    print "$(pe-v_before) $(lx) $(step)" file gain.txt
-    write_data end.data
-    """
-    program = loading.load(run_file(tmp_path, f"{BULK}fix 1 all nve\n{ending}"))
-    assert "after its last run shows in its files" in program.description
-    wrong = spreading.differences(tmp_path / "in.test", program)
-    assert [each.split()[0] for each in wrong] == ["Step", "PotEng", "Press", "Lx"]
 
 
 def test_lammps_goes_on_from_its_restart_files(tmp_path, any_size):

@@ -30,7 +30,7 @@ class Gap:
         self.written: list[plan.Output] = []  # By md.
         self.opening: dict[str, Any] = {}  # Keys for the next stage.
         self.handed_over: Line | None = None  # The first line that needs LAMMPS.
-        self.changes_box: Line | None = None
+        self.changed_by: Line | None = None  # The first that changes atoms or the thermo line.
         self.changes_atoms = False  # In a way that needs LAMMPS.
         self.prints_thermo, self.row_bytes = False, 0
         reopening, next_timestep = [], player.instance.timestep + 1
@@ -118,7 +118,7 @@ class Gap:
             formula = vocabulary.parse(words)
             names = formulas.names_in(formula)
             is_of_box = all(name.startswith(("lengths", "origin", "volume")) for name in names)
-            is_kept = is_of_box and "s" not in self._defined.boundary and not self.changes_box
+            is_kept = is_of_box and "s" not in self._defined.boundary
             if self.has_changed and not is_kept:
                 raise Unfit("md has results only as a run has left them")
             probe.formulas[words] = value = [formulas.AFTER, len(self._runs) - 1, formula]
@@ -134,7 +134,7 @@ class Gap:
     def write(self, words: list[str]) -> None:
         self.row_bytes += definitions.row_bytes(words)
         if words[0] == "run":
-            self.prints_thermo = True
+            self.prints_thermo, self.changed_by = True, self.changed_by or self.line
             if any(fix.style in ("print", "ave/time") for fix in self._defined.fixes.values()):
                 raise Unfit("md has no equivalent of `run 0` with a fix that writes")
         else:
@@ -178,6 +178,8 @@ class Gap:
         moves = any(fix.style == "move" for fix in self._defined.fixes.values())
         if moves and plain[0] in ("displace_atoms", "minimize"):
             raise Unfit("`fix move` would put its atoms back, and md does not")
+        if plain[0] != "group":
+            self.changed_by = self.changed_by or self.line
         self._script.append(words)
         try:
             if self.changes_atoms or plain[0] not in ("velocity", "group"):
@@ -199,7 +201,7 @@ class Gap:
         if plain[0] == "minimize":
             self._defined.vocabulary.knows_step, self.prints_thermo = False, True
             if any(fix.style == "box/relax" for fix in self._defined.fixes.values()):
-                self.changes_box, self._defined.vocabulary.has_fixed_box = self.line, False
+                raise Unfit("md has no `fix box/relax` after a run")
 
     def _is_foreseen(self, group: list[str]) -> bool:
         if group[0] in ("union", "subtract", "intersect"):

@@ -78,9 +78,9 @@ class Translator(Interpreter):
             self._gap = self._new_gap()
         if not self.runs:
             raise Obstacle("it runs no timesteps")
-        if self._gap.close():
-            note = "What the script does after its last run shows in its files, and not in a step"
-            self.notes[note] = None
+        if line := self._gap.changed_by:
+            raise Obstacle.at(line, "md's last step would not show what this does")
+        self._gap.close()
 
     def interpret(self, line: Line) -> None:
         self._line = self._gap.line = line
@@ -128,8 +128,6 @@ class Translator(Interpreter):
         opening, before = self._gap.close() if self.runs else None, self._gap
         if not self.runs:
             self._begin_dynamics()
-        if before.changes_box:
-            raise Obstacle.at(before.changes_box, "md has no `fix box/relax` between two runs")
         if not vocabulary.knows_step:
             raise Obstacle.at(
                 run.line, "md needs a `reset_timestep` after a `minimize` between runs"
