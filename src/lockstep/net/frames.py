@@ -2,6 +2,7 @@
 
 import socket
 import struct
+from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -32,6 +33,10 @@ class Codec(Generic[T]):
         self._decoder: msgspec.msgpack.Decoder[T] = msgspec.msgpack.Decoder(kind)
         self._bytes_max = bytes_max
 
+    def read(self, take: Callable[[int], bytes | bytearray]) -> T:
+        """The next message of a blocking link. `take` gives exactly as many bytes as asked."""
+        return self.decode(take(self.length(take(HEADER.size))))
+
     def length(self, buffer: bytes | bytearray, at: int = 0) -> int:
         length: int = HEADER.unpack_from(buffer, at)[0]
         if length > self._bytes_max:
@@ -57,7 +62,7 @@ class Channel(Generic[T]):
         self.socket.sendall(frame(message))
 
     def receive(self) -> T:
-        return self.codec.decode(self._read(self.codec.length(self._read(HEADER.size))))
+        return self.codec.read(self._read)
 
     def receive_into(self, buffer: memoryview) -> None:
         """Reads raw bytes that follow a frame."""

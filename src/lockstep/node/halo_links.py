@@ -7,6 +7,7 @@ One thread encrypts about 1 GB/s, so a link that falls behind opens extra links 
 
 import asyncio
 import contextlib
+import functools
 import os
 import select
 import signal
@@ -20,7 +21,7 @@ from lockstep.board import Board, Broken, Receiver, Sender
 from lockstep.net import streams, tls
 from lockstep.net.credentials import Credential, Role, WrongPeer
 from lockstep.net.dial import HANDSHAKE_S, SIDE_DOOR, SILENCE_S
-from lockstep.net.frames import HEADER, Codec, frame
+from lockstep.net.frames import Codec, frame
 from lockstep.node.core import events
 from lockstep.node.core.effects import CarryHalos
 from lockstep.node.core.node import Node
@@ -149,9 +150,8 @@ class HaloLinks:
                 _shake_hands(stream)
             finally:
                 self._strangers.release()
-            stream.fill(memoryview(header := bytearray(HEADER.size)))
-            stream.fill(memoryview(body := bytearray(_HELLO.length(header))))
-            if (hello := _HELLO.decode(body)).incarnation != self.node.me.incarnation:
+            hello = _HELLO.read(functools.partial(_take, stream))
+            if hello.incarnation != self.node.me.incarnation:
                 return
             with self._serving(connection, (hello.run, hello.generation), wait=True) as board:
                 stream.write(_WELCOME)
@@ -186,6 +186,11 @@ class HaloLinks:
     def _on_nudge(self, nudges: int) -> None:
         os.read(nudges, 4096)
         self._wake()
+
+
+def _take(stream: streams.Stream, nbytes: int) -> bytearray:
+    stream.fill(memoryview(data := bytearray(nbytes)))
+    return data
 
 
 def _shake_hands(stream: streams.Stream) -> None:

@@ -4,7 +4,7 @@ import mmap
 from collections.abc import Iterator
 from typing import Generic, TypeVar
 
-from lockstep.net.frames import HEADER, Codec, frame
+from lockstep.net.frames import Codec, frame
 from lockstep.protocol.bulk import CHUNK_BYTES, Chunk
 from lockstep.vault.transfer.network import Transport
 
@@ -41,7 +41,7 @@ class Wire(Generic[T]):
         self.stream.flush()
 
     def receive(self) -> T:
-        return self.codec.decode(self._read(self.codec.length(self._read(HEADER.size))))
+        return self.codec.read(self._read)
 
     def chunks(self, nbytes: int, more: int = 0, offset: int = 0) -> Iterator[Chunk]:
         """Each is valid until the next one is taken. `more` bytes are sure to follow at once.
