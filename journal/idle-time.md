@@ -73,7 +73,10 @@ The model came from Tersoff at 1,200 atoms a core on 2 × 8 cores, which took 7.
 | 200 Mbit/s, one timestep a step | network-bound, for copies | 26 times the timesteps | 12.5 | 5.9, and then its halos were the limit |
 | 200 Mbit/s, 200 timesteps a step | network-bound, for halos | A faster network | 8.3 | 5.0, against the first row |
 
-The last two ran in a network namespace whose loopback device had a token bucket. The estimates are rough, because the account cannot see inside a task: small domains repeat work on ghosts,
+With the vectorised Tersoff, 256 domains were promised 1.4 and gained 5.8, and one timestep a step 3.9 and 6.9. Its 8 domains were told to stay as they were.
+We tried letting the model advise one task a core as well. It then promised 1.2 for 16 domains, and the run gained 0.95, so we took that out again.
+
+The two slow networks ran in a network namespace whose loopback device had a token bucket. The estimates are rough, because the account cannot see inside a task: small domains repeat work on ghosts,
 and a step's first and last timesteps cost more than the others. We first called the gain of removing a cause "up to", and the slow node exceeded that, so every gain is now "about".
 
 ## What it costs
