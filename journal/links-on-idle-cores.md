@@ -58,6 +58,18 @@ These are seconds for a whole run on 2 × 16 cores of a quiet machine, in three 
 The host took CPU time from the first two rounds, most from their early runs. In the third, which was the quietest, the first change is nearly the whole gain.
 The last one counts when something else wants a core. On 2 × 8 cores, a halo now reaches the other board in 130 µs instead of 250.
 
+Where every core has several tasks ready, no hop is waited for, and there is nothing to gain. These ran on a shared machine, with tasks that burn CPU time.
+
+| | Before | After |
+|---|---|---|
+| A hop of 1 KB, and bare TLS beside it, in µs; one run | 131; 53 | 47; 25 |
+| Efficiency with four tasks of 1 ms for each of 2 × 8 cores, on a ring; one run | 0.894 | 0.903 |
+| The same with 26 neighbours; three runs | 0.836; 0.838; 0.842 | 0.815; 0.820; 0.846 |
+| Efficiency with one of 4 × 4 nodes slowed by strangers | 0.887 | 0.882; 0.887 |
+
+The third row may be a loss of a point or two. A sender that runs at once gathers fewer blocks in a batch, which is the first thing to check. One more run of the last row's
+"before" gave 1.07, which cannot be, and is left out.
+
 ## What went wrong
 
 The lock's spin loop yielded every 5 µs, in case the holder was waiting for that core. A receiver that did so gave its core to the worker, and then waited for a whole task. The lock now records its holder's CPU.
