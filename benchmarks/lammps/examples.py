@@ -31,6 +31,12 @@ REACHES_OUT = re.compile(rb"(?m)^\s*(fix\s+\S+\s+\S+\s+(imd|ipi)|geturl|mdi|shel
 _machines = differential.Machines()
 
 
+def _unbroken(script: Path, seconds: float) -> differential.Outcome:
+    """Beside Lockstep's copy of LAMMPS, the plain one's long-range solvers round otherwise."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        return pool.submit(differential.unbroken, script, seconds).result()
+
+
 def shortened(script: bytes) -> bytes:
     return _MINIMIZE.sub(rb"\g<1>10", _RUN.sub(rb"\g<1>%d" % _SHORT, script))
 
@@ -38,17 +44,17 @@ def shortened(script: bytes) -> bytes:
 def judge(original: Path, seconds: float, on_trust: bool) -> dict[str, Any]:
     with tempfile.TemporaryDirectory() as scratch:
         folder = Path(scratch, "example")
-        shutil.copytree(original.parent, folder)
+        shutil.copytree(original.parent, folder, ignore_dangling_symlinks=True)
         script, is_shortened = folder / original.name, False
         if REACHES_OUT.search(script.read_bytes()):  # Plain LAMMPS would open sockets or shells.
             return _compare(script, differential.Outcome({}, {}), on_trust)
         try:
             try:
-                expected = differential.unbroken(script, seconds)
+                expected = _unbroken(script, seconds)
             except TimeoutError:
                 is_shortened = True
                 script.write_bytes(shortened(script.read_bytes()))
-                expected = differential.unbroken(script, 10 * seconds)
+                expected = _unbroken(script, 10 * seconds)
         except TimeoutError:
             return {"verdict": "too slow to compare"}
         except RuntimeError as error:
