@@ -30,8 +30,10 @@ The cores still see a block's nominal size, while a vault gets 500 bytes of it i
 | A run failed with "every copy is lost" while a copy was alive. An emptied node fetched a piece after it had sent its inventory, and then the source lost its disk. | The vault announces what it fetches, and the node amends its inventory. |
 | Each pass of a repair waited for every machine that was off, one after another, with a timeout that doubled up to 60 s. With four machines gone, a drain took over 30 s. | A machine that has timed out is probed by a thread of its own, and passes skip it meanwhile. |
 | Where a full disk shows only at the write or the fsync, as on Btrfs, ZFS and NFS, a second batch in the same file called it a disk error. The node was set aside, and the run recovered. | A failed segment remembers its error number. |
+| A vault that died between making its data folder and syncing that name left it unsynced for good. A power cut could then take every copy that its successors acknowledged. | Each start syncs the names on the way to the folder. |
+| A home vouched for a result over 1 MiB as soon as its file had been renamed, before the name and the row were durable. The keeper then deleted its copy. | A home vouches only for what its database lists. |
 
-No seed found an acknowledged copy that a power cut could take, or a torn write that was read as damage.
+No seed found a torn write that was read as damage.
 
 ## What it costs
 

@@ -1,12 +1,15 @@
 """A program reads its files from the node's disk, and is not to blame when that disk fails."""
 
+from pathlib import Path
+
 import pytest
 
 from lockstep.protocol import vault
 from lockstep.protocol.record import Phase
 from lockstep.vault.rules import Urgency
 from tests.simulation import faults, resting
-from tests.simulation.faults.disks import hang_disk
+from tests.simulation.disk import ROOT, Disk
+from tests.simulation.faults.disks import hang_disk, replace_disk
 from tests.simulation.stories import RUN, Story
 
 
@@ -117,3 +120,13 @@ def test_a_copy_that_a_node_fetches_after_its_inventory_counts():
     story.wait(10)
     assert story.record.phase is Phase.RUNNING, story.record.error
     story.reach(story.record.saved + 2)
+
+
+def test_a_data_folder_whose_maker_died_before_syncing_it_is_made_durable():
+    story = Story().reach(1)
+    host = story.hosts[1]
+    host.stop()
+    replace_disk(story, host, Disk())
+    host.file_system().make_folder(Path(ROOT))
+    host.restart()
+    assert host.disk.durable(ROOT)

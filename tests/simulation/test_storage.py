@@ -9,9 +9,10 @@ import pytest
 from lockstep.protocol import client
 from lockstep.protocol.control import Hello
 from lockstep.protocol.deletions import Deletions
-from lockstep.protocol.record import Kind, Phase
+from lockstep.protocol.record import Key, Kind, Phase
 from lockstep.vault.store.run import Run
 from tests.simulation import faults, storage
+from tests.simulation.file_system import FileSystem
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 
@@ -128,3 +129,22 @@ def test_deletions_merge_into_ranges():
     assert (odd | even | Deletions.of([("b", 3)])).ranges == {"a": ((0, 8),), "b": ((3, 3),)}
     assert [n for n in range(-1, 10) if ("a", n) in odd] == [1, 3, 5, 7]
     assert ("b", 1) not in odd
+
+
+def test_a_home_does_not_vouch_for_a_large_copy_whose_commit_is_under_way():
+    story = Story(costs_s=(0.01, 0.01), steps=40, stored_bytes=530_000).reach(0)
+    vouched = []
+
+    def ask(fs, path, target, real=FileSystem.rename):
+        real(fs, path, target)
+        if target.parent.name == "large":
+            step, _, generation = map(int, target.name.split("-"))
+            fs.threads.spawn(vouch, fs, Key(RUN, step, Kind.RESULT, 0, generation))
+
+    def vouch(fs, key):
+        if fs.threads.process.service._disk.run(RUN).vouch(key):
+            vouched.append(key in fs.disk.results)
+
+    with mock.patch.object(FileSystem, "rename", ask):
+        story.reach(39).wait(2)
+    assert vouched and all(vouched)

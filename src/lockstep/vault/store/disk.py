@@ -1,6 +1,7 @@
 """A node's data folder: its lock, its term, the cluster's settings and its runs."""
 
 import contextlib
+import errno
 from collections.abc import Callable
 from pathlib import Path
 
@@ -26,9 +27,7 @@ class DataFolder:
         self._root = root = root.absolute()
         self._mend = mend
         self._check_path = root / "check"
-        for folder in (*reversed(root.parents), root):
-            if not fs.exists(folder):
-                make_folder(fs, folder)
+        _make_root(fs, root)
         _lock(fs, root)
         for folder in (root / "records", root / "runs"):
             make_folder(fs, folder)
@@ -107,6 +106,19 @@ class DataFolder:
         with run.changed:
             run.changed.wait_for(lambda: run.kept, deadline - threads.now())
         return run if run.kept else None
+
+
+def _make_root(fs: FileSystem, root: Path) -> None:
+    """A predecessor may have made any of these folders, and died before syncing its name."""
+    for folder in (*reversed(root.parents), root):
+        if not fs.exists(folder):
+            make_folder(fs, folder)
+            continue
+        try:
+            fs.sync(folder.parent)
+        except OSError as error:  # The system's own folders may be unreadable or read-only.
+            if error.errno == errno.EIO:
+                raise
 
 
 def _lock(fs: FileSystem, root: Path) -> None:

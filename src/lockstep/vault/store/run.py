@@ -149,10 +149,11 @@ class Run:
                 return False
         try:
             self.stores[key.kind].verify(key)
+            # A large copy's file can be read before its name and its row are durable.
+            return key in self.archives[key.kind].listed(self.id, key.kind, key.step, key.step)
         except (Damaged, OSError):
             self.miss(key)
             return False
-        return True
 
     def let_go(self, keys: list[Key], record: RunRecord) -> None:
         """Deletes copies for which both of their homes in `record` have vouched."""
