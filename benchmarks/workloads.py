@@ -122,7 +122,7 @@ def spot(size: Size) -> Workload:
 def heavy_spot(size: Size) -> Workload:
     """Sending a simulation task's slice costs 65% of running the task, in each of 3 rounds."""
     density = 0.65 / TLS_CORE_S_PER_BYTE / 3
-    return replace(spot(size), goal=0.85, bytes_per_sim_core_s=density, in_memory=True)
+    return replace(spot(size), goal=0.88, bytes_per_sim_core_s=density, in_memory=True)
 
 
 def zipf(size: Size) -> Workload:
@@ -130,6 +130,16 @@ def zipf(size: Size) -> Workload:
     table = _table(size, skew, skew)
     table["piece"]["schedule"] = skew
     return Workload(table, 0.90)
+
+
+def sharp(size: Size) -> Workload:
+    """Three spots of one partition in 32 cost ten times as much. They move, meet and part."""
+    draw = random.Random(size.seed)
+    spots = [
+        {"kind": "spot", "times": 10, "share": 1 / 32, "start": draw.random(), "speed": speed}
+        for speed in (0.02, -0.01, 0.005)
+    ]
+    return Workload(_table(size, spots, spots[:1]), 0.92)
 
 
 def slow(size: Size) -> Workload:
@@ -216,6 +226,7 @@ WORKLOADS: dict[str, Callable[[Size], Workload]] = {
     "spot": spot,
     "spot-heavy": heavy_spot,
     "zipf": zipf,
+    "sharp": sharp,
     "slow": slow,
     **{
         f"nodes-{side**3 // 8}-{load}": _with(many_nodes, side=side, load=load)

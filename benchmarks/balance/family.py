@@ -46,6 +46,7 @@ class Workload:
     delay_s: float = 0.0002
     steps: int = 24
     seed: int = 0
+    barrier_first: bool = False  # It opens a step, so the last one's analysis need not wait for it.
 
     def costs(self):
         """Core-seconds by step and partition."""
@@ -107,6 +108,7 @@ def draw(seed):
         noise=0.02 if kind == "uniform" else pick.choice([0.02, 0.05, 0.15]),
         delay_s=pick.choice([0.0002, 0.0015]),
         seed=seed,
+        barrier_first=pick.random() < 0.5,
         **traits,
     )
 
@@ -176,7 +178,19 @@ class Play(Program):
             graph.slots += len(graph.groups[group])
             return list(range(graph.slots - len(graph.groups[group]), graph.slots))
 
+        def meet(own, rank):
+            address = load.rounds * _ROUND
+            graph.groups += [[0], list(range(1, self.partitions))]
+            if partition:
+                graph.exports.append(Export(own, address + partition, 1))
+                return receive(load.rounds + 1, 1)[0]
+            [own] = add("sum", Code(_mix, 0.002, 0), [own, *receive(load.rounds, 2)], 1, rank)
+            graph.exports.append(Export(own, address + _ROUND, 2))
+            return own
+
         own = 0
+        if load.barrier and load.barrier_first:
+            [own] = add("mix", Code(_mix, 0.0001, partition), [0, meet(0, 0)], 1, 0)
         for rank in range(load.rounds):
             graph.exports.append(Export(own, rank * _ROUND + partition, 0))
             cut = Code(_slices, 0.0001, [load.input_bytes] * count)
@@ -185,14 +199,8 @@ class Play(Program):
             forces = [add("force", code, [each], 1, rank + 1, False)[0] for each in slices]
             [own] = add("join", Code(_mix, 0.0001, 0), forces, 1, rank + 1)
         rank = load.rounds
-        if load.barrier:
-            graph.groups += [[0], list(range(1, self.partitions))]
-            if partition:
-                graph.exports.append(Export(own, rank * _ROUND + partition, 1))
-                [own] = receive(rank + 1, 1)
-            else:
-                [own] = add("sum", Code(_mix, 0.002, 0), [own, *receive(rank, 2)], 1, rank + 1)
-                graph.exports.append(Export(own, (rank + 1) * _ROUND, 2))
+        if load.barrier and not load.barrier_first:
+            own = meet(own, rank + 1)
         merge = _task("merge", Code(_merge, 0.0001), [0, own], 1, 2, rank + 2, hashed=[0, 1])
         graph.tasks.append(merge)
         return graph

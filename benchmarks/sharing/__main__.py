@@ -1,4 +1,4 @@
-"""python -m benchmarks.sharing crowd flood first viewers"""
+"""python -m benchmarks.sharing crowd bursts flood first viewers"""
 
 import itertools
 import json
@@ -12,15 +12,15 @@ from pathlib import Path
 import click
 
 from benchmarks.sharing import viewers
-from benchmarks.sharing.crowd import Sample, arrivals, figures
+from benchmarks.sharing.crowd import Crowd, Sample, arrivals, bursts, figures
 from benchmarks.sharing.lab import Job, Lab, running_lab
 from lockstep.protocol.record import Phase
 
 SMALL = Job(partitions=4, steps=5, task_s=0.05)
 
 
-def crowd(lab: Lab, draw: random.Random) -> dict:
-    people, began, samples = arrivals(draw), time.monotonic(), []
+def crowd(lab: Lab, people: Crowd) -> dict:
+    began, samples = time.monotonic(), []
 
     def arrive(user: str):
         at_s, job = people[user]
@@ -63,7 +63,8 @@ def _first_results_s(lab: Lab, group: str, users: int) -> list[float]:
 
 
 CASES = {
-    "crowd": crowd,
+    "crowd": lambda lab, draw: crowd(lab, arrivals(draw)),
+    "bursts": lambda lab, draw: crowd(lab, bursts(draw)),
     "flood": flood,
     "first": lambda lab, draw: {"first_result_s": _first_results_s(lab, "user", 7)},
     "viewers": lambda lab, draw: viewers.compare(lab),

@@ -3,12 +3,12 @@
 import itertools
 import random
 import statistics
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-from benchmarks.sharing.lab import Job
+from benchmarks.sharing.lab import ROUNDS, Job
 from lockstep.protocol.record import RunRecord
 
-USERS, ARRIVING_S = 40, 50
+USERS, ARRIVING_S, BURSTS = 40, 50, 4
 
 Crowd = dict[str, tuple[float, Job]]
 
@@ -32,6 +32,29 @@ def arrivals(draw: random.Random) -> Crowd:
     jobs = {f"user{number:02}": _uneven_job(draw) for number in range(USERS)}
     times = sorted(draw.uniform(0, ARRIVING_S) for _ in jobs)
     return {user: (at_s, jobs[user]) for user, at_s in zip(jobs, times, strict=True)}
+
+
+def bursts(draw: random.Random) -> Crowd:
+    """The users arrive in a few groups, and their runs differ up to a thousandfold in work."""
+    times = [0.0, *(draw.uniform(0, ARRIVING_S) for _ in range(BURSTS - 1))]
+    crowd = {}
+    for number, (user, (_, job)) in enumerate(arrivals(draw).items()):
+        size = {"partitions": round(2 ** draw.uniform(0, 7)), "steps": draw.randint(5, 40)}
+        crowd[user] = (times[number % BURSTS], replace(job, **size))
+    return crowd
+
+
+def work_bound_s(crowd: Crowd, cores: int) -> float:
+    """No schedule ends sooner: neither the work that is yet to arrive, nor any run's own rounds."""
+    runs = crowd.values()
+    return max(
+        at_s
+        + max(
+            sum(each.core_s for later_s, each in runs if later_s >= at_s) / cores,
+            job.steps * (ROUNDS * job.task_s + job.serial_s),
+        )
+        for at_s, job in runs
+    )
 
 
 def _uneven_job(draw: random.Random) -> Job:
@@ -66,6 +89,7 @@ def figures(crowd: Crowd, samples: list[Sample], cores: int) -> dict:
         "waiting_s": waiting_s,
         "efficiency_overall": last.useful_s / last.at_s / cores,
         "wall_s": last.at_s,
+        "against_work_bound": work_bound_s(crowd, cores) / last.at_s,
         "first_result_median_s": statistics.median(first_s.values()),
         "first_result_max_s": max(first_s.values()),
         "turnaround_mean_s": statistics.fmean(ended_s.values()),

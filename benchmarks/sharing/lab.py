@@ -33,6 +33,10 @@ class Job:
         """The cores that one round of its simulation fills."""
         return self.partitions * self.tasks
 
+    @property
+    def core_s(self) -> float:
+        return self.steps * self.width * self.task_s * ROUNDS * (1 + self.analysis)
+
     def write(self, path: Path) -> Path:
         cost_s = self.tasks * self.task_s * ROUNDS
         noise = f'schedule = [{{ kind = "noise", sigma = {self.noise} }}]\n' if self.noise else ""

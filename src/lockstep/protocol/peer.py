@@ -53,6 +53,7 @@ class Steal(Message):
 
     cores: int
     pace: Pace
+    sides: list[Side]
 
 
 class Volunteer(Message):
@@ -68,10 +69,11 @@ class Shipped(Struct, array_like=True):
     name: str
     predicted_s: float
     call: Call  # With no inputs of its own:
-    inputs: list[int]  # these index the shipment's blobs.
+    inputs: list[int]  # these are numbers of blobs in this shipment, or in the one before it.
 
 
 class Shipment(Message):
+    numbers: list[int]  # Of its blobs.
     tasks: list[Shipped]
     offer: Pace | None  # If it has more.
 

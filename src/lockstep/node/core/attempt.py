@@ -27,6 +27,7 @@ from lockstep.node.core.scheduling.ready_queue import (
     StolenTask,
     Tenant,
     Unfolding,
+    queue_ready,
 )
 from lockstep.node.core.scheduling.speed import Speedometer
 from lockstep.node.core.scheduling.steps import Pipeline, Stage
@@ -128,9 +129,7 @@ class Attempt:
             self._pace_at = now + _PACE_PARTITION_S * len(partitions)
             for usage in () if self.shipping.is_sure else self.simulation.unreported():
                 meter.add(usage)  # Peers must not see a guess for as long as a report takes.
-            simulation, analysis = (each.gauge(0, meter.share) for each in self.pipelines)
-            owed = max(1.0, simulation.position - analysis.position - 1)  # One may be kept back.
-            load_s = (simulation.cost_s + owed * analysis.cost_s) / cores
+            load_s = sum(each.gauge(0, meter.share).cost_s for each in self.pipelines) / cores
             is_sure = self.analysis.computed_through() >= max(self._first_step, 0)
             self.shipping.set_pace(peer.Pace(meter.share, meter.clock, load_s), is_sure)
         self.shipping.tick(now)
@@ -145,8 +144,7 @@ class Attempt:
 
     def trade(self, idle: int, now: float) -> None:
         """After cores have been given out: offers tasks to other nodes, or asks for theirs."""
-        is_done = not any(stage.computing for stage in self.stages())
-        spare = self.shipping.settle(idle, is_done, now)
+        spare = self.shipping.settle(idle, now)
         for lane in self.lanes:
             lane.warn_after(spare)
 
@@ -202,9 +200,7 @@ class Attempt:
         words = self._post_some(_POSTED_WORDS_MAX)
         while news := self.board.collect():
             ready, unlinked, ended = news
-            for job in ready:
-                lane = self.lanes[job.part.flow.side]
-                lane.push(OwnTask(lane, job))
+            queue_ready(self.lanes, ready)
             for node in unlinked:
                 self._link(node)
             self._chores.add(self._computed, zip(ended, itertools.repeat(now)))
@@ -261,9 +257,6 @@ class Attempt:
             return Use.WAIT_ANALYSIS
         delay = self.copies.delay(record.published + 1) or self.copies.delay(record.saved + 1)
         return delay or Use.WAIT_COMMIT
-
-    def stages(self) -> list[Stage]:
-        return [stage for pipeline in self.pipelines for stage in pipeline.stages.values()]
 
     def stuck(self, lanes: list[ReadyQueue]) -> str | None:
         """When nothing here is queued, away or with the vault: what waits for what."""

@@ -20,7 +20,7 @@ _BENCH_BELOW, _RETURN_ABOVE = 0.35, 0.5  # Of the median speed.
 
 _GAIN_MIN = 0.03  # Of a step.
 _PATIENCE_STEPS, _PATIENCE_S = 0.1, 0.05  # So much must have been lost before anything moves.
-_STALENESS = 0.5  # A cut is out of date when it takes effect, by this much of a step's change.
+_STALENESS = 1.5  # A cut is out of date when it takes effect, by so many steps' mean change.
 _DOUBT = 1.1  # A partition may cost so much more on another node, since rates are inexact.
 _MOVE_BYTE_S = 4e-9
 _HORIZON_STEPS = 10
@@ -56,7 +56,7 @@ class Balancer:
         self.geometry = geometry
         self._places: dict[str, Place] = {}  # Kept for a node that is away, which so returns there.
         self._before: Sequence[float] = ()
-        self._changes: deque[float] = deque([0.0], maxlen=3)
+        self._changes: deque[float] = deque([0.0], maxlen=8)
         self._lost_s = 0.0
 
     def cut(self, owners: Sequence[str], costs: Sequence[float], rates: Rates) -> list[str]:
@@ -95,7 +95,7 @@ class Balancer:
         step_s = seen.step_s or peak_s
         # The more the fullest node idles, the less often it is the one that others wait for.
         loss_s = (peak_s - level_s) * min(1.0, peak_s / step_s) ** 2
-        stale_s = _STALENESS * statistics.median_low(self._changes) * level_s
+        stale_s = _STALENESS * statistics.fmean(self._changes) * level_s
         if self._before:
             scale, before = sum(costs) / sum(self._before), _loads(owners, self._before, rates)
             changes = {name: load - before[name] * scale for name, load in loads.items()}

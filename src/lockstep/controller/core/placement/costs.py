@@ -6,8 +6,6 @@ from collections.abc import Mapping
 from lockstep.protocol.control import Work
 from lockstep.protocol.graph import Side
 
-_JUMP = 0.3  # A smaller change of a cost may be noise, and counts half.
-
 
 class Costs:
     def __init__(self, partitions: int) -> None:
@@ -40,9 +38,7 @@ class Costs:
     def learn(self, side: Side, node: str, work: Work) -> None:
         cpu_s, ran_on = self._cpu_s[side], self._ran_on[side]
         for partition, new, nbytes in zip(work.partitions, work.costs_s, work.nbytes, strict=True):
-            old = cpu_s[partition]
-            steady = ran_on[partition] == node and abs(new - old) < _JUMP * old
-            cpu_s[partition], ran_on[partition] = (old + new) / 2 if steady else new, node
+            cpu_s[partition], ran_on[partition] = new, node
             if side is Side.SIMULATION:
                 self.nbytes[partition] = nbytes
 

@@ -171,8 +171,10 @@ class Planner:
         before = _owners(last, record)
         owners: Sequence[str] = before
         balancer, (costs, rates) = self.balancer_of(record), self._measure(record, ready)
-        if set(rates) != (self._fitted or set(last.nodes)) or set(last.nodes) - rates.keys():
+        if rates.keys() - (self._fitted or set(last.nodes)):
             owners = balancer.cut(before, costs, rates)
+        elif set(last.nodes) - rates.keys():
+            owners = balancer.repair(before, costs, rates)
         elif self._steers(record):
             owners = balancer.rebalance(before, costs, rates, self.costs)
         self._fitted = frozenset(rates)

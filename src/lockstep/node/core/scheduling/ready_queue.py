@@ -3,10 +3,11 @@
 import heapq
 import itertools
 import math
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 
 from lockstep.board import Board, Job, Queue
-from lockstep.node.core.scheduling.costs import SHIPPABLE_FROM_S, Predictor
+from lockstep.node.core.scheduling.costs import Predictor
 from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.protocol.graph import Blob, Side
 from lockstep.protocol.peer import Shipped
@@ -20,6 +21,15 @@ Priority = tuple[int, int]
 """Oldest step first, and then by `graph.order_of`."""
 
 _UNFOLD_S = 0.0005
+
+
+def identity(blob: Blob) -> object:
+    """Equal for two blobs of one block, for as long as either is held."""
+    return blob.offset, blob.nbytes, blob.rows, blob.form, blob.digest
+
+
+def sizes_of(blobs: Iterable[Blob]) -> dict[object, int]:
+    return {identity(blob): blob.nbytes for blob in blobs}
 
 
 class Item:
@@ -76,8 +86,13 @@ class OwnTask(Item):
         super().__init__(lane, job.name, predicted_s, (self.part.flow.step, job.order))
         self.wide = job.wide
         self.taken_back = False  # Only at home can it fail its run.
-        if predicted_s >= SHIPPABLE_FROM_S and not (job.wide or job.builtin):
-            self.ship_s = lane.predictor.ship_s(job.kind, predicted_s, job.input_bytes)
+        self.ship_s = self.price(job.input_bytes)
+
+    def price(self, input_bytes: int) -> float:
+        """Of shipping it, if so many bytes have to travel with it."""
+        if self.wide or self.job.builtin or self.taken_back:
+            return math.inf
+        return self.lane.predictor.ship_s(self.job.kind, self.predicted_s, input_bytes)
 
     def message(self) -> Call:
         return self.job.call()
@@ -91,13 +106,15 @@ class StolenTask(Item):
 
     __slots__ = ("call", "id", "owner")
 
-    def __init__(self, lane: "ReadyQueue", owner: str, shipped: Shipped, blobs: list[Blob]) -> None:
+    def __init__(
+        self, lane: "ReadyQueue", owner: str, shipped: Shipped, inputs: list[Blob]
+    ) -> None:
         super().__init__(lane, shipped.name, shipped.predicted_s, (-2, shipped.step))
         self.step = shipped.step
         self.owner = owner
         self.id = shipped.id
         self.call = shipped.call
-        self.call.inputs = [blobs[index] for index in shipped.inputs]
+        self.call.inputs = inputs
 
     def message(self) -> Call:
         return self.call
@@ -217,3 +234,15 @@ class ReadyQueue:
     def _short_first(self) -> bool:
         short = self.short
         return short.count > 0 and (not self.heap or short.priority < self.heap[0][0])
+
+
+def queue_ready(lanes: Sequence[ReadyQueue], jobs: Sequence[Job]) -> None:
+    """Tasks that read the same large block share the price of shipping it."""
+    items = [OwnTask(lanes[job.part.flow.side], job) for job in jobs]
+    heavy = (item for item in items if item.price(0) < item.ship_s == math.inf)
+    inputs = {item: sizes_of(item.job.call().inputs) for item in heavy}
+    readers = Counter(block for sizes in inputs.values() for block in sizes)
+    for item, sizes in inputs.items():
+        item.ship_s = item.price(sum(size // readers[block] for block, size in sizes.items()))
+    for item in items:
+        item.lane.push(item)

@@ -39,10 +39,10 @@ class Rejoin:
         self._ask_at = 0.0
 
     def update(self, record: RunRecord) -> None:
-        plan, was_homeless = record.plan, self._homeless
+        plan, is_new = record.plan, self._here not in self._crew
         self._crew = plan.crew
         self._homeless = self._here in plan.crew and self._here not in plan.layouts[0].partitions_of
-        if self._homeless != was_homeless:
+        if is_new or not self._homeless:
             self._lacking = list(Side) * self._homeless
 
     def tick(self, record: RunRecord, speed: float, now: float) -> None:

@@ -12,7 +12,15 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import cast
 
-from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, ReadyQueue, StolenTask
+from lockstep.node.core.scheduling.costs import SHIP_BYTE_S
+from lockstep.node.core.scheduling.ready_queue import (
+    Item,
+    OwnTask,
+    ReadyQueue,
+    StolenTask,
+    identity,
+    sizes_of,
+)
 from lockstep.protocol.graph import Blob, Side
 from lockstep.protocol.peer import Offer, Pace, PeerMessage, Returned, Shipment, Shipped, Steal
 from lockstep.protocol.record import RunRecord
@@ -23,6 +31,7 @@ _CHEAP = 0.15
 _RING_FILLED = 0.7
 _FAR_FASTER = 2.5
 _BYTES_AVERSION = 4  # Bytes also hold up the two agents, and with them every halo behind.
+_SEND_BYTE_S = SHIP_BYTE_S / 2  # The two ends work at the same time.
 _JUMP, _SMOOTHING = 0.2, 0.2
 _ALIKE, _ALIKE_AT_FIRST = 1.05, 2.5  # The ratio up to which two loads count as equal.
 _UNEVEN, _UNEVEN_STEPS = 1.25, 8
@@ -102,12 +111,19 @@ class Shipping:
         self._paces: dict[str, Pace] = {}  # As peers last gave them.
         self.faster: list[str] = []  # Peers that are far faster than this node.
         self._asked: dict[str, tuple[int, float]] = {}
+        # Both ends keep the inputs of their last shipment, by number, until its step is published.
+        self._sent: dict[str, tuple[int, dict[int, Blob]]] = {}
+        self._received: dict[str, tuple[int, dict[int, Blob]]] = {}
+        self._sending_until = 0.0
         self._serial = self._saved = self._uneven_until = -1
         self._ahead = 1.0  # Falls towards 0 as tasks get longer than a round trip.
         self.update(record)
 
     def update(self, record: RunRecord) -> None:
         plan, self._saved = record.plan, record.saved
+        for kept in (self._sent, self._received):
+            for node in [node for node, (step, _) in kept.items() if step <= record.published]:
+                del kept[node]
         if plan.serial == self._serial:
             return
         self._serial = plan.serial
@@ -132,38 +148,43 @@ class Shipping:
 
     def push(self, now: float) -> None:
         """Serves far faster peers unasked, before this node's own cores hold everyone up."""
-        if self.faster and any(lane.all_shippable for lane in self._lanes):
-            busy = Counter(away.thief for away in self.away.values())
-            each = math.ceil(sum(lane.all_shippable for lane in self._lanes) / len(self.faster))
-            for node in sorted(self.faster, key=busy.__getitem__):
-                if items := self._pick(node, min(each, 2 * self._cores - busy[node])):
+        nodes = self.faster
+        while nodes and (count := sum(lane.all_shippable for lane in self._lanes)):
+            busy, each = Counter(away.thief for away in self.away.values()), -(-count // len(nodes))
+            untried, nodes = sorted(nodes, key=busy.__getitem__), []
+            for node in untried:
+                if items := self._pick(node, min(each, 2 * self._cores - busy[node]), [*Side], now):
                     self.ship(node, items, now)
+                    nodes.append(node)  # It now has inputs that would take others too long to get.
 
-    def settle(self, free: int, is_done: bool, now: float) -> int | None:
+    def settle(self, free: int, now: float) -> int | None:
         """Offers or asks, as the queues stand now that every free core has had its pick.
 
-        A node `is_done` when no step that it may begin has work left. If it means to ask
-        later, it returns how many more tasks may start before then.
+        If it means to ask later, it returns how many more tasks may start before then.
         """
-        pace = Pace(self.pace.share, self.pace.clock) if is_done else self.pace
         if shippable := sum(lane.all_shippable for lane in self._lanes):
             task_s = self._ready_s() / shippable
             self._ahead = _ROUND_TRIP_S / max(task_s, _ROUND_TRIP_S)
         if self._untold and not free and self._has_backlog():
             for node in [node for node, after in self._untold.items() if after <= now]:
                 self._send(node, Offer(*self._head, [], self._offer_to(node)))
-        wanted = 1
-        if self._steals and max(self._offers.values(), default=0.0) > pace.load_s * self._alike:
-            # Asking a little early hides the round trip, but a long task would only wait here.
-            ready = sum(lane.waiting for lane in self._lanes)
-            asked = sum(cores for cores, _ in self._asked.values())
-            wanted = free + round((self._cores + 2) // 3 * self._ahead) - ready - asked
-            if wanted > 0:
-                node = max(self._offers, key=self._offers.__getitem__)
-                del self._offers[node]
-                self._asked[node] = (wanted, now + _ASK_TIMEOUT_S)
-                self._send(node, Steal(*self._head, [], wanted, pace))
-        return -wanted if wanted <= 0 else None
+        busiest_s, sides = max(self._offers.values(), default=0.0), [*Side]
+        if not self._steals or busiest_s <= self.pace.load_s * self._alike:
+            return None
+        can_wait = self._lanes[Side.ANALYSIS].waiting and self._simulation_first
+        if can_wait and busiest_s > self.pace.load_s * _UNEVEN and not self.faster:
+            sides = [Side.SIMULATION]  # All will wait for that node's, and need analysis then.
+        # Asking a little early hides the round trip, but a long task would only wait here.
+        ready = sum(self._lanes[side].waiting for side in sides)
+        asked = sum(cores for cores, _ in self._asked.values())
+        wanted = free + round((self._cores + 2) // 3 * self._ahead) - ready - asked
+        if wanted <= 0:
+            return -wanted
+        node = max(self._offers, key=self._offers.__getitem__)
+        del self._offers[node]
+        self._asked[node] = (wanted, now + _ASK_TIMEOUT_S)
+        self._send(node, Steal(*self._head, [], wanted, self.pace, sides))
+        return None
 
     def tick(self, now: float) -> None:
         self._asked = {node: ask for node, ask in self._asked.items() if ask[1] > now}
@@ -178,7 +199,7 @@ class Shipping:
 
     def lost(self, node: str, now: float) -> None:
         """The link to a node broke, or it has left the run."""
-        for table in (self._offers, self._paces, self._asked):
+        for table in (self._offers, self._paces, self._asked, self._sent):
             table.pop(node, None)
         if node in self._peers:
             self._untold[node] = now + _OVERDUE_SLACK_S
@@ -192,38 +213,50 @@ class Shipping:
 
     def on_steal(self, node: str, steal: Steal, now: float) -> None:
         self._hear(node, steal.pace)
-        items = self._pick(node, steal.cores) if node in self._peers else []
+        items = self._pick(node, steal.cores, steal.sides, now) if node in self._peers else []
         offer = self._offer_to(node) if items and self._has_backlog() else None
         if not offer and node in self._peers:
             self._untold[node] = now if items else now + _REST_S / min(1, self._speed(node)) ** 2
         self.ship(node, items, now, offer)
 
     def ship(self, node: str, items: list[OwnTask], now: float, offer: Pace | None = None) -> None:
-        blobs: dict[object, tuple[int, Blob]] = {}  # Each travels once, whoever reads it.
-        tasks = []
+        _, kept = self._sent.get(node, (0, {}))
+        # No number is used twice, so a thief can lack an input, but cannot take a wrong one.
+        numbers = {identity(blob): number for number, blob in kept.items()}
+        tasks, read = [], dict[int, Blob]()
         for item in items:
-            number, call = next(self._ids), item.job.call()
-            due = now + _OVERDUE_FACTOR * item.predicted_s / self._speed(node) + _OVERDUE_SLACK_S
-            self.away[number] = _Away(item, node, due)
-            inputs = [blobs.setdefault(_identity(b), (len(blobs), b))[0] for b in call.inputs]
-            call.inputs = []
-            tasks.append(
-                Shipped(
-                    number, item.lane.side, item.step, item.name, item.predicted_s, call, inputs
-                )
-            )
-        payload = [blob for _, blob in blobs.values()]
+            call = item.job.call()
+            inputs = [numbers.setdefault(identity(blob), next(self._ids)) for blob in call.inputs]
+            read.update(zip(inputs, call.inputs, strict=True))
+            call.inputs, self._sent[node] = [], (item.step, read)
+            about = (item.lane.side, item.step, item.name, item.predicted_s)
+            tasks.append(Shipped(next(self._ids), *about, call, inputs))
+        new = {number: blob for number, blob in read.items() if number not in kept}
+        nbytes = sum(blob.nbytes for blob in new.values())
+        self._sending_until = max(now, self._sending_until) + nbytes * _SEND_BYTE_S
+        for item, task in zip(items, tasks, strict=True):
+            takes_s = self._sending_until - now + item.predicted_s / self._speed(node)
+            due = now + _OVERDUE_FACTOR * takes_s + _OVERDUE_SLACK_S
+            self.away[task.id] = _Away(item, node, due)
         self.tasks_shipped += len(tasks)
-        self.bytes_moved += sum(blob.nbytes for blob in payload)
-        self._send(node, Shipment(*self._head, payload, tasks, offer))
+        self.bytes_moved += nbytes
+        self._send(node, Shipment(*self._head, [*new.values()], [*new], tasks, offer))
 
     def on_shipment(self, node: str, shipment: Shipment) -> None:
         self._asked.pop(node, None)
         self.on_offer(node, shipment.offer)
         self.guests += len(shipment.tasks)
-        for shipped in shipment.tasks:
-            lane = self._lanes[shipped.side]
-            lane.push(StolenTask(lane, node, shipped, shipment.blobs))
+        _, kept = self._received.get(node, (0, {}))
+        blobs = kept | dict(zip(shipment.numbers, shipment.blobs, strict=True))
+        read = {n: blobs[n] for task in shipment.tasks for n in task.inputs if n in blobs}
+        for task in shipment.tasks:
+            self._received[node] = (task.step, read)
+            inputs = [read[number] for number in task.inputs if number in read]
+            guest = StolenTask(self._lanes[task.side], node, task, inputs)
+            if len(inputs) == len(task.inputs):
+                guest.lane.push(guest)
+            else:  # A link has broken, or this node heard first that their step is published.
+                self.give_back(guest, [], None)
         self._turn_guests_away()
 
     def give_back(self, guest: StolenTask, outputs: list[Blob], usage: Usage | None) -> None:
@@ -262,12 +295,8 @@ class Shipping:
             self._uneven_until = self._saved + _UNEVEN_STEPS
 
     @property
-    def _in_waves(self) -> bool:
-        """Long tasks make few waves in a round, so the simulation must not miss one.
-
-        That holds until the analysis is due.
-        """
-        return self._ahead < 0.25 and self._lanes[Side.SIMULATION].loan >= 0
+    def _simulation_first(self) -> bool:
+        return self._lanes[Side.SIMULATION].loan >= 0
 
     def _turn_guests_away(self) -> None:
         """A node that has left the run has no program, and would keep them until it returns."""
@@ -276,9 +305,10 @@ class Shipping:
                 self.give_back(cast(StolenTask, lane.pop()), [], None)
 
     def _take_back(self, number: int) -> None:
-        item = self.away.pop(number).item
-        item.keep_at_home()
-        item.lane.push(item)
+        away = self.away.pop(number)
+        self._sent.pop(away.thief, None)
+        away.item.keep_at_home()
+        away.item.lane.push(away.item)
 
     def _ready_s(self) -> float:
         return sum(lane.ready_s + lane.short.ready_s for lane in self._lanes)
@@ -296,42 +326,47 @@ class Shipping:
         pace = self._paces.get(node)
         return pace.share * pace.clock / self.pace.clock if pace else 1.0
 
-    def _pick(self, node: str, count: int) -> list[OwnTask]:
+    def _pick(self, node: str, count: int, sides: list[Side], now: float) -> list[OwnTask]:
         """The one rule: the thief has less to do in a step, and would end the task sooner."""
         thief, here = self._paces.get(node), self.pace
-        if count <= 0 or thief is None or here.load_s <= thief.load_s * self._alike:
+        if count <= 0 or thief is None or (gap_s := here.load_s - thief.load_s * self._alike) <= 0:
             return []
         speed = self._speed(node)
         urgent = speed > here.share / 2  # A slow thief must stay off the critical path.
-        allowed = self._lanes if urgent else self._lanes[Side.ANALYSIS :]
+        allowed = [self._lanes[side] for side in sides if urgent or side is Side.ANALYSIS]
         picked: list[OwnTask] = []
         passed: list[Item] = []
         for lane in allowed:
             lane.recall(count, urgent)
         queued_s = self._ready_s() / self._cores
+        wait_s = max(0.0, self._sending_until - now)
+        there = sizes_of(self._sent.get(node, (0, {}))[1].values())
         while len(picked) < count and len(passed) < 4 * self._cores:
             lanes = [lane for lane in allowed if lane.shippable and lane.open]
             if not lanes:
                 break
-            hurry = urgent and self._in_waves
-            item = (lanes[0] if hurry else min(lanes, key=_shipping_order)).pop(urgent)
-            task_s, ship_s = item.predicted_s, _BYTES_AVERSION * item.ship_s
-            there_s = (min(task_s, _ROUND_TRIP_S) / 2 + task_s + ship_s) / speed
-            if isinstance(item, OwnTask) and there_s < (queued_s + task_s) / here.share:
+            item = min(lanes, key=self._shipping_order).pop(urgent)
+            if not isinstance(item, OwnTask) or item.ship_s == math.inf:
+                passed.append(item)
+                continue
+            task_s, sizes = item.predicted_s, sizes_of(item.job.call().inputs)
+            nbytes = sum(size for block, size in sizes.items() if block not in there)
+            ship_s = min(item.ship_s, item.price(nbytes))
+            send_s = nbytes * _SEND_BYTE_S
+            extra_s = min(task_s, _ROUND_TRIP_S) / 2 + max(send_s, _BYTES_AVERSION * ship_s)
+            there_s = wait_s * bool(nbytes) + (extra_s + task_s) / speed
+            if send_s < gap_s and there_s < (queued_s + task_s) / here.share:
                 picked.append(item)
-                queued_s -= task_s / self._cores
+                there |= sizes
+                queued_s, wait_s = queued_s - task_s / self._cores, wait_s + send_s
             else:
                 passed.append(item)
         for item in passed:
             item.lane.push(item)
         return picked
 
-
-def _identity(blob: Blob) -> object:
-    return blob.offset, blob.nbytes, blob.rows, blob.form, blob.digest
-
-
-def _shipping_order(lane: ReadyQueue) -> tuple[bool, int]:
-    """Tasks that are cheap to ship first, and among those the oldest step."""
-    head = lane.heap[0][2]
-    return math.inf > head.ship_s > _CHEAP * head.predicted_s, head.step
+    def _shipping_order(self, lane: ReadyQueue) -> tuple[float, int]:
+        """Tasks that are cheap to ship first, and among those what this node would run first."""
+        head = lane.heap[0][2]
+        price = head.ship_s / head.predicted_s if head.ship_s < math.inf else 0.0
+        return max(price, _CHEAP), lane.side if self._simulation_first else head.step
