@@ -10,9 +10,9 @@ from pathlib import Path
 from benchmarks.balance import family, trial
 
 
-def _play(seed):
+def _play(policy, seed):
     kind, load = family.draw(seed)
-    return {"seed": seed, "kind": kind, **trial.play(load)._asdict()}
+    return {"seed": seed, "kind": kind, **trial.play(load, policy)._asdict()}
 
 
 def _line(label, rows):
@@ -28,9 +28,11 @@ def main():
     parser.add_argument("first", type=int, help="the first seed")
     parser.add_argument("count", type=int)
     parser.add_argument("--record", type=Path, help="keeps every run, as JSON")
+    parser.add_argument("--policy", default="auto")
     options = parser.parse_args()
     with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool:
-        rows = pool.map(_play, range(options.first, options.first + options.count), chunksize=1)
+        seeds = range(options.first, options.first + options.count)
+        rows = pool.starmap(_play, [(options.policy, seed) for seed in seeds], chunksize=1)
     if options.record:
         options.record.write_text(json.dumps(rows))
     print("kind      runs   mean  worst tenth  moved  shipped")

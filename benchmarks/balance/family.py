@@ -40,6 +40,7 @@ class Workload:
     analysis: float = 0.3  # Its share of the work.
     noise: float = 0.03
     zipf: float = 0.0
+    phases: tuple[float, ...] = (1,)  # The cost in each of some equal parts of the run.
     spots: tuple[Spot, ...] = ()
     clocks: dict[int, float] = field(default_factory=dict)  # By node.
     crowded: dict[int, float] = field(default_factory=dict)  # From step 4 to step 14.
@@ -57,6 +58,7 @@ class Workload:
         table = [
             [
                 cost
+                * self.phases[step * len(self.phases) // self.steps]
                 * draw.lognormvariate(0, self.noise)
                 * (1 + sum(spot.times - 1 for spot in self.spots if spot.covers(place, step)))
                 for cost, place in zip(base, places, strict=True)

@@ -7,6 +7,7 @@ from collections import Counter
 import pytest
 
 from lockstep.controller.core.placement import balance
+from lockstep.controller.core.placement.costs import Costs
 from lockstep.controller.core.placement.geometry import Geometry
 from lockstep.protocol.layout import Topology
 
@@ -72,3 +73,16 @@ def test_a_lost_machines_partitions_are_spread_and_come_back():
     assert max(Counter(during).values()) == 9
     after = balancer.cut(during, costs, capacity)
     assert runs_of(after) == dict.fromkeys(capacity, 1)
+
+
+@pytest.mark.parametrize(
+    ("speed", "step_s", "moves"), [(4, 15.0, False), (4, 40.0, True), (0, 15.0, True)]
+)
+def test_many_nodes_leave_a_moving_spot_to_shipping_while_that_hides_it(speed, step_s, moves):
+    (balancer, capacity, owners), seen, moved = cluster(64), Costs(512), False
+    rates = dict.fromkeys(capacity, 1.0)
+    for step in range(4):
+        seen.on_saved(step * step_s)
+        costs = [5.0 if 0 <= p - speed * step < 64 else 1.0 for p in range(512)]
+        moved |= step > 0 and balancer.rebalance(owners, costs, rates, seen) != owners
+    assert moved == moves

@@ -21,6 +21,8 @@ _BENCH_BELOW, _RETURN_ABOVE = 0.35, 0.5  # Of the median speed.
 _GAIN_MIN = 0.03  # Of a step.
 _PATIENCE_STEPS, _PATIENCE_S = 0.1, 0.05  # So much must have been lost before anything moves.
 _STALENESS = 1.5  # A cut is out of date when it takes effect, by so many steps' mean change.
+_HIDDEN = 1.3  # Of an even step. Up to this length, shipping does well enough.
+_RISE = 0.15  # Of a node's share. A partition that gains more in a step is in a moving spot.
 _DOUBT = 1.1  # A partition may cost so much more on another node, since rates are inexact.
 _MOVE_BYTE_S = 4e-9
 _HORIZON_STEPS = 10
@@ -68,7 +70,7 @@ class Balancer:
             fullest = sorted(load, key=lambda name: -load[name] / rates.get(name, 1e-9))
             for name, host in zip([n for n in rates if n not in places], itertools.cycle(fullest)):
                 places[name] = places[host]
-        cells, costs = range(len(costs)), _capped(costs, rates)
+        cells = range(len(costs))
         # Unlike partitions leave any cut a little uneven, so one that is no worse may stay.
         leeway = min(_LEEWAY_MAX, (max(costs) / sum(costs) - 1 / len(costs)) * len(rates))
         cut = self.geometry.divide(cells, costs, _rooms(costs, rates), places, owners, leeway)
@@ -96,11 +98,17 @@ class Balancer:
         # The more the fullest node idles, the less often it is the one that others wait for.
         loss_s = (peak_s - level_s) * min(1.0, peak_s / step_s) ** 2
         stale_s = _STALENESS * statistics.fmean(self._changes) * level_s
+        rise = math.inf
         if self._before:
             scale, before = sum(costs) / sum(self._before), _loads(owners, self._before, rates)
             changes = {name: load - before[name] * scale for name, load in loads.items()}
             self._changes.append(_excess_s(changes, 0.0) / level_s)
+            rise = max(map(operator.sub, costs, self._before))
         self._before = costs
+        # Among many nodes a move opens new links, and shipping follows a moving spot for less.
+        is_hidden = step_s < _HIDDEN * level_s
+        if len(rates) > _MESH_NODES and is_hidden and rise > _RISE * sum(costs) / len(rates):
+            return owners
 
         def gain_s(left_s: float) -> float:
             return loss_s * (1 - math.hypot(left_s, stale_s) / (excess_s or 1))
@@ -148,20 +156,6 @@ class Balancer:
 
 def moved(before: Sequence[str], after: Sequence[str]) -> int:
     return sum(map(operator.ne, before, after))
-
-
-def _capped(costs: Sequence[float], rates: Rates) -> Sequence[float]:
-    """However dear a partition is, it fills only one node, and the others share the rest."""
-    cost, rate = sum(costs), sum(rates.values())
-    fastest = sorted(rates.values(), reverse=True)
-    for dearest, its in zip(
-        heapq.nlargest(min(len(rates), len(costs)) - 1, costs), fastest, strict=False
-    ):
-        if dearest <= cost * its / rate:
-            break
-        cost, rate = cost - dearest, rate - its
-    limit = cost * fastest[0] / rate
-    return [min(each, limit) for each in costs]
 
 
 def _rooms(costs: Sequence[float], rates: Rates) -> dict[str, float]:
