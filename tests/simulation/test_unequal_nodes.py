@@ -52,7 +52,9 @@ def test_work_leaves_a_hot_node_only_if_that_repays_its_bytes(policy, count, pie
     world = World(0, [1] * 3, controllers=1)
     world.submit(RUN, Program(12, 100, cost_s, 4, piece_bytes), policy, nodes_min=3)
     shares_after(world, 15)
-    assert bool(getattr(world.audit.records[RUN].totals, count)) == pays
+    totals = world.audit.records[RUN].totals
+    # The tasks of step 0 read no piece yet, and may go anywhere.
+    assert getattr(totals, count) if pays else totals.bytes_moved < piece_bytes / 2
 
 
 def test_a_very_slow_cpu_gets_no_partition_from_the_start():

@@ -21,6 +21,7 @@ _STICKY = 1.4  # So much larger must another cause be to take its place.
 _SLOW = 0.7
 _LOPSIDED = 0.6
 _MOSTLY = 0.5
+_WAITERS = 3  # While some nodes wait for their own copies, so many times more wait for those.
 _SHORT_STEP_S = 0.05
 _SHORT_TASKS = 0.1  # The work around such tasks, over that in them.
 _LONGER = 10  # The factor that is advised for the length of a step.
@@ -90,6 +91,8 @@ class Bottleneck:
         window, by_use = self._window, {use: self._cause(use, lost) for use in Use}
         if self._grain.width < window.width or by_use[Use.WAIT_TASK] is _FINE_GRAIN:
             by_use[Use.LINKS] = by_use[Use.WORKER_OVERHEAD]
+        if lost[Use.WAIT_COMMIT] < _WAITERS * sum(lost[use] for use in _SAVING):
+            by_use[Use.WAIT_COMMIT] = by_use[Use.WAIT_COPY]
         if window.step_s < _SHORT_STEP_S:
             uses = (*_FOR_EACH_STEP, *grain.AROUND_TASKS)
             by_use |= dict.fromkeys(uses, self._short_steps(lost, uses))
