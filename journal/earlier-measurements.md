@@ -67,6 +67,63 @@ These ran on separate VMs of 7 cores. The melt has the range of four runs on dif
 The melt is bound by the network, of which a node gets about 80 MB/s. It **missed** the goal of halving the times of 0.2.0.
 On 64 VMs the cores waited for the slowest machines, and 2,407 moves of the 5,202 partitions did not even that out.
 
+## 0.2.0: uneven load, policies, sharing and control
+
+These tables stood in `docs/performance.md` until 0.3.0. The first has runs of 60 steps, and the next two quick runs, all on 24 cores. The last simulated 512 × 32 cores for 60 s.
+
+### Uneven and changing load
+
+| Workload | Goal | Efficiency | Median latency, s | p99 latency, s | Longest gap between results, s | Time at the lag limit, s | Cores moved | MB moved |
+|---|---|---|---|---|---|---|---|---|
+| `drift` | 0.95 | 0.959 (0.957) | 0.43 | 0.86 | 1.36 | 0 | 24 | 140 |
+| `spot` | 0.90 | 0.935 (0.934) | 0.65 | 1.10 | 0.93 | 0 | 27 | 654 |
+| `slow` | 0.90 | 0.940 (0.940) | 1.08 | 1.33 | 1.12 | 6.8 | 3 | 348 |
+| `even` | 0.95 | 0.965 (0.961) | 0.40 | 0.72 | 0.63 | 0 | 0 | 186 |
+| `drift-ramps` | 0.95 | 0.963 (0.962) | 0.40 | 0.91 | 1.17 | 0 | 20 | 166 |
+| `flip-1` | 0.95 | 0.962 (0.960) | 0.42 | 1.05 | 1.06 | 0 | 82 | 114 |
+| `flip-2` | 0.95 | 0.964 (0.962) | 0.27 | 0.85 | 0.84 | 0 | 287 | 182 |
+| `flip-5` | 0.95 | 0.963 (0.960) | 0.36 | 0.76 | 1.14 | 0 | 184 | 169 |
+| `flip-10` | 0.95 | 0.966 (0.959) | 0.35 | 0.77 | 1.22 | 0 | 88 | 171 |
+| `zipf` | 0.90 | 0.952 (0.951) | 0.82 | 0.98 | 0.77 | 0 | 9 | 410 |
+| `spot-heavy` | 0.85 | 0.599 (0.566) **missed** | 0.79 | 1.47 | 1.78 | 0 | 36 | 26,477 |
+| `drift`, `--policy grants` | 0.90 | 0.922 (0.908) | 1.17 | 2.50 | 1.87 | 0.5 | 100 | 0 |
+| `drift-markers`, `--policy grants` | 0.90 | 0.911 (0.886), **missed** in one | 1.21 | 2.65 | 1.96 | 0.6 | 88 | 0 |
+
+### Against simpler policies
+
+| Workload | `auto` | `lend` | `turns` | `static` | `auto` ÷ the best other | Goal |
+|---|---|---|---|---|---|---|
+| `drift` | 0.948 (0.940) | 0.946 (0.936) | 0.891 (0.883) | 0.679 | 1.38, against `static` only | 1.25 |
+| `spot` | 0.925 (0.911) | 0.437 (0.408) | 0.405 (0.397) | 0.369 | 2.13 (2.10) | 2 |
+| `slow` | 0.922 (0.908) | 0.380 (0.364) | 0.367 (0.365) | 0.370 | 2.43 (2.42) | 2 |
+| `flip-5` | 0.954 (0.942) | 0.939 (0.937) | 0.893 (0.881) | 0.766 | 1.01 (1.00) | 1 |
+
+### What each mechanism adds
+
+| Workload | `auto` | `no-grants` | `no-lend` | `no-ship` | `no-move` |
+|---|---|---|---|---|---|
+| `drift` | 0.940, 0.56 s | 0.945, 0.46 s | 0.912, 1.82 s | 0.949, 0.54 s | 0.945, 0.68 s |
+| `spot` | 0.925, 0.83 s | 0.913, 0.88 s | 0.659, 1.00 s | 0.645, 1.39 s | 0.898, 0.71 s |
+| `slow` | 0.926, 1.20 s | 0.917, 1.15 s | 0.776, 3.24 s | 0.704, 1.36 s | 0.926, 1.18 s |
+
+### Sharing
+
+| Case | Goal | Measured |
+|---|---|---|
+| `crowd`: the efficiency with 40 users, for as long as some run is waiting | 0.90 | 0.952, or 0.834 with the start and the tail |
+| `first`: the time to a run's first result on an idle cluster, 7 trials | 2 s | 0.49 s (0.52) |
+| `flood`: the same after another user has submitted 20 runs, 3 trials | No delay | 0.68 s (0.72), which **missed** by 0.2 s, though the run is never queued |
+| `viewers`: the efficiency under 40 dashboards without images, 3 pairs of runs | No slowing | 0.950 (0.904), against 0.949 (0.948) without viewers. The measurement has a resolution of 0.047. The leader takes 0.03 of a core. |
+
+### Stability of the control
+
+| Measurement | Goal | Naive | Lockstep |
+|---|---|---|---|
+| With stale reports: the cores that change owner in a second | Under 0.5%, and 20 times fewer than the naive controller | 14.71% | 0.16% |
+| With one node 10 times slower: the analysis's cores on a healthy node | 12.8 | 1.0 | 12.9 |
+| With that node: the snapshots on the fullest node | 18 GB at most | 63 GB, and growing | 12 GB |
+| With that node: the steps that were published | | 0 | 1 |
+
 ## Loose ends
 
 - The 19 million atoms started in 36.8 s (50.3) at 265d1bd, and in 21.3 s (32.7) at fd2f739 on another VM. Whether the machine or the code made the difference is not known.

@@ -16,7 +16,7 @@ average, answers both questions at once. So shares are max-min fair in cores, ca
 
 The machine that ran the real cluster was overloaded by other work. One build and seed gave 0.66 at a load
 of 180 on 16 cores, and later builds 0.82 and 0.89 at 68 and 55. So the options were compared on the simulated cluster
-(`python -m benchmarks.sharing.simulated`), which runs the real controller and node cores, with one halo round
+(`python -m benchmarks.sharing.simulated crowd`), which runs the real controller and node cores, with one halo round
 and no serial task. The figure is efficiency while work is waiting. Seed 1 is the hard one: its runs only just fill the cluster.
 
 | Design | Seed 0 | Seed 1 | Seed 2 | Seed 3 |
@@ -47,6 +47,11 @@ half leaves that run its 32, and keeps a part of the gain. I chose fairness, whi
 
 Rounding came from looking at the dashboard: three equal users had 80, 48 and 64 cores. A share of 4.06 nodes
 stayed at 5, and a move off a doubly booked node needed too large a gain.
+
+## Bursts
+
+With 40 runs of 1 to 128 partitions in four bursts, the simulated cluster reaches 0.91, 0.93 and 0.83 of the work bound. The queue needed no change for that.
+In the last seed, a run that had been held to its fair share ends alone, and its own rounds fill under half of the cores for 12 s. Only favouring long runs would help, and fairness is the promise.
 
 ## What remains
 

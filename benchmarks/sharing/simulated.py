@@ -1,9 +1,9 @@
-"""The crowd on the simulated cluster, which no other load can disturb: `python -m` this SEED..."""
+"""`crowd` or `bursts` on the simulated cluster, which no load disturbs: give it CASE SEED..."""
 
 import random
 import sys
 
-from benchmarks.sharing.crowd import Sample, arrivals, figures
+from benchmarks.sharing.crowd import Sample, arrivals, bursts, figures
 from benchmarks.sharing.lab import ROUNDS, Job
 from lockstep.protocol.graph import Side
 from tests.simulation.program import Program
@@ -20,8 +20,9 @@ def _program(job: Job) -> Program:
     return Program(job.partitions, job.steps, cost_s, job.tasks)
 
 
-def play(seed: int) -> dict:
-    world, crowd, samples = World(seed, [CORES] * NODES), arrivals(random.Random(seed)), []
+def play(case: str, seed: int) -> dict:
+    crowd = {"crowd": arrivals, "bursts": bursts}[case](random.Random(seed))
+    world, samples = World(seed, [CORES] * NODES), []
     world.run_until(lambda: world.leader)
     world.clock.run_for(5)
     began = world.clock.now
@@ -35,5 +36,5 @@ def play(seed: int) -> dict:
 
 
 if __name__ == "__main__":
-    for each in sys.argv[1:]:
-        print(each, play(int(each)), flush=True)
+    for each in sys.argv[2:]:
+        print(each, play(sys.argv[1], int(each)), flush=True)
