@@ -166,15 +166,16 @@ class Link(asyncio.Protocol, Generic[T]):
         if self._blocked or self.closed or not (self._outbox or self._finishing):
             return
         assert self._transport is not None
+        # An owner must outlive the copy. Any thread may free its memory as soon as it goes.
         parts, room = [], _CHUNK_BYTES
         while self._outbox and room:
             data, owner = self._outbox.popleft()
             if len(data) > room:
                 self._outbox.appendleft((memoryview(data)[room:], owner))
                 data = data[:room]
-            parts.append(data)
+            parts.append((data, owner))
             room -= len(data)
-        self._transport.write(b"".join(parts))
+        self._transport.write(b"".join([data for data, _ in parts]))
         if self._outbox and not self._blocked:
             self._blocked = True
             asyncio.get_running_loop().call_soon(self.resume_writing)
