@@ -19,9 +19,7 @@ _POLICIES = ["auto"] * 6 + ["static:1", "turns", "lend", "grants"]
 _LASTS_S = [0.05, 0.3, 1, 1, 2, 3, 3, 5, 5, 8, 15]
 _OUTAGES_S = [1, 3, 25, 40, 40]  # For a quarter of the seeds: beyond any timeout.
 _LONG_S = 130
-_STORED_BYTES = (
-    [500] * 30 + [20_000] * 9 + [530_000]
-)  # Staged, written at once, and in large files.
+_STORED_BYTES = [500] * 30 + [20_000] * 9 + [530_000]  # Staged, written at once, or a large file.
 _CUTS = ["cut_from_controllers", "cut_from_all"]
 _THEMES = [  # Faults that are dangerous together, and would seldom meet by chance.
     "empty_disk old_disk corrupt_copies destroy_machine lose_power kill_node cut_from_all "
