@@ -150,7 +150,7 @@ class RunStatus(Message, frozen=True):
 
 class NodeStatus(Struct, frozen=True):
     member: Member  # Without an address, if it has been silent since before this leader.
-    state: str  # "up", "silent", "cut off", "draining" or "drained".
+    state: str  # "up", "silent", "cut off", "refused", "disk failing", "draining" or "drained".
     cores: int
     granted: tuple[int, int]  # By `Side`.
     busy: float  # The recent share of its cores that ran tasks.
