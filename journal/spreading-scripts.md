@@ -58,7 +58,7 @@ A command that changes atoms runs twice: the simulation needs the atoms, and the
 | LAMMPS's examples, first list | 7 of 81 |
 | With `neigh_modify once no`, summed stresses, fixes without effect, and a mended count | 32 of 81 |
 | Counted again, with every example that LAMMPS can set up | 41 of 110, and then 45 with stresses, averages and LAMMPS between timesteps |
-| 20 public scripts, before and after those | 2 (by reading), and 6 |
+| 20 public scripts, before and after those | 2 (by reading), and 5. A sixth spread while restart files lacked the thermostat's state. |
 
 The aim was two thirds. Most of the rest need physics that `md` lacks, each of another kind.
 The public scripts are from `ZiniaJoti/Mechanical-Properties-of-Metals`, `Feryalchemist/SiC-PKA-LAMMPS`, `icme-ufabc/dislo-glide`, `shahriarabdullah/Uniaxial-Tensile-InP`, `KriteshKG/ML4AtomisticSimulations`,

@@ -409,6 +409,8 @@ STAYING = [  # A script's last lines, and the one that keeps it on one node.
     (RUN + "minimize 0 0 5 5\nwrite_data end.data", "minimize"),
     (RUN + "velocity all set 0 0 0", "velocity"),
     (RUN + "thermo_style custom lx\nrun 0", "run 0"),
+    ("fix 1 all nvt temp 1 1 1\nrun 10\nwrite_restart end", "write_restart"),
+    ("restart 5 saved\nfix 1 all nph iso 1 1 1\nrun 10", "restart 5"),
     (RUN + "delete_atoms overlap 1 all all", "delete_atoms"),
     (RUN + 'if "$(temp) < 1.9" then "run 10"', "if "),
     (RUN + "variable a equal v_b\nvariable b equal temp\nfix 2 all addforce $a 0 0", "fix 2"),

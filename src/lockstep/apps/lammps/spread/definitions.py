@@ -176,6 +176,12 @@ class Definitions:
         made.row_bytes = row_bytes(words)
         return made
 
+    def check_restart(self, line: Line) -> None:
+        for fix in self.fixes.values():
+            if fix.style in ("nvt", "npt", "nph"):
+                what = f"md cannot write the state of `fix {fix.style}` to a restart file"
+                raise Obstacle.at(line, f"{what}. Every step is saved anyway")
+
     def group_names(self) -> list[str]:
         return [name for name in self.lammps.available_ids("group")[1:] if name]
 

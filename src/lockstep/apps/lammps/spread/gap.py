@@ -133,6 +133,8 @@ class Gap:
 
     def write(self, words: list[str]) -> None:
         self.row_bytes += definitions.row_bytes(words)
+        if words[0] == "write_restart":
+            self._defined.check_restart(self.line)
         if words[0] == "run":
             self.prints_thermo, self.changed_by = True, self.changed_by or self.line
             if any(fix.style in ("print", "ave/time") for fix in self._defined.fixes.values()):

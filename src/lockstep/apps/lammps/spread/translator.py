@@ -213,6 +213,7 @@ class Translator(Interpreter):
                     frame.appends = "*" not in dump.words[3]
                 run.periodic.append(dump.periodic(frame, run.first, run.last))
             if restart := self.defined.restart:
+                self.defined.check_restart(restart.line)
                 run.periodic += restart.periodic(
                     lambda file: self.defined.writing(restart.line, ["write_restart", file]),
                     run.first,
