@@ -86,3 +86,10 @@ def test_many_nodes_leave_a_moving_spot_to_shipping_while_that_hides_it(speed, s
         costs = [5.0 if 0 <= p - speed * step < 64 else 1.0 for p in range(512)]
         moved |= step > 0 and balancer.rebalance(owners, costs, rates, seen) != owners
     assert moved == moves
+
+
+def test_a_partition_worth_many_nodes_leaves_the_others_level():
+    balancer, capacity, before = cluster(32)
+    costs = [80.0 if p == 100 else 1.0 for p in range(len(before))]
+    after = balancer.cut(before, costs, capacity)
+    assert max(Counter(after).values()) <= 9

@@ -70,7 +70,7 @@ class Balancer:
             fullest = sorted(load, key=lambda name: -load[name] / rates.get(name, 1e-9))
             for name, host in zip([n for n in rates if n not in places], itertools.cycle(fullest)):
                 places[name] = places[host]
-        cells = range(len(costs))
+        cells, costs = range(len(costs)), _capped(costs, rates)
         # Unlike partitions leave any cut a little uneven, so one that is no worse may stay.
         leeway = min(_LEEWAY_MAX, (max(costs) / sum(costs) - 1 / len(costs)) * len(rates))
         cut = self.geometry.divide(cells, costs, _rooms(costs, rates), places, owners, leeway)
@@ -156,6 +156,20 @@ class Balancer:
 
 def moved(before: Sequence[str], after: Sequence[str]) -> int:
     return sum(map(operator.ne, before, after))
+
+
+def _capped(costs: Sequence[float], rates: Rates) -> Sequence[float]:
+    """However dear a partition is, it fills only one node, and the others share the rest."""
+    cost, rate = sum(costs), sum(rates.values())
+    fastest = sorted(rates.values(), reverse=True)
+    for dearest, its in zip(
+        heapq.nlargest(min(len(rates), len(costs)) - 1, costs), fastest, strict=False
+    ):
+        if dearest <= cost * its / rate:
+            break
+        cost, rate = cost - dearest, rate - its
+    limit = cost * fastest[0] / rate
+    return [min(each, limit) for each in costs]
 
 
 def _rooms(costs: Sequence[float], rates: Rates) -> dict[str, float]:
