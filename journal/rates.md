@@ -19,7 +19,7 @@ Clocks within 20% of the median count as equal. And a moved partition is expecte
 ## Cutting, and when it pays
 
 One bisection gives each node a brick near its present one, with room for a whole number of partitions in proportion to its rate. An old cut stays if both sides have room.
-That replaced three ways of cutting anew.
+That replaced three ways of cutting anew. A partition that costs more than a node's share counts as one share, or else it leaves the nodes beside it nearly empty.
 
 The loss is the fullest node's time above the mean, weighed by the square of the share of the step for which it works. A move recovers the part of that by which it lowers
 the nodes' excess loads, as a root sum of squares. **Wrong guess:** the peak alone. Where one partition sets it, nothing ever moved.
@@ -97,7 +97,7 @@ These are mean changes over 16 small workloads, one run each, in thousandths. Un
 | Waiting until a loss has added up | 0 | Yes, against brief dips on real machines |
 | A finished node counting as empty; overdue analysis counting as load | +1; 0 | No |
 | Smoothing partitions' costs | +1 | No |
-| Capping a dear partition at one node's share | +2 | No |
+| Capping a dear partition at one node's share | +2 | Yes. We removed it, and a skewed load on 32 nodes fell from 0.973 to 0.905. |
 | The leeway of an old cut | +3 | Yes. On 512 nodes, a small spot would move 3,502 of 4,096 partitions. |
 | The median of three changes as staleness, in favour of 1.5 times the mean of eight | +19 | Replaced |
 | Paying for a move in ten steps, in favour of waiting until the loss equals its price | +18 | Kept. One jumping load gained 285, but four others lost 13 to 58. |
@@ -107,7 +107,8 @@ Lending all of the analysis's cores while it is young (−1), and moving after t
 ### Moves on many nodes
 
 With real processes on 8 vCPUs, `nodes-64-spot` gave 0.80 to 0.82 against 0.82 to 0.86 for 807a752, which moved nothing. Each cut was stale when it took effect, so the peak stayed, and the moves opened new links.
-Above 17 nodes, a moving spot is now left to shipping while a step takes under 1.3 times an even one. That form has not been measured over the full 16 steps.
+Above 17 nodes, a moving spot is now left to shipping while a step takes under 1.3 times an even one. Over 5 steps on 16 vCPUs, one run each then gave 0.811 with no move, 0.804 with moves, and 0.811 for 807a752.
+The full 16 steps were not run again. The random workloads gave a mean of 0.936 with this rule and without the cap, against 0.938 before.
 
 **Wrong guess:** that a moving spot shows in the nodes' loads. It can move within bricks, so the test looks at partitions. **Wrong guess:** that shipping need only hide half of the excess. A run then stayed in a bad cut, and fell from 0.63 to 0.48.
 
