@@ -9,6 +9,7 @@ atoms in the order of their ids, so until an anchor changes, both ends know whos
 Otherwise the message is *labelled*: each row begins with an id.
 """
 
+import itertools
 from collections.abc import Sequence
 
 import numpy as np
@@ -38,16 +39,16 @@ NO_PARTS = np.empty((0, 0))
 
 _PARTS, _LABELLED, _ARRIVALS, _HEADER = range(4)
 _SKIP = 64
+_ALIGNED = 8  # A message that begins in the middle of a cache line would be copied.
 
 
 def send(atoms: Reals, parts: Reals, shared: Routes, leaving: Routes = NO_ROUTES) -> list[Reals]:
     """For each partner, the `parts` of the `shared` rows. With `leaving` atoms it is labelled."""
     ends = np.zeros(max(len(shared.starts), len(leaving.starts)), np.int32)
     width = parts.shape[1] + (leaving is not NO_ROUTES)
-    room = _HEADER * len(ends) + len(shared.rows) * width + len(leaving.rows) * ATOM
+    room = (_HEADER + _ALIGNED) * len(ends) + len(shared.rows) * width + len(leaving.rows) * ATOM
     _pack(atoms, parts, *shared, *leaving, packed := lockstep.empty(room), ends)
-    edges = ends.tolist()
-    return [*map(packed.__getitem__, map(slice, edges, edges[1:]))]
+    return [packed[at + -at % _ALIGNED : end] for at, end in itertools.pairwise(ends.tolist())]
 
 
 def arrivals(packed: Reals) -> Reals:
@@ -77,7 +78,7 @@ def _pack(
 ) -> None:
     width, is_labelled = parts.shape[1], len(leaving_starts) > 0
     for partner in range(len(ends) - 1):
-        head = signed(ends[partner])
+        head = signed(ends[partner] + -ends[partner] % _ALIGNED)
         at = head + _HEADER
         begin, end = (starts[partner], starts[partner + 1]) if len(starts) else (0, 0)
         if is_labelled:

@@ -13,7 +13,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md import charts
-from lockstep.apps.md.charts import ABOVE, BELOW, HIGH, LENGTHS, OWN, owns
+from lockstep.apps.md.charts import ABOVE, BELOW, HIGH, LENGTHS, NUMBER, OWN, owns
 from lockstep.apps.md.forces import Points, columns
 from lockstep.apps.md.kernel import (
     In2,
@@ -31,6 +31,7 @@ from lockstep.apps.md.rows import scatter
 # The three shifts of an image, in box lengths, share one integer.
 _LAP_BITS, _NO_LAP = 8, 128
 _UNSHIFTED = _NO_LAP * (1 + (1 << _LAP_BITS) + (1 << 2 * _LAP_BITS))
+_OUTER_SKIN = 0.7  # Few pairs in this share of the skin come within the cutoff.
 
 
 class Lists(NamedTuple):
@@ -50,7 +51,8 @@ class Lists(NamedTuple):
         sources, laps, count = _find_images(atoms, chart)
         anchors = _place(atoms, ANCHOR, sources, laps, chart)[:-1]
         if is_pairwise:
-            ranks, firsts, others = columns.pairs(anchors, reach, chart[OWN, HIGH : HIGH + 3])
+            inner = reach - _OUTER_SKIN * chart[charts.FRAME, charts.SKIN]
+            ranks, firsts, others = columns.pairs(anchors, reach, chart[OWN, HIGH:NUMBER], inner)
             order = np.empty_like(ranks)
             order[ranks] = np.arange(len(ranks))
             sources, laps, owned = sources[order], laps[order], ranks[:count]

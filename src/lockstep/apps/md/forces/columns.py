@@ -65,15 +65,18 @@ class Columns(NamedTuple):
         return firsts, chunks
 
 
-def pairs(points: Reals, cutoff: float, corner: Reals) -> tuple[Indices, Indices, Indices]:
+def pairs(
+    points: Reals, cutoff: float, corner: Reals, inner: float
+) -> tuple[Indices, Indices, Indices]:
     """Lists each pair once, unless both its points lie beyond one coordinate of `corner`.
 
     The points get new numbers, which are the first result. Point `firsts[n]` then pairs with
     `others[n * WIDTH : (n + 1) * WIDTH]`, where the number after the last point fills the gaps.
+    Those within the `inner` distance come first.
     """
     found = _sort(points, points[:0], cutoff)
     starts, chunks = found.chunks()
-    return _list_pairs(found.table, found.slots, starts, chunks, cutoff, corner)
+    return _list_pairs(found.table, found.slots, starts, chunks, cutoff, corner, inner)
 
 
 def neighbours(
@@ -259,7 +262,13 @@ def _count(table: In2, starts: IndicesIn, chunks: IndicesIn, cutoff: float) -> R
 
 @Kernel
 def _list_pairs(
-    table: In2, slots: IndicesIn, starts: IndicesIn, chunks: IndicesIn, cutoff: float, corner: In1
+    table: In2,
+    slots: IndicesIn,
+    starts: IndicesIn,
+    chunks: IndicesIn,
+    cutoff: float,
+    corner: In1,
+    inner: float,
 ) -> tuple[Indices, Indices, Indices]:
     size = table.shape[1]
     numbers, count = np.empty(size, np.int32), 0
@@ -268,17 +277,23 @@ def _list_pairs(
         count += table[0, slot] != FAR
     firsts = np.empty(starts[size] + 1, np.int32)
     others, done = np.empty(len(firsts) * WIDTH + WIDTH, np.int32), 0
+    outer = np.empty(size + 2 * WIDTH, np.int32)
     for i in range(size):
         x = corner[0] if table[0, i] >= corner[0] else FAR
         y = corner[1] if table[1, i] >= corner[1] else FAR
         z = corner[2] if table[2, i] >= corner[2] else FAR
-        end = done * WIDTH
+        end, later = done * WIDTH, 0
         for chunk in range(starts[i], starts[i + 1]):
             j = signed(chunks[unsigned(chunk)])
             bits = _near(table, i, j, cutoff) & simd.less_bits(simd.load_at(table, 0, j), x)
             bits &= simd.less_bits(simd.load_at(table, 1, j), y)
             bits &= simd.less_bits(simd.load_at(table, 2, j), z)
-            end = simd.append_bits(others, end, bits, numbers[unsigned(j)])
+            within = _near(table, i, j, inner)
+            end = simd.append_bits(others, end, bits & within, numbers[unsigned(j)])
+            later = simd.append_bits(outer, later, bits & ~within, numbers[unsigned(j)])
+        for at in range(later):
+            others[unsigned(end + at)] = outer[at]
+        end += later
         simd.store_whole(others, end, simd.doubles(count))
         while done * WIDTH < end:
             firsts[unsigned(done)], done = numbers[i], done + 1

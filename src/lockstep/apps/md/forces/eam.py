@@ -81,6 +81,8 @@ def _densities(
     for chunk in range(len(firsts)):
         i, at = unsigned(firsts[chunk]), chunk * WIDTH
         _, _, _, r2, types = pairwise.reach(points, i, others, at)
+        if not simd.less_bits(r2, limit):
+            continue
         rows, t = splines.locate(cubics, simd.sqrt(r2) * per_dr, points[i, TYPE], types)
         felt = simd.where_less(
             r2, limit, splines.value(cubics, _FELT, rows, t)[0] + rounder - rounder
@@ -128,6 +130,8 @@ def _forces(
     for chunk in range(len(firsts)):
         i, at = unsigned(firsts[chunk]), chunk * WIDTH
         dx, dy, dz, r2, slopes = pairwise.reach(sloped, i, others, at)
+        if not simd.less_bits(r2, limit):
+            continue
         types = simd.load_rows(points, others, at)[TYPE] if len(cubics) > 1 else slopes
         r = simd.sqrt(r2)
         rows, t = splines.locate(cubics, r * per_dr, points[i, TYPE], types)
