@@ -77,7 +77,8 @@ Repeating a step with a thicker skin would never stop a run, but a step's graph 
 
 Nanoseconds an atom and timestep, in domains of 1,160 atoms on one Zen 5 core: the EAM kernels take 283, where they took 449 with their two searches, on Zen 4; building lists and routes
 takes 20, spread over 16 timesteps. The Lennard-Jones kernel takes 95 on its list, and rebuilding 45 to 75, so that lists gain it little.
-Filtering EAM's list by the true cutoff before the splines would save about 80 by count, and was not built.
+Filtering EAM's list by the true cutoff would cost about what it saves. Instead each atom's list begins with its near pairs, and a kernel skips any eight that are all beyond the cutoff.
+In a domain of copper that took the two kernels from 455 µs to 270. I had expected 12%. Both are the best of 300 calls on one list, which flatters a branch.
 
 ## Saving forces
 
