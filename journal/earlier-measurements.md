@@ -124,6 +124,50 @@ These tables stood in `docs/performance.md` until 0.3.0. The first has runs of 6
 | With that node: the snapshots on the fullest node | 18 GB at most | 63 GB, and growing | 12 GB |
 | With that node: the steps that were published | | 0 | 1 |
 
+## MD on one machine, before the timestep of 0.3.0
+
+On one core, 0.2.0 took 221 ns for an atom's Lennard-Jones timestep and 762 for EAM, where LAMMPS's OPT package took 366 and 1,047.
+
+### Lennard-Jones with live analysis
+
+**Measured on 0.2.0.** The command is `python -m benchmarks.md.coupled CASE lockstep lammps`, with 24 cores and 1080p frames. LAMMPS (22 Jul 2025, with the OPT package) runs as 24 MPI ranks, and calls
+the same analysis between its steps. It saves nothing, and its time leaves out its set-up. Each of the three runs simulates another system, so a speed-up is the median of the three pairs of runs. During each row's slowest run, the VM's CPUs had to wait for their host.
+
+| Case | Contender | Whole job, s | Between results, s | Lockstep's speed-up on the whole job | Goal |
+|---|---|---|---|---|---|
+| `melt --steps 7`: 1,000,188 atoms | Lockstep | 10.67 (12.94) | 1.26 (1.41) | | |
+| | LAMMPS | 12.37 (12.72) | 1.80 (1.84) | 1.10 (0.98), **missed** in one | 1 |
+| `vapour --steps 12`: about 420,000 atoms | Lockstep | 6.76 (7.48) | 0.51 (0.55) | | |
+| | LAMMPS | 13.10 (23.78) | 1.10 (2.01) | 1.94 (1.68) **missed** | 2 |
+| | LAMMPS with `fix balance` (`lammps-rcb`) | 7.03 (8.22) | 0.59 (0.69) | 1.04 (1.03) **missed** | 1.2 |
+
+- The previous release was measured without LAMMPS, on 2 × 16 cores in three runs. `melt` gave a result every 1.03 s (1.03), and tasks filled 0.834 (0.827) of the cores, which **missed** the goal of 0.90.
+  `vapour` gave one every 0.30 s (0.32), and tasks filled 0.639 (0.637), which **missed** the goal of 0.80.
+- With 27,005,076 atoms and snapshots of 2.16 GB (`large lockstep --steps 4 --timesteps 5`), a result came every 3.0 s on 24 cores.
+  The run took 14.2 GB, of which the [memory formula](../docs/sizing.md) allows 13.0 GB for snapshots alone.
+- Forces, energy and pressure agreed with LAMMPS to 2e-14, against a goal of 1e-9 (`pytest tests/md/test_md_lammps.py -rP`). The energy drifted
+  by 2.3e-5 in 10,000 timesteps, and by 0.9e-5 in LAMMPS.
+
+### Many-body scenes
+
+**Measured on the previous release.** The command is `python -m benchmarks.md.goals SCENE auto PEER`, on 2 × 16 cores with 4K frames. Each row is one run, and every check of its answers passed.
+*True efficiency* is the time that one core would need for the whole job, divided by the cores' total time ([method](../benchmarks/README.md#many-body-scenes)).
+These 32 CPUs are hardware threads of 16 cores, so a CPU is 1.3 to 1.6 times slower when all are busy. The table gives true efficiency both against one CPU of an idle machine, which is its strict definition, and against one CPU of a busy machine.
+
+| Scene | Goal | True efficiency, strict | True efficiency, on busy cores | Share of the cores in tasks | Between results, s | Speed-up on LAMMPS (goal) |
+|---|---|---|---|---|---|---|
+| `uniform --steps 20`: 250,000 atoms | 0.93 | 0.57 **missed** | 0.94 | 0.93 | 1.28 | 1.19 (0.95) |
+| `clusters --steps 20`: 250,000 atoms | 0.90 | 0.48 **missed** | 0.77 **missed** | 0.88 | 1.41 | 1.00 with `fix balance` (1.15) **missed** |
+| `clusters --steps 16 --atoms 80000` | 0.90 | 0.57 **missed** | 0.77 **missed** | 0.84 | 0.35 | 1.55 with `fix balance` (1.15), 7.8 without (2) |
+| `drift`: 300,000 atoms | 0.85 | 0.71 **missed** | 0.91 | 0.90 | 0.68 | Not measured |
+| `drift --atoms 120000` | 0.85 | 0.67 **missed** | 0.90 | 0.84 | 0.28 | Between 1.0 and 4.4 with `fix balance` (1.3) |
+
+- LAMMPS itself reaches 0.48 by the strict definition, in both scenes of 250,000 atoms. The VM's CPUs had to wait for their host during the larger `clusters`. The clusters do not move, which is the best case for `fix balance`.
+- During `drift`, the work of a step rises 7.6 times in the simulation and 3.1 times in the analysis. The analysis is 51% of all the work.
+- The smaller `drift` takes Lockstep 33.9 s, and LAMMPS (`lammps-rcb-time`) 150.6 s, of which only 19.7 s are LAMMPS's own. The rest is the analysis between its steps, on a grid of 7 × 7 × 7 that was not tuned.
+  With a perfectly shared analysis LAMMPS would take 35 s, so the goal is **not shown**. LAMMPS without `fix balance` was not measured.
+- In that scene `auto` is 1.03 times as fast as `static:10`, the only fixed split that was tried, which **missed** the goal of 1.3. Both costs rise together, so one split suits most of the run.
+
 ## Loose ends
 
 - The 19 million atoms started in 36.8 s (50.3) at 265d1bd, and in 21.3 s (32.7) at fd2f739 on another VM. Whether the machine or the code made the difference is not known.
