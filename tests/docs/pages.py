@@ -39,6 +39,9 @@ fix 1 all nve
 run 100
 """,
 }
+GIVEN["in.tensile"] = (
+    GIVEN["in.melt"].replace("${T}", "1").replace("run", "fix 2 all deform 1 x erate 0.1\nrun")
+)
 
 
 @dataclass(frozen=True)

@@ -71,7 +71,10 @@ def test_jobs_go_on_after_a_preemption_a_cancel_and_a_failed_host(slurm, tmp_pat
     slurm("scancel", "--batch", "--signal=USR1", job)
     finish(job, "COMPLETED")
     batch.check_that_it_went_on()
-    assert "Submit the same job again" in batch.said() and not list(batch.data.glob("*/n1"))
+    # The host that is left may have made one more step, and keeps its copies only then.
+    kept = list(batch.data.glob("*/n1"))
+    assert "Submit the same job again" in batch.said()
+    assert len(kept) == ("waits for a second machine, and is left out" in batch.said())
     slurm("sh", "-c", "scontrol update NodeName=n3 State=RESUME; true")  # It may be back already.
 
     batch.note_the_end()
@@ -79,7 +82,8 @@ def test_jobs_go_on_after_a_preemption_a_cancel_and_a_failed_host(slurm, tmp_pat
     nodes = ["n1", "n2", "n3"] if len(usable_cpus()) >= 3 else ["n2", "n3"]
     finish(submit(nodes, steps), "COMPLETED")
     assert batch.check_that_it_went_on() == [] and len(batch.lines()) == steps
-    assert f"{len(nodes)} nodes" in batch.said() and not list(batch.data.glob("*/*"))
+    assert f"{len(nodes)} nodes" in batch.said()
+    assert list(batch.data.glob("*/*")) == ([] if "n1" in nodes else kept)
 
 
 @pytest.mark.parametrize("is_cut_off", [True, False])
