@@ -23,11 +23,9 @@ from lockstep.apps.md.forces.vectorised.zbl import Zbl
 from lockstep.apps.md.kernel import Indices, Reals
 from lockstep.apps.md.layout import ENERGY, FORCE, TALLY
 
+_EMBEDDING = ("adp", "eam", "eam/opt", "eam/alloy", "eam/alloy/opt", "eam/fs", "eam/fs/opt")
 _STYLES: dict[str, Callable[[Part], lanes.Terms]] = {
-    **dict.fromkeys(
-        ("adp", "eam", "eam/opt", "eam/alloy", "eam/alloy/opt", "eam/fs", "eam/fs/opt"),
-        AngularDependent,
-    ),
+    **dict.fromkeys(_EMBEDDING, AngularDependent),
     "meam": Meam,
     "sw": StillingerWeber,
     "snap": Snap,

@@ -6,6 +6,7 @@ those atoms, and then a row for each of their neighbours. Spare places name a po
 
 import itertools
 import math
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Protocol
@@ -53,9 +54,7 @@ class Terms(Protocol):
 
 
 def words_in(file: Path) -> list[str]:
-    return [
-        w for line in file.read_text("latin-1").splitlines() for w in line.split("#")[0].split()
-    ]
+    return re.sub("#.*", "", file.read_text("latin-1")).split()
 
 
 def triplets(part: Part, count: int) -> Reals:
@@ -92,7 +91,7 @@ def batches(
                 i += 1
             if not lane:
                 break
-            for spare in range(lane, WIDTH):
+            for spare in range(lane, WIDTH):  # Any real point is far from a spare atom.
                 table[top + WIDTH + spare : end : WIDTH] = 0
             heads[done + 1], done = end // WIDTH, done + 1
     return heads[: done + 1], table
@@ -220,9 +219,8 @@ def end(
     for row in range(heads[batch] + 1, heads[batch + 1]):
         (fx, fy, fz), share = get_three(kept, at + FORCE), get(kept, at + ENERGY)
         if is_tallying(out):
-            virial = simd.fma(
-                dot(get_three(kept, at + UNIT), (fx, fy, fz)), get(kept, at + R), virial
-            )
+            outward = dot(get_three(kept, at + UNIT), (fx, fy, fz))
+            virial = simd.fma(outward, get(kept, at + R), virial)
         fx, fy, fz = fx + rounder - rounder, fy + rounder - rounder, fz + rounder - rounder
         share = share + rounder - rounder
         simd.add_to_rows(out, 0, width, table, row * WIDTH, far, 0, fx, fy, fz, share)
@@ -230,9 +228,8 @@ def end(
     own = heads[batch] * WIDTH
     simd.add_to_rows(out, 0, width, table, own, far, 0, x, y, z, energy + rounder - rounder)
     if is_tallying(out):
-        simd.add_to_rows(
-            out, VIRIAL, width, table, own, far, 0, virial + rounder - rounder, zero, zero, zero
-        )
+        virial = virial + rounder - rounder
+        simd.add_to_rows(out, VIRIAL, width, table, own, far, 0, virial, zero, zero, zero)
 
 
 @inlined
@@ -277,8 +274,7 @@ def fade(r: Any, middle: Any, half_width: Any) -> tuple[Any, Any]:
     """Half a cosine that falls from 1 to 0, and its slope."""
     rate = (math.pi / 2) / half_width
     sine, cosine = sin_cos(simd.clamp((r - middle) * rate, -math.pi / 2, math.pi / 2))
-    inside = simd.where_less(middle - half_width, r, -0.5 * rate * cosine)
-    value = simd.if_less(r, middle - half_width, 1.0, 0.5 - 0.5 * sine)
-    return simd.where_less(r, middle + half_width, value), simd.where_less(
-        r, middle + half_width, inside
-    )
+    start, stop = middle - half_width, middle + half_width
+    value = simd.if_less(r, start, 1.0, 0.5 - 0.5 * sine)
+    slope = simd.where_less(start, r, -0.5 * rate * cosine)
+    return simd.where_less(r, stop, value), simd.where_less(r, stop, slope)

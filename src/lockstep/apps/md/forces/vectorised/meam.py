@@ -20,14 +20,14 @@ from lockstep.apps.md.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Real
 
 _INTERVALS, _TABLE_CUTOFFS = 1000, 1.1  # Of LAMMPS's table of the pair energy.
 # In rows of four, for the types of an atom and its neighbour. A density is a height times the
-# exponential of a decay times (1 - r / spacing). The first density weighs the other three.
+# exponential of a decay times (1 - r / spacing). An angular density's weight is a mean over the
+# neighbours' first densities, with one row `_ABOVE` the fraction's bar and one `_BELOW` it.
 _HEIGHTS, _DECAYS, _ABOVE, _BELOW, _PARAMETERS = range(0, 20, 4)
-# For the atom's type: its embedding's factor, `Element.reference`, and the options.
-_FACTOR, _REFERENCE, _ANGULAR, _FORM, _CUTOFF, _FADE_WIDTH, _SMOOTHING, _BELOW_ZERO, _REACH = range(
-    9
-)
+# For the atom's type: its embedding's factor, `Element.reference`, its form, and the options.
+_FACTOR, _REFERENCE, _ANGULAR, _FORM = range(4)
+_CUTOFF, _FADE_WIDTH, _SMOOTHING, _BELOW_ZERO, _REACH = range(4, 9)
 # What is kept for each neighbour. It has four screened densities.
-_SCREEN, _FADING, _SCREENED, _ECHOES, _BEND, _KEPT = (lanes.KEPT + n for n in (0, 1, 2, 6, 9, 12))
+_SCREEN, _FADING, _SCREENED, _OVERLAPS, _BEND, _KEPT = (lanes.KEPT + n for n in (0, 1, 2, 6, 9, 12))
 
 
 class Meam:
@@ -41,14 +41,8 @@ class Meam:
             weights = np.array((own if mixing == 2 else other).weights)
             factors = weights if mixing == 1 else np.ones(3)
             heights = other.density * np.array([1, *factors])
-            parameters[a, b] = [
-                *heights,
-                *other.decays,
-                *weights,
-                1 / other.spacing,
-                *factors * factors,
-                0,
-            ]
+            above, below = [*weights, 1 / other.spacing], [*factors * factors, 0]
+            parameters[a, b] = [*heights, *other.decays, *above, *below]
         rest = [options[key] for key in ("rc", "delr", "gsmooth_factor", "emb_lin_neg")]
         owns = np.empty((len(elements), _REACH + 1))
         for at, each in enumerate(elements):
@@ -78,12 +72,10 @@ class Meam:
             _add(points, heads, table, *self.tables, out, 0.0)
             energies, forces, *_ = part.evaluate(points[:-1])
             values = (energies - out[:-1, 3]).reshape(-1, 2).sum(axis=1) / fade
-            slopes = (
-                (out[1::2, 0] - forces[1::2, 0] + values * fading / fade_width)
-                / fade
-                * self._spacing
-            )
+            rise = out[1::2, 0] - forces[1::2, 0] + values * fading / fade_width
+            slopes = rise / fade * self._spacing
             for row, each in zip(found, (values, slopes), strict=True):
+                # The knot beyond the cutoff comes from the cubic through the last four.
                 beyond = 4 * (each[-1] + each[-3]) - 6 * each[-2] - each[-4]
                 row[a, b] = row[b, a] = [each[0], *each, beyond]
         return splines.with_slopes(*found)
@@ -188,7 +180,7 @@ def _embed(rho: Any, gamma: Any, own: Reals) -> tuple[Any, Any, Any]:
 
 
 @inlined
-def _echo(kept: Reals, j: int, end: int, weights: Any) -> None:
+def _overlap(kept: Reals, j: int, end: int, weights: Any) -> None:
     """Keeps half the slopes of the angular densities: with `j`'s shares, and with its direction."""
     unit, zero = get_three(kept, j + UNIT), simd.doubles(0.0)
     own = get_three(kept, j + _SCREENED + 1)
@@ -203,7 +195,7 @@ def _echo(kept: Reals, j: int, end: int, weights: Any) -> None:
         third = simd.fma(c * cosine, square - 0.6, third)
         turn = simd.fma(one, a, simd.fma(two * b, cosine, three * c * simd.fma(square, 3.0, -0.6)))
         bend = lanes.plus_scaled(bend, other, turn)
-    lanes.put_three(kept, j + _ECHOES, (first, second, third))
+    lanes.put_three(kept, j + _OVERLAPS, (first, second, third))
     lanes.put_three(kept, j + _BEND, bend)
 
 
@@ -258,8 +250,8 @@ def _add(
         per_below = (_quotient(1.0, below[0]), _quotient(1.0, below[1]), _quotient(1.0, below[2]))
         means, squares = _each(above, per_below), (zero, zero, zero)
         for j in range(0, seen, _KEPT):
-            _echo(kept, j, seen, means)
-            more = _each(get_three(kept, j + _SCREENED + 1), get_three(kept, j + _ECHOES))
+            _overlap(kept, j, seen, means)
+            more = _each(get_three(kept, j + _SCREENED + 1), get_three(kept, j + _OVERLAPS))
             squares = lanes.plus_scaled(squares, more, 1.0)
         per_rho = _quotient(1.0, rho)
         gamma = lanes.dot(means, squares) * per_rho * per_rho
@@ -275,7 +267,7 @@ def _add(
             plain = by_rho + lanes.dot(by_above, weights)
             plain = plain - lanes.dot(by_below, lanes.look_up(parameters, first + _BELOW, rows))
             plain = plain * get(kept, j + _SCREENED)
-            angular = _each(get_three(kept, j + _SCREENED + 1), get_three(kept, j + _ECHOES))
+            angular = _each(get_three(kept, j + _SCREENED + 1), get_three(kept, j + _OVERLAPS))
             angular = _each(angular, lanes.scaled(means, 2 * by_square))
             where = splines.locate(cubics, r * per_spacing, kind, get(kept, j + KIND))
             pair, rise = splines.value(cubics, 0, where[0], where[1])
