@@ -532,6 +532,14 @@ def test_lammps_changes_the_atoms_on_a_cluster_as_in_one_process(tmp_path):
     assert "threads" not in inline[0]
 
 
+def test_the_log_has_no_wall_clock_time(tmp_path, any_size):
+    script = LIQUID + "minimize 0 0 5 5\n" + RUN + "minimize 0 0 5 5\nreset_timestep 0\nrun 10"
+    steps = [*lockstep.run_inline(loading.load(run_file(tmp_path, script)))]
+    log = b"".join(v for each in steps for name, v in each.items() if name.startswith("log."))
+    assert "threads" not in steps[0] and b"% CPU" not in log and b"Pair    |" not in log
+    assert set(re.findall(rb"(?:CPU =|Loop time of) (\S+)", log)) == {b"0"}
+
+
 def test_a_large_data_file_gets_further_steps(tmp_path, any_size):
     with mock.patch.object(outputs, "bytes_per_step", lambda _: 30_000):
         program = loading.load(run_file(tmp_path, LIQUID + RUN + "write_data end.data"))

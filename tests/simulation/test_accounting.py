@@ -55,9 +55,9 @@ def spot(side, step, partition):
 @pytest.mark.parametrize("policy", ["auto", "static:1", "turns"])
 @pytest.mark.parametrize("cost_s", [0.04, 0.5, hot], ids=["short", "long", "hot"])
 def test_the_uses_add_up_to_the_cores_times_the_time(cost_s, policy):
-    steps = 90 if cost_s == 0.04 else 30  # No use counts the last step's commit, of up to 0.1 s.
-    found = totals(world_with(cost_s, steps=steps, policy=policy, write_s=0.02))
-    assert sum(found.spent) == pytest.approx(16 * found.wall_s, rel=0.03)
+    found = totals(world_with(cost_s, steps=30, policy=policy, write_s=0.02))
+    accounted_s = sum(found.spent) / 16  # No use counts the last step's commit, of up to 0.1 s.
+    assert 0.97 * found.wall_s - 0.1 <= accounted_s <= 1.03 * found.wall_s
     in_tasks_s = found.spent[Use.SIMULATION] + found.spent[Use.ANALYSIS]
     assert in_tasks_s == pytest.approx(found.useful_core_s, rel=0.01)
     assert min(found.spent) > -0.001 * in_tasks_s  # A node's clock drifts against its tasks.

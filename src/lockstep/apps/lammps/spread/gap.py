@@ -5,7 +5,7 @@ from typing import Any
 
 from lockstep.apps.lammps.interpreter import Interpreter
 from lockstep.apps.lammps.script import Line, command_of, unquoted, words_of
-from lockstep.apps.lammps.spread import definitions, fixes, formulas, plan, reports
+from lockstep.apps.lammps.spread import definitions, fixes, formulas, plan, reports, timings
 from lockstep.apps.lammps.spread.checks import Entry, Probe, Shot
 from lockstep.apps.lammps.spread.definitions import Definitions
 from lockstep.apps.lammps.spread.fixes import Spacing, Unfit, options
@@ -238,5 +238,5 @@ class Gap:
         )
         self.written += [
             Text(each.name, counts.sub(b"", each.data), each.continues)
-            for each in self._player.instance.files.take_pieces()
+            for each in timings.zeroed(self._player.instance.files.take_pieces())
         ]

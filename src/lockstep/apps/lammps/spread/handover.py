@@ -15,6 +15,7 @@ from lockstep import ProgramError
 from lockstep.apps.lammps import atoms, image, interpreter
 from lockstep.apps.lammps.image import Instance, Piece
 from lockstep.apps.lammps.script import Line
+from lockstep.apps.lammps.spread import timings
 from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.per_atom import Blocks, Constants
 from lockstep.apps.lammps.spread.plan import Handover
@@ -44,7 +45,7 @@ def write(
     """What the commands write."""
     with image.session(files, cores=1) as instance:
         _perform(instance, handover, pieces, values, fill, given)
-        written = instance.files.take_pieces()
+        written = timings.zeroed(instance.files.take_pieces())
     if handover.appends and values["timestep"] != handover.opens_at:
         return [Piece(each.name, each.data, True) for each in written]
     return written

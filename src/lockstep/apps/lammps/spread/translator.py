@@ -11,7 +11,7 @@ from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.image import Image, Instance, Piece
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.script import Line, unquoted
-from lockstep.apps.lammps.spread import fixes, formulas, gap, plan, reports
+from lockstep.apps.lammps.spread import fixes, formulas, gap, plan, reports, timings
 from lockstep.apps.lammps.spread.checks import Entry, Probe, Shot, Watched
 from lockstep.apps.lammps.spread.definitions import Definitions
 from lockstep.apps.lammps.spread.fixes import Unfit
@@ -240,7 +240,7 @@ class Translator(Interpreter):
 
     def _begin_dynamics(self) -> None:
         lammps, line = self.lammps, self._line
-        self.first_line, self.pieces = line, self.instance.files.take_pieces()
+        self.first_line, self.pieces = line, timings.zeroed(self.instance.files.take_pieces())
         with blamed_on(line):
             obstacle = atoms.obstacle_to_analysis(lammps)
         if not obstacle and lammps.extract_setting("rmass_flag"):
