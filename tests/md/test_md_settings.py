@@ -78,5 +78,14 @@ def test_the_examples_and_demos_run(tmp_path, path):
     if "eam" in keys:
         keys["eam"] = potential_file(keys["eam"])
     shutil.copy(EXAMPLES / "morse.py", tmp_path)
-    [step] = run(tmp_path, **keys)
-    assert step.potential_energy <= 0 < step.temperature
+    keys["stages"] = [each | {"steps": 1} for each in keys.get("stages", ())]
+    steps = run(tmp_path, **keys)
+    assert len(steps) == 1 + len(keys["stages"])
+    assert steps[-1].potential_energy <= 0 < steps[-1].temperature
+
+
+def test_the_small_demo_condenses_and_boils_to_its_end(tmp_path):
+    keys = tomllib.loads(Path(md.__file__).with_name("demo-small.toml").read_text())
+    del keys["analysis"]
+    energies = [each.potential_energy for each in run(tmp_path, **keys)]
+    assert min(energies) < 3 * min(energies[0], energies[-1])
