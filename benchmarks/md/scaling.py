@@ -29,12 +29,12 @@ def main(record: Path, picture: Path) -> None:
         axes.plot(*zip(*sorted(points), strict=True), color=colour, marker=marker, label=name)
     axes.axhline(1, color="black", linewidth=0.8)
     axes.axvline(GRAIN, color="grey", linewidth=0.8, linestyle=":")
-    axes.set(xscale="log", xlabel="Atoms a core, on 32 cores", ylim=(0, None))
+    axes.set(xscale="log", xlabel="Atoms a core, on 32 cores", ylim=(0, 8.5))
     axes.set_ylabel("Speed, as a multiple of LAMMPS's")
     ticks = (300, GRAIN, 10_000, 100_000)
     axes.set_xticks(ticks, [f"{each:,}" for each in ticks])
     axes.spines[["top", "right"]].set_visible(False)
-    axes.legend(frameon=False, ncols=len(NAMES), loc="lower center", columnspacing=1)
+    axes.legend(frameon=False, ncols=len(NAMES), loc="upper center", columnspacing=1)
     figure.savefig(picture, dpi=130)
 
 

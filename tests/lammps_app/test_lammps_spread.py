@@ -536,7 +536,11 @@ def test_the_log_has_no_wall_clock_time(tmp_path, any_size):
     script = LIQUID + "minimize 0 0 5 5\n" + RUN + "minimize 0 0 5 5\nreset_timestep 0\nrun 10"
     steps = [*lockstep.run_inline(loading.load(run_file(tmp_path, script)))]
     log = b"".join(v for each in steps for name, v in each.items() if name.startswith("log."))
-    assert "threads" not in steps[0] and b"% CPU" not in log and b"Pair    |" not in log
+    assert (
+        "threads" not in steps[0]
+        and b"% CPU" not in log
+        and not re.search(rb"(Pair|Other) +\|", log)
+    )
     assert set(re.findall(rb"(?:CPU =|Loop time of) (\S+)", log)) == {b"0"}
 
 

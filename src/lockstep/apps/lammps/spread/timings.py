@@ -5,7 +5,7 @@ import re
 from lockstep.apps.lammps.image.files import Piece
 
 _SECONDS = re.compile(rb"(?m)^( *\w[\w ]* CPU = |Loop time of )[\d.e+-]+")
-_SUMMARY = re.compile(rb"(?m)^(Performance: |[\d.]+% CPU use with |[A-Z][a-z]+ +\| \S+ +\|).*\n")
+_SUMMARY = re.compile(rb"(?m)^(Performance: |[\d.]+% CPU use with |[A-Z][a-z]+ +\| \S* +\|).*\n")
 
 
 def zeroed(pieces: list[Piece]) -> list[Piece]:
