@@ -12,8 +12,6 @@ pytestmark = pytest.mark.skipif(not sandbox.available(), reason="needs user name
 
 
 def reason_on_slow_links(folder, megabits, piece_bytes, halo_bytes, cost_s):
-    # Other tests can keep the disk so busy that it really is the limit.
-    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", folder], check=True)
     with Lab(folder, Shape(ledger="sqlite", nodes=2)) as lab:
         for node in lab.nodes:
             with lab.network.on(lab.host[node]):

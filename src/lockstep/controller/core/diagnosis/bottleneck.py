@@ -284,14 +284,17 @@ class Bottleneck:
         # All idle time goes once the saving keeps up, whatever it was counted under.
         gain = sum(window.total) / max(held_s(window.total), 0.001 * sum(window.total))
         longer = self._remedy("step", math.ceil(2 * gain))
-        if own[Use.WAIT_COPY] > own[Use.WAIT_DISK] and {name, partner} <= self._nodes.keys():
-            disks = self._nodes[name].report.disk, self._nodes[partner].report.disk
+        if {name, partner} <= self._nodes.keys():
+            here, there = self._nodes[name].report.disk, self._nodes[partner].report.disk
             writing_s = window.nodes[partner][Use.WAIT_DISK] if partner in window.nodes else 0.0
-            is_disk = disks[1].write_busy > disks[0].send_busy
-            if not (is_disk or writing_s > _MOSTLY * own[Use.WAIT_COPY]):
+            is_far = own[Use.WAIT_COPY] > own[Use.WAIT_DISK]
+            is_disk = there.write_busy > here.send_busy or writing_s > _MOSTLY * own[Use.WAIT_COPY]
+            # On crowded cores a write is confirmed late although its disk is mostly idle.
+            are_idle = max(here.write_busy, there.write_busy) < _MOSTLY * here.send_busy
+            if (is_far and not is_disk) or (are_idle and here.send_busy > _MOSTLY):
                 detail = f"{name} waits for its copies to reach {partner}"
                 return Cause("network-bound", detail, f"{longer}, or use a faster network", gain)
-            name = partner
+            name = partner if is_far else name
         detail = f"{name} takes long to write its copies"
         return Cause("disk-bound", detail, f"{longer}, or use a faster disk", gain)
 
