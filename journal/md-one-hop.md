@@ -39,7 +39,7 @@ A partition costs some milliseconds a step, for its analysis, its piece and its 
 So the two are now chosen apart, and a partition simulates a brick of domains. That one mechanism replaced slabs and chunks. The lab's SNAP job has 4,096 partitions and 65,536 domains.
 With one timestep a step, domains do not talk to each other at all: cells deal the atoms out, and add the forces up.
 
-How many? On 2 x 16 cores, before the runtime's own overhead was cut, against the ideal peer (dba0311, one run each):
+How many? On 2 x 16 cores, before the runtime's own overhead was cut, against the ideal peer (one run each):
 
 | Domains | 16 | 32 | 64 | 128 | 256 |
 |---|---|---|---|---|---|
