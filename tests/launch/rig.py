@@ -9,6 +9,8 @@ import psutil
 
 from lockstep.cluster.supervisor import lockstep_command
 
+_reserved = contextlib.ExitStack()
+
 
 def lockstep(*arguments, check=True, **options):
     command = [*lockstep_command(), *map(str, arguments)]
@@ -25,14 +27,28 @@ def refusal(*arguments, **options):
     return line
 
 
+def reserve_ports(first, count):
+    """Whether these ports are free. If so, no other test gets them while this process lives.
+
+    Their servers bind them later, and let go at each restart, so each ten have a name as a lock.
+    """
+    with contextlib.suppress(OSError), contextlib.ExitStack() as locks:
+        for ten in range(first // 10, (first + count - 1) // 10 + 1):
+            locks.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0lockstep-test-ports-{ten}")
+        for port in range(first, first + count):
+            with socket.socket() as probe:
+                probe.bind(("127.0.0.1", port))
+        _reserved.push(locks.pop_all())
+        return True
+    return False
+
+
 def free_ports(count):
-    """The first of `count` free ports in a row, below those that the kernel hands out."""
-    while True:
-        first = random.SystemRandom().randrange(12_000, 32_000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
-            for port in range(first, first + count):
-                held.enter_context(socket.socket()).bind(("127.0.0.1", port))
+    """The first of `count` reserved ports in a row, below those that the kernel hands out."""
+    for _ in range(10_000):
+        if reserve_ports(first := random.SystemRandom().randrange(12_000, 32_000, 10), count):
             return first
+    raise AssertionError("no ports are free")
 
 
 def processes_in(folder):
