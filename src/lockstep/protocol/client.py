@@ -42,6 +42,7 @@ class Resume(Message, frozen=True):
     run: str
     spec: RunSpec | None = None
     topology: Topology | None = None  # It comes with every program.
+    first: bool = False  # It ends a submission, and so undoes no `Cancel` that came meanwhile.
 
 
 class Pause(Message, frozen=True):
@@ -57,10 +58,11 @@ class Cancel(Message, frozen=True):
 
 
 class Hold(Message, frozen=True):
-    """Leaves the last saved step on the disks while the run goes on, in place of any other."""
+    """Leaves the last saved step on the disks while the run goes on, until it is released."""
 
     run: str
     holding: bool = True
+    by: str = ""  # It replaces or releases only the hold of this name.
 
 
 class Delete(Message, frozen=True):

@@ -169,6 +169,10 @@ class ClientApi:
                 return f"run {record.id} exists already"
             case client.Submit() | client.Prepare() if record.phase != Phase.DELETED:
                 return record if record.phase.active else self._with_live_keepers(run, record)
+            case client.Resume(first=True) if record.phase is Phase.CANCELLED:
+                return f"run {record.id} was cancelled while it was submitted"
+            case client.Resume(first=True) if record.phase not in (Phase.UPLOADING, Phase.DELETED):
+                return record  # The reply to the same request was lost.
         return edits.steer(request, record)
 
     def _administer(
