@@ -50,7 +50,7 @@ def test_a_slow_checkpoint_does_not_pause_the_run(cluster, tmp_path, monkeypatch
     next(iter(run))
     path = run.checkpoint(tmp_path, pause=False)
     record = run.cancel().record
-    assert record.held is None and record.totals.recoveries == 0
+    assert not record.holds and record.totals.recoveries == 0
 
     first = checkpoint.Checkpoint.find(path).head.origin.step + 1
     assert lockstep.verify(tmp_path / "results").steps >= first

@@ -130,7 +130,7 @@ def write(leader: Leader, record: RunRecord, folder: Path, ready: Ready) -> Chec
 
 def write_running(leader: Leader, run: str, folder: Path, ready: Ready) -> Checkpoint:
     """Copies the last saved step, which the nodes hold while the run goes on."""
-    held = leader.ask(Hold(run)).record.held
+    held = leader.ask(Hold(run)).record.holds.get("")
     try:
         status = leader.ask(Inspect(run))
         plan = status.record.plan  # A later one may no longer say who has that step.

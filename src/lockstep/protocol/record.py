@@ -11,7 +11,7 @@ from lockstep.protocol.deletions import Serial
 from lockstep.protocol.layout import Layout, Topology, unpack_indices
 from lockstep.protocol.policy import Policy
 
-RECORD_FORMAT = 4
+RECORD_FORMAT = 5
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
 
 PARTITIONS_MAX = 65_536
@@ -200,6 +200,14 @@ class SavedStep(Struct, frozen=True, array_like=True):
     digest: bytes  # The sum of its pieces' digests.
 
 
+class ProgramUse(Struct, frozen=True, array_like=True):
+    """From which steps on one version of the program has made a run's results and snapshots."""
+
+    bundle: bytes
+    analysed_from: int
+    simulated_from: int
+
+
 class Fallback(Struct, frozen=True):
     """Where a run stood when it was left with one machine: all of this may be on two."""
 
@@ -270,7 +278,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     first_result: int = 0  # Above 0 for a run that came from a checkpoint.
     thin: int = -1  # The last step whose result had one copy, until it has two.
     fallback: Fallback | None = None  # Kept until a second machine has what came after it.
-    held: SavedStep | None = None  # A client is copying this step to a checkpoint.
+    holds: dict[str, SavedStep] = {}  # By `Hold.by`: clients are copying these to checkpoints.
+    programs: tuple[ProgramUse, ...] = ()  # It lacks what ran before format 5.
     pledged: dict[int, bytes] = {}  # By step: the hashes of the results that came after it.
     replaced: tuple[tuple[int, bytes], ...] = ()  # The step and hash of each result given up.
     rivals: tuple[int, ...] = ()  # The attempts of another history, if one has turned up.
@@ -334,6 +343,17 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         plan = Plan(self.revision + 1)
         return structs.replace(self, phase=Phase.DELETED, plan=plan, error="", eras=())
 
+    def with_program_noted(self) -> "RunRecord":
+        """For an attempt that begins to run, and so knows which steps are left to it."""
+        use = ProgramUse(self.spec.bundle, self.published + 1, self.reach + 1)
+        earlier = tuple(
+            each
+            for each in self.programs
+            if each.analysed_from < use.analysed_from or each.simulated_from < use.simulated_from
+        )
+        goes_on = bool(earlier) and earlier[-1].bundle == use.bundle
+        return structs.replace(self, programs=earlier if goes_on else (*earlier, use))
+
     def keeps(self, step: int) -> bool:
         """Whether a step's snapshot stays until the run is deleted."""
         every = next((each for first, each in reversed(self.keeping) if first <= step), 0)
@@ -371,7 +391,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
 
     def is_held(self, key: Key) -> bool:
         """Whether to leave an obsolete copy on its disk for now. No promise depends on it."""
-        return self.held is not None and key.step == self.held.step and not self.phase.stopped
+        return any(key.step == each.step for each in self.holds.values())
 
     def is_obsolete(self, key: Key) -> bool:
         """Whether a copy may be deleted. Nothing else allows it."""

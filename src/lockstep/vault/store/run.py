@@ -8,6 +8,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from msgspec import structs
+
 from lockstep.file_system import FileSystem
 from lockstep.protocol import homes, replicas
 from lockstep.protocol.bulk import Damaged, Manifest
@@ -307,7 +309,9 @@ class Run:
         starved = self.space.starved()
         spares_max = 0 if kept.phase.stopped or self.id in starved else 1 if starved else None
         try:
-            done = [shelf.prune(kept, spares_max) for shelf in (self.pieces, self.carried)]
+            # A checkpoint gives way when the disk is short.
+            needs = structs.replace(kept, holds={}) if starved else kept
+            done = [shelf.prune(needs, spares_max) for shelf in (self.pieces, self.carried)]
             if kept.attempt != self._attempt_tidied:
                 self._attempt_tidied = kept.attempt
                 self.drop_old_bundles()
@@ -326,7 +330,7 @@ def _chores(record: RunRecord | None) -> object:
     """What tidying depends on. Half of all records only save a step, and change none of it."""
     if record is None:
         return None
-    steps = record.published, record.released
+    steps = record.published, record.released, record.holds
     holders = record.keepers, record.plan.homes.serial
     at_rest = replicas.is_at_rest(record) and record.revision
     return steps, holders, at_rest, record.phase, record.attempt, record.spec.bundle

@@ -190,8 +190,7 @@ class SegmentStore(Store[SegmentSlot]):
         with self._arranging:
             with self._lock:
                 obsolete = [key for key in self._groups if rules.may_delete(kept, key)]
-                if spares_max is None:  # A checkpoint gives way when the disk is short.
-                    obsolete = [key for key in obsolete if not kept.is_held(key)]
+                obsolete = [key for key in obsolete if not kept.is_held(key)]
                 free = [key for key in obsolete if not any(s.pins for s in self._groups[key])]
                 if free:
                     self.step_bytes = max(map(self._group_bytes, self._groups))

@@ -169,6 +169,7 @@ class Connection:
             self._give(run, key)
         except _Lacks:
             kept = _kept(run)
+            self.wire.flush()  # Silent homes must not hold back the results before this one.
             if step > homes.spread_through(kept) or not self._relay.give(kept, key):
                 raise
 

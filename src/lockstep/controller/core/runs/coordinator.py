@@ -315,6 +315,7 @@ class Coordinator:
             error = describe(record, found.lost)
             record = edits.fail(Fatal(record.id, record.generation, found.lost.step, error), record)
         record = found.applied(self.planner.afresh(record, crew, found.restores))
+        record = record.with_program_noted()
         if record.stop_after is not None and not record.error:  # A pause publishes all it saved.
             saved = record.saved if record.degraded else record.reach
             record = structs.replace(record, stop_after=max(record.stop_after, saved))

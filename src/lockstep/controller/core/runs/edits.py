@@ -18,6 +18,7 @@ from lockstep.protocol.record import (
 )
 
 _IDENTITY_CHARS_MAX = 16_384
+_HOLDS_MAX = 4  # A client that is killed leaves its hold behind.
 
 
 def new_record(request: client.Submit, user: str, submitted_at: float) -> RunRecord:
@@ -75,7 +76,9 @@ def steer(request: client.Request, record: RunRecord) -> RunRecord | str:
             return structs.replace(record, phase=Phase.CANCELLED)
         case client.Hold():
             saved = next((each for each in record.live if each.step == record.saved), None)
-            return structs.replace(record, held=saved if request.holding else None)
+            holds = [each for each in record.holds.items() if each[0] != request.by]
+            holds += [(request.by, saved)] if saved and request.holding else []
+            return structs.replace(record, holds=dict(holds[-_HOLDS_MAX:]))
         case client.Delete() if phase.active or phase is Phase.QUEUED:
             return f"run {record.id} is {phase}: cancel it first"
         case client.Delete():
@@ -113,7 +116,7 @@ def _resume(record: RunRecord, spec: RunSpec) -> RunRecord | str:
     done = record.published == spec.steps - 1
     phase = Phase.FINISHED if done else Phase.QUEUED
     record = structs.replace(
-        lineage.without_rivals(_without_pledges(record)), quiescent=record.settled, held=None
+        lineage.without_rivals(_without_pledges(record)), quiescent=record.settled, holds={}
     )
     return structs.replace(record, spec=spec, phase=phase, error="", stop_after=None)
 
