@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     from lockstep.model.context import sleep as sleep
     from lockstep.model.listing import input_names as input_names
     from lockstep.model.loading import earlier_identity as earlier_identity
+    from lockstep.model.loading import earlier_release as earlier_release
     from lockstep.model.loading import input_file as input_file
     from lockstep.model.opened import noting_inputs as noting_inputs
     from lockstep.model.parallel import parallel_map as parallel_map
@@ -53,7 +54,7 @@ _MODULES = {
     "model.builder": ["Block"],
     "model.context": ["cores", "empty", "progress", "sleep"],
     "model.listing": ["input_names"],
-    "model.loading": ["earlier_identity", "input_file"],
+    "model.loading": ["earlier_identity", "earlier_release", "input_file"],
     "model.opened": ["noting_inputs"],
     "model.parallel": ["parallel_map", "show_progress"],
     "model.prepared": ["prepared_input"],

@@ -98,6 +98,14 @@ def earlier_identity() -> dict[str, str]:
     return dict(origin.earlier.identity) if under_way and origin.earlier else {}
 
 
+def earlier_release() -> tuple[int, int] | None:
+    """The major and minor version of the Lockstep that last submitted that run, if there is one."""
+    if not (under_way and origin.earlier):
+        return None
+    major, minor = origin.earlier.lockstep.split(".")[:2]
+    return int(major), int(minor)
+
+
 def find(folder: Path, name: str) -> Path:
     found = (folder / Path(name).expanduser()).resolve()
     if not found.is_file():
