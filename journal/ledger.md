@@ -50,8 +50,7 @@ founds an etcd under a random token. A survivor then gives up its data, and the 
 ledger from the nodes.
 
 Left open: an old disk votes if another member is down at that moment, since that looks like a restart
-of the whole cluster. The nodes' own records cover it. And if two disks belong to different foundings
-while the third is empty, all wait until an operator deletes one.
+of the whole cluster. The nodes' own records cover it.
 
 ## A member that runs and cannot follow
 

@@ -107,6 +107,68 @@ def test_an_empty_member_waits_for_a_majority_that_remembers(etcd):
     using(etcd, scenario)
 
 
+@pytest.mark.parametrize("disk", ["empty", "damaged", "of another etcd"])
+def test_two_members_serve_without_the_third_whatever_their_disks(etcd, disk):
+    async def scenario(ledger):
+        etcd.stop(0, 2)
+        if disk == "empty":
+            shutil.rmtree(etcd.data(2))
+        elif disk == "damaged":
+            (etcd.data(2) / "raft/member/snap/db").write_bytes(b"junk" * 4096)
+        else:
+            (etcd.data(2) / "token").write_text("another")
+            shutil.rmtree(etcd.data(2) / "raft")
+            shutil.copytree(etcd.folder / "other/member-2/raft", etcd.data(2) / "raft")
+        etcd.start(2)
+        assert await patiently(ledger.swap, {}, {"after": b"1"})
+        etcd.start(0)
+        assert len({each["header"]["cluster_id"] for each in await statuses(ledger)}) == 1
+        assert await patiently(ledger.read, "") == {"after": b"1"}
+
+    if disk == "of another etcd":
+        with Etcd(etcd.folder / "other", 3, etcd.program) as other:
+            using(other, statuses)
+    using(etcd, scenario)
+
+
+def test_a_member_that_is_slow_to_start_is_left_to_it(etcd):
+    slow = etcd.folder / "slow-etcd"
+    slow.write_text(
+        f'#!/bin/sh\n[ "$1" = --version ] || for _ in $(seq 40); do\n'
+        f"mkdir -p {etcd.data(2)}/raft; touch {etcd.data(2)}/raft/busy.tmp; sleep 0.5; done\n"
+        f'exec {etcd.program} "$@"\n'
+    )
+    slow.chmod(0o755)
+
+    async def scenario(ledger):
+        etcd.stop(2)
+        etcd.program = slow
+        etcd.start(2)
+        await statuses(ledger)
+        assert await patiently(ledger.read, "") == {"kept": b"1"}
+
+    using(etcd, scenario)
+
+
+def test_a_large_ledger_is_read_in_small_answers(tmp_path, etcd_program):
+    """Each answer has three seconds, however large the ledger is."""
+    plans = {f"plans/{number}": os.urandom(20_000) for number in range(200)}
+
+    async def scenario(ledger):
+        async def post(*arguments):
+            answers.append(await plain(*arguments))
+            return answers[-1]
+
+        for key, plan in plans.items():
+            await patiently(ledger.swap, {}, {key: plan})
+        answers, plain, ledger.gateway.post = [], ledger.gateway.post, post
+        assert await patiently(ledger.read, "plans/") == plans
+        assert max(len(answer.get("kvs", ())) for answer in answers) <= 32
+
+    with Etcd(tmp_path, 1, etcd_program) as etcd:
+        using(etcd, scenario)
+
+
 def test_all_members_restart_from_their_disks(etcd):
     async def scenario(ledger):
         for process in [etcd.process(number) for number in range(3)]:

@@ -6,6 +6,7 @@ import itertools
 import multiprocessing
 import os
 import signal
+import ssl
 import time
 
 import pytest
@@ -174,3 +175,18 @@ def test_a_damaged_file_is_set_aside(tmp_path):
 def test_a_bad_url_is_refused(url):
     with pytest.raises(LockstepError):
         open_ledger(url, Credential("unused"))
+
+
+def test_a_root_without_a_key_usage_is_accepted_on_every_python(
+    tmp_path, monkeypatch, etcd_program
+):
+    def strict_by_default(plain=ssl.create_default_context, **options):  # As from Python 3.13 on.
+        context = plain(**options)
+        context.verify_flags |= ssl.VERIFY_X509_STRICT
+        return context
+
+    monkeypatch.setattr(ssl, "create_default_context", strict_by_default)
+    with Etcd(tmp_path, 1, etcd_program) as etcd:
+        pem = etcd.credential.path
+        place = f"{etcd.url}?ca={pem}&cert={pem}&key={pem}", etcd.authority
+        assert using(place, lambda ledger: ledger.read("")) == {}

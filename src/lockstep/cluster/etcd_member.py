@@ -14,6 +14,8 @@ Raft's data names each member by its address. So a disk counts as empty once thi
 members, have other addresses. If that leaves the ledger empty or old, the leader rebuilds it from
 the nodes.
 Disks of different ages can leave one member unable to follow, so such a member starts again.
+Two members that hear each other must come to serve. So a disk also counts as empty if etcd fails
+on it, or if it has long been the only one of its etcd.
 Each member has three ports in a row: etcd's for clients, etcd's for peers, and this module's.
 """
 
@@ -45,6 +47,8 @@ _WATCH_S = 2.0
 _STRIKES = 3
 _ELECTION_S = 10.0
 """How long two running members get to elect a leader without this one's vote."""
+_STRANDED_S = 30.0
+"""How long a member waits for one with the same data, while it could found anew with another."""
 
 log = logging.getLogger(__name__)
 
@@ -56,6 +60,7 @@ class Standing(msgspec.Struct):
     token: str  # Of the etcd that its disk belongs to; empty for an empty disk.
     invited: list[str] = []  # The lives with which it founded that etcd.
     running: bool = False
+    sound: bool = False  # Its etcd has opened the data, and not ended over it.
 
 
 class EtcdMember:
@@ -172,22 +177,46 @@ class EtcdMember:
             env=_environment(checked_version(self._program)),
             preexec_fn=functools.partial(die_with_parent, os.getpid()),
         )
-        strikes = 0
-        while process.returncode is None:
+        if trouble := await self._watch(process):
+            log.warning("%s", trouble)
+            return
+        if process.returncode in (-signal.SIGKILL, -signal.SIGTERM):
+            return
+        if any(other.sound for other in self._fellows(await self._hear())):
+            log.warning("etcd cannot go on with this member's data, which is set aside")
+            self._begin_empty("")
+        if process.returncode:
+            raise LockstepError(f"etcd ended with status {process.returncode}")
+
+    async def _watch(self, process: asyncio.subprocess.Process) -> str:
+        """Returns why etcd has to start again, or nothing once it has ended."""
+        strikes, written, patient_until = 0, 0, time.monotonic() + _STRANDED_S
+        while True:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(process.wait(), _WATCH_S)
+                return ""
+            self._standing.sound = True
             others = await self._hear()
-            tokens = {other.token for other in others.values()}
-            if self._standing.token not in tokens and await self._served_token(others):
-                log.warning("the other members have founded a new etcd")
-                return
-            left_behind = not await self._own.serving(_ASK_S) and await self._served_token(others)
-            strikes = strikes + 1 if left_behind else 0
+            serves = await self._own.serving(_ASK_S)
+            is_alone = others and not serves and not self._fellows(others)
+            is_left = not serves and await self._served_token(others)
+            if is_alone and is_left:
+                return "the other members have founded a new etcd"
+            # A member on a slow disk serves late, but writes all the while.
+            before, written = written, _last_write_ns(self._data / "raft")
+            strikes = strikes + 1 if is_left and written == before else 0
             if strikes >= _STRIKES:
-                log.warning("the other members serve, and this one has stopped following them")
-                return
-        if process.returncode not in (0, -signal.SIGKILL, -signal.SIGTERM):
-            raise LockstepError(f"etcd ended with status {process.returncode}")
+                return "the other members serve, and this one has stopped following them"
+            if not is_alone:
+                patient_until = time.monotonic() + _STRANDED_S
+            elif time.monotonic() > patient_until:
+                process.kill()  # Only with this member could its etcd serve beside the new one.
+                await process.wait()
+                self._begin_empty("")
+                return "no other member has this etcd's data, so it is set aside"
+
+    def _fellows(self, others: dict[int, Standing]) -> list[Standing]:
+        return [other for other in others.values() if other.token == self._standing.token]
 
     def _flags(self, state: str) -> dict[str, object]:
         host, port = self._members[self._number]
@@ -250,6 +279,15 @@ class EtcdMember:
 
         await asyncio.gather(*map(ask, self._others))
         return heard
+
+
+def _last_write_ns(folder: Path) -> int:
+    newest = 0
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):  # etcd renames and deletes files.
+                newest = max(newest, Path(parent, name).stat().st_mtime_ns)
+    return newest
 
 
 def _url(host: str, port: int) -> str:

@@ -18,6 +18,7 @@ UPKEEP_EVERY_S = 30.0
 """Also how much history is kept. Lockstep needs none; other users of the same etcd may."""
 _WASTE_BYTES_MAX = 256 << 20
 _DEFRAGMENT_S = 60.0
+_PAGE_KEYS = 32
 
 log = logging.getLogger(__name__)
 
@@ -38,15 +39,18 @@ class EtcdLedger:
         self._revision = 0  # At the last upkeep.
 
     async def read(self, prefix: str) -> dict[str, bytes]:
+        """In pages, each with its own timeout. Without history, they cannot share a revision."""
         first = self._root + prefix.encode()
-        span = {"key": encode(first), "range_end": encode(first + b"\xff")}  # Never in UTF-8.
-        answer = await self.gateway.call("kv/range", span, repeatable=True)
-        return {
-            base64.b64decode(pair["key"]).removeprefix(self._root).decode(): base64.b64decode(
-                pair.get("value", "")
-            )
-            for pair in answer.get("kvs", ())
-        }
+        span = {"range_end": encode(first + b"\xff"), "limit": _PAGE_KEYS}  # Never in UTF-8.
+        found = {}
+        while True:
+            page = await self.gateway.call("kv/range", {"key": encode(first), **span}, True)
+            for pair in page.get("kvs", ()):
+                key, value = base64.b64decode(pair["key"]), base64.b64decode(pair.get("value", ""))
+                found[key.removeprefix(self._root).decode()] = value
+                first = key + b"\0"
+            if not page.get("more"):
+                return found
 
     async def swap(
         self, expect: Mapping[str, bytes | None], put: Mapping[str, bytes | None]

@@ -10,7 +10,10 @@ class Unavailable(Exception):
 
 class Ledger(Protocol):
     async def read(self, prefix: str) -> dict[str, bytes]:
-        """Every key that starts with `prefix`, as of one instant."""
+        """Every key that starts with `prefix`, each as of some instant during the call.
+
+        That is enough for a new leader, since nobody else can change the keys that it loads.
+        """
 
     async def swap(
         self, expect: Mapping[str, bytes | None], put: Mapping[str, bytes | None]

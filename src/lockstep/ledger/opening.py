@@ -49,7 +49,9 @@ def _open_etcd(text: str, credential: Credential) -> Ledger:
         )
     if options:
         try:
-            context = ssl.create_default_context(cafile=options["ca"])
+            # From Python 3.13 on, the default context refuses a root without a key usage.
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            context.load_verify_locations(options["ca"])
             context.load_cert_chain(options["cert"], options["key"])
         except OSError as error:
             files = ", ".join(options.values())
