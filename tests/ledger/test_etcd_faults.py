@@ -110,6 +110,7 @@ def test_an_empty_member_waits_for_a_majority_that_remembers(etcd):
 @pytest.mark.parametrize("disk", ["empty", "damaged", "of another etcd"])
 def test_two_members_serve_without_the_third_whatever_their_disks(etcd, disk):
     async def scenario(ledger):
+        await statuses(ledger)  # Each member has then applied the write.
         etcd.stop(0, 2)
         if disk == "empty":
             shutil.rmtree(etcd.data(2))
@@ -123,7 +124,9 @@ def test_two_members_serve_without_the_third_whatever_their_disks(etcd, disk):
         assert await patiently(ledger.swap, {}, {"after": b"1"})
         etcd.start(0)
         assert len({each["header"]["cluster_id"] for each in await statuses(ledger)}) == 1
-        assert await patiently(ledger.read, "") == {"after": b"1"}
+        assert await patiently(ledger.read, "") == {"kept": b"1", "after": b"1"}
+        etcd.stop(1)  # The one that kept the data is not needed any more.
+        assert await patiently(ledger.read, "") == {"kept": b"1", "after": b"1"}
 
     if disk == "of another etcd":
         with Etcd(etcd.folder / "other", 3, etcd.program) as other:

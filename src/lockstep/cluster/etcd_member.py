@@ -15,7 +15,8 @@ members, have other addresses. If that leaves the ledger empty or old, the leade
 the nodes.
 Disks of different ages can leave one member unable to follow, so such a member starts again.
 Two members that hear each other must come to serve. So a disk also counts as empty if etcd fails
-on it, or if it has long been the only one of its etcd.
+on it. And a member that has long been the only one of its etcd gives way to a newer etcd, or else
+makes a new one of its data with an empty member. That is as safe as a ledger from a backup.
 Each member has three ports in a row: etcd's for clients, etcd's for peers, and this module's.
 """
 
@@ -27,7 +28,9 @@ import os
 import secrets
 import shutil
 import signal
+import socket
 import time
+from asyncio.subprocess import Process
 from pathlib import Path
 
 import msgspec
@@ -41,6 +44,7 @@ from lockstep.linux import die_with_parent
 from lockstep.net.credentials import Credential, Role, identity_of
 from lockstep.net.tls import Address, format_address
 
+_LOOPBACK = "127.0.0.1"
 _ASK_S = 1.0
 _RETRY_S = 0.1
 _WATCH_S = 2.0
@@ -48,7 +52,8 @@ _STRIKES = 3
 _ELECTION_S = 10.0
 """How long two running members get to elect a leader without this one's vote."""
 _STRANDED_S = 30.0
-"""How long a member waits for one with the same data, while it could found anew with another."""
+"""How long a member waits for one with the same data, while it could go on with another."""
+_STOP_S = 10.0
 
 log = logging.getLogger(__name__)
 
@@ -59,6 +64,7 @@ class Standing(msgspec.Struct):
     life: str  # Random for each process, so that an invitation is good only once.
     token: str  # Of the etcd that its disk belongs to; empty for an empty disk.
     invited: list[str] = []  # The lives with which it founded that etcd.
+    has_kept: bool = False  # It made that etcd of earlier data, for itself and the invited one.
     running: bool = False
     sound: bool = False  # Its etcd has opened the data, and not ended over it.
 
@@ -87,6 +93,7 @@ class EtcdMember:
             secrets.token_hex(16), (data / "token").read_text() if has_data else ""
         )
         self._urls = [self._peer_url(each) for each in range(len(members))]
+        self._initial = set(range(len(members)))  # The members of the etcd that it starts or joins.
         if has_data and self._has_moved():
             log.warning("the members have other addresses now, so this one's data is set aside")
             self._begin_empty("")
@@ -119,10 +126,14 @@ class EtcdMember:
         while True:
             others = await self._hear()
             if not self._standing.token:
-                for other in others.values():
-                    if self._standing.life in other.invited:
+                for number, other in others.items():
+                    if self._standing.life in other.invited and not other.has_kept:
                         self._begin_empty(other.token)
                         return "new"
+                    if self._standing.life in other.invited and other.sound:
+                        self._begin_empty(other.token)
+                        self._initial = {self._number, number}
+                        return "existing"
             if token := await self._served_token(others):
                 try:
                     await self._replace_self(token)
@@ -137,7 +148,7 @@ class EtcdMember:
                 empty = {number: other.life for number, other in others.items() if not other.token}
                 is_first = all(self._number < number for number in empty)
                 if is_first and 1 + len(empty) > len(self._members) / 2:
-                    self._begin_empty(secrets.token_hex(16))
+                    self._begin_empty(_new_token())
                     self._standing.invited = list(empty.values())
                     log.info("founding a new etcd")
                     return "new"
@@ -170,17 +181,17 @@ class EtcdMember:
         self._standing.token = token
 
     async def _run(self, state: str) -> None:
-        self._standing.running = True
-        process = await asyncio.create_subprocess_exec(
-            self._program,
-            *(f"--{name}={value}" for name, value in self._flags(state).items()),
-            env=_environment(checked_version(self._program)),
-            preexec_fn=functools.partial(die_with_parent, os.getpid()),
-        )
-        if trouble := await self._watch(process):
-            log.warning("%s", trouble)
-            return
-        if process.returncode in (-signal.SIGKILL, -signal.SIGTERM):
+        process = await self._start(self._flags(state))
+        while others := await self._watch(process):
+            await _stop(process)  # Only with this member could its etcd serve beside another.
+            if any(other.token > self._standing.token for other in others.values()):
+                log.warning("another member has a newer etcd, so this one's data is set aside")
+                self._begin_empty("")
+                return
+            number = min(number for number, other in others.items() if not other.token)
+            await self._keep_with(number, others[number].life)
+            process = await self._start(self._flags("existing"))
+        if process.returncode in (None, -signal.SIGKILL, -signal.SIGTERM):
             return
         if any(other.sound for other in self._fellows(await self._hear())):
             log.warning("etcd cannot go on with this member's data, which is set aside")
@@ -188,32 +199,64 @@ class EtcdMember:
         if process.returncode:
             raise LockstepError(f"etcd ended with status {process.returncode}")
 
-    async def _watch(self, process: asyncio.subprocess.Process) -> str:
-        """Returns why etcd has to start again, or nothing once it has ended."""
+    async def _start(self, flags: dict[str, object]) -> Process:
+        self._standing.running, self._standing.sound = True, False
+        return await asyncio.create_subprocess_exec(
+            self._program,
+            *(f"--{name}={value}" for name, value in flags.items()),
+            env=_environment(checked_version(self._program)),
+            preexec_fn=functools.partial(die_with_parent, os.getpid()),
+        )
+
+    async def _watch(self, process: Process) -> dict[int, Standing]:
+        """Returns the others if it is stranded among them, or none if etcd has to start again."""
         strikes, written, patient_until = 0, 0, time.monotonic() + _STRANDED_S
         while True:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(process.wait(), _WATCH_S)
-                return ""
+                return {}
             self._standing.sound = True
             others = await self._hear()
             serves = await self._own.serving(_ASK_S)
             is_alone = others and not serves and not self._fellows(others)
             is_left = not serves and await self._served_token(others)
             if is_alone and is_left:
-                return "the other members have founded a new etcd"
+                log.warning("the other members have founded a new etcd")
+                return {}
             # A member on a slow disk serves late, but writes all the while.
             before, written = written, _last_write_ns(self._data / "raft")
             strikes = strikes + 1 if is_left and written == before else 0
             if strikes >= _STRIKES:
-                return "the other members serve, and this one has stopped following them"
+                log.warning("the other members serve, and this one has stopped following them")
+                return {}
             if not is_alone:
                 patient_until = time.monotonic() + _STRANDED_S
-            elif time.monotonic() > patient_until:
-                process.kill()  # Only with this member could its etcd serve beside the new one.
-                await process.wait()
-                self._begin_empty("")
-                return "no other member has this etcd's data, so it is set aside"
+            elif time.monotonic() > patient_until and any(
+                not other.token or other.token > self._standing.token for other in others.values()
+            ):
+                return others
+
+    async def _keep_with(self, number: int, life: str) -> None:
+        """Makes this member's data an etcd of two. Nobody may use it while it is an etcd of one."""
+        log.warning("no other member has this etcd's data, so it goes on with member %d", number)
+        write_private(self._data / "token", b"")
+        with socket.create_server((_LOOPBACK, 0)) as probe:
+            port = probe.getsockname()[1]
+        apart = {"force-new-cluster": "true", "listen-client-urls": _url(_LOOPBACK, port)}
+        process = await self._start(self._flags("existing") | apart)
+        lone = Gateway([format_address(_LOOPBACK, port)], self._credential.ledger_context(), b"/")
+        try:
+            while process.returncode is None and not await lone.serving(_ASK_S):
+                await asyncio.sleep(_RETRY_S)
+            added = {"peerURLs": [self._peer_url(number)]}
+            await lone.post(lone.endpoint, "cluster/member/add", added, _STRANDED_S)
+        except Unavailable as error:
+            raise LockstepError(f"etcd cannot go on with this member's data: {error}") from None
+        finally:
+            await lone.close()
+        await _stop(process)
+        write_private(self._data / "token", (token := _new_token()).encode())
+        self._standing = Standing(self._standing.life, token, [life], has_kept=True)
 
     def _fellows(self, others: dict[int, Standing]) -> list[Standing]:
         return [other for other in others.values() if other.token == self._standing.token]
@@ -222,7 +265,7 @@ class EtcdMember:
         host, port = self._members[self._number]
         root = self._data / "root.pem"
         write_private(root, self._credential.roots()[1].encode(), durable=False)
-        everyone = (f"etcd-{each}={url}" for each, url in enumerate(self._urls))
+        everyone = (f"etcd-{each}={self._urls[each]}" for each in sorted(self._initial))
         tls = {
             "cert-file": self._credential.path,
             "key-file": self._credential.path,
@@ -279,6 +322,22 @@ class EtcdMember:
 
         await asyncio.gather(*map(ask, self._others))
         return heard
+
+
+def _new_token() -> str:
+    """Later ones sort higher. A wrong clock only makes the older of two ledgers survive."""
+    return f"t{time.time_ns():020d}{secrets.token_hex(8)}"
+
+
+async def _stop(process: Process) -> None:
+    """etcd writes down how far its log is committed only now and then, and when it ends."""
+    with contextlib.suppress(ProcessLookupError):
+        process.terminate()
+        try:
+            await asyncio.wait_for(process.wait(), _STOP_S)
+        except TimeoutError:
+            process.kill()
+    await process.wait()
 
 
 def _last_write_ns(folder: Path) -> int:
