@@ -82,8 +82,8 @@ class World:
     def host(self, name):
         return next(host for host in self.hosts if host.name == name)
 
-    def submit(self, run, program, policy="auto", nodes_min=1):
-        size = program.piece_bytes * program.partitions
+    def submit(self, run, program, policy="auto", nodes_min=1, size=0):
+        size = size or program.piece_bytes * program.partitions
         spec = RunSpec(
             name=run,
             bundle=BUNDLE_DIGEST,

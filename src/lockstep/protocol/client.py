@@ -146,7 +146,7 @@ class RunStatus(Message, frozen=True):
     reason: str  # Why it is not faster, or what it waits for, in one line.
     stores: list[Member]  # The live nodes that may have its results, keepers first.
     steps: list[StepStats] = []  # For `Watch`: those since the last status, or the recent ones.
-    unsettled: str = ""  # For `Inspect`: why a stopped run's disks cannot be searched, if so.
+    unsettled: str = ""  # Why a stopped run's disks cannot be searched, if so.
     diagnosis: str = ""  # The last verdict on its speed, whatever it does now.
 
 

@@ -27,9 +27,9 @@ class Leader:
     ) -> None:
         self.office = office
         self.roster = Membership(office, version, present_at, now)
-        self.docket = RunRegistry(office, self.roster, now)
         self._settings = Settings(office, self.roster, ledger.get(SETTINGS_KEY))
         self._census = KnownNodes(office, self.roster, ledger.get(CENSUS_KEY))
+        self.docket = RunRegistry(office, self.roster, self._census, now)
         self._tombstones = Tombstones(office, self.roster, self.docket, ledger.get(DELETIONS_KEY))
         parts = (self.roster, self.docket, self._settings, self._census, self._tombstones)
         self.desk = ClientApi(name, office, *parts, users)

@@ -7,7 +7,7 @@ from msgspec import structs
 from lockstep.controller.core.diagnosis import summary
 from lockstep.controller.core.membership.known_nodes import Known
 from lockstep.controller.core.membership.nodes import Membership
-from lockstep.controller.core.repair import retention, stopped_runs
+from lockstep.controller.core.repair import retention, shortage, stopped_runs
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.protocol.client import NodeStatus, RunStatus
 from lockstep.protocol.record import Member, Plan
@@ -28,6 +28,7 @@ def of_run(run: Coordinator, roster: Membership, now: float) -> RunStatus:
         accounts.cores() if active else (0, 0),
         summary.reason(run, roster, now),
         [up[name].member for name in stores if name in up],
+        unsettled=run.unsettled,
         diagnosis=accounts.breakdown.verdict.line,
     )
 
@@ -36,23 +37,34 @@ def of_nodes(
     known: Mapping[str, Known], roster: Membership, runs: list[Coordinator]
 ) -> list[NodeStatus]:
     active = [run for run in runs if run.record.phase.active]
-    listed = {**_awaited(runs), **known}
+    listed = {**_awaited(runs, roster), **known}
     nodes = (
         _of_node(name, roster, active, runs) if name in roster.nodes else _absent(name, each)
         for name, each in sorted(listed.items(), key=lambda item: (len(item[0]), item[0]))
     )
-    return [_with_risks(node, runs, known) if node.state == "silent" else node for node in nodes]
+    return [_with_risks(n, roster, runs, known) if n.state == "silent" else n for n in nodes]
 
 
-def _awaited(runs: list[Coordinator]) -> dict[str, Known]:
+def _awaited(runs: list[Coordinator], roster: Membership) -> dict[str, Known]:
     """The ledger may have forgotten a node that a run waits for."""
-    waiting = (run for run in runs if run.waiting or run.unmended)
-    named = ((run, member) for run in waiting for member in run.record.plan.members)
-    return {each.name: Known(each.machine, 0) for run, each in named if run.at_risk(each.name)}
+    return {
+        each.name: Known(each.machine, 0)
+        for run in runs
+        if run.waiting or run.unmended or shortage.lost_result(run.record, roster)
+        for each in run.record.plan.members
+        if each.name not in roster.up and each.name not in roster.given_up
+        if _at_risk(run, roster, each.name)
+    }
 
 
-def _with_risks(node: NodeStatus, runs: list[Coordinator], known: Container[str]) -> NodeStatus:
-    risks = ((run.record.id, run.at_risk(node.member.name)) for run in runs)
+def _at_risk(run: Coordinator, roster: Membership, name: str) -> str:
+    return retention.at_risk(run.record, roster, run.accounts.meters, name, run.at_risk(name))
+
+
+def _with_risks(
+    node: NodeStatus, roster: Membership, runs: list[Coordinator], known: Container[str]
+) -> NodeStatus:
+    risks = ((run.record.id, _at_risk(run, roster, node.member.name)) for run in runs)
     at_risk = [f"{steps} in run {run}" for run, steps in risks if steps]
     return structs.replace(node, at_risk=at_risk, forgotten=node.member.name not in known)
 
@@ -98,8 +110,10 @@ def _need(run: Coordinator, roster: Membership, name: str) -> str:
         holds = run.waiting or "it works for the run, or holds its latest snapshots"
     elif record.rivals:
         holds = "the run has two histories, and nothing is moved until it is resumed or deleted"
+    elif run.mender is None:
+        holds = stopped_runs.COPYING
     else:
-        holds = run.mender.need(name) if run.mender else stopped_runs.COPYING
+        holds = run.mender.need(name) if record.plan.layouts else run.mender.need_vote()
     reason = retention.need(record, roster, run.accounts.meters, name, holds)
     if reason and name in roster.stores():
         reason = "fewer than two other machines are in service"

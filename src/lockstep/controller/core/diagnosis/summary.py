@@ -5,9 +5,8 @@ from lockstep.controller.core.diagnosis.bottleneck import WELL_USED, Bottleneck
 from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.repair import shortage
 from lockstep.controller.core.runs.coordinator import Coordinator
-from lockstep.protocol import homes
 from lockstep.protocol.control import REPORT_EVERY_S
-from lockstep.protocol.record import Kind, Phase, RunRecord
+from lockstep.protocol.record import Phase
 
 _MEASURING = "measuring its first steps"
 _SATURATED = 0.5
@@ -34,23 +33,10 @@ def _state(run: Coordinator, roster: Membership, now: float) -> str:
         case Phase.RUNNING:
             names = sorted(record.plan.holders.union(record.writes_to, record.plan.crew))
             nodes = {name: roster.up[name] for name in names if name in roster.up}
-            trouble = _halted(run, roster, nodes, now) or _lost_result(record, roster)
+            trouble = _halted(run, roster, nodes, now) or shortage.lost_result(record, roster)
             return trouble or _delay(run, nodes, now) or _bottleneck(run, roster, nodes)
     error = record.error.partition("\n")[0].rstrip(":")
-    return error or _lost_result(record, roster) or run.unmended
-
-
-def _lost_result(record: RunRecord, roster: Membership) -> str:
-    """A result that each of its keepers, or of its homes, has sought in vain if it is up."""
-    stores = (name for name in (*record.keepers, *record.plan.homes.nodes) if name in roster.up)
-    missing = {name: roster.up[name].report.disk.missing.get(record.id) for name in stores}
-    for step in sorted({step for step in missing.values() if step is not None}):
-        spread = step <= homes.spread_through(record)
-        key = record.key(Kind.RESULT, step, 0)
-        holders = homes.homes_of(record, key) if spread else record.keepers
-        if {missing[name] for name in holders if name in missing} == {step}:
-            return f"result {step} has no good copy on any node that is up"
-    return ""
+    return error or shortage.lost_result(record, roster) or run.unmended
 
 
 def _halted(run: Coordinator, roster: Membership, nodes: dict[str, NodeState], now: float) -> str:

@@ -1,7 +1,7 @@
 """Every node that has joined and has not been forgotten, kept in one ledger key.
 
 The roster holds only the nodes that greeted this leader, so without this a failover would hide
-the dead ones. It is for people only: no decision rests on it.
+the dead ones. No run is refused for its size while one of them is away.
 """
 
 from collections.abc import Callable, Iterable

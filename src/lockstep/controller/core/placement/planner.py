@@ -117,7 +117,14 @@ class Planner:
 
     def rehouse(self, record: RunRecord, restores: tuple[Restore, ...]) -> RunRecord:
         """One layout for a stopped run. Nodes that can still store keep what they have."""
-        old, stores = record.plan.layout(record.saved), self._roster.stores()
+        stores, count = self._roster.stores(), record.spec.partitions
+        if not record.plan.layouts:
+            keepers = choose_keepers(record.keepers, stores)
+            owners = [keepers[each * len(keepers) // count] for each in range(count)]
+            partners = dict(zip(keepers, reversed(keepers), strict=True))
+            first = self._layout(record, START, owners, partners, ())
+            return self._with_layout(record, first, (), restores)
+        old = record.plan.layout(record.saved)
         spare = itertools.cycle(stores)
         heirs = {
             owner: next(name for name in (owner, partner, next(spare)) if name in stores)

@@ -5,19 +5,19 @@ from collections.abc import Mapping
 from msgspec import structs
 
 from lockstep.controller.core.membership.nodes import Membership
-from lockstep.controller.core.placement.home_pairs import archived, last_sent, unarchived, unfilled
+from lockstep.controller.core.placement.home_pairs import last_sent, unarchived, unfilled
 from lockstep.controller.core.repair import shortage
 from lockstep.protocol import replicas
 from lockstep.protocol.control import Meter
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
-from lockstep.words import few
+from lockstep.words import few, span
 
 _COPYING = "its results or kept snapshots have yet to reach "
 
 
 def release(record: RunRecord, roster: Membership) -> RunRecord:
     """Lets nodes delete the snapshots whose results have two copies, all but the last saved."""
-    if record.thin >= 0 and not record.degraded and archived(record, roster) >= record.thin:
+    if record.thin >= 0 and not record.degraded and _are_keepers_level(record, roster):
         record = structs.replace(record, thin=-1)
     if record.thin >= 0 or record.fallback:
         return record
@@ -31,12 +31,35 @@ def need(
 
     `holds` is that reason for a holder of the run's snapshots, or empty if it may go.
     """
-    if record.phase is Phase.DELETED:
-        return ""
-    if holds and node in record.plan.holders and (record.phase.active or record.saved >= 0):
+    if record.phase in (Phase.UPLOADING, Phase.DELETED):
+        return ""  # Nothing of an upload is confirmed, and its client gets other keepers.
+    if holds and (node in record.plan.holders or node == record.plan.arbiter):
         return holds
     if behind := _waiting_for(node, record, roster):
         return f"its snapshot has yet to reach {few(behind)}"
+    return _need_for_results(record, roster, meters, node)
+
+
+def at_risk(
+    record: RunRecord, roster: Membership, meters: Mapping[str, Meter], node: str, snapshots: str
+) -> str:
+    """All that a silent node may be the last to have. `snapshots` is what a search says of it."""
+    if record.phase in (Phase.UPLOADING, Phase.DELETED):
+        return ""
+    plan = record.plan
+    holds = node in (plan.heirs if plan.layouts else record.keepers)
+    if not snapshots and record.live and (holds or _waiting_for(node, record, roster)):
+        snapshots = span(range(record.live[0].step, record.reach + 1))
+    steps = range(record.first_result, record.published + 1)
+    if not (steps and _need_for_results(record, roster, meters, node)):
+        return snapshots
+    what = "results and kept snapshots" if record.keeping else "results"
+    return " and ".join(filter(None, (snapshots, f"its share of the {what} of {span(steps)}")))
+
+
+def _need_for_results(
+    record: RunRecord, roster: Membership, meters: Mapping[str, Meter], node: str
+) -> str:
     homes = record.plan.homes
     if node in record.keepers or node in homes.nodes:
         return "it holds results, and no other node has taken its place yet"
@@ -54,6 +77,19 @@ def need(
     step = record.published - (LAG_STEPS_MAX if record.phase.active else 0)
     behind = unarchived(record, roster, step, node)
     return _COPYING + few(behind) if behind else ""
+
+
+def _are_keepers_level(record: RunRecord, roster: Membership) -> bool:
+    """Whether both have every result up to `thin` that is to be had. Some may be lost for good."""
+    for name in record.keepers:
+        if name not in roster.up:
+            return False
+        disk = roster.up[name].report.disk
+        if disk.archived.get(record.id, -1) < record.thin:
+            search = disk.keeper_searches.get(record.id)
+            if not search or search.through < record.thin or roster.up.keys() & search.failed:
+                return False
+    return True
 
 
 def _waiting_for(node: str, record: RunRecord, roster: Membership) -> list[str]:

@@ -5,9 +5,9 @@ from typing import Any
 
 from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.placement.home_pairs import unfilled
-from lockstep.protocol import replicas
+from lockstep.protocol import homes, replicas
 from lockstep.protocol.control import REPORT_EVERY_S
-from lockstep.protocol.record import Phase, RunRecord
+from lockstep.protocol.record import Kind, Phase, RunRecord
 from lockstep.words import few
 
 _LEARNING_S = 4 * REPORT_EVERY_S  # To get a record, look at the disk, and report.
@@ -56,6 +56,19 @@ def describe(record: RunRecord, roster: Membership, now: float) -> str:
         name for name in stores if name in roster.up and _is_unsure(record, roster.up[name], now)
     ]
     return f"its copies on {few(unsure)} are being checked" if unsure else ""
+
+
+def lost_result(record: RunRecord, roster: Membership) -> str:
+    """A result that each of its keepers, or of its homes, has sought in vain if it is up."""
+    stores = (name for name in (*record.keepers, *record.plan.homes.nodes) if name in roster.up)
+    missing = {name: roster.up[name].report.disk.missing.get(record.id) for name in stores}
+    for step in sorted({step for step in missing.values() if step is not None}):
+        spread = step <= homes.spread_through(record)
+        key = record.key(Kind.RESULT, step, 0)
+        holders = homes.homes_of(record, key) if spread else record.keepers
+        if {missing[name] for name in holders if name in missing} == {step}:
+            return f"result {step} has no good copy on any node that is up"
+    return ""
 
 
 def _is_unsure(record: RunRecord, node: NodeState, now: float) -> bool:

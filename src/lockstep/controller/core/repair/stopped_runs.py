@@ -37,6 +37,7 @@ class Repairer:
         self._copying: set[str] = set()  # The draining nodes that are sending their copies.
         self._freed: frozenset[str] | None = None  # Set once they have been told to.
         self._retry_at = 0.0
+        self._hopeless = False
         self._tended: tuple[int, int] | None = (
             None  # The homes were right for this roster and plan.
         )
@@ -47,6 +48,10 @@ class Repairer:
         if not current or self._freed is None or self._copying:
             return COPYING
         return "" if holder in self._freed else self.waiting or COPYING
+
+    def need_vote(self) -> str:
+        """Why a draining arbiter cannot go yet, while the run has no layout."""
+        return "" if self._hopeless else self.waiting or "no other node votes in its place yet"
 
     def tend(self, record: RunRecord, now: float) -> RunRecord:
         """Replaces a keeper or a home that is draining, or has been away for long."""
@@ -66,8 +71,6 @@ class Repairer:
     def is_due(self, record: RunRecord, now: float) -> bool:
         """Whether to raise the generation, and `begin`."""
         roster = self._roster
-        if record.saved < 0 or not record.plan.layouts:
-            return False  # Until a run from a checkpoint starts, `keeping` chooses its holders.
         if roster.warming_up(now) or now < self._retry_at:
             return False
         if self._round is not None:
@@ -75,11 +78,14 @@ class Repairer:
         stores = roster.stores()
         doubtful = [
             name
-            for name in record.plan.holders
+            for name in _voters(record)
             if name not in stores or record.restarts.get(name, 0) > record.attempt
         ]
         if self._may_return(doubtful, now):
             return False
+        if not record.plan.layouts:
+            # Its keepers hold all that it has. Only a layout can replace the voters, though.
+            return not stores.keys() >= _voters(record) and machines(stores.values()) > 1
         interrupted = record.plan.restores or record.generation > record.attempt
         in_vain = any(shortage.failed_searches(record, roster))
         needed = doubtful or interrupted or in_vain or record.degraded
@@ -98,6 +104,7 @@ class Repairer:
             return record
         if record.attempt != record.generation:
             found = inquiry.conclude(record, asked, now)
+            self._hopeless = inquiry.hopeless
             if isinstance(found, str):
                 self.waiting = found
                 lost_step = record.published + 1 if inquiry.hopeless else None
@@ -174,3 +181,9 @@ class Repairer:
             self._roster.tell(source, Duplicate(self._epoch, record.id, record.generation, copies))
         self._copying, self._freed = set(orders), freed
         return record
+
+
+def _voters(record: RunRecord) -> frozenset[str]:
+    plan = record.plan
+    first = filter(None, (*record.archives, plan.arbiter))
+    return plan.holders if plan.layouts else frozenset(first)

@@ -178,6 +178,10 @@ class Coordinator:
         while self._edits and not self._entry.busy:
             edit, done = self._edits.popleft()
             outcome = edit(self.record)
+            if isinstance(outcome, edits.NotYet) and self.record.rivals:
+                outcome = f"{outcome}: resume it unchanged first, to choose its history"
+            elif isinstance(outcome, edits.NotYet) and self.unsettled:
+                outcome = f"{outcome}: {self.unsettled}"
             if isinstance(outcome, str) or (outcome is self.record and self.exists):
                 done(outcome if isinstance(outcome, str) else "", now)
             else:

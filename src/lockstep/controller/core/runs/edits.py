@@ -21,6 +21,10 @@ _IDENTITY_CHARS_MAX = 16_384
 _HOLDS_MAX = 4  # A client that is killed leaves its hold behind.
 
 
+class NotYet(str):
+    """A refusal that holds only until the nodes' disks have been searched."""
+
+
 def new_record(request: client.Submit, user: str, submitted_at: float) -> RunRecord:
     record = RunRecord(
         id=request.run,
@@ -113,6 +117,10 @@ def _resume(record: RunRecord, spec: RunSpec) -> RunRecord | str:
         return record if spec == old else f"run {record.id} is {record.phase}: stop it first"
     if spec.steps <= record.reach:
         return f"the run has saved {record.reach + 1} steps, and cannot be cut to {spec.steps}"
+    if not record.settled and (
+        spec.steps < old.steps or changed_names(old.identity, spec.identity)
+    ):
+        return NotYet(f"the run cannot be changed yet, since step {record.reach + 1} may be saved")
     done = record.published == spec.steps - 1
     phase = Phase.FINISHED if done else Phase.QUEUED
     record = structs.replace(

@@ -5,17 +5,21 @@ import itertools
 from collections.abc import Callable
 
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
+from lockstep.controller.core.membership.known_nodes import KnownNodes
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.controller.core.sharing import queue
 from lockstep.protocol.deletions import Serial
 from lockstep.protocol.record import Phase, RunRecord
+from lockstep.words import few
 
 _STOPPED_EVERY_S = 1.0
 
 
 class RunRegistry:
-    def __init__(self, office: LeaderContext, roster: Membership, now: float) -> None:
+    def __init__(
+        self, office: LeaderContext, roster: Membership, census: KnownNodes, now: float
+    ) -> None:
         self.runs: dict[str, Coordinator] = {}
         self.open: dict[str, Coordinator] = {}  # The runs that are queued or active.
         self.deleted: dict[str, Coordinator] = {}  # Those whose record is still in the ledger.
@@ -23,6 +27,7 @@ class RunRegistry:
         self.queue = queue.Queue()
         self._office = office
         self._roster = roster
+        self._census = census
         self._touched: dict[str, Coordinator] = {}
         self._allocated: tuple[int, bool] | None = None
         self._stopped_at = self._allocate_at = now
@@ -115,11 +120,30 @@ class RunRegistry:
             return  # The runs keep their nodes until those have had time to say hello.
         usable = {name: node for name, node in roster.up.items() if node.cores}
         willing = {name: node for name, node in usable.items() if name not in roster.draining}
-        entrants = [queue.Candidate(run.record, run.accounts, run.crew) for run in runs.values()]
+        too_large = self._too_large_for_now()
+        entrants = [
+            queue.Candidate(run.record, run.accounts, run.crew)
+            for run_id, run in runs.items()
+            if run_id not in too_large
+        ]
         chosen = self.queue.allocate(entrants, willing or usable, now)
         for run_id, run in runs.items():
-            run.assign(chosen.get(run_id, ()), self.queue.rationed.get(run_id, ""))
+            rationed = too_large.get(run_id) or self.queue.rationed.get(run_id, "")
+            run.assign(chosen.get(run_id, ()), rationed)
             self.touch(run)
+
+    def _too_large_for_now(self) -> dict[str, str]:
+        """Why each queued run waits that does not fit on the nodes here, while others may come."""
+        roster, reasons = self._roster, {}
+        queued = [run.record for run in self.open.values() if run.record.phase is Phase.QUEUED]
+        here = {name: roster.up[name] for name in roster.stores()} if queued else {}
+        known = self._census.nodes().keys() if queued else set[str]()
+        for record in queued:
+            # After the loss of the ledger, only the record remembers some of the nodes.
+            away = sorted((known | record.plan.member.keys()) - here.keys() - roster.given_up)
+            if away and (lack := queue.refusal(record, list(here.values()))):
+                reasons[record.id] = f"waiting for {few(away)} to be in service: {lack}"
+        return reasons
 
 
 def _is_open(phase: Phase) -> bool:
