@@ -1,14 +1,19 @@
 """What happens to copies and bundles that nobody reads."""
 
+import contextlib
 import os
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 import xxhash
 
+from lockstep import LockstepError
 from lockstep.protocol import vault as v
+from lockstep.protocol.control import Fatal
 from lockstep.protocol.layout import Layout, pack_indices
-from lockstep.protocol.record import Kind, Phase, Plan
+from lockstep.protocol.record import RECORD_FORMAT, Kind, Phase, Plan
 from tests.vault.harness import (
     BUNDLE,
     BUNDLE_DIGEST,
@@ -159,3 +164,86 @@ def test_copies_without_a_record_are_kept_and_reported_until_one_comes(lab):
     node.keep(phase=Phase.DELETED)
     until(lambda: not node.disk.unrecorded)
     assert not (node.folder / "runs" / RUN).exists()
+
+
+def test_one_bad_copy_has_the_others_checked_at_once(lab):
+    nodes = hurt, _ = lab.node(), lab.node()
+    for node in nodes:
+        for step in range(5):
+            node.write_result(step, nbytes=50_000)
+    stop(nodes, 4)
+    until(lambda: hurt.disk.archived == {RUN: 4})
+    hurt.kill()
+    read, unread = (noise(50_000, step)[50:66] for step in (1, 3))
+    for needle in (read, unread):
+        flip(hurt.folder, needle)
+    results = hurt.start().folder / "runs" / RUN / "results"
+    with hurt.client() as client, contextlib.suppress(LockstepError):
+        client.result(RUN, 1)
+    until(lambda: any(unread in each.read_bytes() for each in results.glob("results.db")))
+
+
+def unpacked(lab):
+    node = lab.node()
+    node.keep(nodes=[node])
+    with node.client() as client:
+        client.upload_bundle(RUN, lab.file("bundle.zip", BUNDLE))
+    return node, Path(node.call(v.Unpack(RUN, BUNDLE_DIGEST)).folder) / "data/input"
+
+
+@pytest.mark.parametrize("spoil", [lambda path: path.write_text("y" * 100_000), Path.unlink])
+def test_an_unpacked_file_that_has_gone_bad_is_unpacked_again(lab, spoil):
+    node, path = unpacked(lab)
+    spoil(path)
+    node.call(v.Unpack(RUN, BUNDLE_DIGEST))
+    assert path.read_text() == "x" * 100_000
+
+
+def test_a_bad_unpacked_file_excuses_one_failure_of_the_program(lab):
+    node, path = unpacked(lab)
+    check = v.Check(Fatal(RUN, 1, 0, "a task raised"))
+    assert node.call(check) == v.Done()
+    path.write_text("y")
+    assert node.call(check).cause is v.Cause.DAMAGED
+    assert node.call(check) == v.Done()
+
+
+def test_a_passing_read_error_does_not_cost_the_last_copy_of_a_large_result(lab):
+    node = lab.node(faulty=True)
+    node.write_result(0, nbytes=3 << 20)
+    node.keep(0, nodes=[node])
+    [path] = node.folder.glob("runs/*/results/large/*")
+    (fault := node.fault(f"bad-{path.stat().st_ino}")).touch()
+    with node.client() as client, pytest.raises(LockstepError):
+        client.result(RUN, 0)
+    until(lambda: node.disk.missing == {RUN: 0})
+    fault.unlink()
+    until(lambda: node.disk.archived == {RUN: 0})
+    with node.client() as client:
+        assert client.result(RUN, 0) == packed_result(0, nbytes=3 << 20)
+
+
+def test_a_piece_that_could_not_be_read_once_is_found_by_the_next_search(lab):
+    node = lab.node(faulty=True)
+    node.keep()
+    copy = node.write(key(0), a=noise(50_000))
+    (fault := node.fault(f"bad-{node.segments()[0].stat().st_ino}")).touch()
+    assert node.survey() == (set(), True)
+    fault.unlink()
+    assert node.survey() == ({copy}, False)
+
+
+@pytest.mark.parametrize("side", [0, 1])
+def test_a_bad_sector_under_one_file_of_a_record_does_not_keep_the_node_down(lab, side):
+    node = lab.node(faulty=True)
+    node.keep(3)
+    node.fault(f"bad-{(node.folder / 'records' / f'{RUN}.{side}').stat().st_ino}").touch()
+    assert [each.published for each in node.restart().opened.records] == [3]
+
+
+def test_a_record_of_a_later_release_is_not_read_by_guessing(lab):
+    node = lab.node()
+    node.keep(format=RECORD_FORMAT + 1)
+    node.kill()
+    node.launch(stderr=subprocess.PIPE)
+    assert b"needs a newer Lockstep" in node.process.communicate()[1]

@@ -84,7 +84,8 @@ class Unpack(Message):
 class Check(Message):
     """Done once a small write, and all that began before it, have reached the disk.
 
-    If the disk gives an error, a program that had a `failure` may be blameless.
+    A program that had a `failure` may be blameless, if the disk gives an error or has spoiled one
+    of its files.
     """
 
     failure: Fatal | None = None

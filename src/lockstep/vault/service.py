@@ -13,7 +13,7 @@ from lockstep.file_system import FileSystem
 from lockstep.protocol import vault as messages
 from lockstep.protocol.arena import aligned
 from lockstep.protocol.bulk import Damaged, Manifest, describe
-from lockstep.protocol.control import Disk
+from lockstep.protocol.control import Disk, Fatal
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Copy, Term
 from lockstep.protocol.vault import Cause, Done, Failed, Reply
@@ -73,7 +73,7 @@ class Service:
         self._revoked.update(disk.revoked.load() or ())
         self._outlet = Outlet(network, self._revoked, Meter())
         self._server = Server(network, disk, self._revoked, self._announce, self._stir)
-        self._scrubber = Scrubber(disk.runs)
+        self._scrubber = Scrubber(disk.runs, disk.space)
         self._dispatcher = Dispatcher(self._outlet, node)
         self._registering: BatchPool[Chore] = BatchPool(_do_chores)
         self._logging: BatchPool[Chore] = BatchPool(_do_chores)
@@ -123,8 +123,8 @@ class Service:
                 threads.spawn(_survey, run(name), generation, respond)
             case messages.Unpack(name, bundle):
                 threads.spawn(lambda: respond(self._fetcher.unpack(run(name), bundle)))
-            case messages.Check():
-                threads.spawn(_do_chores, [(self._check, respond)])
+            case messages.Check(failure):
+                threads.spawn(_do_chores, [(lambda: self._check(failure), respond)])
             case messages.Append(name, log_name, data):
                 self._logging.put((lambda: _append(run(name), log_name, data), respond))
             case messages.KeepTerm(term):
@@ -148,8 +148,12 @@ class Service:
             repair.tend(run)
         self._stir()
 
-    def _check(self) -> Reply:
+    def _check(self, failure: Fatal | None) -> Reply:
         self._disk.check()
+        for run in self._disk.runs() if failure else ():
+            blamed = failure and run.id == failure.run and run.latest
+            if blamed and run.bundles.excuses_failure(blamed.spec.bundle):
+                return Failed(Cause.DAMAGED, "a file of the program has gone bad")
         self._disk.space.writing.outwait()
         return Done()
 

@@ -42,6 +42,8 @@ from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
 TRIES_MAX = 4
 """How many workers a task, or the loading of a program, may kill."""
 
+_ERROR_END_CHARS = 16_000
+
 _News = Inventory | Fatal | Broken | Duplicated
 """What is repeated to a new leader."""
 
@@ -304,6 +306,8 @@ class Run:
 
     def fail(self, step: int, error: str) -> None:
         """A program reads its files from this disk, so the disk is heard before it is blamed."""
+        if len(error) > 2 * _ERROR_END_CHARS:  # It goes into the ledger.
+            error = f"{error[:_ERROR_END_CHARS]}\n[...]\n{error[-_ERROR_END_CHARS:]}"
         known = (each for each in (*self._news, *self._failures) if isinstance(each, Fatal))
         if all(step < each.step for each in known):
             self._failures.append(Fatal(self.record.id, self.record.generation, step, error))
@@ -317,6 +321,8 @@ class Run:
             self._announce(failure)
         else:
             self._announce(Broken(self.record.id, failure.generation))
+            self.memo.give_up()  # It may have been computed from a bad file.
+            self._stop_program()
             self._manage_program()
 
     def _on_altered(self, key: Key) -> None:
@@ -358,12 +364,16 @@ class Run:
     def _named(self) -> bool:
         return self.record.plan.member.get(self._me.name) == self._me
 
+    def _stop_program(self) -> None:
+        if self.program != "absent":
+            self.program = "absent"
+            self._out.append(StopProgram(self.record.id))
+
     def _manage_program(self) -> None:
         record = self.record
         needed = self.active and self._named() and self._me.name in record.plan.workers
-        if self.program != "absent" and not (needed and self._bundle == record.spec.bundle):
-            self.program = "absent"
-            self._out.append(StopProgram(record.id))
+        if not (needed and self._bundle == record.spec.bundle):
+            self._stop_program()
         if self.program == "absent" and needed:
             self.program, self._bundle = "unpacking", record.spec.bundle
             self._out.append(AskVault(vault.Unpack(record.id, self._bundle)))

@@ -5,7 +5,6 @@ A database lists them all and holds the small ones. Each large one is a file bes
 
 import contextlib
 import logging
-import sqlite3
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -23,7 +22,7 @@ from lockstep.protocol.result import Kept, receipt_of
 from lockstep.vault import rules
 from lockstep.vault.rules import Urgency
 from lockstep.vault.store.database import JOURNAL_BYTES, WHERE_KEY, Database, row_id
-from lockstep.vault.store.interface import Missing, Store
+from lockstep.vault.store.interface import Missing, Store, Unreadable
 from lockstep.vault.store.large_files import Draft, LargeFiles
 from lockstep.vault.store.space import Space
 
@@ -65,11 +64,10 @@ class Archive(Store[Row | Draft]):
         self._space = space
         self._on_loss = on_loss
         path = folder / f"{folder.name}.db"
-        self._database = Database(fs, path, make_folder, self._on_open, lambda: self._lose(0))
+        self._database = Database(fs, path, make_folder, lambda: self._lose(0))
         self._files = LargeFiles(fs, folder, make_folder)
-        self._file_bytes = 0
+        self._file_bytes: int | None = None  # Counted when a copy first comes.
         self._lock = self._database.lock
-        self._progress_read = False
         self._spread = -1  # Up to this step, a keeper need have no result.
         self._eras: tuple[tuple[int, int], ...] = ()  # For which `complete` is known to hold.
         self._shared: weakref.WeakValueDictionary[Key, Row] = weakref.WeakValueDictionary()
@@ -78,6 +76,8 @@ class Archive(Store[Row | Draft]):
     def reserve(self, manifest: Manifest, urgency: Urgency) -> Row | Draft:
         """Archives only grow, so a large one stops its own run before it starves the others."""
         spare = 0
+        if self._file_bytes is None:
+            self._file_bytes = self._files.total_bytes()
         with contextlib.suppress(FileNotFoundError):
             share = (self._fs.size(self._database.path) + self._file_bytes) // 8
             spare = share + min(share, JOURNAL_BYTES)  # A checkpoint adds that much at once.
@@ -98,7 +98,7 @@ class Archive(Store[Row | Draft]):
             keys = [draft.manifest.key for draft in drafts]
             replaced = sum(map(self._files.nbytes, keys))
             self._files.commit(drafts)
-            self._file_bytes += sum(map(self._files.nbytes, keys)) - replaced
+            self._count(sum(map(self._files.nbytes, keys)) - replaced)
             for slot in slots:
                 key, packed = slot.manifest.key, msgspec.msgpack.encode(slot.manifest)
                 head = key.step, key.generation, xxhash.xxh3_64_digest(packed), packed
@@ -106,7 +106,6 @@ class Archive(Store[Row | Draft]):
                 database.execute(
                     "REPLACE INTO results VALUES (?, ?, ?, ?, ?, ?)", (*head, data, key.partition)
                 )
-            self._save_progress(database)
         for slot in slots:
             if isinstance(slot, Row):
                 self._share(slot)
@@ -120,8 +119,8 @@ class Archive(Store[Row | Draft]):
         try:
             with self._files.read(key) as found:
                 yield found
-        except Damaged:
-            self._drop(key)
+        except Damaged as error:
+            self._drop(key, keep_file=isinstance(error, Unreadable))
             raise
 
     def read_back(self, key: Key) -> Iterator[int]:
@@ -139,19 +138,20 @@ class Archive(Store[Row | Draft]):
         with self._database.transaction() as database:
             query = "SELECT step, generation, partition FROM results WHERE step BETWEEN ? AND ?"
             rows = database.execute(query, (first, last)).fetchall()
-        return sorted(Key(run, step, kind, partition, made) for step, made, partition in rows)
+        sound = (row for row in rows if all(isinstance(number, int) for number in row))
+        return sorted(Key(run, step, kind, partition, made) for step, made, partition in sound)
 
-    def remove(self, keys: Iterable[Key]) -> None:
+    def remove(self, keys: Iterable[Key], keep_files: bool = False) -> None:
         """A crash may leave a row without its file, which the next read or removal drops."""
         if not (keys := list(keys)):
             return
         with self._database.transaction() as database:
             for key in keys:
                 self._shared.pop(key, None)
-                self._file_bytes = max(self._file_bytes - self._files.nbytes(key), 0)
-                self._files.remove(key)
+                if not keep_files:
+                    self._count(-self._files.nbytes(key))
+                    self._files.remove(key)
                 database.execute(f"DELETE FROM results {WHERE_KEY}", row_id(key))
-            self._save_progress(database)
 
     def unpublished(self, kept: RunRecord) -> list[Kept]:
         """The results beyond the record that its attempt, or a later one, made. Each is checked."""
@@ -168,9 +168,6 @@ class Archive(Store[Row | Draft]):
     def advance(self, kept: RunRecord) -> bool:
         """Moves `complete` on, and returns whether it has reached the published step."""
         with self._lock:
-            if not self._progress_read and self._database.exists():
-                with self._database.transaction():
-                    pass
             self.complete = min(self.complete, kept.published)
             if kept.eras != self._eras:
                 self.complete = rules.still_complete(kept, self.complete, self._has_row)
@@ -211,8 +208,6 @@ class Archive(Store[Row | Draft]):
     def rest(self, idle_s: float) -> None:
         """Closes the file if nobody has used it for so long."""
         if self._database.is_idle(idle_s):
-            with contextlib.suppress(OSError):
-                self.commit([])
             self.close()
         elif not idle_s:
             self._recent.clear()
@@ -222,14 +217,9 @@ class Archive(Store[Row | Draft]):
             self._recent.clear()
             self._database.close()
 
-    def _on_open(self, database: sqlite3.Connection) -> None:
-        query = "SELECT complete, file_bytes FROM progress"
-        self.complete, self._file_bytes = database.execute(query).fetchone()
-        self._progress_read = True
-
-    def _save_progress(self, database: sqlite3.Connection) -> None:
-        query = "UPDATE progress SET complete = ?, file_bytes = ?"
-        database.execute(query, (self.complete, self._file_bytes))
+    def _count(self, nbytes: int) -> None:
+        if self._file_bytes is not None:
+            self._file_bytes = max(self._file_bytes + nbytes, 0)
 
     def _share(self, row: Row) -> None:
         self._shared[row.manifest.key] = row
@@ -267,15 +257,16 @@ class Archive(Store[Row | Draft]):
     def _salvage(self, key: Key) -> Row | None:
         return next(filter(None, (_checked(key, row) for row in self._database.salvage(key))), None)
 
-    def _drop(self, key: Key) -> None:
-        """For a copy that cannot be read, whether it is listed or not."""
+    def _drop(self, key: Key, keep_file: bool = False) -> None:
+        """For a copy that cannot be read, listed or not. A repair tries a kept file again."""
         with self._lock, contextlib.suppress(OSError):
             listed = self._database.exists() and self._has_row(key)
             if listed or self._spread < key.step <= self.complete:
                 self._lose(key.step)
-            if listed or self._files.nbytes(key):
+            if listed or (self._files.nbytes(key) and not keep_file):
                 log.warning("dropped %s in %s: it is damaged", describe(key), self._database.path)
-                self.remove([key])
+                self._space.bad_copies += 1
+                self.remove([key], keep_file)
 
     def _lose(self, step: int) -> None:
         self.complete = min(self.complete, step - 1)

@@ -8,6 +8,8 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path, PurePosixPath
 
+import xxhash
+
 from lockstep import durable
 from lockstep.errors import LockstepError
 from lockstep.file_system import REPLACE, FileSystem
@@ -43,7 +45,9 @@ class Bundles:
         self._space = space
         self._on_loss = on_loss
         self._checked: set[bytes] = set()
-        self._unpacked: set[bytes] = set()  # By this process: unpacked files are not fsynced.
+        # Each file's digest, for the bundles that this process has unpacked: it did not fsync them.
+        self._unpacked: dict[bytes, dict[Path, bytes]] = {}
+        self._excused: set[bytes] = set()
         self._unpacking = threads.lock()
         self._fetching = threads.lock()
         self._arriving = threads.lock()
@@ -125,7 +129,8 @@ class Bundles:
     def drop_others(self, needed: Callable[[], set[bytes]], age_s: float) -> None:
         """Removes the other bundles, except for zip files that came in the last `age_s`."""
         with self._unpacking, self._arriving:
-            self._unpacked &= (digests := needed())  # Asked now, as a new one may just have come.
+            digests = needed()  # Asked now, as a new one may just have come.
+            self._unpacked = {d: files for d, files in self._unpacked.items() if d in digests}
             for path in self._fs.glob(self._folder, "[0-9a-f]" * 32 + "*"):
                 if (digest := bytes.fromhex(path.name[:32])) in digests:
                     continue
@@ -139,8 +144,10 @@ class Bundles:
         """Raises `Damaged` if the zip file has gone bad, and forgets it."""
         target = self._folder / digest.hex()
         with self._unpacking:
-            if digest in self._unpacked:
+            if digest in self._unpacked and not self._is_spoiled(digest):
+                self._remove_bytecode(digest)
                 return target
+            self._unpacked.pop(digest, None)
             self._checked.discard(digest)
             if not self.has(digest):
                 self._forget(digest, error := Damaged("the bundle does not match its checksum"))
@@ -150,22 +157,51 @@ class Bundles:
                 nbytes = sum(member.file_size for member in bundle.infolist())
                 with self._space.taking(nbytes, Urgency.OLDEST):
                     self._fs.make_folder(target)
+                    files: dict[Path, bytes] = {}
                     for member in bundle.infolist():
-                        self._extract(bundle, member, target)
-            self._unpacked.add(digest)
+                        files |= self._extract(bundle, member, target)
+            self._unpacked[digest] = files
         return target
 
-    def _extract(self, bundle: zipfile.ZipFile, member: zipfile.ZipInfo, path: Path) -> None:
+    def excuses_failure(self, digest: bytes) -> bool:
+        """Whether a program's files have gone bad. Only once, since it may spoil them itself."""
+        with self._unpacking:
+            if digest in self._excused or not self._is_spoiled(digest):
+                return False
+            self._excused.add(digest)
+            return True
+
+    def _remove_bytecode(self, digest: bytes) -> None:
+        """Python would run it in place of the checked source."""
+        for folder in {path.parent for path in self._unpacked[digest] if path.suffix == ".py"}:
+            for path in self._fs.glob(folder / "__pycache__", "*.pyc"):
+                self._fs.remove(path)
+
+    def _is_spoiled(self, digest: bytes) -> bool:
+        for path, expected in self._unpacked.get(digest, {}).items():
+            with contextlib.suppress(OSError):
+                if file_digest(path, self._fs) == expected:
+                    continue
+            log.warning("%s is damaged, so its bundle is unpacked again", path)
+            return True
+        return False
+
+    def _extract(
+        self, bundle: zipfile.ZipFile, member: zipfile.ZipInfo, path: Path
+    ) -> dict[Path, bytes]:
+        """Returns the digest of the file, if it is one."""
         for name in PurePosixPath(member.filename).parts:
             self._fs.make_folder(path)
             path /= name
         if member.is_dir():
             self._fs.make_folder(path)
-            return
-        mode = 0o777 if member.external_attr >> 16 & 0o100 else 0o666
+            return {}
+        mode, state = 0o777 if member.external_attr >> 16 & 0o100 else 0o666, xxhash.xxh3_128()
         with bundle.open(member) as source, self._fs.open(path, REPLACE, mode) as file:
             for offset in range(0, member.file_size, CHUNK_BYTES):
-                file.write_at(source.read(CHUNK_BYTES), offset)
+                state.update(chunk := source.read(CHUNK_BYTES))
+                file.write_at(chunk, offset)
+        return {path: state.digest()}
 
     def _zip(self, digest: bytes) -> Path:
         return self._folder / f"{digest.hex()}.zip"

@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from lockstep.errors import check_format
 from lockstep.file_system import FileSystem
 from lockstep.protocol.record import Key
 from lockstep.vault.util import threads
@@ -21,6 +20,12 @@ WHERE_KEY = "WHERE step = :step AND generation = :generation AND partition = :pa
 
 _SHRINK_FROM_BYTES = 32 << 20  # More than a keeper frees with each stripe.
 _COPIED_BYTES_MAX = 256 << 20
+_ERRORS = (sqlite3.Error, UnicodeDecodeError)  # A message may quote a rotten byte.
+_PASSING = (
+    *(sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_PERM),
+    *(sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_PROTOCOL),
+)
+"""These say nothing about the file's contents. Damage can show as any other error."""
 
 _SETTINGS = f"""
 PRAGMA locking_mode = EXCLUSIVE;  -- No shared memory file, so network file systems work.
@@ -60,7 +65,6 @@ class Database:
         fs: FileSystem,
         path: Path,
         make_folder: Callable[[Path], None],
-        on_open: Callable[[sqlite3.Connection], None],
         on_loss: Callable[[], None],
     ) -> None:
         """`on_loss` is called when the rows that were here before are gone."""
@@ -68,7 +72,6 @@ class Database:
         self.lock = threads.rlock()
         self._fs = fs
         self._make_folder = make_folder
-        self._on_open = on_open
         self._on_loss = on_loss
         self._connection: sqlite3.Connection | None = None
         self._opened_before = False
@@ -89,12 +92,12 @@ class Database:
             try:
                 with self._connection or self._connect() as connection:
                     yield connection
-            except sqlite3.Error as error:
+            except _ERRORS as error:
                 code = getattr(error, "sqlite_errorcode", 0) & 0xFF
                 if code == sqlite3.SQLITE_FULL:
                     raise OSError(errno.ENOSPC, str(error)) from None
                 self.close()
-                if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
+                if code not in _PASSING:
                     self._set_aside(error)
                     raise OSError(errno.EAGAIN, f"{self.path}: {error}") from None
                 raise OSError(errno.EIO, f"{self.path}: {error}") from None
@@ -105,7 +108,7 @@ class Database:
         for path in self._fs.glob(self.path.parent, "damaged-*.db"):
             with (
                 self.lock,
-                contextlib.suppress(sqlite3.Error),
+                contextlib.suppress(*_ERRORS),
                 contextlib.closing(self._fs.connect(path)) as connection,
             ):
                 connection.execute("PRAGMA writable_schema = ON")  # Reads a truncated file too.
@@ -142,22 +145,21 @@ class Database:
         try:
             connection.executescript(_SETTINGS)
             found = _format(connection)
-            check_format(max(found, ARCHIVE_FORMAT), ARCHIVE_FORMAT, self.path)
+            if not 0 <= found <= ARCHIVE_FORMAT:  # A later release shows in the run's record.
+                raise sqlite3.DatabaseError(f"it claims to have format {found}")
             if script := "".join(_UPGRADES[found:]):
                 done = f"PRAGMA user_version = {ARCHIVE_FORMAT};"
                 connection.executescript(f"BEGIN; {script} {done} COMMIT;")
             if not found and self._opened_before:
                 self._on_loss()
             self._fs.sync(self.path.parent)
-            if not self._opened_before:
-                self._on_open(connection)
-                self._opened_before = True
+            self._opened_before = True
         except BaseException:
             self.close()
             raise
         return connection
 
-    def _set_aside(self, error: sqlite3.Error) -> None:
+    def _set_aside(self, error: Exception) -> None:
         names = (self.path.with_name(f"damaged-{number}.db") for number in itertools.count())
         aside = next(path for path in names if not self._fs.exists(path))
         log.warning("%s is damaged (%s), and is now %s", self.path, error, aside.name)

@@ -15,6 +15,13 @@ class Missing(Damaged):
         super().__init__(f"{describe(key)} is not on this disk")
 
 
+class Unreadable(Damaged):
+    """The disk gave an error. That may pass, so the bytes stay until a good copy replaces them."""
+
+    def __init__(self, key: Key, error: OSError) -> None:
+        super().__init__(f"{describe(key)}: {error.strerror}")
+
+
 class Slot(Protocol):
     """Room for one copy. A disk that is full or fails raises `OSError`."""
 

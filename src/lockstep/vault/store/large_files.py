@@ -9,7 +9,7 @@ from lockstep.file_system import CREATE, FileSystem
 from lockstep.net.checked_files import copy_head, read_chunks, read_manifest
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest, describe
 from lockstep.protocol.record import Key
-from lockstep.vault.store.interface import Missing
+from lockstep.vault.store.interface import Missing, Unreadable
 from lockstep.vault.util.files import is_failing, remove_drafts, uncache
 
 
@@ -93,6 +93,13 @@ class LargeFiles:
         except FileNotFoundError:
             return 0
 
+    def total_bytes(self) -> int:
+        total = 0
+        for path in self._fs.glob(self._folder / "large", "*"):
+            with contextlib.suppress(OSError):
+                total += self._fs.size(path)
+        return total
+
     def uncache(self, key: Key) -> None:
         uncache(self._fs, self._path(key))
 
@@ -112,4 +119,4 @@ def _unreadable_is_damaged(key: Key) -> Iterator[None]:
     except OSError as error:
         if not is_failing(error):  # Such as a lack of descriptors, which says nothing of the file.
             raise
-        raise Damaged(f"{describe(key)}: {error.strerror}") from None
+        raise Unreadable(key, error) from None

@@ -10,11 +10,12 @@ from typing import Any
 
 from msgspec import structs
 
+from lockstep.errors import check_format
 from lockstep.file_system import FileSystem
 from lockstep.protocol import homes, replicas
 from lockstep.protocol.bulk import Damaged, Manifest
 from lockstep.protocol.control import Lack
-from lockstep.protocol.record import Key, Kind, Phase, RunRecord
+from lockstep.protocol.record import RECORD_FORMAT, Key, Kind, Phase, RunRecord
 from lockstep.protocol.vault import Cause, Done, Failed, Reply, Surveyed
 from lockstep.vault import rules
 from lockstep.vault.store.archive import Archive
@@ -69,6 +70,8 @@ class Run:
         self.changed = threads.condition(lock)  # A record is on disk, or the fence has moved.
         self.committed = threads.condition(lock)
         self.kept = self._register.load()  # On disk, so it may delete and publish.
+        if self.kept:
+            check_format(max(self.kept.format, RECORD_FORMAT), RECORD_FORMAT, f"run {run}")
         self.latest = self.kept  # It fences.
         self.committing: set[object] = set()  # Intakes that have passed the fence.
         self._keep_error: OSError | None = None
@@ -236,6 +239,8 @@ class Run:
             self.changed.wait_for(lambda: self._may_survey(generation))
             earlier = set(self.committing)
             self.committed.wait_for(lambda: earlier.isdisjoint(self.committing))
+        self.pieces.try_again()
+        self.carried.try_again()
         for manifest in self._manifests():
             if rules.is_fenced(self.latest, generation):
                 break

@@ -11,6 +11,7 @@ from lockstep.protocol.bulk import CHUNK_BYTES, Damaged
 from lockstep.protocol.record import Phase
 from lockstep.vault import rules
 from lockstep.vault.store.run import Run
+from lockstep.vault.store.space import Space
 from lockstep.vault.util import threads
 
 FIRST_AFTER_S = 600.0
@@ -23,12 +24,15 @@ log = logging.getLogger(__name__)
 
 
 class Scrubber:
-    def __init__(self, runs: Callable[[], list[Run]]) -> None:
-        self._runs = runs
+    def __init__(self, runs: Callable[[], list[Run]], space: Space) -> None:
+        self._runs, self._space = runs, space
+        self._known_bad = 0
         self._due_at: float | None = _soon(FIRST_AFTER_S)  # None during a pass.
 
     def tick(self) -> None:
-        if self._due_at is not None and threads.now() >= self._due_at:
+        """One bad copy is the best sign of more, so it brings the next pass forward."""
+        is_suspect = self._space.bad_copies > self._known_bad
+        if self._due_at is not None and (is_suspect or threads.now() >= self._due_at):
             self._due_at = None
             threads.spawn(self._pass)
 
@@ -44,7 +48,7 @@ class Scrubber:
                         unpaid = 0
             except OSError as error:
                 log.warning("could not check run %s: %s", run.id, error)
-        self._due_at = _soon(EVERY_S)
+        self._known_bad, self._due_at = self._space.bad_copies, _soon(EVERY_S)
 
 
 def _soon(within_s: float) -> float:

@@ -9,6 +9,7 @@ two kinds of bad entry apart: before it lies damage, after it a write that a cra
 
 import contextlib
 import errno
+import logging
 import os
 import struct
 from collections.abc import Iterator
@@ -21,8 +22,9 @@ import xxhash
 from lockstep import durable
 from lockstep.file_system import File, FileSystem
 from lockstep.protocol.arena import aligned
-from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest, describe
+from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest
 from lockstep.protocol.record import Key
+from lockstep.vault.store.interface import Unreadable
 from lockstep.vault.util import threads
 from lockstep.vault.util.files import DISK_FORMAT, check_format
 
@@ -38,6 +40,8 @@ _ENTRY_BYTES = _ENTRY.size + _CHECKSUM_BYTES
 _WRITEBACK_BYTES = 8 << 20
 _SMALL_BYTES = 1 << 15
 """Smaller entries wait in memory, so that one write before the fsync takes them all."""
+
+log = logging.getLogger(__name__)
 
 
 class _Head(msgspec.Struct, array_like=True):
@@ -91,6 +95,7 @@ class Segment:
         self.head = _Head()
         self.entries: dict[int, Entry] = {}  # By partition.
         self.damaged: set[int] = set()
+        self.unread: dict[int, Entry] = {}  # Those of `damaged` for which the disk gave an error.
         self.appendable = False
         self.failed = 0  # The error number of an fsync. Later ones would prove nothing.
         self.pins = 0
@@ -207,7 +212,7 @@ class Segment:
             try:
                 chunk = self._file.read_at(min(CHUNK_BYTES, end - offset), offset)
             except OSError as error:
-                raise Damaged(f"{describe(key)}: {error.strerror}") from None
+                raise Unreadable(key, error) from None
             if not chunk:
                 return
             offset += len(chunk)
@@ -275,6 +280,7 @@ class Segment:
             elif sealed:
                 self.damaged.add(UNKNOWN)
             else:
+                log.warning("dropped a copy in %s: it is cut short or damaged", self.path)
                 self.write(self.entry_head(offset, False, length, nbytes, checksum), offset)
         if self.end < self.head.sealed:
             self.damaged.add(UNKNOWN)
@@ -289,6 +295,8 @@ class Segment:
         try:
             for _ in self.chunks(entry):
                 pass
+        except Unreadable:
+            return True  # That is no sign of a torn write. Every later read checks it.
         except Damaged:
             return False
         return True

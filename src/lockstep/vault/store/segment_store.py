@@ -16,7 +16,7 @@ from lockstep.protocol.bulk import Chunk, Damaged, Manifest
 from lockstep.protocol.record import LAG_STEPS_MAX, Key, RunRecord
 from lockstep.vault import rules
 from lockstep.vault.rules import Urgency, group_of
-from lockstep.vault.store.interface import Missing, Store
+from lockstep.vault.store.interface import Missing, Store, Unreadable
 from lockstep.vault.store.segment import (
     HEAD_BYTES,
     UNKNOWN,
@@ -113,6 +113,7 @@ class SegmentStore(Store[SegmentSlot]):
                 for other in self._groups.get(group_of(key), ()):
                     other.entries.pop(key.partition, None)
                     other.damaged.discard(key.partition)
+                    other.unread.pop(key.partition, None)
                 slot.segment.entries[key.partition] = slot.entry
         for segment in segments:
             segment.seal()
@@ -125,10 +126,13 @@ class SegmentStore(Store[SegmentSlot]):
             yield entry.manifest, segment.chunks(entry)
         except Damaged as error:
             log.warning("dropped a copy in %s: %s", segment.path, error)
+            self._space.bad_copies += 1
             with self._lock:
                 if segment.entries.get(key.partition) is entry:
                     del segment.entries[key.partition]
                     segment.damaged.add(key.partition)
+                    if isinstance(error, Unreadable):
+                        segment.unread[key.partition] = entry
             raise
         finally:
             segment.unpin()
@@ -152,6 +156,14 @@ class SegmentStore(Store[SegmentSlot]):
         self._recover()
         with self._lock:
             return [e.manifest for each in self._needed(kept) for e in each.entries.values()]
+
+    def try_again(self) -> None:
+        """Lists the copies again that the disk could not read, for a caller that checks them."""
+        with self._lock:
+            for segment in itertools.chain.from_iterable(self._groups.values()):
+                segment.entries |= segment.unread
+                segment.damaged -= segment.unread.keys()
+                segment.unread = {}
 
     def is_damaged(self, kept: RunRecord | None) -> bool:
         """Whether a copy that is needed was found bad."""

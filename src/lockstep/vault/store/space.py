@@ -24,6 +24,7 @@ class Space:
 
     def __init__(self, fs: FileSystem, folder: Path) -> None:
         self.writing = Meter()
+        self.bad_copies = 0  # That have been found on the disk.
         self.claims: dict[str, int] = {}  # By active run: what one step of it needs here.
         self._fs = fs
         self._folder = folder

@@ -71,11 +71,23 @@ class Register(Generic[T]):
         self._kind = kind
         self._sequence = 0
         self._synced: dict[Path, bytes] = {}  # After a failure, the cache may hide the disk.
+        self._unreadable: set[Path] = set()
 
     def load(self) -> T | None:
-        found = [each for path in self._paths if (each := self._read(path))]
+        """A file that the disk cannot read counts as damaged, if the other one can be read."""
+        found, errors = [], {}
+        for path in self._paths:
+            try:
+                found += filter(None, [self._read(path)])
+            except OSError as error:
+                if not is_failing(error):
+                    raise
+                errors[path] = error
+        if errors and not found:
+            raise errors.popitem()[1]
         if not found:
             return None
+        self._unreadable = set(errors)
         self._sequence, body = max(found)
         value: T = msgspec.msgpack.decode(body, type=self._kind)
         return value
@@ -90,6 +102,9 @@ class Register(Generic[T]):
             sequence = self._sequence + 1
             data = self._HEAD.pack(self._MAGIC, DISK_FORMAT, sequence, len(body)) + body
             path = self._paths[sequence % 2]
+            if path in self._unreadable:  # A bad sector cannot be written in part.
+                self._fs.remove(path)
+                self._unreadable.remove(path)
             data, synced = xxhash.xxh3_128_digest(data) + data, self._synced.pop(path, b"")
             with self._fs.open(path, os.O_RDWR | os.O_CREAT, 0o600) as file:
                 is_intact = not twice and self._still_has(file, synced)
