@@ -75,7 +75,7 @@ class Register(Generic[T]):
 
     def load(self) -> T | None:
         """A file that the disk cannot read counts as damaged, if the other one can be read."""
-        found, errors = [], {}
+        found, errors = list[tuple[int, bytes]](), dict[Path, OSError]()
         for path in self._paths:
             try:
                 found += filter(None, [self._read(path)])
