@@ -11,10 +11,11 @@ from lockstep.client import feed
 from lockstep.net.vault_client import Unavailable
 from lockstep.protocol.bulk import Alive
 from lockstep.protocol.client import RunStatus
-from lockstep.protocol.record import Member, Phase, RunRecord, RunSpec
+from lockstep.protocol.record import Key, Kind, Member, Phase, RunRecord, RunSpec
 from lockstep.protocol.result import Result, hash_of, pack
 
 STEPS = 600
+KEY = Key("r", 0, Kind.RESULT, 0, 0)
 
 
 def trajectory(line):
@@ -36,7 +37,10 @@ def read(monkeypatch, stores, step=0, chain=None, on_visit=lambda name, timeout_
     class Vault:
         def __init__(self, credential, member, timeout_s):
             on_visit(member.name, timeout_s)
-            self.follow = lambda run, step: stores[member.name](step)
+            self.follow_copies = lambda run, step: (
+                each if isinstance(each, Alive) else (KEY, each)
+                for each in stores[member.name](step)
+            )
 
         def __enter__(self):
             return self

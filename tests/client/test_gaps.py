@@ -138,6 +138,14 @@ def test_results_on_silent_homes_are_passed_only_on_request_and_filled_in_later(
     loss.check_complete()
 
 
+def test_frozen_homes_are_passed_on_request(loss, monkeypatch):
+    monkeypatch.setattr(feed, "_SEARCH_AFTER_S", 3.0)
+    with loss.lab.frozen(loss.lab.processes(*loss.pair)):
+        await_states(loss, "silent")
+        loss.fetch_fails("Everything else is in", allow_gaps=True)
+    loss.check_survivors()
+
+
 def test_forgotten_homes_withhold_nothing(loss):
     with loss.lab.down(*loss.pair):
         await_states(loss, "silent")

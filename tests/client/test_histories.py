@@ -1,5 +1,7 @@
 """An output folder whose run has given up results, or has turned out to have two histories."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec import structs
 
@@ -7,6 +9,7 @@ import lockstep
 from lockstep.client import collect, folder
 from lockstep.client.output import Output
 from lockstep.errors import LockstepError
+from lockstep.protocol.client import RunStatus
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
 from tests.client.test_output_folder import results, write
 
@@ -18,7 +21,8 @@ def adopt(path, **fields):
     spec = RunSpec(name="run", bundle=bytes(16), partitions=1, steps=9)
     record = RunRecord(id=run, user="ann", submitted_at=0, spec=spec, phase=Phase.FAILED)
     with Output(path) as output:
-        collect.adopt(output, structs.replace(record, **fields), None)
+        status = RunStatus(structs.replace(record, **fields), 0, 0, (0, 0), "", [])
+        collect.adopt(Mock(ask=lambda request: status), output, status)
         return output.next_step
 
 
@@ -37,7 +41,8 @@ def test_verify_fails_until_the_user_has_chosen_the_history_in_the_folder(tmp_pa
     with pytest.raises(LockstepError):
         adopt(tmp_path, published=5, chain=b"other", rivals=(7,), error="two histories\nadvice")
     assert lockstep.verify(tmp_path).problems == ["two histories"]
-    adopt(tmp_path, published=4, chain=b"other")
+    with pytest.raises(LockstepError, match="another history"):
+        adopt(tmp_path, published=4, chain=b"other")
     assert lockstep.verify(tmp_path).problems == ["two histories"]
     adopt(tmp_path, published=5, chain=HASHES[5])
     assert lockstep.verify(tmp_path).problems == []

@@ -7,6 +7,7 @@ from typing import Any
 import click
 from click.shell_completion import CompletionItem
 
+from lockstep.client.file_errors import own_errors
 from lockstep.errors import LockstepError
 
 # By section of the help: each command's module in this package, and its line.
@@ -89,14 +90,10 @@ class _Commands(click.Group):
 
     def invoke(self, ctx: click.Context) -> Any:
         try:
-            return super().invoke(ctx)
-        except BrokenPipeError:
-            raise  # click ends quietly, as a pipe into `head` expects.
+            with own_errors():
+                return super().invoke(ctx)
         except LockstepError as error:
             raise click.ClickException(str(error)) from None
-        except OSError as error:
-            where = f"{error.filename}: " if error.filename else ""
-            raise click.ClickException(f"{where}{error.strerror or error}") from None
         except KeyboardInterrupt:
             ctx.exit(INTERRUPTED)
 

@@ -21,7 +21,7 @@ def export(out: Path, file: Path, step: int | None) -> None:
     A name that ends in .data gives a LAMMPS data file, and .dump a dump. Add .gz to
     compress it. DIR is an output folder, or a snapshot's own file.
     """
-    snapshot = read_snapshot(out, step)
+    snapshot = read_snapshot(out, step, trusted=False)
     exporter = module_for(snapshot, "exporting")
     if not file.parent.is_dir():
         raise LockstepError(f"the folder {file.parent} does not exist")

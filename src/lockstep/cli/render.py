@@ -31,7 +31,7 @@ def render(out: Path, file: Path, step: int | None, output: Path) -> None:
 
     Nothing is simulated. DIR is an output folder, or a snapshot's own file.
     """
-    snapshot, run_file = read_snapshot(out, step), read_toml(file)
+    snapshot, run_file = read_snapshot(out, step, trusted=False), read_toml(file)
     renderer = module_for(snapshot, "rendering")
     if out.is_dir() and output.resolve() in [
         (out / each).resolve() for each in ("frames", "files")

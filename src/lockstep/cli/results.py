@@ -13,6 +13,7 @@ from lockstep.client import exports, folder, snapshots
 from lockstep.client.logs import saved_logs
 from lockstep.client.remote import Run, connect
 from lockstep.client.verify import verify
+from lockstep.cluster import daemon, prints
 from lockstep.errors import LockstepError
 from lockstep.words import count, span
 
@@ -73,7 +74,7 @@ def movie(out: Path, output: Path | None, name: str | None, fps: int, every: int
 def logs(run: str, follow: bool, cluster: Path | None, as_json: bool) -> None:
     """Print what the tasks of RUN printed. RUN is an id or an output folder."""
     found = _find(run, cluster)
-    for node, line in found.logs(follow) if isinstance(found, Run) else _saved_lines(found):
+    for node, line in found.logs(follow) if isinstance(found, Run) else _local_lines(found, follow):
         click.echo(
             msgspec.json.encode({"node": node, "line": line}) if as_json else f"{node}: {line}"
         )
@@ -131,6 +132,16 @@ def _find(run: str, cluster: Path | None) -> Run | Path:
     return connect(cluster).run(provenance.run if provenance else run)
 
 
-def _saved_lines(out: Path) -> Iterator[tuple[str, str]]:
+def _local_lines(out: Path, follow: bool) -> Iterator[tuple[str, str]]:
+    """The folder's own copy is made only at an orderly stop, but outlasts the nodes' data."""
+    provenance, link = folder.read_provenance(out), out / folder.DATA_LINK
+    nodes = (link if link.is_symlink() else out / folder.CLUSTER) / "nodes"
+    if provenance and nodes.is_dir():
+        yield from prints.printed(
+            nodes,
+            provenance.run,
+            lambda: follow and daemon.holder(out / folder.CLUSTER) is not None,
+        )
+        return
     for node, path in saved_logs(out / folder.LOGS, "output").items():
         yield from ((node, line.decode(errors="replace")) for line in folder.whole_lines(path))

@@ -7,7 +7,8 @@ In reading order:
     Submitting                 packing, stores
     A result's way to disk     feed, collect, output, folder
     What is written beside it  table, meter, timeline, data_link
-    Kept snapshots             kept, snapshots
+    A folder that has a past   continuing, rewind, histories, versions, aside
+    Kept snapshots             kept, last_snapshot, snapshots
     Using a folder             verify, movie
     Other things to fetch      checkpoint, logs, exports
     Without a cluster          inline

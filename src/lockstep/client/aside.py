@@ -23,7 +23,7 @@ from lockstep.client.folder import Provenance
 from lockstep.client.table import Table
 
 SUPERSEDED = "superseded"
-_DRAFT = f"{folder.HIDDEN}/superseded"
+DRAFT = f"{folder.HIDDEN}/superseded"
 _STEP_OF_FILE = re.compile(r".*-(\d{6,})(\.\w+)+")
 
 
@@ -41,9 +41,16 @@ class Aside:
         return f"{steps} computed again. The earlier lines and files are now in {self.path}"
 
 
+def has_traces(out: Path, first: int) -> bool:
+    """Whether anything but a line tells of the steps from `first` on."""
+    counted = folder.read_summary(out).get("steps", 0) > first
+    named = any(gap.first >= first for gap in folder.read_gaps(out))
+    return counted or named or any(_files_from(out, each, first) for each in folder.FILE_FOLDERS)
+
+
 def begin(out: Path, provenance: Provenance, first: int) -> None:
     """Commits to moving the steps from `first` on."""
-    draft = out / _DRAFT
+    draft = out / DRAFT
     (draft / folder.HIDDEN).mkdir(parents=True)
     own = structs.replace(provenance, first_step=first, local=None)
     durable.replace_file(draft / folder.PROVENANCE, msgspec.json.format(msgspec.json.encode(own)))
@@ -56,20 +63,24 @@ def begin(out: Path, provenance: Provenance, first: int) -> None:
 
 def finish(out: Path) -> Aside | None:
     """Completes a move that was committed, and forgets one that was not."""
-    draft = out / _DRAFT
+    draft = out / DRAFT
     provenance = folder.read_provenance(draft)
     if provenance is None or not (draft / folder.RESULTS).exists():
         shutil.rmtree(draft, ignore_errors=True)
         return None
-    first, last = provenance.first_step, folder.last_step(draft)
+    first = provenance.first_step
     # The summary goes before the lines that it counts, and those before the files that they name.
     _move([out / folder.SUMMARY, out / folder.TIMELINE], draft)
     for name in (folder.RESULTS, folder.SEALS):
         _cut(out / name, first)
     for name in folder.FILE_FOLDERS:
-        ours = "step-*" if name == folder.SNAPSHOTS else "*"
-        numbered = ((path, _STEP_OF_FILE.fullmatch(path.name)) for path in (out / name).glob(ours))
-        _move([path for path, step in numbered if step and int(step[1]) >= first], draft / name)
+        _move(list(_files_from(out, name, first)), draft / name)
+    moved = (_files_from(draft, name, first).values() for name in folder.FILE_FOLDERS)
+    last = (
+        folder.last_step(draft)
+        if folder.last_step(draft) >= 0
+        else max([first, *itertools.chain(*moved)])
+    )
     for each in (out, draft):
         Table(each).rebuild()
     (home := out / SUPERSEDED).mkdir(exist_ok=True)
@@ -78,6 +89,13 @@ def finish(out: Path) -> Aside | None:
     for each in (home, out, draft.parent):
         durable.sync(each)
     return Aside(first, last, target)
+
+
+def _files_from(out: Path, name: str, first: int) -> dict[Path, int]:
+    """Those in one of the folders of files, with their steps."""
+    ours = "step-*" if name == folder.SNAPSHOTS else "*"
+    numbered = ((path, _STEP_OF_FILE.fullmatch(path.name)) for path in (out / name).glob(ours))
+    return {path: int(step[1]) for path, step in numbered if step and int(step[1]) >= first}
 
 
 def _offset(path: Path, first: int) -> int:
@@ -89,6 +107,8 @@ def _offset(path: Path, first: int) -> int:
 
 
 def _lines_from(path: Path, first: int) -> Iterator[bytes]:
+    if not path.exists():
+        return
     with path.open("rb") as file:
         file.seek(_offset(path, first))
         yield from (line for line in file if line.endswith(b"\n"))

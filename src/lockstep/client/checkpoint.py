@@ -2,14 +2,16 @@
 
     DIR/step-000041/checkpoint.json, bundle.zip, piece-00000 ..., carry-00000 ...
 
-A step's folder appears whole or not at all, and never replaces an earlier one.
+A step's folder appears whole or not at all, and takes the name only of one that is damaged.
 """
 
 import errno
 import fcntl
 import os
 import re
+import secrets
 import shutil
+import socket
 import tempfile
 import time
 from collections import defaultdict
@@ -20,6 +22,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+import xxhash
 from msgspec import Struct, structs
 
 from lockstep import durable
@@ -29,24 +32,29 @@ from lockstep.client.leader import Leader
 from lockstep.client.packing import Packed
 from lockstep.errors import LockstepError, check_format
 from lockstep.locks import flock
-from lockstep.net.checked_files import read_manifest
+from lockstep.net.checked_files import read_chunks, read_manifest
 from lockstep.net.credentials import Credential
 from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.client import Hold, Inspect, Origin
 from lockstep.protocol.graph import add_digests
 from lockstep.protocol.identity import changed_names
-from lockstep.protocol.record import Key, Kind, Member, RunRecord, RunSpec
+from lockstep.protocol.record import Key, Kind, Member, RunRecord, RunSpec, SavedStep
 from lockstep.scratch import OpenFile
 
 CHECKPOINT_FORMAT = 1
 _HEAD = "checkpoint.json"
+_CHECKSUM = "checksum"
 _BUNDLE = "bundle.zip"
 _STEP = re.compile(r"step-(\d+)")
 _DRAFT = ".draft-"
 _LOCK = ".lock"
 _STREAMS = 8
 _LOCAL_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
+
+
+class _Gone(LockstepError):
+    """No node has a part of the step."""
 
 
 class Head(Struct, frozen=True, kw_only=True):
@@ -69,13 +77,20 @@ class Checkpoint:
             is_one = _STEP.fullmatch(path.name) and path.is_dir()
             raise Damaged(f"{path} lacks {_HEAD}" if is_one else f"{folder} holds no checkpoint")
         try:
-            head = msgspec.json.decode((path / _HEAD).read_bytes(), type=Head)
-        except msgspec.DecodeError as error:
+            fields = msgspec.json.decode(
+                text := (path / _HEAD).read_bytes(), type=dict[str, object]
+            )
+            head = msgspec.json.decode(text, type=Head)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise Damaged(f"{path / _HEAD} is damaged: {error}") from None
+        if fields.pop(_CHECKSUM, None) not in (None, _checksum(fields)):  # It came with 0.4.0.
+            raise Damaged(f"{path / _HEAD} is damaged: it does not match its checksum")
         check_format(head.format, CHECKPOINT_FORMAT, path)
         return cls(path, head)
 
     def program(self) -> Packed:
+        if not (self.path / _BUNDLE).is_file():
+            raise Damaged(f"the checkpoint lacks {self.path / _BUNDLE}")
         packed = Packed(self.head.spec.name, OpenFile(self.path / _BUNDLE))
         if packed.digest != self.head.spec.bundle:
             raise Damaged(f"{self.path / _BUNDLE} is damaged")
@@ -98,6 +113,15 @@ class Checkpoint:
         if add_digests(*digests) != self.head.origin.digest:
             raise Damaged(f"the pieces in {self.path} are not those of its step")
         return paths
+
+    def check(self) -> None:
+        """Reads every byte, and raises `Damaged` if one is wrong."""
+        self.program()
+        for path in self.copies():
+            with path.open("rb") as file:
+                manifest = read_manifest(file)
+                for _ in manifest.checked(read_chunks(file, manifest.nbytes)):
+                    pass
 
 
 def saved_in(folder: Path) -> list[Path]:
@@ -125,62 +149,96 @@ def write(leader: Leader, record: RunRecord, folder: Path, ready: Ready) -> Chec
     """Takes the whole record of a stopped run."""
     step = record.published
     digest = next(each.digest for each in record.live if each.step == step)
-    return _write(leader, record, Origin(step, digest, record.chain), folder, ready)
+    with _writing(folder):
+        return _write(leader, record, Origin(step, digest, record.chain), folder, ready)
 
 
 def write_running(leader: Leader, run: str, folder: Path, ready: Ready) -> Checkpoint:
     """Copies the last saved step, which the nodes hold while the run goes on."""
-    held = leader.ask(Hold(run)).record.holds.get("")
-    try:
-        status = leader.ask(Inspect(run))
-        plan = status.record.plan  # A later one may no longer say who has that step.
-        if held is None or held.step < status.record.first_result:
-            raise LockstepError(f"run {run} has not saved a step yet")
-        while status.record.published < held.step:  # Its carried state comes with its result.
-            if status.record.phase.stopped:
-                raise LockstepError(f"run {run} stopped before step {held.step} was published")
-            time.sleep(TICK_S)
-            status = next(leader.watch(run))
-        with Feed(leader, status, held.step, None) as feed:
-            _, chain = next(filter(None, feed.batches(follow=False)))[0]
-        record = structs.replace(status.record, live=(held,), plan=plan)
-        return _write(leader, record, Origin(held.step, held.digest, chain), folder, ready)
-    finally:
-        with suppress(LockstepError):  # The next hold replaces this one anyway.
-            leader.call(Hold(run, holding=False))
+    # The same for each writer of this folder, so that it replaces the hold of one who was killed.
+    name = xxhash.xxh3_64_hexdigest(socket.gethostname().encode() + os.fsencode(folder.resolve()))
+    with _writing(folder):
+        try:
+            while True:
+                held = leader.ask(Hold(run, by=name)).record.holds.get(name)
+                try:
+                    return _write_held(leader, run, held, folder, ready)
+                except _Gone:
+                    if name in leader.ask(Inspect(run)).record.holds:  # A resume ends all holds.
+                        raise
+        finally:
+            with suppress(LockstepError):
+                leader.call(Hold(run, holding=False, by=name))
+
+
+def _write_held(
+    leader: Leader, run: str, held: SavedStep | None, folder: Path, ready: Ready
+) -> Checkpoint:
+    status = leader.ask(Inspect(run))
+    plan = status.record.plan  # A later one may no longer say who has that step.
+    if held is None or held.step < status.record.first_result:
+        raise LockstepError(f"run {run} has not saved a step yet")
+    while status.record.published < held.step:  # Its carried state comes with its result.
+        if not (phase := status.record.phase).active:
+            raise LockstepError(f"run {run} is {phase}, and has yet to publish step {held.step}")
+        time.sleep(TICK_S)
+        status = next(leader.watch(run))
+    with Feed(leader, status, held.step, None) as feed:
+        _, chain = next(filter(None, feed.batches(follow=False)))[0]
+    record = structs.replace(status.record, live=(held,), plan=plan)
+    return _write(leader, record, Origin(held.step, held.digest, chain), folder, ready)
 
 
 def _write(
     leader: Leader, record: RunRecord, origin: Origin, folder: Path, ready: Ready
 ) -> Checkpoint:
+    """The caller holds the folder's lock."""
     head = Head(run=record.id, spec=record.spec, origin=origin)
+    if existing := _existing(folder, head):
+        ready(existing.head.origin.step)
+        return existing
     target = folder / f"step-{origin.step:06d}"
-    with _writing(folder):
-        if saved_in(folder):
-            newest = Checkpoint.find(folder)
-            later = newest.head.origin.step >= origin.step
-            overtaken = newest.head.run == record.id and newest.head.origin.step > origin.step
-            if newest.head.origin == origin or overtaken:
-                ready(newest.head.origin.step)
-                return newest
-            done = newest.head.origin.step + 1
-            if later or changed_names(newest.head.spec.identity, head.spec.identity, done):
-                raise LockstepError(f"{newest.path} is from another run: choose another folder")
-        draft = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=folder))
-        try:
-            shutil.copymode(folder, draft)
-            durable.write_file(draft / _BUNDLE, stores.download_bundle(leader, record.id).chunks())
-            _download(leader, record, origin.step, draft)
-            Checkpoint(draft, head).copies()
-            durable.write_file(draft / _HEAD, msgspec.json.format(msgspec.json.encode(head)))
-            durable.sync(draft)
-            ready(origin.step)
-            draft.rename(target)
-        finally:
-            shutil.rmtree(draft, ignore_errors=True)
-        durable.sync(folder)
-        durable.sync(folder.absolute().parent)
+    draft = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=folder))
+    try:
+        shutil.copymode(folder, draft)
+        durable.write_file(draft / _BUNDLE, stores.download_bundle(leader, record.id).chunks())
+        _download(leader, record, origin.step, draft)
+        Checkpoint(draft, head).copies()
+        fields = msgspec.json.decode(msgspec.json.encode(head))
+        text = msgspec.json.encode(fields | {_CHECKSUM: _checksum(fields)})
+        durable.write_file(draft / _HEAD, msgspec.json.format(text))
+        durable.sync(draft)
+        ready(origin.step)
+        for damaged in saved_in(folder):
+            if int(damaged.name.removeprefix("step-")) >= origin.step:
+                damaged.rename(folder / f"damaged-{damaged.name}-{secrets.token_hex(4)}")
+        draft.rename(target)
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)
+    durable.sync(folder)
+    durable.sync(folder.absolute().parent)
     return Checkpoint(target, head)
+
+
+def _existing(folder: Path, head: Head) -> Checkpoint | None:
+    """A sound one that makes this one needless. Without it, all from its step on are damaged."""
+    for path in saved_in(folder):
+        with suppress(Damaged):
+            found = Checkpoint.find(path)
+            step, ours = found.head.origin.step, head.origin.step
+            if found.head.origin == head.origin or (found.head.run == head.run and step > ours):
+                found.check()
+                return found
+            if step >= ours or changed_names(
+                found.head.spec.identity, head.spec.identity, step + 1
+            ):
+                raise LockstepError(f"{path} is from another run: choose another folder")
+            break
+    return None
+
+
+def _checksum(fields: dict[str, object]) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(fields, order="sorted"))
 
 
 @contextmanager
@@ -235,7 +293,7 @@ def _download(leader: Leader, record: RunRecord, step: int, draft: Path) -> None
             wanted -= _take(credential, member, sorted(wanted), draft)
     if wanted:
         key = min(wanted)
-        raise LockstepError(
+        raise _Gone(
             f"no node that answers has the {key.kind.name.lower()} of partition {key.partition} "
             f"at step {step}, so no checkpoint was written"
         )

@@ -1,5 +1,6 @@
 """Brings a run's results from the cluster into an output folder."""
 
+import functools
 import logging
 import math
 from collections.abc import Callable, Iterator, Mapping
@@ -7,22 +8,21 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
-import msgspec
-
-from lockstep.client import feed, folder, histories, last_snapshot, snapshots
+from lockstep.client import feed, folder, histories, last_snapshot, snapshots, stores, versions
 from lockstep.client.feed import Batch, Feed
-from lockstep.client.folder import NamedGap, Provenance, Version
+from lockstep.client.folder import LocalShape, NamedGap, Provenance
 from lockstep.client.gaps import Gap, Missing, Search
 from lockstep.client.kept import Downloader, Stopped
-from lockstep.client.leader import PATIENCE_S, Leader
+from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
 from lockstep.client.meter import Meter
 from lockstep.client.output import Output
+from lockstep.client.packing import Packed
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.model.manifest import Manifest
+from lockstep.net.vault_client import Unavailable
 from lockstep.protocol.client import Inspect, RunStatus
-from lockstep.protocol.identity import changed_names
-from lockstep.protocol.record import Phase, RunRecord, RunSpec
+from lockstep.protocol.record import Phase, RunRecord
 from lockstep.protocol.result import Result, hash_of
 from lockstep.words import span
 
@@ -47,49 +47,66 @@ class Incomplete(LockstepError):
 
 class Collector:
     def __init__(
-        self, leader: Leader, status: RunStatus, output: Output, allow_gaps: bool = False
+        self,
+        leader: Leader,
+        status: RunStatus,
+        output: Output,
+        follow: bool,
+        allow_gaps: bool = False,
     ) -> None:
         """To `allow_gaps` is to go past results that a silent node may yet bring back."""
         self.status = status
-        self._leader = leader
+        self.leader = leader.patient(self._wait) if follow else leader
+        self._hasty_leader = leader  # For the feed's threads, which do their own waiting.
         self._output = output
+        self._follow = follow
         self._allow_gaps = allow_gaps
         self._meter = Meter(output.path, status.record.published)
-        self._downloader = Downloader(leader, status.record.id, output.path, self._go_on)
+        self._downloader = Downloader(self.leader, status.record.id, output.path, self._go_on)
         self._feed: Feed | None = None
         self._line = b""
-        versions = output.provenance.versions if output.provenance else ()
-        self._manifest = versions[-1].manifest if versions else None
+        self._described = _programs(status.record)
 
-    def collect(self, follow: bool, observe: Observer, stop: Callable[[], bool]) -> None:
+    def collect(self, observe: Observer, stop: Callable[[], bool]) -> None:
         """Call `require_all` afterwards."""
         output = self._output
         self._observe, self._stop = observe, stop
-        access_path = self._leader.access.credential.path.resolve()
-        replace_file(output.path / folder.ACCESS_PATH, bytes(access_path))
+        access_path = self.leader.access.credential.path.resolve()
         histories.reconcile(output, self.status.record)
+        replace_file(output.path / folder.ACCESS_PATH, bytes(access_path))
         began, chain = output.next_step, output.chain
         self._meter.heard(self.status)
         with suppress(Stopped):
             self._fill_gaps()
-            while not self._read_feed(follow):
+            while not self._read_feed():
                 self._read_past_gaps()
-            if follow:
+            self._describe()
+            if self._follow and (output.gaps or snapshots.losses(output.path)):
                 self._fill_gaps()
         joins = output.seal_at(began) if (output.path / folder.FORKED).exists() else None
         extended = joins is not None and (chain is None or joins.previous == chain.hex())
         histories.note_fork(output, self.status.record, extended)
 
+    @property
+    def phase(self) -> Phase:
+        """The run's, as far as the folder has come: one that lacks steps is not finished."""
+        record = self.status.record
+        behind = record.phase is Phase.FINISHED and self._output.next_step <= record.published
+        return Phase.CANCELLED if behind else record.phase
+
     def keep_last(self, leader: Leader) -> None:
         """Gets the snapshot at which the run has ended or stopped, if its program wants that."""
         record = self.status.record
-        if not (record.spec.keep_last and record.phase.stopped):
+        if not (record.spec.keep_last and record.phase.stopped and self.phase is record.phase):
             return
         try:
+            self._output.require_in_place()
             last_snapshot.download(leader, record, self._output.path, self._go_on)
         except LockstepError as error:
+            self._output.require_in_place()
             if record.phase is Phase.FINISHED:
-                raise Incomplete(f"{error}. Every result is in {self._output.path}") from None
+                rest = "" if self._output.gaps else f". Every result is in {self._output.path}"
+                raise Incomplete(f"{error}{rest}") from None
             log.warning("The last saved step stays on the nodes only: %s", error)
 
     def require_all(self) -> None:
@@ -104,16 +121,19 @@ class Collector:
                 "If the nodes come back with their disks, fetch again"
             )
 
-    def _read_feed(self, follow: bool) -> bool:
+    def _read_feed(self) -> bool:
         """Returns False at a gap to go past."""
         output = self._output
         place = output.next_step, output.chain
-        self._feed = Feed(self._leader, self.status, *place, self._meter.heard, self._gives_up)
+        self._feed = Feed(
+            self._hasty_leader, self.status, *place, self._meter.heard, self._gives_up
+        )
         try:
             with self._feed:
-                for batch in self._feed.batches(follow):
+                for batch in self._feed.batches(self._follow):
                     self.status = self._feed.status
                     self._take(batch)
+            self.status = self._feed.status
         except Missing as missing:
             self._require_given_up(missing.gap)
             return False
@@ -122,7 +142,9 @@ class Collector:
         return True
 
     def _read_past_gaps(self) -> None:
-        output, search = self._output, self._search()
+        output, self.status = self._output, self.leader.ask(Inspect(self.status.record.id))
+        search = Search(self.leader.access.credential, self.status)
+        self._describe()
         for item in self._read(search, range(output.next_step, self.status.record.published + 1)):
             if isinstance(item, Gap):
                 self._require_given_up(item)
@@ -140,13 +162,15 @@ class Collector:
             if first <= step <= self.status.record.published and self._downloader.can_add_to(step):
                 seal = output.seal_at(step)
                 self._downloader.download(step, bytes.fromhex(seal.snapshot) if seal else None)
-        if not output.gaps or output.last is None:
+        holes = [hole for hole in output.holes() if hole.stop > first]
+        if not (output.gaps or holes) or output.last is None:
             return
-        search, remaining = self._search(), output.gaps_before(first)
+        status = self.leader.ask(Inspect(self.status.record.id))
+        search, remaining = Search(self.leader.access.credential, status), output.gaps_before(first)
         beyond = [gap for gap in output.gaps if gap.first > output.last.step]
 
         def found() -> Iterator[tuple[Result, bytes]]:
-            for hole in output.holes():
+            for hole in holes:
                 for item in self._read(search, range(max(hole.start, first), hole.stop)):
                     if isinstance(item, Gap):
                         remaining.append(_named(item))
@@ -156,9 +180,12 @@ class Collector:
         output.insert(found())
         output.name_gaps(remaining + beyond)
 
-    def _search(self) -> Search:
-        self.status = self._leader.ask(Inspect(self.status.record.id))
-        return Search(self._leader.access.credential, self.status)
+    def _describe(self) -> None:
+        """Keeps run.json true when the run is resumed with another program meanwhile."""
+        record, before = self.status.record, self._output.provenance
+        if before and self._described != _programs(record):
+            self._described = _programs(record)
+            self._output.claim(describe(self.leader, self._output, record, local=before.local))
 
     def _read(self, search: Search, steps: range) -> Iterator[tuple[Result, bytes] | Gap]:
         for item in search.read(steps):
@@ -170,7 +197,11 @@ class Collector:
             return True
         if waited_s < PATIENCE_S:  # A cluster that is starting does not list all its nodes yet.
             return False
-        return all(n.forgotten for n in self._leader.survey().nodes if n.member.name in gap.silent)
+        try:
+            nodes = self._hasty_leader.survey().nodes
+        except Unreachable:
+            return False
+        return all(each.forgotten for each in nodes if each.member.name in gap.silent)
 
     def _require_given_up(self, gap: Gap) -> None:
         if not self._gives_up(gap, math.inf):
@@ -186,16 +217,21 @@ class Collector:
                 self._downloader.download(step, None)
 
     def _take(self, batch: Batch) -> None:
-        start = 0
-        for index in self._downloader.kept_among(self.status.record, [r.step for r, _ in batch]):
+        start, record = 0, self.status.record
+        self._describe()
+        for index in (at for at, (each, _) in enumerate(batch) if record.keeps(each.step)):
             self._append(batch[start:index])
             self._downloader.download(batch[index][0].step, batch[index][0].snapshot)
             start = index
         self._append(batch[start:])
-        if not self._go_on(""):
+        self._wait("")
+
+    def _wait(self, trouble: str) -> None:
+        if not self._go_on(trouble):
             raise Stopped
 
     def _append(self, batch: Batch) -> None:
+        self._output.require_in_place()
         if batch:
             self._output.append(batch)
             self._line = batch[-1][0].line
@@ -204,21 +240,25 @@ class Collector:
     def _go_on(self, trouble: str) -> bool:
         if self._feed:
             self.status, trouble = self._feed.status, trouble or self._feed.trouble
-        self._observe(
-            Progress(self.status, self._output.next_step, trouble, self._line, self._manifest)
-        )
+        output = self._output
+        output.require_in_place()
+        known = output.provenance.versions if output.provenance else ()
+        manifest = known[-1].manifest if known else None
+        self._observe(Progress(self.status, output.next_step, trouble, self._line, manifest))
         return not self._stop()
 
     def summarise(self, cores: float | None = None, **more: object) -> dict[str, Any]:
         """Writes summary.json and the timeline, unless they already describe this very state."""
         output = self._output
+        output.require_in_place()
         summary = self._meter.summary(self.status, output.next_step, cores) | more
+        summary["phase"] = self.phase
         if output.gaps:
             summary["steps_missing"] = sum(gap.last + 1 - gap.first for gap in output.gaps)
         before = folder.read_summary(output.path)
         keys = ("run", "phase", "steps", "steps_missing")
         same = all(before.get(key) == summary.get(key) for key in keys)
-        if same and self.status.record.phase is Phase.FINISHED:
+        if same and self.phase is Phase.FINISHED:
             return before
         from lockstep.client import timeline  # Matplotlib takes half a second to import.
 
@@ -242,59 +282,84 @@ def require_finished(record: RunRecord) -> None:
         )
 
 
+def _programs(record: RunRecord) -> object:
+    return record.programs, record.spec.bundle
+
+
 def describe(
-    output: Output, run: str, spec: RunSpec, manifest: Manifest | None, **more: Any
+    leader: Leader,
+    output: Output,
+    record: RunRecord,
+    *,
+    first_step: int | None = None,
+    local: LocalShape | None = None,
+    packed: Packed | None = None,
 ) -> Provenance:
-    """What the folder's record becomes once it takes results of this run and program."""
-    before = output.provenance
-    versions = before.versions if before and output.last else ()
-    if not versions or versions[-1].bundle != spec.bundle.hex():
-        versions += (Version(output.next_step, spec.bundle.hex(), manifest),)
-    elif versions[-1].manifest is None:  # No keeper gave the program to an earlier fetch.
-        versions = (*versions[:-1], msgspec.structs.replace(versions[-1], manifest=manifest))
-    fields: Mapping[str, Any] = {"first_step": before.first_step if before else 0} | more
+    """What the folder's record becomes once it takes results of this run.
+
+    `first_step` is for a folder without lines. `packed` spares a download of the run's program.
+    """
+
+    @functools.cache
+    def downloaded() -> Mapping[str, Manifest]:
+        with suppress(Unavailable):  # A later fetch tries again.
+            return stores.download_bundle(leader, record.id).manifests
+        return {}
+
+    def manifest_of(bundle: str) -> Manifest | None:
+        if packed and bundle in packed.manifests:
+            return packed.manifests[bundle]
+        is_listed = bundle in (spec.bundle.hex(), *(each.bundle.hex() for each in record.programs))
+        return downloaded().get(bundle) if is_listed else None
+
+    before, spec = output.provenance, record.spec
+    next_step = output.next_step if first_step is None else first_step
+    if first_step is None:
+        first_step = before.first_step if before else 0
+    written = before.versions if before else ()
+    if before and before.run != record.id:
+        written = tuple(each for each in written if output.last and each.from_step < next_step)
     return Provenance(
-        run=run,
+        run=record.id,
         name=spec.name,
+        first_step=first_step,
         partitions=spec.partitions,
         steps=spec.steps,
         identity=spec.identity,
-        versions=versions,
-        **fields,
+        versions=versions.updated(written, next_step, record, manifest_of),
+        local=local,
     )
 
 
-def adopt(
-    output: Output, record: RunRecord, manifest: Manifest | None, start: int | None = None
-) -> None:
+def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None = None) -> None:
     """Gives the folder to a run on a shared cluster, unless that would mix or skip results."""
-    before, first = output.provenance, record.first_result
-    if before and before.run == record.id:
-        histories.reconcile(output, record)
+
+    def hash_at(step: int) -> bytes:
+        """The next result names it, even if it is that of the run's checkpoint."""
+        with Feed(leader, status, step + 1, None) as source:
+            return next(filter(None, source.batches(follow=False)))[0][0].previous
+
+    before, record = output.provenance, status.record
     if before and before.local:
         raise LockstepError(f"{output.path} belongs to `lockstep run`: choose another folder")
+    if before and before.run == record.id:
+        histories.reconcile(output, record)
     if before is None or output.last is None:
         if start is None:
-            start = before.first_step if before and before.run == record.id else first
-        provenance = describe(output, record.id, record.spec, manifest, first_step=start)
-        versions = (Version(start, record.spec.bundle.hex(), manifest),)
-        return output.claim(msgspec.structs.replace(provenance, versions=versions))
-    continues = first > 0 and not changed_names(before.identity, record.spec.identity, first)
-    differs = output.last.step == record.published and output.chain != record.chain
-    if differs or not (before.run == record.id or continues):
-        raise LockstepError(
-            f"{output.path} holds the results of run {before.run}, not of {record.id}: "
-            "choose another folder"
-        )
+            same = before and before.run == record.id
+            start = max(before.first_step if before and same else 0, record.first_result)
+        return output.claim(describe(leader, output, record, first_step=start))
+    histories.require_same(output, record, hash_at)
     if start is not None and not before.first_step <= start <= output.next_step:
         raise LockstepError(
             f"{output.path} holds {span(range(before.first_step, output.next_step))}: "
             f"choose a new one to start from step {start}"
         )
-    if output.next_step < first:
+    if output.next_step < record.first_result:
+        earlier = "the run before it" if before.run == record.id else f"run {before.run}"
         raise LockstepError(
             f"{output.path} ends at step {output.last.step}, but run {record.id} begins at "
-            f"{first}: fetch the rest of run {before.run} first, or use the folder of results "
-            "that was made with the checkpoint"
+            f"{record.first_result}: fetch the rest of {earlier} first, or use the folder "
+            "of results that was made with the checkpoint"
         )
-    return output.claim(describe(output, record.id, record.spec, manifest))
+    return output.claim(describe(leader, output, record))

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from lockstep.client import folder
 from lockstep.client.folder import Provenance
-from lockstep.client.packing import Packed, differences
+from lockstep.client.packing import NAMELESS, Packed, differences
 from lockstep.errors import LockstepError
 from lockstep.model.manifest import Manifest
 from lockstep.protocol.record import Phase
@@ -19,11 +19,19 @@ def manifest_of(out: Path) -> Manifest | None:
     return before.versions[-1].manifest if before and before.versions else None
 
 
-def require_same_run(out: Path, before: Provenance, packed: Packed, any_name: bool = False) -> None:
-    """Refuses a program whose steps would not belong with those in the output folder."""
-    spec, written, earlier = packed.spec(), folder.last_step(out) + 1, manifest_of(out)
+def require_same_run(
+    out: Path, before: Provenance, packed: Packed, any_name: bool = False, published: int = -1
+) -> None:
+    """Refuses a program whose steps would not belong with those in the output folder.
+
+    The run may have `published` later steps than the folder has.
+    """
+    spec, written = packed.spec(), max(folder.last_step(out), published) + 1
     failed = folder.read_summary(out).get("phase") == Phase.FAILED
-    changed = not all(packed.is_same_program(v.bundle, v.manifest) for v in before.versions[-1:])
+    maker = next((each for each in reversed(before.versions) if each.from_step < written), None)
+    earlier = maker.manifest if maker else None
+    # Until 0.4.0, all `Program` objects had one name.
+    any_name |= before.name == NAMELESS and bool(earlier and not earlier.other_files)
     if different := differences(spec, before.partitions, before.identity, written):
         problem = f"the results of a program with other settings ({different})"
     elif before.name != spec.name and not (before.identity or failed or any_name):
@@ -34,7 +42,7 @@ def require_same_run(out: Path, before: Provenance, packed: Packed, any_name: bo
         return
     elif earlier and (inputs := changed_inputs(earlier, packed.manifest)):
         problem = f"all the steps, made with another version of {few(inputs)}"
-    elif changed and packed.from_file:
+    elif maker and not packed.is_same_program(maker.bundle, earlier):
         problem = "all the steps of another version of this program"
     else:
         return

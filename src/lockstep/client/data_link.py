@@ -1,57 +1,98 @@
-"""With `--data`, the nodes of a local run save outside its output folder, behind a link."""
+"""With `--data`, the nodes of a local run save outside its output folder, behind a link.
 
+A copy of the output folder has the same link, so the data names the one folder that owns it.
+"""
+
+import fcntl
+import os
 import re
 import secrets
 import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from lockstep import durable
 from lockstep.client import folder
 from lockstep.errors import LockstepError
+from lockstep.locks import flock
 
 _OWNER = "owner"
+_LOCK = "lock"
 _NAME = re.compile(r"lockstep-[0-9a-f]{8}")
 
 
-def make(out: Path, data: Path | None, resuming: bool) -> Path | None:
+@contextmanager
+def using(out: Path, data: Path | None, resuming: bool) -> Iterator[Path | None]:
     """Each output folder has its own folder in `data`, and remembers where that is."""
     link = out / folder.DATA_LINK
     before = link.readlink() if link.is_symlink() else None
     if data is None and before is None:
-        return None
-    target = before or Path(f"lockstep-{secrets.token_hex(4)}")
+        yield None
+        return
+    target = before or Path(_new_name())
     if data is not None:
         target = data.absolute() / target.name
     if resuming and not target.is_dir():
         kept = before or out / folder.CLUSTER
         raise LockstepError(f"the run was saved in {kept}, and cannot resume from {target}")
     target.mkdir(parents=True, exist_ok=True)
-    if target != before:
-        link.unlink(missing_ok=True)
-        link.symlink_to(target)
-        for parent in (target.parent, link.parent):
-            durable.sync(parent)
-    return target
-
-
-def own_target(out: Path) -> None:
-    if target := _target(out):
-        durable.replace_file(target / _OWNER, _identity(out))
+    if (target / _OWNER).exists() and not _owns(out, target):
+        target = _copy(target)
+    with _locked(target):
+        durable.replace_file(target / _OWNER, b" ".join(_identity(out)) + b"\n")
+        if target != before:
+            durable.sync(target.parent)
+            (draft := link.with_suffix(".partial")).unlink(missing_ok=True)
+            draft.symlink_to(target)
+            draft.replace(link)
+            durable.sync(link.parent)
+        yield target
 
 
 def remove_target(out: Path) -> None:
-    """Only for its owner: a copy of the output folder has the same link."""
-    target = _target(out)
-    if target and (owner := target / _OWNER).is_file() and owner.read_bytes() == _identity(out):
+    target = (out / folder.DATA_LINK).resolve()
+    if _NAME.fullmatch(target.name) and (target / _OWNER).is_file() and _owns(out, target):
         shutil.rmtree(target)
 
 
-def _target(out: Path) -> Path | None:
-    """None unless `make` has named it."""
-    target = (out / folder.DATA_LINK).resolve()
-    return target if _NAME.fullmatch(target.name) and target.is_dir() else None
+def _new_name() -> str:
+    return f"lockstep-{secrets.token_hex(4)}"
 
 
-def _identity(out: Path) -> bytes:
+def _copy(source: Path) -> Path:
+    target = source.with_name(_new_name())
+    with _locked(source):
+        try:
+            shutil.copytree(source, target, symlinks=True)
+            for path in (*target.rglob("*"), target):
+                if not path.is_symlink():
+                    durable.sync(path)
+        except BaseException:
+            shutil.rmtree(target, ignore_errors=True)
+            raise
+    return target
+
+
+@contextmanager
+def _locked(target: Path) -> Iterator[None]:
+    with (target / _LOCK).open("ab") as lock:
+        try:
+            flock(lock.fileno(), fcntl.LOCK_EX | fcntl.LOCK_NB, target)
+        except BlockingIOError:
+            raise LockstepError(
+                f"another copy of the output folder is running on {target}: stop it first"
+            ) from None
+        yield
+
+
+def _owns(out: Path, target: Path) -> bool:
+    """A move keeps the inode and the device. Another mount keeps the inode and the path."""
+    device, inode, path = _identity(out)
+    owner = (target / _OWNER).read_bytes().removesuffix(b"\n").split(b" ", 2)
+    return owner[1:2] == [inode] and (owner[0] == device or owner[2:] == [path])
+
+
+def _identity(out: Path) -> tuple[bytes, bytes, bytes]:
     stat = (out / folder.HIDDEN).stat()
-    return f"{stat.st_dev} {stat.st_ino}\n".encode()
+    return b"%d" % stat.st_dev, b"%d" % stat.st_ino, os.fsencode(out.resolve())

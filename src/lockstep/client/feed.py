@@ -16,7 +16,7 @@ from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol import result
 from lockstep.protocol.bulk import ALIVE_EVERY_S, Alive
 from lockstep.protocol.client import Inspect, RunStatus
-from lockstep.protocol.record import Member, Phase
+from lockstep.protocol.record import Key, Member, Phase
 from lockstep.protocol.result import RESULT_FORMAT, Result
 
 TICK_S = 0.1
@@ -98,6 +98,8 @@ class Feed:
         """Ends with what is published now or, to `follow`, when the run stops.
 
         An empty batch comes at least every `TICK_S`, so that the caller is never stuck.
+        Afterwards `status` no longer changes. If it says that the run has stopped, every step
+        that it published was yielded.
         """
         goal = self.status.record.published
         stalled_at = time.monotonic()
@@ -106,12 +108,15 @@ class Feed:
                 if not self._batch:
                     self._changed.wait(TICK_S)
                 batch, self._batch, self._batch_bytes = self._batch, [], 0
-                record, step, error = self.status.record, self._step, self._error
+                step, error = self._step, self._error
                 self._changed.notify_all()
             yield batch
-            waits = follow and not record.phase.stopped
-            if not waits and step > (record.published if follow else goal):
-                return
+            with self._changed:
+                record = self.status.record
+                waits = follow and not record.phase.stopped
+                if not waits and step > (record.published if record.phase.stopped else goal):
+                    self._closed.set()
+                    return
             if error:
                 raise error
             if batch or waits or not self._store_trouble:
@@ -138,6 +143,8 @@ class Feed:
                 self._leader_trouble = ""
                 self._on_status(status)
                 with self._changed:
+                    if self._closed.is_set():
+                        return
                     self.status = status
                     self._changed.notify_all()
         except Unreachable as error:
@@ -146,7 +153,7 @@ class Feed:
 
     def _read(self) -> None:
         """Tries each store until one gives results, with more patience for the silent ones."""
-        troubles, step, behind = [], self._step, False
+        troubles, step, behind, began = [], self._step, False, time.monotonic()
         stores = sorted(self.status.stores, key=lambda each: each == self._last_store)
         waiting = deque((each, _STORE_SILENCE_S) for each in stores)
         while waiting and step == self._step and not self._closed.is_set():
@@ -167,21 +174,21 @@ class Feed:
             raise stranger(step)
         if step == self._step <= self.status.record.published:
             why = "; ".join(troubles[:4]) or "no node that keeps its results is up"
-            self._search(in_flux=behind)
+            self._search(began, in_flux=behind)
             self._store_trouble = str(self._gap or f"cannot get the result of step {step} ({why})")
         else:
             self._gap, self._search_at = None, math.inf
         self._retry_s = min(self._retry_s * 1.3, _RETRY_S[1]) if step == self._step else _RETRY_S[0]
         self._closed.wait(self._retry_s)
 
-    def _search(self, in_flux: bool) -> None:
+    def _search(self, since: float, in_flux: bool) -> None:
         """Asks all nodes that ever kept results, and twice before it gives up on any."""
         status, before, now = self.status, self._gap, time.monotonic()
         if in_flux or self._leader_trouble:
             self._gap, self._search_at = None, math.inf
-        elif self._search_at == math.inf:
-            self._searching_since, self._search_at = now, now + _SEARCH_AFTER_S
-        elif now >= self._search_at:
+        elif self._search_at == math.inf:  # Frozen nodes make a single round last that long.
+            self._searching_since, self._search_at = now, since + _SEARCH_AFTER_S
+        if now >= self._search_at:
             try:
                 status = self._leader.ask(Inspect(status.record.id))
             except Unreachable:
@@ -201,15 +208,15 @@ class Feed:
 
     def _read_from(self, store: Member, timeout_s: float) -> None:
         with VaultClient(self._leader.access.credential, store, timeout_s) as vault:
-            for item in vault.follow(self.status.record.id, self._step):
+            for item in vault.follow_copies(self.status.record.id, self._step):
                 if self._closed.is_set():
                     return
                 if not isinstance(item, Alive):
-                    self._accept(store, item)
+                    self._accept(store, *item)
                 elif self._step <= self.status.record.published:
                     raise _Behind(f"node {store.name} is behind the leader")
 
-    def _accept(self, store: Member, packed: bytes) -> None:
+    def _accept(self, store: Member, key: Key, packed: bytes) -> None:
         try:
             found = unpack(packed)
         except msgspec.DecodeError as error:
@@ -224,7 +231,10 @@ class Feed:
         self._store_trouble = ""
         with self._changed:
             while not self._closed.is_set() and (
-                len(self._batch) >= _BATCH_STEPS_MAX or self._batch_bytes >= _BATCH_BYTES_MAX
+                len(self._batch) >= _BATCH_STEPS_MAX
+                or self._batch_bytes >= _BATCH_BYTES_MAX
+                # Only a later status has that attempt's program, and says which steps it keeps.
+                or key.generation > self.status.record.attempt
             ):
                 self._changed.wait(TICK_S)
             self._batch.append((found, hash))

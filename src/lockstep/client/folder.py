@@ -30,6 +30,7 @@ SNAPSHOTS = "snapshots"
 FILE_FOLDERS = ("frames", "files", SNAPSHOTS)
 
 HIDDEN = ".lockstep"
+DRAFTS = f"{HIDDEN}/drafts"
 SEALS = f"{HIDDEN}/seals.jsonl"
 TIMINGS = f"{HIDDEN}/timings.jsonl"
 LOGS = f"{HIDDEN}/logs"
@@ -44,9 +45,10 @@ FILE_NAME = re.compile(r"(frames|files)/\w[\w .-]*")
 class Version(Struct, frozen=True, omit_defaults=True):
     """One version of the program."""
 
-    from_step: int  # The first step that the folder lacked when this version was submitted.
+    from_step: int  # The first step that it analysed.
     bundle: str
     manifest: Manifest | None = None
+    simulated_from_step: int | None = None  # If an earlier version had saved later steps.
 
 
 class LocalShape(Struct, frozen=True):
@@ -105,6 +107,14 @@ class _Numbered(Struct):
     step: int
 
 
+def draft_for(folder: Path, name: str, draft: str) -> Path:
+    """Where to write a file before it gets its `name`. Users link frames/ to other disks."""
+    parent = (folder / name).parent
+    if parent.is_symlink() or parent.is_mount():
+        return parent / f".{draft}.partial"
+    return folder / DRAFTS / draft
+
+
 def checksum(data: bytes) -> str:
     return result.hash_of(data).hex()
 
@@ -160,6 +170,11 @@ def last_step(folder: Path) -> int:
     line, _ = next(lines_backwards(folder / RESULTS), (b"", 0))
     step = step_of(line)
     return -1 if step is None else step
+
+
+def has_had_results(folder: Path) -> bool:
+    """Seals outlast the removal of their lines."""
+    return next(lines_backwards(folder / SEALS), None) is not None
 
 
 def line_of(folder: Path, step: int, name: str = RESULTS) -> bytes | None:

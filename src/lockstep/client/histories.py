@@ -1,10 +1,13 @@
 """Keeps an output folder true when its run has given up results, or has had two histories."""
 
 import logging
+from collections.abc import Callable
 
 from lockstep import durable
 from lockstep.client import folder
 from lockstep.client.output import Output
+from lockstep.errors import LockstepError
+from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import RunRecord
 
 log = logging.getLogger(__name__)
@@ -18,11 +21,37 @@ def reconcile(output: Output, record: RunRecord) -> None:
     note_fork(output, record)
 
 
+def require_same(output: Output, record: RunRecord, hash_at: Callable[[int], bytes]) -> None:
+    """Refuses a folder with steps that are not the run's, before anything in it is changed.
+
+    `hash_at` gets the hash of one of the run's earlier results.
+    """
+    before, last, first = output.provenance, output.last, record.first_result
+    if before is None or last is None:
+        return
+    advice = "choose another folder"
+    if before.run == record.id:  # Later results are checked as they come.
+        if output.hash_at(record.published) in (None, record.chain):
+            return
+    elif first and not changed_names(before.identity, record.spec.identity, first):
+        if last.step < first - 1:
+            return  # They share no step, and the caller says what the folder lacks.
+        if last.step <= record.published:
+            theirs = record.chain if last.step == record.published else hash_at(last.step)
+            if theirs.hex() == last.hash:
+                return
+        if last.step >= first:
+            advice += f", or remove the lines of {folder.RESULTS} from step {first} on"
+    whose = "another history" if before.run == record.id else f"run {before.run}"
+    raise LockstepError(f"{output.path} holds the results of {whose}, not of {record.id}: {advice}")
+
+
 def note_fork(output: Output, record: RunRecord, extended: bool = False) -> None:
     """Makes `verify` fail, until the run's user has chosen the history that the folder holds.
 
     `extended` says that the run's results have just been seen to follow from the folder's.
     """
+    output.require_in_place()
     path = output.path / folder.FORKED
     if record.rivals:
         durable.replace_file(path, record.error.partition("\n")[0].encode())

@@ -14,7 +14,7 @@ from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol import homes
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest
 from lockstep.protocol.client import Inspect
-from lockstep.protocol.record import Key, Kind, Member, Phase, RunRecord
+from lockstep.protocol.record import Key, Kind, Member, RunRecord
 
 _RETRY_S = 0.25
 _TIMEOUT_S = 3.0  # It doubles with each round, to pass a frozen node and yet wait for a busy one.
@@ -42,12 +42,6 @@ class Downloader:
         self._ask_at = 0.0
         self._awaited: set[str] = set()  # Silent nodes that have had their time.
         self._denials = _DENIALS
-
-    def kept_among(self, known: RunRecord, steps: list[int]) -> list[int]:
-        """The indices of the published `steps` that have a snapshot."""
-        if steps and steps[-1] > known.published and known.phase is not Phase.RUNNING:
-            known = self._inspect()  # It has resumed, perhaps with another `keep_every`.
-        return [index for index, step in enumerate(steps) if known.keeps(step)]
 
     def download(self, step: int, digest: bytes | None) -> None:
         """`digest` is the snapshot's, if the step's result is there to name it."""

@@ -19,7 +19,8 @@ from lockstep.protocol.record import Key, Kind, Member, Phase, RunRecord
 
 _KEYS_AT_ONCE = 256
 _RETRY_S = 0.25
-_TIMEOUT_S = 5.0
+_TIMEOUT_S = 5.0  # It doubles with each round, to pass a frozen node and yet wait for a slow disk.
+_TIMEOUT_S_MAX = 20.0
 
 
 class Missing(LockstepError):
@@ -35,12 +36,14 @@ def download(leader: Leader, record: RunRecord, out: Path, say: Callable[[str], 
             raise Missing(f"the nodes no longer hold the snapshot of step {record.saved}")
         return
     path = snapshots.path_of(out, last.step, stopped=not finished)
-    if not (path.exists() or snapshots.path_of(out, last.step).exists()):
+    if snapshots.path_of(out, last.step).exists():  # It was kept, too.
+        path, finished = snapshots.path_of(out, last.step), True
+    if not snapshots.is_sound(path, last.digest):
         with snapshots.writing(out, last.step, stopped=not finished) as writer:
             _fill(leader, record, writer, PATIENCE_S * finished, say)
             writer.finish(last.step, last.digest, record.spec.name, record.spec.identity)
-    for earlier in snapshots.of_stops(out).values():
-        if earlier != path:
+    for step, earlier in snapshots.of_stops(out).items():
+        if earlier != path and step <= last.step:
             earlier.unlink()
 
 
@@ -56,7 +59,7 @@ def _fill(
     def holders(partition: int) -> tuple[str, ...]:
         return tuple(record.plan.layout(step).holders(partition)) if record.plan.layouts else ()
 
-    members = _members(leader)
+    members, timeout_s = _members(leader), _TIMEOUT_S
     while (before := writer.pieces) < partitions:
         say(f"fetching the snapshot of step {step}: {before / partitions:.0%}")
         ahead = range(before, min(before + _KEYS_AT_ONCE, partitions))
@@ -66,7 +69,7 @@ def _fill(
         for name in dict.fromkeys([*planned, *members]):
             if writer.pieces == before and name in members:
                 try:
-                    _take(leader, members[name], keys, writer)
+                    _take(leader, members[name], keys, writer, timeout_s)
                 except LinkFailed:
                     del members[name]
         if writer.pieces > before:
@@ -75,17 +78,19 @@ def _fill(
             raise Missing(f"no node that answers has partition {before} of step {step}'s snapshot")
         else:
             time.sleep(_RETRY_S)
-            members = _members(leader)
+            members, timeout_s = _members(leader), min(2 * timeout_s, _TIMEOUT_S_MAX)
 
 
 def _members(leader: Leader) -> dict[str, Member]:
     return {node.member.name: node.member for node in leader.survey().nodes if node.member.host}
 
 
-def _take(leader: Leader, member: Member, keys: list[Key], writer: Writer) -> None:
+def _take(
+    leader: Leader, member: Member, keys: list[Key], writer: Writer, timeout_s: float
+) -> None:
     """As many of `keys` as the node has without a gap."""
     with suppress(Damaged):
-        for manifest, chunks in read_copies(leader, member, keys, _TIMEOUT_S):
+        for manifest, chunks in read_copies(leader, member, keys, timeout_s):
             if manifest.key.partition != writer.pieces:
                 return
             writer.add(manifest, chunks)

@@ -1,5 +1,7 @@
 """Talks to whichever controller leads."""
 
+import copy
+import logging
 import queue
 import ssl
 import threading
@@ -53,6 +55,13 @@ class Leader:
         self._check = check
         self._patience_s = patience_s
         self._watched: set[str] = set()
+        self._say: Callable[[str], object] | None = None
+
+    def patient(self, say: Callable[[str], object]) -> "Leader":
+        """For one who already follows a run: it waits for a leader for good, and `say`s so."""
+        leader = copy.copy(self)
+        leader._say = say
+        return leader
 
     def ask(self, request: Request) -> RunStatus:
         """For a request about one run."""
@@ -62,14 +71,14 @@ class Leader:
         return _expect(self.call(Survey()), ClusterStatus)
 
     def call(self, request: Request) -> RunStatus | ClusterStatus:
-        channel, reply = _Race(self.access, request).run(self._patience_s, self._check)
+        channel, reply = self._race(request)
         channel.close()
         return reply
 
     def watch(self, run: str) -> Iterator[RunStatus]:
         """Statuses for as long as one leader keeps sending them."""
         request = Watch(run, run in self._watched)
-        channel, first = _Race(self.access, request).run(self._patience_s, self._check)
+        channel, first = self._race(request)
         self._watched.add(run)
         with closing(channel):
             channel.socket.settimeout(_SILENCE_S)
@@ -80,6 +89,19 @@ class Leader:
                     reply = channel.receive()
                 except OSError:
                     return
+
+    def _race(self, request: Request) -> tuple[Channel[Reply], RunStatus | ClusterStatus]:
+        while True:
+            try:
+                return _Race(self.access, request).run(self._patience_s, self._check)
+            except Unreachable as error:
+                if self._say is None:
+                    raise
+                self._say(str(error))
+
+
+def warn_of_wait(why: str) -> None:
+    logging.getLogger(__name__).warning("Still waiting: %s", why)
 
 
 def _expect(reply: object, kind: type[T]) -> T:

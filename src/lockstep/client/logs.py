@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import quote, unquote
 
-from lockstep.client.leader import Leader
+from lockstep.client.leader import Leader, warn_of_wait
 from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol.client import Inspect
 from lockstep.protocol.record import Member
@@ -24,9 +24,11 @@ class LogReader:
 
     def read(self, follow: bool = False) -> Iterator[tuple[str, bytes]]:
         """Runs of whole lines, each with its node's name. To `follow`, until the run stops."""
+        leader = self._leader
         while True:
-            stopped = self._leader.ask(Inspect(self._run)).record.phase.stopped
-            for node in self._leader.survey().nodes:
+            stopped = leader.ask(Inspect(self._run)).record.phase.stopped
+            leader = leader.patient(warn_of_wait) if follow else leader
+            for node in leader.survey().nodes:
                 yield from self._read_node(node.member)
             if stopped or not follow:
                 break

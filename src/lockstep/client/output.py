@@ -8,6 +8,7 @@ gaps.json before any later line.
 import fcntl
 import heapq
 import itertools
+import logging
 import os
 import shutil
 from collections.abc import Iterable, Iterator, Sequence
@@ -26,6 +27,8 @@ from lockstep.errors import LockstepError
 from lockstep.locks import flock
 from lockstep.protocol.result import Result
 
+log = logging.getLogger(__name__)
+
 _LOCK = "lock"
 _OURS = (
     folder.RESULTS,
@@ -34,6 +37,10 @@ _OURS = (
     folder.TIMELINE,
     folder.PROVENANCE,
     folder.GAPS,
+)
+_OURS_HIDDEN = (
+    *(folder.SEALS, folder.TIMINGS, folder.LOGS, folder.CLUSTER, folder.DATA_LINK, folder.DRAFTS),
+    *(folder.FORKED, folder.ACCESS_PATH, aside.DRAFT, f"{folder.HIDDEN}/{folder.VALUES}"),
 )
 _LINES = (folder.SEALS, folder.RESULTS)  # In the order in which they are written.
 
@@ -54,7 +61,7 @@ class Output:
         if folder.read_provenance(path) is None:
             self._refuse_others_files()
         self._hidden = path / folder.HIDDEN
-        self._drafts = self._hidden / "drafts"
+        self._drafts = path / folder.DRAFTS
         self._made = [each for each in (self._hidden, path, *path.parents) if not each.exists()]
         self._hidden.mkdir(parents=True, exist_ok=True)
         self._lock = (self._hidden / _LOCK).open("ab")
@@ -78,8 +85,8 @@ class Output:
 
     def __exit__(self, *_: object) -> None:
         with self._lock, suppress(OSError):
-            if self.provenance is None and self.last is None:  # Nothing began, so leave nothing.
-                data_link.own_target(self.path)
+            began = self.provenance or self.last
+            if not began and self._is_in_place():  # So leave nothing.
                 self._forget()
                 (self._hidden / _LOCK).unlink()
                 for each in self._made:
@@ -99,14 +106,27 @@ class Output:
         return bytes.fromhex(self.last.hash) if self.last and self._after_gap is None else None
 
     def claim(self, provenance: Provenance) -> None:
-        if provenance.local:
-            data_link.own_target(self.path)
+        """What another run has left beyond the last line is moved aside first."""
+        another = self.provenance and self.provenance.run != provenance.run
+        if another and (moved := self.move_aside(self.next_step)):
+            log.warning("%s", moved)
         if provenance != self.provenance:
             self.write_json(folder.PROVENANCE, provenance)
             durable.sync(self.path.absolute().parent)
             self.provenance = provenance
 
+    def require_in_place(self) -> None:
+        """Call it before any write, since writes go by path and the lock goes with the folder."""
+        if not self._is_in_place():
+            raise LockstepError(f"{self.path} was moved or removed while Lockstep wrote to it")
+
+    def _is_in_place(self) -> bool:
+        with suppress(FileNotFoundError, NotADirectoryError):
+            return os.path.samestat(os.fstat(self._lock.fileno()), (self._hidden / _LOCK).stat())
+        return False
+
     def write_json(self, name: str, value: object) -> None:
+        self.require_in_place()
         text = msgspec.json.format(msgspec.json.encode(value), indent=2)
         durable.replace_file(self.path / name, text + b"\n")
 
@@ -119,6 +139,7 @@ class Output:
         self._extend(folder.SEALS, [msgspec.json.encode(seal) for seal in seals])
         self._extend(folder.RESULTS, lines)
         self.last, self._after_gap = seals[-1], None
+        self.require_in_place()
         self.table.extend(lines)
 
     def skip(self, gap: NamedGap) -> None:
@@ -131,6 +152,7 @@ class Output:
         return [gap for gap in self.gaps if gap.last < step]
 
     def name_gaps(self, gaps: list[NamedGap]) -> None:
+        self.require_in_place()
         if gaps != self.gaps:
             if gaps:
                 self.write_json(folder.GAPS, gaps)
@@ -141,7 +163,7 @@ class Output:
 
     def holes(self) -> list[range]:
         """The steps before the last line that have none. A crash can leave `gaps` with more."""
-        if not (self.gaps and self.provenance):
+        if not self.provenance:
             return []
         steps = (folder.step_of(line) for line in folder.whole_lines(self.path / folder.RESULTS))
         there = [self.provenance.first_step - 1, *(step for step in steps if step is not None)]
@@ -154,6 +176,7 @@ class Output:
             for each in results:
                 seals_file.write(msgspec.json.encode(self._seal([each])[0]) + b"\n")
                 lines_file.write(each[0].line + b"\n")
+        self.require_in_place()
         if lines.stat().st_size:
             _require_chain(_merged(seals, self.path / folder.SEALS))
             for name, draft in zip(_LINES, drafts, strict=True):
@@ -165,7 +188,10 @@ class Output:
 
     def move_aside(self, step: int) -> Aside | None:
         """Makes `step` the next one. Returns where it and the later ones went, if it had any."""
-        if self.provenance is None or self.last is None or self.last.step < step:
+        self.require_in_place()
+        if self.provenance is None:
+            return None
+        if not ((self.last and self.last.step >= step) or aside.has_traces(self.path, step)):
             return None
         aside.begin(self.path, self.provenance, max(step, self.provenance.first_step))
         moved = aside.finish(self.path)
@@ -198,7 +224,8 @@ class Output:
         for name, _ in files:
             if not folder.FILE_NAME.fullmatch(name):
                 raise LockstepError(f"a result names the file {name!r}, which is not allowed")
-        drafts = [self._drafts / str(number) for number in range(len(files))]
+        self.require_in_place()
+        drafts = [folder.draft_for(self.path, name, str(n)) for n, (name, _) in enumerate(files)]
         for draft, (_, data) in zip(drafts, files, strict=True):
             durable.begin_file(draft, data)
         parents = {(self.path / name).parent for name, _ in files}
@@ -208,12 +235,14 @@ class Output:
                 durable.sync(self.path)
         for draft in drafts:
             durable.sync(draft)
+        self.require_in_place()
         for draft, (name, _) in zip(drafts, files, strict=True):
             draft.replace(self.path / name)
         for parent in parents:
             durable.sync(parent)
 
     def _extend(self, name: str, lines: list[bytes]) -> None:
+        self.require_in_place()
         path, end = self.path / name, self._ends[name]
         text = b"\n".join([*lines, b""])
         with path.open("ab") as file:
@@ -252,11 +281,14 @@ class Output:
 
     def _forget(self) -> None:
         data_link.remove_target(self.path)
-        for path in self._hidden.iterdir():
+        for path in (
+            *(self.path / each for each in _OURS_HIDDEN),
+            *self._hidden.glob(durable.DRAFTS),
+        ):
             if path.is_dir() and not path.is_symlink():
                 shutil.rmtree(path)
-            elif path.name != _LOCK:
-                path.unlink()
+            else:
+                path.unlink(missing_ok=True)
 
     def _refuse_others_files(self) -> None:
         if self.path.exists() and not self.path.is_dir():

@@ -6,6 +6,7 @@ another program, a corrected module is read afresh, and the caller can start a c
 
 import functools
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -19,7 +20,13 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import msgspec
 
 from lockstep.errors import LockstepError, ProgramError
-from lockstep.model.manifest import MANIFEST_NAME, TOPOLOGY_NAME, Manifest, read_manifest
+from lockstep.model.manifest import (
+    EARLIER_NAME,
+    MANIFEST_NAME,
+    TOPOLOGY_NAME,
+    Manifest,
+    read_manifest,
+)
 from lockstep.net.checked_files import file_digest
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.layout import Topology
@@ -32,6 +39,7 @@ if TYPE_CHECKING:
 
 Source: TypeAlias = "Program | str | os.PathLike[str]"
 
+NAMELESS = "program"
 _REFUSED = 65
 
 
@@ -60,15 +68,48 @@ class Packed:
                 return Topology()
             return msgspec.json.decode(archive.read(TOPOLOGY_NAME), type=Topology)
 
-    @property
-    def from_file(self) -> bool:
-        """Only then do equal programs give equal bytes: a pickle can differ from time to time."""
-        return not self.manifest.entry.endswith(".pickle")
+    @functools.cached_property
+    def manifests(self) -> dict[str, Manifest]:
+        """By digest, its own and those of the bundles that its run had before."""
+        with zipfile.ZipFile(self.file) as archive:
+            text = archive.read(EARLIER_NAME) if EARLIER_NAME in archive.namelist() else b"{}"
+        earlier = msgspec.json.decode(text, type=dict[str, Manifest])
+        return earlier | {self.digest.hex(): self.manifest}
+
+    def after(self, before: "Packed") -> "Packed":
+        """The bundle that takes the place of `before`, which the nodes will then delete."""
+        if self.manifest == before.manifest:
+            return before
+        packed = Packed(self.name, OpenFile())
+        shutil.copyfile(self.file, packed.file)
+        with zipfile.ZipFile(packed.file, "a") as archive:
+            archive.writestr(zipfile.ZipInfo(EARLIER_NAME), msgspec.json.encode(before.manifests))
+        return packed
 
     def is_same_program(self, bundle: str, manifest: Manifest | None) -> bool:
-        """A bundle for a resume lacks the prepared inputs, so its own digest cannot tell."""
-        same_manifest = bool(self.manifest.other_files) and manifest == self.manifest
-        return same_manifest or bundle == self.digest.hex()
+        """Digests alone cannot tell: a bundle names its release, and may lack prepared inputs."""
+        if bundle == self.digest.hex() or manifest is None:
+            return bundle == self.digest.hex()
+        ours = self.manifest
+        if manifest.lockstep == ours.lockstep and manifest.other_files:
+            return manifest == ours
+        if _prepared(manifest) != _prepared(ours):
+            return False
+        if manifest.other_files:
+            return manifest.other_files == ours.other_files
+        return any(self._digest_with(manifest, topology) == bundle for topology in (True, False))
+
+    def _digest_with(self, manifest: Manifest, topology: bool) -> str:
+        """The digest that the release which wrote `manifest` would have given these files."""
+        scratch = OpenFile()
+        with zipfile.ZipFile(self.file) as source, zipfile.ZipFile(scratch, "w") as target:
+            target.writestr(zipfile.ZipInfo(MANIFEST_NAME), msgspec.json.encode(manifest))
+            for each in source.infolist():
+                if each.filename != MANIFEST_NAME and (topology or each.filename != TOPOLOGY_NAME):
+                    (info := zipfile.ZipInfo(each.filename)).file_size = each.file_size
+                    with source.open(each) as old, target.open(info, "w") as new:
+                        shutil.copyfileobj(old, new)
+        return file_digest(Path(scratch)).hex()
 
     def spec(self, **choices: Any) -> RunSpec:
         return RunSpec(
@@ -84,6 +125,17 @@ class Packed:
             remedies=self.manifest.remedies,
             **choices,
         )
+
+
+def _prepared(manifest: Manifest) -> dict[str, str]:
+    return {name: each.xxh3_128 for name, each in manifest.inputs.items() if each.prepared}
+
+
+def _name_of(program: "Program") -> str:
+    """That of the file which defines its simulation. A notebook has none."""
+    module = sys.modules.get(getattr(program.simulate, "__module__", ""))
+    file = getattr(module, "__file__", None)
+    return run_name(Path(file)) if file else NAMELESS
 
 
 def run_name(file: Path) -> str:
@@ -125,7 +177,7 @@ def packing(source: Source, earlier: Manifest | None = None) -> Iterator[Callabl
 
         if not isinstance(source, program.Program):
             raise ProgramError(f"a program is a lockstep.Program or a path, not {source!r}")
-        packed = Packed("program", OpenFile())
+        packed = Packed(_name_of(source), OpenFile())
         with Path(packed.file).open("wb") as output:
             bundle.pack_program(source, output)
         yield lambda: packed

@@ -17,7 +17,8 @@ from lockstep.client import access, checkpoint, collect, continuing, exports, fo
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import Collector, Incomplete, Observer
 from lockstep.client.feed import TICK_S, Feed
-from lockstep.client.leader import Leader, Unreachable
+from lockstep.client.file_errors import own_errors
+from lockstep.client.leader import Leader, Unreachable, warn_of_wait
 from lockstep.client.logs import LogReader
 from lockstep.client.output import InUse, Output
 from lockstep.client.packing import Packed, Source, differences, pack
@@ -35,9 +36,11 @@ log = logging.getLogger(__name__)
 
 Place = str | os.PathLike[str]
 
+_CLAIM_S = 5.0  # For a follower that has just opened its folder to put the run's name in it.
 _SETTLE_S = 30.0  # Longer than the leader waits for a holder that it can do without.
 
 
+@own_errors()
 def connect(path: Place | None = None) -> "Cluster":
     """Takes an access file. The default is $LOCKSTEP_CLUSTER, or ~/.config/lockstep/access.pem."""
     return Cluster(Leader(access.find(path)))
@@ -59,6 +62,7 @@ class Cluster:
     def run(self, id: str) -> "Run":
         return Run(self._leader, id)
 
+    @own_errors()
     def submit(
         self,
         program: "Source | Packed | None" = None,
@@ -97,8 +101,10 @@ class Cluster:
         except Unreachable:
             raise
         except BaseException:
-            with suppress(LockstepError):  # Nobody else knows its id.
-                Leader(self._leader.access, patience_s=1).call(ask.Delete(run.id))
+            with suppress(LockstepError):  # A run that someone has cancelled stays.
+                hasty = Leader(self._leader.access, patience_s=1)
+                if hasty.ask(ask.Inspect(run.id)).record.phase is Phase.UPLOADING:
+                    hasty.call(ask.Delete(run.id))
             raise
         return run
 
@@ -130,10 +136,12 @@ class Run:
 
     def wait(self) -> RunStatus:
         """Returns when the run has finished. Raises `RunFailed` if it stops before."""
-        status = self._until(lambda record: record.phase.stopped)
+        self.status()  # Only one who has found the run waits for a leader without end.
+        status = Run(self._leader.patient(warn_of_wait), self.id)._until(lambda r: r.phase.stopped)
         collect.require_finished(status.record)
         return status
 
+    @own_errors()
     def fetch(
         self,
         out: Place,
@@ -154,17 +162,17 @@ class Run:
         if start is not None:
             _check_start(start, status.record, follow)
         with Output(Path(out)) as output:
-            versions = output.provenance.versions if output.provenance else ()
-            manifest = versions[-1].manifest if versions else None
-            if not (manifest and versions[-1].bundle == status.record.spec.bundle.hex()):
-                manifest = self._manifest()
-            collect.adopt(output, status.record, manifest, start)
-            collector = Collector(self._leader, status, output, allow_gaps)
-            collector.collect(follow, observe, stop=lambda: False)
+            collect.adopt(self._leader, output, status, start)
+            collector = Collector(self._leader, status, output, follow, allow_gaps)
+            collector.collect(observe, stop=lambda: False)
+            try:
+                if snapshot_of_stop or collector.phase is Phase.FINISHED:
+                    collector.keep_last(collector.leader)
+            except Incomplete:
+                collector.summarise()
+                raise
             summary = collector.summarise()
             collector.require_all()
-            if snapshot_of_stop or collector.status.record.phase is Phase.FINISHED:
-                collector.keep_last(self._leader)
             return summary
 
     def pause(self, wait: bool = True) -> RunStatus:
@@ -176,6 +184,7 @@ class Run:
         """Stops the run at once. What it saved is kept, so it can be resumed."""
         return self._leader.ask(ask.Cancel(self.id))
 
+    @own_errors()
     def resume(
         self,
         program: "Source | None" = None,
@@ -184,22 +193,35 @@ class Run:
         accept_changed_inputs: bool = False,
     ) -> RunStatus:
         """Queues a stopped run, if you like with a corrected program or one with more steps."""
+        record = self.status().record
+        if record.phase.active and record.stop_after is not None:  # Or it would stop regardless.
+            record = self._until(lambda now: now.stop_after is None or now.phase.stopped).record
         if program is None and policy is None:
             return self._leader.ask(ask.Resume(self.id))
-        record = self.status().record
         old = record.spec
         spec = structs.replace(old, policy=Policy.parse(policy) if policy else old.policy)
         packed = None
         if program is not None:
-            before = self._manifest() if record.published >= 0 else None
-            packed = pack(program, before)
+            before = self._program()
+            manifest = before.manifest if before and record.published >= 0 else None
+            packed = pack(program, manifest)
+            _check_continues(packed.spec(), old, record.published)
+            if not accept_changed_inputs:
+                self._check_inputs(record, packed, manifest)
+            packed = packed.after(before) if before else packed
             kept = ("policy", "trace", "nodes_min", "nodes_max")
             spec = packed.spec(**{name: getattr(spec, name) for name in kept})
             spec = structs.replace(spec, name=old.name)
-            _check_continues(spec, old, record.published)
-            if not accept_changed_inputs:
-                self._check_inputs(record, packed, before)
-        return self.restart(packed, spec)
+        if record.phase.stopped:
+            return self.restart(packed, spec)
+        try:
+            return self.restart(packed, spec)
+        except Unreachable:
+            raise
+        except LockstepError:
+            with suppress(LockstepError):  # A refusal must not leave the run cancelled.
+                self._leader.ask(ask.Resume(self.id))
+            raise
 
     def delete(self) -> None:
         """Deletes the run's results and snapshots from every node."""
@@ -210,16 +232,19 @@ class Run:
         for node, lines in LogReader(self._leader, self.id, "output").read(follow):
             yield from ((node, line) for line in lines.decode(errors="replace").splitlines())
 
+    @own_errors()
     def trace(self, path: Place) -> int:
         """Writes a file that Perfetto opens, and returns the number of tasks in it."""
         with self._saved(*TRACE_LOGS) as logs:
             return exports.write_trace(logs, Path(path))
 
+    @own_errors()
     def costs(self, path: Place) -> list[int]:
         """Writes a synthetic cost table, and returns the steps that it shows."""
         with self._saved("costs") as logs:
             return exports.write_costs(logs, self.status().record.spec.partitions, Path(path))
 
+    @own_errors()
     def checkpoint(self, path: Place, out: Place | None = None, *, pause: bool = True) -> Path:
         """Pauses the run, and writes its state to a new folder in `path`, which it returns.
 
@@ -234,19 +259,28 @@ class Run:
             except Incomplete as error:  # That is all the more reason to save the run's state.
                 log.warning("%s", error)
 
-        with suppress(InUse):
-            fetch()  # Refuses a wrong folder while the run still runs.
-
         def complete_results(step: int) -> None:
-            while folder.last_step(results) < step:
+            deadline = time.monotonic() + _CLAIM_S
+            while True:
                 try:
-                    fetch()
-                    return
-                except InUse:  # By a follower, which is about to get there.
-                    time.sleep(TICK_S)
-            durable.sync(results / folder.RESULTS)  # The follower may not have done so yet.
+                    return fetch()
+                except InUse:  # A follower of this run is about to get there.
+                    owner = folder.read_provenance(results)
+                    if owner and owner.run == self.id:
+                        if max(folder.last_step(results), owner.first_step - 1) >= step:
+                            break
+                    elif time.monotonic() > deadline:
+                        whose = f", with the results of run {owner.run}" if owner else ""
+                        raise InUse(
+                            f"another Lockstep process is writing to {results}{whose}: "
+                            "choose another folder"
+                        ) from None
+                time.sleep(TICK_S)
+            with suppress(FileNotFoundError):  # The follower may not have done so yet.
+                return durable.sync(results / folder.RESULTS)
 
-        if not pause and self.status().record.phase.active:
+        complete_results(-1)  # Refuses a wrong folder while the run still runs.
+        if not pause and not self.status().record.phase.stopped:
             return checkpoint.write_running(
                 self._leader, self.id, Path(path), complete_results
             ).path
@@ -270,7 +304,7 @@ class Run:
         copies = origin.copies() if origin else []
         status = self._leader.ask(ask.Submit(self.id, spec, origin.head.origin if origin else None))
         stores.upload(self._leader, status, packed, copies)
-        return self._leader.ask(ask.Resume(self.id, topology=packed.topology))
+        return self._leader.ask(ask.Resume(self.id, topology=packed.topology, first=True))
 
     def restart(self, packed: Packed | None, spec: RunSpec) -> RunStatus:
         """The steps of `resume`, for a program that is already packed."""
@@ -280,9 +314,9 @@ class Run:
             stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
         return self._leader.ask(ask.Resume(self.id, spec, packed.topology if packed else None))
 
-    def _manifest(self) -> Manifest | None:
+    def _program(self) -> Packed | None:
         with suppress(Unavailable):
-            return stores.download_bundle(self._leader, self.id).manifest
+            return stores.download_bundle(self._leader, self.id)
         return None
 
     def _check_inputs(self, record: RunRecord, packed: Packed, before: Manifest | None) -> None:

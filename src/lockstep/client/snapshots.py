@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from lockstep import durable
 from lockstep.client import folder
+from lockstep.client.file_errors import own_errors
 from lockstep.errors import LockstepError, check_format
 from lockstep.net.checked_files import copy_head, read_chunks, read_manifest
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest
@@ -62,10 +63,22 @@ def kept_steps(out: Place) -> list[int]:
     return sorted(int(name[1]) for name in names if name)
 
 
-def read_snapshot(path: Place, step: int | None = None) -> "Snapshot":
-    """Takes an output folder and a step, by default its last, or a snapshot's own file."""
+def files_of(out: Path) -> dict[int, list[Path]]:
+    """By step, every whole snapshot in an output folder."""
+    files = {step: [path_of(out, step)] for step in kept_steps(out)}
+    for step, path in of_stops(out).items():
+        files.setdefault(step, []).append(path)
+    return files
+
+
+@own_errors()
+def read_snapshot(path: Place, step: int | None = None, *, trusted: bool = True) -> "Snapshot":
+    """Takes an output folder and a step, by default its last, or a snapshot's own file.
+
+    Unless it is `trusted`, a block that could run code is refused when it is looked up.
+    """
     if not Path(path).is_dir():
-        snapshot = Snapshot(Path(path))
+        snapshot = Snapshot(Path(path), trusted)
         if step not in (None, snapshot.step):
             raise LockstepError(f"{path} is the snapshot of step {snapshot.step}, not of {step}")
         return snapshot
@@ -73,7 +86,7 @@ def read_snapshot(path: Place, step: int | None = None) -> "Snapshot":
     files = of_stops(out) | {each: path_of(out, each) for each in kept_steps(out)}
     step = max(files, default=None) if step is None else step
     if step is not None and step in files:
-        return read_snapshot(files[step], step)
+        return read_snapshot(files[step], step, trusted=trusted)
     if step is not None and (note := path_of(out, step).with_suffix(_LOST)).is_file():
         raise LockstepError(note.read_text().strip())
     if not files:
@@ -85,10 +98,11 @@ def read_snapshot(path: Place, step: int | None = None) -> "Snapshot":
 class Snapshot:
     """Iterating yields each partition's piece. It holds no open file, and can be pickled."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, trusted: bool = True) -> None:
         if not path.is_file():
             raise LockstepError(f"{path} does not exist")
         self.path = path.absolute()
+        self._trusted = trusted
         index = _read_index(self.path)
         self.step = index.step
         self.name = index.name  # Of the run.
@@ -107,7 +121,7 @@ class Snapshot:
     def piece(self, partition: int) -> Mapping[str, Any]:
         """What a partition saved, by name. Each block is read and checked when it is looked up."""
         with self._open(partition) as (manifest, file):
-            return _Piece(self.path, manifest, file.tell())
+            return _Piece(self.path, manifest, file.tell(), self._trusted)
 
     def check(self) -> None:
         """Reads every byte, and raises `LockstepError` if one is wrong."""
@@ -134,7 +148,8 @@ class Snapshot:
 
 
 class _Piece(Mapping[str, Any]):
-    def __init__(self, path: Path, manifest: Manifest, offset: int) -> None:
+    def __init__(self, path: Path, manifest: Manifest, offset: int, trusted: bool) -> None:
+        self._trusted = trusted
         self._path = path
         self._manifest = manifest
         self._offsets = {}
@@ -151,14 +166,15 @@ class _Piece(Mapping[str, Any]):
         return name in self._offsets
 
     def __getitem__(self, name: str) -> Any:
-        from lockstep.worker import encoding  # It imports NumPy.
+        from lockstep.client import inert  # Both import NumPy.
+        from lockstep.worker import encoding
 
         blob = self._manifest.blobs[name]
         with _reading(self._path, self._offsets[name]) as file:
             data = file.read(blob.nbytes)
             for _ in Manifest(self._manifest.key, {name: blob}).checked([data]):
                 pass
-        return encoding.read(blob.form, blob.rows, data)
+        return (encoding.read if self._trusted else inert.read)(blob.form, blob.rows, data)
 
 
 class Writer:
@@ -228,11 +244,20 @@ def writing(out: Path, step: int, stopped: bool = False) -> Iterator[Writer]:
 
     One that lacks pieces gets another suffix, and a note that says why.
     """
-    path, draft = path_of(out, step, stopped), out / folder.HIDDEN / "drafts" / "snapshot"
+    path = path_of(out, step, stopped)
+    draft = folder.draft_for(out, f"{folder.SNAPSHOTS}/{path.name}", "snapshot")
     note, incomplete = path.with_suffix(_LOST), path.with_suffix(_INCOMPLETE)
+    file = draft.open("wb")
+    own = os.fstat(file.fileno())
+
+    def is_own() -> bool:
+        return draft.exists() and os.path.samestat(own, draft.stat())
+
     try:
-        with draft.open("wb") as file:
+        with file:
             yield (writer := Writer(file, _incomplete(out, step)))
+        if not is_own():
+            raise LockstepError(f"{out} was moved or removed while Lockstep wrote to it")
         durable.sync(draft)
         if not path.parent.exists():
             path.parent.mkdir()
@@ -250,7 +275,17 @@ def writing(out: Path, step: int, stopped: bool = False) -> Iterator[Writer]:
                 each.unlink(missing_ok=True)
         durable.sync(path.parent)
     finally:
-        draft.unlink(missing_ok=True)
+        if is_own():
+            draft.unlink()
+
+
+def is_sound(path: Path, digest: bytes) -> bool:
+    """Whether the file is the whole snapshot with that digest."""
+    with suppress(LockstepError):
+        if (snapshot := Snapshot(path)).digest == digest.hex():
+            snapshot.check()
+            return True
+    return False
 
 
 def losses(out: Path) -> dict[int, str]:
@@ -282,7 +317,7 @@ def _plain_key(step: int, partition: int) -> Key:
 @contextmanager
 def _reading(path: Path, offset: int) -> Iterator[BinaryIO]:
     try:
-        with path.open("rb") as file:
+        with own_errors(), path.open("rb") as file:
             file.seek(offset)
             yield file
     except Damaged as error:

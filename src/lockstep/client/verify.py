@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from lockstep.client import folder, snapshots
+from lockstep.client.file_errors import own_errors
 from lockstep.client.folder import NamedGap, Seal
 from lockstep.errors import LockstepError
 from lockstep.protocol import result
@@ -25,6 +26,7 @@ class Verdict(Struct, frozen=True):
     problems: list[str]  # The first hundred. Without any, the folder is sound.
 
 
+@own_errors()
 def verify(path: str | os.PathLike[str]) -> Verdict:
     """A run that stopped early is sound if the steps that it has are."""
     out = Path(path)
@@ -41,7 +43,7 @@ def verify(path: str | os.PathLike[str]) -> Verdict:
 
 
 def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
-    seals, kept = _seals(out), set(snapshots.kept_steps(out))
+    seals, kept = _seals(out), snapshots.files_of(out)
     if (out / folder.FORKED).exists():
         yield (out / folder.FORKED).read_text()
     gaps = folder.read_gaps(out)
@@ -68,8 +70,11 @@ def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
         if seal.previous != (previous if step else ""):
             yield f"step {step} does not follow from the step before it"
         yield from _damage(out, line, seal)
-        if step in kept:
-            yield from _snapshot_damage(out, seal)
+        for path in kept.pop(step, ()):
+            yield from _snapshot_damage(path, step, seal.snapshot)
+    for step, paths in sorted(kept.items()):  # A run may stop at a step that has no line yet.
+        for path in paths:
+            yield from _snapshot_damage(path, step, None)
     if (end := max(promised, gaps[-1].last + 1 if gaps else 0)) > expected:
         yield _missing(expected, end, gaps)
     yield from snapshots.losses(out).values()
@@ -91,16 +96,17 @@ def _seals(out: Path) -> Iterator[Seal]:
         yield seal
 
 
-def _snapshot_damage(out: Path, seal: Seal) -> Iterator[str]:
+def _snapshot_damage(path: Path, step: int, digest: str | None) -> Iterator[str]:
     """People delete snapshots to make room, so only those that are there are checked."""
     try:
-        snapshot = snapshots.read_snapshot(out, seal.step)
+        snapshot = snapshots.read_snapshot(path, step)
         snapshot.check()
-    except LockstepError as error:
-        yield str(error)
+    except (LockstepError, FileNotFoundError) as error:
+        if path.exists():  # A live run replaces the snapshot of a stop.
+            yield str(error)
     else:
-        if snapshot.digest != seal.snapshot:
-            yield f"{snapshot.path} is not the snapshot that step {seal.step} was analysed from"
+        if digest not in (None, snapshot.digest):
+            yield f"{snapshot.path} is not the snapshot that step {step} was analysed from"
 
 
 def _damage(out: Path, line: bytes, seal: Seal) -> Iterator[str]:

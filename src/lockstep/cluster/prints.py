@@ -1,9 +1,13 @@
 """Follows what a local run's tasks print. The nodes' logs are files here, so it needs no links."""
 
 import time
-from collections.abc import Callable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
+
+from lockstep.file_system import LOCAL
+from lockstep.vault.store.logs import Logs
 
 Listener = Callable[[str, str], None]
 """Is given a node's name and a line."""
@@ -44,6 +48,23 @@ class Prints:
         self._offsets[log] = start + len(lines + newline)
         skipped = b"[some output is skipped here; see `lockstep logs`]\n" * (start > offset)
         return skipped + lines + newline
+
+
+def printed(nodes: Path, run: str, is_running: Callable[[], bool]) -> Iterator[tuple[str, str]]:
+    """All that the nodes' folders have, and what they get for as long as the run `is_running`."""
+    offsets, rests = Counter[str](), defaultdict[str, bytes](bytes)
+    while True:
+        goes_on = is_running()
+        for path in sorted(nodes.glob(_pattern(run))):
+            node, logs = path.relative_to(nodes).parts[0], Logs(LOCAL, path.parent, lambda _: None)
+            while (part := logs.read("output", offsets[node])).data:
+                *lines, rests[node] = (rests[node] + part.data).split(b"\n")
+                offsets[node] = part.end
+                yield from ((node, line.decode(errors="replace")) for line in lines)
+        if not goes_on:
+            break
+        time.sleep(_POLL_S)
+    yield from ((node, rest.decode(errors="replace")) for node, rest in rests.items() if rest)
 
 
 def _pattern(run: str) -> str:

@@ -8,8 +8,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from lockstep.client import access, collect, continuing, data_link, folder, stores
+from lockstep.client import access, collect, continuing, data_link, folder, snapshots, stores
 from lockstep.client.collect import Collector, Observer, Progress
+from lockstep.client.file_errors import own_errors
 from lockstep.client.folder import LocalShape
 from lockstep.client.leader import Leader
 from lockstep.client.logs import LogReader
@@ -24,7 +25,7 @@ from lockstep.node.cpus import usable_cpus
 from lockstep.protocol.bulk import LOGS, TRACE_LOGS
 from lockstep.protocol.client import Cancel, RunStatus
 from lockstep.protocol.policy import Policy
-from lockstep.protocol.record import Phase, RunSpec
+from lockstep.protocol.record import Phase, RunRecord, RunSpec
 
 _START_S = 120.0  # Hundreds of nodes can be starting on a few cores.
 _STOP_S = 2.0
@@ -67,6 +68,7 @@ class Options:
         return LocalShape(nodes, cores, virtual, last_cores)
 
 
+@own_errors()
 def run_local(
     source: Source,
     out: Path,
@@ -84,16 +86,20 @@ def run_local(
                 continuing.refuse(_changed_inputs(output, packed()))
             if summary := _finished_summary(output, packed()):
                 return summary
-        with LocalCluster(
-            out / folder.CLUSTER,
-            shape.nodes,
-            shape.cores,
-            virtual=shape.virtual,
-            slow=options.slow,
-            data=data_link.make(out, options.data, resuming=output.last is not None),
-            ledger=options.ledger,
-            last_cores=shape.last_cores,
-        ) as cluster:
+        used = output.last is not None or folder.has_had_results(out)
+        with (
+            data_link.using(out, options.data, resuming=used) as data,
+            LocalCluster(
+                out / folder.CLUSTER,
+                shape.nodes,
+                shape.cores,
+                virtual=shape.virtual,
+                slow=options.slow,
+                data=data,
+                ledger=options.ledger,
+                last_cores=shape.last_cores,
+            ) as cluster,
+        ):
             own = cluster.credential.path.read_bytes()  # So that a dashboard can find it.
             access.write(cluster.state / ACCESS_FILE, cluster.controllers, own)
             prints = Prints(cluster.folders, printed)
@@ -110,11 +116,13 @@ def run_local(
             leader = Leader(cluster.access, _START_S, cluster.check)
             runs = _await_nodes(leader, shape.nodes, stopped)
             submitted_at = time.time()
-            status = _admit(leader, runs, output, packed(), spec, shape)
-            collector = Collector(leader, status, output)
-            collector.collect(follow=True, observe=observe_all, stop=stopped)
+            status = _admit(
+                leader, runs, output, packed(), spec, shape, options.accept_changed_inputs
+            )
+            collector = Collector(leader, status, output, follow=True)
+            collector.collect(observe=observe_all, stop=stopped)
             _wind_up(Leader(cluster.access, _STOP_S), collector, out)
-            finished = collector.status.record.phase is Phase.FINISHED
+            finished = collector.phase is Phase.FINISHED
             collector.keep_last(leader if finished else Leader(cluster.access, _STOP_S))
         prints.flush(status.record.id)
         cores = sum(each / options.slow.get(node, 1) for node, each in enumerate(shape.node_cores))
@@ -158,6 +166,7 @@ def _changed_inputs(output: Output, packed: Packed) -> list[str]:
 def _finished_summary(output: Output, packed: Packed) -> dict[str, Any] | None:
     summary = folder.read_summary(output.path)
     whole = output.next_step == packed.manifest.steps == summary.get("steps")
+    whole = whole and not (output.gaps or snapshots.losses(output.path) or output.holes())
     return summary if whole and summary.get("phase") == Phase.FINISHED else None
 
 
@@ -182,17 +191,22 @@ def _admit(
     packed: Packed,
     spec: RunSpec,
     shape: LocalShape,
+    accept_changed_inputs: bool,
 ) -> RunStatus:
     before = output.provenance
     ours = before.run if before and before.local else None
     status = next((each for each in runs if each.record.id == ours), None)
-    if status and output.last is None:
+    if before and status and status.record.published >= 0:
+        # The folder may be behind its nodes, or have lost its lines.
+        _check_own(output, status.record, packed)
+        continuing.require_same_run(output.path, before, packed, published=status.record.published)
+        if not accept_changed_inputs:
+            continuing.refuse(_changed_inputs(output, packed))
+    elif status and output.last is None:
         old = status.record.spec
-        too_far = status.record.saved >= spec.steps
-        rewritten = status.record.published >= 0 and old.bundle != spec.bundle
         changed = _changed_inputs(output, packed) or differences(spec, old.partitions, old.identity)
-        if too_far or rewritten or changed:
-            abandoned = Run(leader, status.record.id)  # None of its results is in the folder.
+        if changed or status.record.saved >= spec.steps:
+            abandoned = Run(leader, status.record.id)  # It has no result to lose.
             abandoned.cancel()
             abandoned.delete()
             status = None
@@ -200,15 +214,34 @@ def _admit(
         raise LockstepError(
             f"the saved state of the run in {output.path} is gone, so it cannot be resumed"
         )
-    run = Run(leader, status.record.id if status else stores.new_run_id(spec.name))
-    provenance = collect.describe(output, run.id, spec, packed.manifest, local=shape)
+
+    def claim(record: RunRecord) -> None:
+        first_step = None if output.last else 0
+        output.claim(
+            collect.describe(
+                leader, output, record, first_step=first_step, local=shape, packed=packed
+            )
+        )
+
     if status is None:
-        output.claim(provenance)
+        run = Run(leader, stores.new_run_id(spec.name))
+        claim(RunRecord(id=run.id, user="", submitted_at=0, spec=spec, phase=Phase.UPLOADING))
         return run.begin(packed, spec)
     if status.record.phase is not Phase.FINISHED or status.record.spec.steps < spec.steps:
-        status = run.restart(packed, spec)
-    output.claim(provenance)
+        status = Run(leader, status.record.id).restart(packed, spec)
+    claim(status.record)
     return status
+
+
+def _check_own(output: Output, record: RunRecord, packed: Packed) -> None:
+    """Copies of an output folder that was run with `--data` begin with the same nodes' data."""
+    assert output.provenance is not None
+    known = {packed.digest.hex(), *(each.bundle for each in output.provenance.versions)}
+    if record.spec.bundle.hex() not in known and record.published >= output.next_step:
+        raise LockstepError(
+            f"a copy of {output.path} has taken its run to step {record.published} with another "
+            "version of the program: go on in that copy, or choose another output folder"
+        )
 
 
 def _wind_up(leader: Leader, collector: Collector, out: Path) -> None:

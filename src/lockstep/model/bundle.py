@@ -20,6 +20,7 @@ import xxhash
 from lockstep import __version__
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model import loading, parallel, pickling, tracebacks
+from lockstep.model.fingerprint import fingerprint
 from lockstep.model.imports import APP_PACKAGES, Imports, installed_version
 from lockstep.model.manifest import (
     BUNDLE_FORMAT,
@@ -121,7 +122,11 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
         raise ProgramError(f"the program holds something that cannot travel: {error}") from error
     entry = Path.cwd() / _PICKLE_NAME
     content, fixed = pickled.getvalue(), loading.script_fixed
-    _pack(output, program, entry, content, pickler.imports, inputs, fixed, {})
+    try:
+        meaning = fingerprint(program, _Pickler(io.BytesIO(), inputs))
+    except RecursionError:
+        meaning = content
+    _pack(output, program, entry, content, pickler.imports, inputs, fixed, {}, meaning)
 
 
 @contextmanager
@@ -166,7 +171,9 @@ def _pack(
     inputs: dict[str, Path],
     fixed: set[Path],
     prepared: Mapping[str, tuple[Input, OpenFile | None]],
+    meaning: bytes | None = None,
 ) -> None:
+    """`meaning` stands for `content` when versions of the program are compared."""
     if both := inputs.keys() & prepared.keys():
         raise ProgramError(f"{both.pop()} cannot be both an input_file and a prepared_input")
     places = {
@@ -184,6 +191,8 @@ def _pack(
         raise ProgramError(
             f"a program and its input files have at most {BUNDLE_BYTES_MAX:,} bytes, not {size:,}"
         )
+    digests = {name: digest_of(path) for name, path in sorted(files.items())}
+    others = msgspec.msgpack.encode([meaning or content, *digests.items()])
     manifest = Manifest(
         format=BUNDLE_FORMAT,
         entry=inside(entry),
@@ -192,7 +201,7 @@ def _pack(
         packages=imports.packages(),
         modules=sorted(set(imports.files) - {entry.name}),
         inputs={
-            name: _describe(path, inside(places[name]), path not in fixed)
+            name: _describe(path, inside(places[name]), digests, path not in fixed)
             for name, path in sorted(inputs.items())
         }
         | {name: described for name, (described, _) in prepared.items()},
@@ -205,12 +214,9 @@ def _pack(
         remedies=dict(program.remedies),
         keep_last=bool(program.keep_last),
         readout={str(name): str(unit) for name, unit in program.readout.items()},
+        other_files=xxhash.xxh3_128_hexdigest(others),
     )
-    if prepared:
-        others = [content, *((name, digest_of(path)) for name, path in sorted(files.items()))]
-        digest = xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(others))
-        manifest = msgspec.structs.replace(manifest, other_files=digest)
-        files |= {each.path: Path(file) for each, file in prepared.values() if file}
+    files |= {each.path: Path(file) for each, file in prepared.values() if file}
     done, total = 0, sum(path.stat().st_size for path in files.values())
     with zipfile.ZipFile(output, "w") as archive:  # A bare ZipInfo has a fixed date.
         archive.writestr(zipfile.ZipInfo(MANIFEST_NAME), msgspec.json.encode(manifest))
@@ -226,8 +232,8 @@ def _pack(
                     done += target.write(chunk)
 
 
-def _describe(path: Path, inside: str, may_change: bool) -> Input:
-    return Input(inside, path.stat().st_size, digest_of(path), may_change)
+def _describe(path: Path, inside: str, digests: Mapping[str, str], may_change: bool) -> Input:
+    return Input(inside, path.stat().st_size, digests.get(inside) or digest_of(path), may_change)
 
 
 def _release(version: str) -> list[tuple[int, str]]:

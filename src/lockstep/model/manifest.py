@@ -13,6 +13,7 @@ from lockstep.errors import ProgramError
 BUNDLE_FORMAT = 1
 MANIFEST_NAME = "manifest.json"
 TOPOLOGY_NAME = "topology.json"
+EARLIER_NAME = "earlier.json"
 
 
 class Preparation(Struct, frozen=True):
@@ -46,7 +47,7 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     keep_last: bool = False
     readout: dict[str, str] = {}
     remedies: dict[str, str] = {}
-    # With prepared inputs: a digest of all other files, which tells versions of a program apart.
+    # A digest of all files but the prepared inputs, which tells versions of a program apart.
     other_files: str = ""
 
 

@@ -1,0 +1,11 @@
+# A changed `Program` object got the old results
+
+**Found by** a model tester of the clients.
+
+**How it showed.** `lockstep.run` yielded the first program's results for an edited script, and went on from another script's state. The tester of programs found it too.
+
+**Cause.** Pickles of equal programs differ, so objects were not compared, and all had one name.
+
+**Fix.** `model/fingerprint.py` digests an object's code and values, without what varies between processes. An object has the name of the file that defines its `simulate`. A finished folder of 0.3.0 has only the pickle's digest, and is refused if that differs.
+
+**Test.** `test_a_program_object_is_told_from_others_like_a_file` in `tests/client/test_local_folder_history.py`.

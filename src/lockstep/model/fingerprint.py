@@ -1,0 +1,89 @@
+"""Tells `Program` objects apart by their code and the values that it refers to.
+
+A pickle cannot: it differs with the order of sets, the random ids of classes, the names of a
+notebook's temporary files, and which equal values happen to be one object.
+"""
+
+import pickle
+from collections.abc import Iterable
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+
+import xxhash
+
+from lockstep.model.pickling import Pickler
+
+_CODE_PARTS = (
+    *("co_argcount", "co_posonlyargcount", "co_kwonlyargcount", "co_code", "co_consts"),
+    *("co_names", "co_varnames", "co_freevars", "co_exceptiontable", "co_name"),
+)
+_CLASS_NOTES = {"__doc__", "__firstlineno__", "__slotnames__", "_abc_impl", "__dataclass_fields__"}
+
+
+def fingerprint(value: object, pickler: Pickler) -> bytes:
+    """`pickler` has pickled the value, and says what travels by name."""
+    return _Walk(pickler).digest(value)
+
+
+class _Walk:
+    def __init__(self, pickler: Pickler) -> None:
+        self._pickler = pickler
+        self._seen: dict[int, tuple[object, bytes]] = {}  # It keeps each alive, and so its id.
+
+    def digest(self, value: Any) -> bytes:
+        kind = type(value)
+        if value is None or kind in (bool, int, float, complex, str, bytes):
+            return xxhash.xxh3_128_digest(pickle.dumps(value, 5))
+        if kind is pickle.PickleBuffer:
+            return xxhash.xxh3_128_digest(value.raw())
+        if id(value) not in self._seen:
+            self._seen[id(value)] = value, b"a cycle"
+            digests = [self.digest(part) for part in self._parts(value)]
+            if kind in (set, frozenset):
+                digests.sort()
+            self._seen[id(value)] = value, xxhash.xxh3_128_digest(b"".join(digests) + _tag(kind))
+        return self._seen[id(value)][1]
+
+    def _parts(self, value: Any) -> Iterable[Any]:
+        kind = type(value)
+        if kind in (list, tuple, set, frozenset):
+            return list(value)
+        if kind is dict:
+            return list(value.items())
+        if kind is CodeType:
+            return [getattr(value, name) for name in _CODE_PARTS]
+        if isinstance(value, ModuleType):
+            return [value.__name__]
+        if kind.__module__.startswith("numba.") and hasattr(value, "py_func"):
+            return [value.py_func, getattr(value, "targetoptions", None)]  # It has a random id.
+        reduced = self._pickler.reducer_override(value)
+        if isinstance(value, type | FunctionType):
+            if reduced is NotImplemented or len(reduced) < 3:
+                return [value.__module__, value.__qualname__]
+            members, slots = reduced[2]
+            if isinstance(value, type):
+                return [value.__name__, value.__bases__, _by_name(members, _CLASS_NOTES)]
+            cells = [each.cell_contents for each in value.__closure__ or () if _is_set(each)]
+            defaults = value.__defaults__, value.__kwdefaults__
+            return [value.__code__, defaults, cells, _by_name(slots["__globals__"]), members]
+        if reduced is NotImplemented:
+            reduce = self._pickler.dispatch_table.get(kind)
+            reduced = reduce(value) if reduce else value.__reduce_ex__(5)
+        if isinstance(reduced, str):
+            return [reduced]
+        return [*reduced[:3], *(list(items or ()) for items in reduced[3:5])]
+
+
+def _tag(kind: type) -> bytes:
+    return kind.__name__.encode()
+
+
+def _by_name(values: dict[str, Any], without: Iterable[str] = ()) -> list[tuple[str, Any]]:
+    return [(name, values[name]) for name in sorted(values.keys() - without)]
+
+
+def _is_set(cell: Any) -> bool:
+    try:
+        return cell.cell_contents is not cell
+    except ValueError:
+        return False

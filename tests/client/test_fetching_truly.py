@@ -1,0 +1,305 @@
+"""A fetch or a checkpoint succeeds only with this run's own results, and with all of them."""
+
+import json
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import lockstep
+from lockstep.client import checkpoint, collect, folder, leader, stores
+from lockstep.client.checkpoint import Checkpoint
+from lockstep.client.feed import Feed
+from lockstep.client.leader import Leader, Unreachable
+from lockstep.client.output import Output
+from lockstep.protocol import client as ask
+from lockstep.protocol.bulk import Damaged
+from lockstep.protocol.record import Phase
+from tests.client.programs import keep_lines, model, xs
+from tests.client.test_output_folder import visible
+from tests.client.test_shared_cluster import running
+from tests.waiting import eventually
+
+
+@pytest.fixture(scope="module")
+def state(tmp_path_factory):
+    return tmp_path_factory.mktemp("state")
+
+
+@pytest.fixture(scope="module")
+def shared(state):
+    with running(state, 2):
+        yield lockstep.connect()
+
+
+@pytest.fixture
+def cluster(shared):
+    yield shared
+    for run in shared.runs():
+        run.cancel()
+
+
+def finished(cluster, *arguments, **choices):
+    (run := cluster.submit(*arguments, **choices)).wait()
+    return run
+
+
+def at_gate(cluster, tmp_path, steps, *arguments):
+    run = cluster.submit(model(tmp_path, 1, steps, *arguments, gated=3))
+    eventually(lambda: run.status().record.published == 2)
+    return run
+
+
+def test_a_state_folder_that_existed_becomes_private(tmp_path):
+    tmp_path.chmod(0o755)
+    with running(tmp_path, 2):
+        assert tmp_path.stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize("steps", [3, 4, 6])
+def test_a_branch_does_not_take_the_folder_of_the_run_that_went_on(cluster, tmp_path, steps):
+    saved, out = tmp_path / "saved", tmp_path / "out"
+    run = finished(cluster, model(tmp_path, 1, 2))
+    run.checkpoint(saved, out)
+    run.resume(model(tmp_path, 1, 4))
+    run.fetch(out, follow=True)
+    before = visible(out)
+    branch = finished(cluster, model(tmp_path, 100, steps), checkpoint=saved)
+    for refused in (lambda: branch.fetch(out), lambda: branch.checkpoint(tmp_path / "new", out)):
+        with pytest.raises(lockstep.LockstepError, match=f"holds the results of run {run.id}"):
+            refused()
+    assert visible(out) == before
+    keep_lines(out, 2)
+    branch.fetch(out)
+    assert xs(out) == [1, 2, 102, 202, 302, 402][:steps] and lockstep.verify(out).problems == []
+    assert len(list(out.glob("files/*"))) == steps
+
+
+def test_run_json_names_the_input_of_each_step_whenever_it_is_fetched(cluster, tmp_path):
+    def version(rate, steps):
+        (tmp_path / "rate.txt").write_text(str(rate))
+        head = "RATE = int(lockstep.input_file('rate.txt').read_text())"
+        return model(tmp_path, "RATE", steps, head=head)
+
+    run = finished(cluster, version(1, 2))
+    run.fetch(tmp_path / "early")
+    for rate, steps in ((20, 4), (300, 6)):
+        run.resume(version(rate, steps), accept_changed_inputs=True)
+        run.wait()
+    for out in (tmp_path / "early", tmp_path / "late"):
+        run.fetch(out)
+        versions = folder.read_provenance(out).versions
+        told = [(each.from_step, each.manifest.inputs["rate.txt"].bytes) for each in versions]
+        assert told == [(0, 1), (2, 2), (4, 3)]
+
+
+def test_run_json_names_the_steps_that_an_earlier_version_simulated(cluster, tmp_path):
+    path = model(tmp_path, 1, 8)
+    failing = "while x == 3 and not os.path.exists(%r): time.sleep(0.01)\n    1 // (x - 3)"
+    path.write_text(path.read_text().replace('print("saw", x)', failing % str(tmp_path / "gate")))
+    run = cluster.submit(path)
+    eventually(lambda: run.status().record.saved >= 3)
+    (tmp_path / "gate").touch()
+    eventually(lambda: run.status().record.phase is Phase.FAILED)
+    run.resume(model(tmp_path, 100, 8))
+    run.fetch(out := tmp_path / "out", follow=True)
+    _, mended = folder.read_provenance(out).versions
+    assert (mended.from_step, mended.simulated_from_step) == (2, sum(x < 100 for x in xs(out)))
+
+
+def test_a_run_that_ends_during_a_fetch_is_fetched_to_its_end(cluster, tmp_path):
+    def let_it_end(progress):
+        (tmp_path / "gate").touch()
+        run.wait()
+        eventually(lambda: feeds[0].status.record.phase is Phase.FINISHED)
+
+    class Seen(Feed):
+        def __enter__(self):
+            feeds.append(self)
+            return super().__enter__()
+
+    run, feeds = at_gate(cluster, tmp_path, 6), []
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(collect, "Feed", Seen)
+        summary = run.fetch(tmp_path / "out", observe=let_it_end)
+    assert (summary["phase"], summary["steps"]) == ("finished", 6)
+
+
+def test_a_slow_reader_gets_the_steps_of_a_resume_that_it_slept_through(cluster, tmp_path):
+    run = at_gate(cluster, tmp_path, 6)
+    with Feed(run._leader, run.cancel(), 0, None) as feed:
+        batches, seen = feed.batches(follow=True), []
+        while len(seen) < 3:
+            seen += next(batches)
+        (tmp_path / "gate").touch()
+        run.resume()
+        eventually(lambda: feed.status.record.phase is Phase.FINISHED)
+        seen += [each for batch in batches for each in batch]
+    assert [each.step for each, _ in seen] == list(range(6))
+
+
+def test_a_follower_with_an_old_status_gets_the_snapshots_that_a_resume_keeps(
+    cluster, tmp_path, monkeypatch
+):
+    def stalled(leader, run):
+        assert heard.wait(120)
+        return watch(leader, run)
+
+    def accept(feed, store, key, packed):
+        if key.step == 3:  # Results come from the nodes, which the stall does not touch.
+            threading.Timer(0.5, heard.set).start()
+        take(feed, store, key, packed)
+
+    run, out, heard = at_gate(cluster, tmp_path, 6), tmp_path / "out", threading.Event()
+    watch, take = Leader.watch, Feed._accept
+    monkeypatch.setattr(Leader, "watch", stalled)
+    monkeypatch.setattr(Feed, "_accept", accept)
+    with ThreadPoolExecutor() as pool:
+        follower = pool.submit(run.fetch, out, follow=True)
+        eventually(lambda: len(xs(out)) == 3)
+        run.resume(model(tmp_path, 1, 6, "keep_every=1"))
+        follower.result()
+    assert lockstep.kept_steps(out) == [3, 4, 5]
+    assert [each.from_step for each in folder.read_provenance(out).versions] == [0, 3]
+
+
+def test_followers_wait_for_a_leader(cluster, tmp_path, monkeypatch):
+    def every_other_fails(race, *arguments):
+        if outage.is_set() and threading.current_thread() is threading.main_thread():
+            failed.append(not (failed and failed[-1]))
+            if failed[-1]:
+                raise Unreachable("no controller leads the cluster")
+        return answer(race, *arguments)
+
+    answer, outage, failed = leader._Race.run, threading.Event(), []
+    monkeypatch.setattr(leader._Race, "run", every_other_fails)
+    run = at_gate(cluster, tmp_path, 5, "keep_every=1, keep_last=True")
+    logs = run.logs(follow=True)
+    next(logs)
+
+    def begin_outage(progress):
+        outage.set()
+        (tmp_path / "gate").touch()
+
+    try:
+        run.fetch(tmp_path / "out", follow=True, observe=begin_outage)
+        assert "saw 5" in [line for _, line in logs]
+    finally:
+        outage.clear()
+    assert any(failed) and lockstep.kept_steps(tmp_path / "out") == list(range(5))
+
+
+def test_the_last_snapshot_is_checked_and_fetched_again_even_past_a_loss(cluster, tmp_path):
+    run, out = at_gate(cluster, tmp_path, 5, "keep_last=True"), tmp_path / "out"
+    run.cancel()
+    run.fetch(out, snapshot_of_stop=True)
+    [stopped] = out.glob("snapshots/*.stopped.snapshot")
+    stopped.write_bytes(stopped.read_bytes()[:-1])
+    assert "is cut short" in lockstep.verify(out).problems[0]
+    run.fetch(out, snapshot_of_stop=True)
+    assert lockstep.verify(out).problems == []
+    (tmp_path / "gate").touch()
+    run.resume()
+    (out / "snapshots/step-000000.lost").write_text("a piece is gone")
+    with pytest.raises(collect.Incomplete, match="a piece is gone"):
+        run.fetch(out, follow=True)
+    assert lockstep.read_snapshot(out).step == 4
+
+
+@pytest.mark.parametrize("name", ["piece-00001", "bundle.zip", "checkpoint.json"])
+def test_a_damaged_checkpoint_is_written_again(cluster, tmp_path, name):
+    run = finished(cluster, model(tmp_path, 1, 2))
+    path = run.checkpoint(tmp_path / "saved") / name
+    whole = path.read_bytes()
+    flipped = whole[:-1] + bytes([whole[-1] ^ 1])
+    path.write_bytes(whole.replace(b'"model"', b'"modem"') if name.endswith("json") else flipped)
+    with pytest.raises(Damaged):
+        Checkpoint.find(path.parent).check()
+    assert run.checkpoint(tmp_path / "saved") == path.parent and path.read_bytes() == whole
+    assert len(list(tmp_path.glob("saved/damaged-*"))) == 1
+
+
+def test_a_checkpoint_from_before_the_checksum_opens(cluster, tmp_path):
+    head = finished(cluster, model(tmp_path, 1, 2)).checkpoint(tmp_path) / "checkpoint.json"
+    fields = json.loads(head.read_text())
+    del fields["checksum"]
+    head.write_text(json.dumps(fields))
+    assert Checkpoint.find(tmp_path).head.origin.step == 1
+
+
+def test_a_checkpoint_refuses_the_busy_folder_of_another_run(cluster, tmp_path):
+    finished(cluster, model(tmp_path, 1, 4)).fetch(out := tmp_path / "out")
+    run = finished(cluster, model(tmp_path, 2, 2))
+    with Output(out), pytest.raises(lockstep.LockstepError, match="with the results of run"):
+        run.checkpoint(tmp_path / "saved", out)
+
+
+@pytest.mark.parametrize("second", ["saved", "other"])
+def test_a_step_is_held_through_another_checkpoint_and_the_end(
+    cluster, tmp_path, monkeypatch, second
+):
+    def download_late(*arguments):
+        monkeypatch.setattr(checkpoint, "_download", download)
+        (tmp_path / "gate").touch()
+        later.append(pool.submit(run.checkpoint, tmp_path / second, out, pause=False))
+        run.wait()
+        if second != "saved":
+            later[0].result()
+        download(*arguments)
+
+    download, later, out = checkpoint._download, [], tmp_path / "out"
+    monkeypatch.setattr(checkpoint, "_download", download_late)
+    run = at_gate(cluster, tmp_path, 30)
+    with ThreadPoolExecutor() as pool:
+        assert run.checkpoint(tmp_path / "saved", out, pause=False).name == "step-000002"
+        Checkpoint.find(later[0].result()).check()
+    assert not run.status().record.holds
+
+
+def test_a_checkpoint_without_a_pause_leaves_a_queued_run_queued(cluster, tmp_path):
+    run = finished(cluster, model(tmp_path, 1, 2))
+    packed = lockstep.client.packing.pack(model(tmp_path, 1, 4))
+    assert run.restart(packed, packed.spec(nodes_min=9)).record.phase is Phase.QUEUED
+    assert run.checkpoint(tmp_path / "saved", pause=False).name == "step-000001"
+    assert run.status().record.phase is Phase.QUEUED
+
+
+def test_a_run_that_is_cancelled_while_it_uploads_does_not_start(cluster, tmp_path, monkeypatch):
+    def upload_and_cancel(leader, status, *arguments):
+        upload(leader, status, *arguments)
+        ids.append(leader.ask(ask.Cancel(status.record.id)).record.id)
+
+    upload, ids = stores.upload, []
+    monkeypatch.setattr(stores, "upload", upload_and_cancel)
+    with pytest.raises(lockstep.LockstepError, match="was cancelled"):
+        cluster.submit(model(tmp_path, 1, 2))
+    assert cluster.run(ids[0]).status().record.phase is Phase.CANCELLED
+
+
+def test_a_resume_outlasts_a_pause_that_is_under_way(cluster, tmp_path):
+    run = at_gate(cluster, tmp_path, 12)
+    run.pause(wait=False)
+    threading.Timer(0.5, (tmp_path / "gate").touch).start()
+    run.resume()
+    assert run.wait().record.published == 11
+
+
+def test_a_resume_that_fails_leaves_a_running_run_going(cluster, tmp_path, monkeypatch):
+    def fail(*_):
+        raise lockstep.LockstepError("the program could not be stored")
+
+    run = at_gate(cluster, tmp_path, 5)
+    monkeypatch.setattr(stores, "upload", fail)
+    with pytest.raises(lockstep.LockstepError, match="could not be stored"):
+        run.resume(model(tmp_path, 2, 5))
+    (tmp_path / "gate").touch()
+    assert [each["x"] for each in run] == [1, 2, 3, 4, 5]
+
+
+def test_a_place_that_cannot_be_written_gives_an_error_of_lockstep(cluster, tmp_path):
+    run = finished(cluster, model(tmp_path, 1, 2))
+    shutil.copy(tmp_path / "model.py", tmp_path / "file")
+    for write in (run.fetch, run.checkpoint, run.costs):
+        with pytest.raises(lockstep.LockstepError, match="file/out"):
+            write(tmp_path / "file/out")

@@ -1,0 +1,74 @@
+"""`export`, `render` and a branch may be given anybody's snapshot."""
+
+import os
+
+import numpy as np
+import pytest
+
+import lockstep
+from lockstep.client import inert
+from lockstep.protocol.arena import aligned
+from lockstep.worker import encoding
+
+PROGRAM = """
+import os
+import lockstep
+
+class Trap:
+    def __reduce__(self):
+        return os.mkdir, ({mark!r},)
+
+@lockstep.task
+def trap():
+    return Trap()
+
+def simulate(step):
+    for name in ("header", "report"):
+        step.save(name, trap())
+
+program = lockstep.Program(
+    simulate=simulate,
+    analyse=lambda step: None,
+    partitions=1,
+    steps=1,
+    keep_last=True,
+    identity={{"{app} format": 1}},
+)
+"""
+
+
+@pytest.mark.parametrize("app", ["md", "lammps"])
+def test_export_and_render_run_no_code_from_a_snapshot(cli, tmp_path, app):
+    mark, out = tmp_path / "mark", tmp_path / "out"
+    (tmp_path / "trap.py").write_text(PROGRAM.format(mark=str(mark), app=app))
+    (tmp_path / "view.toml").write_text("[analysis]\n")
+    cli("run", tmp_path / "trap.py", "--inline", "--out", out)
+    for command, file in (("export", "atoms.data"), ("render", "view.toml")):
+        assert "could run code" in cli(command, out, tmp_path / file, code=1)
+    assert not mark.exists()
+    lockstep.read_snapshot(out).piece(0)["header"]  # A researcher's own objects still open.
+    assert mark.exists()
+
+
+def read(value):
+    form, parts = encoding.parts_of(value)
+    return inert.read(form, -1, b"".join(bytes(p).ljust(aligned(p.nbytes), b"\0") for p in parts))
+
+
+def test_plain_values_and_arrays_are_read():
+    table = np.arange(12.0).reshape(3, 4)
+    value = {
+        "a": table,
+        "f": table.T,
+        "cut": table[:, ::2],
+        "n": np.int32(3),
+        "t": (1.5, "x", None),
+    }
+    np.testing.assert_equal(read(value), value)
+    assert read(2.5) == 2.5
+
+
+@pytest.mark.parametrize("value", [np.array([None, 1]), os.getcwd, lambda: 1])
+def test_anything_else_is_refused(value):
+    with pytest.raises(lockstep.LockstepError, match="could run code"):
+        read(value)
