@@ -36,6 +36,13 @@ def test_results_that_the_run_gave_up_are_moved_aside(tmp_path, caplog):
     assert lockstep.verify(tmp_path / "superseded/1-steps-4-5").steps == 2
 
 
+def test_results_that_were_given_up_with_their_hashes_stay_only_if_they_are_the_runs(tmp_path):
+    write(tmp_path, results(6))
+    assert adopt(tmp_path, published=5, chain=HASHES[5], replaced=((3, b""),)) == 6
+    assert adopt(tmp_path, published=4, chain=HASHES[4], replaced=((3, b""),)) == 5
+    assert adopt(tmp_path, published=4, chain=b"another", replaced=((3, b""),)) == 3
+
+
 def test_verify_fails_until_the_user_has_chosen_the_history_in_the_folder(tmp_path):
     write(tmp_path, results(6))
     with pytest.raises(LockstepError):

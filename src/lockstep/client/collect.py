@@ -72,7 +72,8 @@ class Collector:
         output = self._output
         self._observe, self._stop = observe, stop
         access_path = self.leader.access.credential.path.resolve()
-        histories.reconcile(output, self.status.record)
+        hash_at = functools.partial(_hash_at, self._hasty_leader, self.status)
+        histories.reconcile(output, self.status.record, hash_at)
         replace_file(output.path / folder.ACCESS_PATH, bytes(access_path))
         began, chain = output.next_step, output.chain
         self._meter.heard(self.status)
@@ -282,6 +283,14 @@ def require_finished(record: RunRecord) -> None:
         )
 
 
+def _hash_at(leader: Leader, status: RunStatus, step: int) -> bytes:
+    """The next result names it, even if it is that of the run's checkpoint."""
+    if step == status.record.published:
+        return status.record.chain
+    with Feed(leader, status, step + 1, None) as source:
+        return next(filter(None, source.batches(follow=False)))[0][0].previous
+
+
 def _programs(record: RunRecord) -> object:
     return record.programs, record.spec.bundle
 
@@ -333,17 +342,12 @@ def describe(
 
 def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None = None) -> None:
     """Gives the folder to a run on a shared cluster, unless that would mix or skip results."""
-
-    def hash_at(step: int) -> bytes:
-        """The next result names it, even if it is that of the run's checkpoint."""
-        with Feed(leader, status, step + 1, None) as source:
-            return next(filter(None, source.batches(follow=False)))[0][0].previous
-
+    hash_at = functools.partial(_hash_at, leader, status)
     before, record = output.provenance, status.record
     if before and before.local:
         raise LockstepError(f"{output.path} belongs to `lockstep run`: choose another folder")
     if before and before.run == record.id:
-        histories.reconcile(output, record)
+        histories.reconcile(output, record, hash_at)
     if before is None or output.last is None:
         if start is None:
             same = before and before.run == record.id

@@ -13,19 +13,27 @@ from lockstep.protocol.record import RunRecord
 log = logging.getLogger(__name__)
 
 
-def reconcile(output: Output, record: RunRecord) -> None:
+HashAt = Callable[[int], bytes]
+"""Gets the hash of one of the run's results, or of the one that it went on from."""
+
+
+def reconcile(output: Output, record: RunRecord, hash_at: HashAt) -> None:
     """Call it before a folder takes more results of its run."""
     for step, old in record.replaced:
-        if output.hash_at(step) == old:
-            log.warning("%s", output.move_aside(step))
+        first = step
+        if not old and output.last and output.last.step >= step:  # Its hash was lost with it.
+            shared = min(output.last.step, record.published)
+            if shared >= step and output.hash_at(shared) == hash_at(shared):
+                first = shared + 1
+        elif output.hash_at(step) != old:
+            continue
+        if output.last and output.last.step >= first:
+            log.warning("%s", output.move_aside(first))
     note_fork(output, record)
 
 
-def require_same(output: Output, record: RunRecord, hash_at: Callable[[int], bytes]) -> None:
-    """Refuses a folder with steps that are not the run's, before anything in it is changed.
-
-    `hash_at` gets the hash of one of the run's earlier results.
-    """
+def require_same(output: Output, record: RunRecord, hash_at: HashAt) -> None:
+    """Refuses a folder with steps that are not the run's, before anything in it is changed."""
     before, last, first = output.provenance, output.last, record.first_result
     if before is None or last is None:
         return
@@ -36,10 +44,8 @@ def require_same(output: Output, record: RunRecord, hash_at: Callable[[int], byt
     elif first and not changed_names(before.identity, record.spec.identity, first):
         if last.step < first - 1:
             return  # They share no step, and the caller says what the folder lacks.
-        if last.step <= record.published:
-            theirs = record.chain if last.step == record.published else hash_at(last.step)
-            if theirs.hex() == last.hash:
-                return
+        if last.step <= record.published and hash_at(last.step).hex() == last.hash:
+            return
         if last.step >= first:
             advice += f", or remove the lines of {folder.RESULTS} from step {first} on"
     whose = "another history" if before.run == record.id else f"run {before.run}"

@@ -48,7 +48,10 @@ def upload(leader: Leader, status: RunStatus, packed: Packed, copies: Sequence[P
             troubles = threads.map(serve, [each for each in keepers if each not in served])
         trouble = next(filter(None, troubles), "fewer than two machines are up")
         if len(served.intersection(keepers)) >= 2:
-            return
+            status = leader.ask(Prepare(run))  # A keeper may have been drained meanwhile.
+            if {each.name for each in served}.issuperset(status.record.keepers):
+                return
+            continue
         deadline = deadline or time.monotonic() + PATIENCE_S
         if time.monotonic() > deadline:
             raise LockstepError(f"the program could not be stored on two machines ({trouble})")
