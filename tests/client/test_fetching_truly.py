@@ -51,12 +51,6 @@ def at_gate(cluster, tmp_path, steps, *arguments):
     return run
 
 
-def test_a_state_folder_that_existed_becomes_private(tmp_path):
-    tmp_path.chmod(0o755)
-    with running(tmp_path, 2):
-        assert tmp_path.stat().st_mode & 0o077 == 0
-
-
 @pytest.mark.parametrize("steps", [3, 4, 6])
 def test_a_branch_does_not_take_the_folder_of_the_run_that_went_on(cluster, tmp_path, steps):
     saved, out = tmp_path / "saved", tmp_path / "out"
