@@ -1,6 +1,5 @@
 """`lockstep run` deletes only what is its own, and puts no other program's steps in a folder."""
 
-import json
 import os
 import shutil
 import subprocess

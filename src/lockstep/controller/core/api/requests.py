@@ -127,7 +127,8 @@ class ClientApi:
     def _edit(self, link: LinkId, run: Coordinator, edit: Edit) -> None:
         def done(refusal: str, now: float) -> None:
             self._survey = None
-            self._reply(link, Refused(refusal) if refusal else self._status(run, now))
+            declined = NotNow if isinstance(refusal, edits.NotYet) else Refused
+            self._reply(link, declined(refusal) if refusal else self._status(run, now))
 
         run.edit(edit, done)
         self._docket.touch(run)
