@@ -5,7 +5,6 @@ import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -18,7 +17,7 @@ from lockstep import connect
 from lockstep.cluster import ending, job, probe
 from lockstep.node.cpus import usable_cpus
 from tests.launch.batch import Batch
-from tests.launch.rig import alive, lockstep, processes_in, refusal
+from tests.launch.rig import alive, lockstep, processes_in, refusal, reserve_ports
 from tests.waiting import eventually
 
 pytestmark = [
@@ -60,10 +59,7 @@ esac
 def free_job_id():
     """A job's ports follow from its id."""
     for number in range(os.getpid(), os.getpid() + 400):
-        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
-            for port in range(30):
-                address = ("127.0.0.1", 10_000 + number % 400 * 50 + port)
-                held.enter_context(socket.socket()).bind(address)
+        if reserve_ports(10_000 + number % 400 * 50, 30):
             return str(number)
     raise AssertionError("no ports are free")
 

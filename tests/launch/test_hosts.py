@@ -103,7 +103,13 @@ def test_an_etcd_member_that_stops_following_is_replaced_before_it_is_needed(
     tmp_path, etcd_program
 ):
     def etcds(host):
-        return [each for each in alive(processes_in(data / host)) if each.name() == "etcd"]
+        """Not `etcd --version`, which a member runs before it rejoins."""
+        found = []
+        for each in alive(processes_in(data / host)):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if any(word.startswith("--data-dir") for word in each.cmdline()):
+                    found.append(each)
+        return found
 
     data = tmp_path / "data"
     with cluster_file(tmp_path, "abc", "stand_in = true") as file:
