@@ -91,6 +91,22 @@ def test_bytes_arrive_in_order_across_new_keys(issue, ends, secure, monkeypatch,
         read(client, 1)
 
 
+def test_a_client_that_only_uploads_renews_its_key_too(issue, ends, secure, monkeypatch):
+    monkeypatch.setattr(streams, "KEY_BYTES", 100_000)
+    user, sent = issue("ada", Role.USER), []
+    user.client_context()._msg_callback = lambda _, way, *more: sent.append((way, more[2]))
+    client = secure("portable", user, ends[0], False)
+    server = secure("native", issue("n0"), ends[1], True)
+    together(client.shake_hands, server.shake_hands)
+    for number in range(10):
+        data = bytes([number]) * 60_000
+        _, heard = together(lambda data=data: client.write(data), lambda: read(server, 60_000))
+        server.write(b"!")
+        server.flush()
+        assert (heard.result(), read(client, 1)) == (data, b"!")
+    assert sent.count(("write", ssl._TLSMessageType.KEY_UPDATE)) >= 4
+
+
 def test_signals_interrupt_neither_a_write_nor_a_read(issue, ends, secure):
     """A process that is stopped and continued meets the same."""
     ours = secure("native", issue("n0"), ends[0], False)

@@ -37,6 +37,12 @@ def jobs_of(out: Path) -> Path:
     return Path(f"{out}.jobs")
 
 
+def has_ended(out: Path) -> bool:
+    """Whether jobs have written to `out`, and the last one has ended in order."""
+    jobs = jobs_of(out.resolve())
+    return (jobs / "lock").exists() and _holder(jobs) is None
+
+
 def own_path(out: Path) -> Path:
     """A path to `out` that no other start of a job has. It works only within `alone`."""
     return jobs_of(out) / f"{_LINKS}{os.urandom(8).hex()}" / "out"

@@ -62,7 +62,7 @@ class NativeStream:
     def __init__(self, context: int, server: bool, connection: socket.socket) -> None:
         connection.setblocking(True)
         self._socket = connection
-        self._until_rekey = KEY_BYTES
+        self._until_rekey = self._until_request = KEY_BYTES
         self._session = ctypes.c_void_p()
         self._chain: int | None = None
         try:
@@ -106,6 +106,10 @@ class NativeStream:
         self._call(lib.BIO_ctrl, libssl.BIO_CTRL_FLUSH, 0, None)
 
     def fill(self, buffer: memoryview) -> None:
+        self._until_request -= buffer.nbytes
+        if self._until_request < 0 and self._chain:  # Python's `ssl` renews a key only on request.
+            self._until_request = KEY_BYTES
+            lib.SSL_key_update(self._session, 1)
         self._transfer(lib.BIO_read, buffer)
 
     def close(self) -> None:

@@ -76,13 +76,19 @@ class VaultClient:
 
         Never ends by itself. While there is no new result, it yields an `Alive` each second.
         """
+        for item in self.follow_copies(run, step):
+            yield item if isinstance(item, Alive) else item[1]
+
+    def follow_copies(self, run: str, step: int) -> Iterator[tuple[Key, bytes] | Alive]:
+        """Like `follow`, with each result's key, which says which attempt made it."""
         self._send(bulk.Follow(run, step))
         while True:
             reply = self._channel.receive()
             if isinstance(reply, Alive):
                 yield reply
             else:
-                yield self._whole(self._expect(bulk.Found, reply).manifest)
+                manifest = self._expect(bulk.Found, reply).manifest
+                yield manifest.key, self._whole(manifest)
 
     def result(self, run: str, step: int) -> bytes:
         """One published result, packed."""
