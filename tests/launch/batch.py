@@ -15,7 +15,8 @@ def lines_in(folder):
 
 
 class Batch:
-    def __init__(self, folder):
+    def __init__(self, folder, is_exact=False):
+        self._is_exact = is_exact
         self.script, self.program = folder / "job.sbatch", folder / "job.toml"
         self.out, self.data, self.log = folder / "my out", folder / "scratch", folder / "log"
         self.checkpoints = folder / "my out.checkpoints"
@@ -24,7 +25,8 @@ class Batch:
 
     def command(self, steps, *options):
         synthetic(self.program, steps)
-        self.program.write_text("deterministic = false\n" + self.program.read_text())
+        exact = f"deterministic = {json.dumps(self._is_exact)}\n"
+        self.program.write_text(exact + self.program.read_text())
         return [self.script, self.program, self.out, "--data", self.data, *options]
 
     def lines(self):
@@ -66,6 +68,8 @@ class Batch:
             assert f"computed again. The earlier lines and files are now in {aside}" in self.said()
         results = list(map(json.loads, lines))
         assert [each["step"] for each in results] == list(range(len(lines)))
-        assert all(after["parent"] == before["state"] for before, after in pairwise(results))
+        assert self._is_exact or all(
+            after["parent"] == before["state"] for before, after in pairwise(results)
+        )
         assert api.verify(self.out).problems == []
         return lost

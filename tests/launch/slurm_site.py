@@ -110,6 +110,10 @@ class Site(contextlib.ExitStack):
         command = [*self._on("login"), *map(str, command)]
         return subprocess.check_output(command, **self._options).strip()
 
+    def show_nodes(self):
+        """As at a site without `PrivateData`."""
+        (self._folder / "bin/sinfo").unlink()
+
     def cut(self, name):
         """Its processes live on, and still reach the shared folders."""
         self._ip("login", f"link set {name} nomaster")

@@ -318,6 +318,14 @@ def test_hosts_that_see_each_others_data_are_refused(site):
     assert "--no-kill" not in (site / "steps").read_text()
 
 
+def test_a_host_that_cannot_start_says_why_at_once(site, monkeypatch):
+    no_etcd = "import lockstep.cluster.etcd_program as e; e.shutil.which = lambda *_, **__: None"
+    (site / "sitecustomize.py").write_text(f"import sys\nif 'run' in sys.orig_argv: {no_etcd}")
+    monkeypatch.setenv("PYTHONPATH", str(site), prepend=":")
+    said = refusal("cluster", "job", *Batch(site).command(5)[1:], "--stand-in")
+    assert "could not start n1 (" in said and "lockstep install-etcd" in said
+
+
 def test_an_interface_that_the_hosts_lack_is_named(site):
     said = refusal("cluster", "start", "--slurm", "--state", site / "state", "--interface=nix0")
     assert "no interface nix0 with an IPv4 address: its interfaces are lo" in said

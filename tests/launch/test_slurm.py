@@ -63,7 +63,7 @@ def test_jobs_go_on_after_a_preemption_a_cancel_and_a_failed_host(slurm, tmp_pat
     finish(job, "CANCELLED")
     batch.note_the_end()
     shutil.rmtree(batch.data)  # As at a site that clears its disks after each job.
-    job = submit(["n1", "n3"], 100_000, "--interface=eth0")
+    job = submit(["n1", "n3"], 100_000, "--interface=eth0", "--give-up-copies")
     await_steps_beyond_a_new_checkpoint(job)
     assert lost_to_slurm(slurm, job) == "[]"
     slurm("scontrol", "update", "NodeName=n3", "State=DOWN", "Reason=test")
@@ -84,6 +84,29 @@ def test_jobs_go_on_after_a_preemption_a_cancel_and_a_failed_host(slurm, tmp_pat
     assert batch.check_that_it_went_on() == [] and len(batch.lines()) == steps
     assert f"{len(nodes)} nodes" in batch.said()
     assert list(batch.data.glob("*/*")) == ([] if "n1" in nodes else kept)
+    assert "n1" in nodes or not kept or "left on n1 are no longer needed" in batch.said()
+
+
+def test_a_job_asks_for_the_hosts_that_have_the_copies(slurm, tmp_path):
+    slurm.show_nodes()
+    batch = Batch(tmp_path)
+    command = batch.command(100_000, "--stand-in", "--checkpoint-every=1000")
+    submit = ["sbatch", "--parsable", f"--output={batch.log}"]
+    first = slurm(*submit, "--nodelist=n1,n2", *command)
+    eventually(lambda: len(batch.lines()) >= 5, 240)
+    slurm("scancel", first)
+    eventually(lambda: not slurm("squeue", "-h"), 240)
+    batch.note_a_kill()
+    shutil.rmtree(next(batch.data.glob("*/n1")))  # Only n2 is left, and another job has it.
+    other = slurm("sbatch", "--parsable", "--nodelist=n2", "--output=/dev/null", "--wrap=sleep 999")
+    eventually(lambda: slurm("squeue", "-h", "-j", other, "-o", "%T") == "RUNNING", 240)
+    job = slurm(*submit, *command)
+    eventually(lambda: "ReqNodeList=n2" in slurm("scontrol", "show", "job", job).split(), 240)
+    slurm("scancel", other)
+    eventually(batch.said, 240, lambda said: "goes on from" in said or "Error" in said)
+    slurm("scancel", "--batch", "--signal=USR1", job)
+    eventually(lambda: not slurm("squeue", "-h"), 240)
+    assert batch.check_that_it_went_on() == [] and not (batch.out / "superseded").exists()
 
 
 @pytest.mark.parametrize("is_cut_off", [True, False])

@@ -16,6 +16,7 @@ from lockstep.cli.options import changed_inputs_option, cluster_option
 from lockstep.client import access
 from lockstep.cluster import admin, allocation, host, launch, probe, sentinel
 from lockstep.cluster.hosts import read_cluster_file, read_share
+from lockstep.cluster.slurm import use_own_ids
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.protocol.client import ClusterStatus
 
@@ -75,6 +76,8 @@ def start(
         not slurm and (data or interface or stand_in)
     ):
         raise click.UsageError("these options are for different kinds of cluster")
+    if slurm:
+        use_own_ids()
     state = (state or launch.state_folder(file, slurm)).absolute()
     if file is not None:
         status = launch.start_hosts(file, state, _warn)
@@ -115,6 +118,8 @@ def _announce(
 @click.option("--erase", is_flag=True, help="Also delete every run and result on its hosts.")
 def stop(file: Path | None, slurm: bool, state: Path | None, erase: bool) -> None:
     """Stop a cluster. Its runs go on from their last saved step when it starts again."""
+    if slurm and state is None:
+        use_own_ids()
     state = state or launch.state_folder(file, slurm)
     stopped = launch.stop(state, erase, _warn)
     click.echo(
@@ -128,7 +133,7 @@ def stop(file: Path | None, slurm: bool, state: Path | None, erase: bool) -> Non
 def prepare(file: Path, state: Path | None) -> None:
     """Write each host's share, for hosts that are started without SSH."""
     state = state or launch.state_folder(file)
-    launch.prepare(read_cluster_file(file), state)
+    launch.prepare(read_cluster_file(file), state, _warn)
     click.echo(f"Copy {state}/hosts/NAME.json to each host, and keep it private. Then run there:")
     click.echo("    lockstep cluster host start NAME.json")
     click.echo(f"Your access file is {state / admin.ACCESS_FILE}.")
@@ -160,6 +165,11 @@ def sbatch() -> None:
     help="[default: from 60 to 600, by how long one takes]",
 )
 @changed_inputs_option
+@click.option(
+    "--give-up-copies",
+    is_flag=True,
+    help="Compute published steps again if their copies are out of reach, also with other results.",
+)
 @_data
 @_interface
 @_stand_in
@@ -168,6 +178,7 @@ def job(
     out: Path,
     checkpoint_every: float | None,
     accept_changed_inputs: bool,
+    give_up_copies: bool,
     data: str | None,
     interface: str | None,
     stand_in: bool,
@@ -182,6 +193,7 @@ def job(
     from lockstep.cluster.ending import Ending
     from lockstep.cluster.job import Job
 
+    use_own_ids()
     with LiveLine() as live:
         Job(
             file=file,
@@ -194,6 +206,7 @@ def job(
             ending=Ending(lambda: bool(warnings)),
             checkpoint_every_s=checkpoint_every,
             accept_changed_inputs=accept_changed_inputs,
+            give_up_copies=give_up_copies,
         ).run()
 
 
@@ -206,20 +219,26 @@ def watch(first_host: str) -> None:
 
 @cluster.command("host")
 @click.argument(
-    "action", type=click.Choice(["start", "run", "check", "examine", "probe", "stop", "erase"])
+    "action",
+    metavar="ACTION",
+    type=click.Choice(
+        ["start", "run", "runs", "check", "examine", "probe", "stop", "erase", "erase-ledger"]
+    ),
 )
 @click.argument("share", type=click.File("rb"))
 def one_host(action: str, share: BinaryIO) -> None:
     """Act on this host's SHARE of a cluster, a file from `cluster prepare`.
 
     \b
-    start    Run its processes in the background, and restart any that die.
-    run      The same in the foreground, as systemd wants it.
-    check    Fail, with the reason, unless they run.
-    examine  Print what `lockstep doctor` finds here, as JSON.
-    probe    Answer `cluster start`, whose question takes the place of SHARE.
-    stop     End them.
-    erase    End them, and delete all that they stored.
+    start         Run its processes in the background, and restart any that die.
+    run           The same in the foreground, as systemd wants it.
+    runs          Print yes or no.
+    check         Fail, with the reason, unless they run.
+    examine       Print what `lockstep doctor` finds here, as JSON.
+    probe         Answer `cluster start`, whose question takes the place of SHARE.
+    stop          End them.
+    erase         End them, and delete all that they stored.
+    erase-ledger  On a control host, before `erase`: empty an existing etcd's namespace.
     """
     if action == "probe":
         click.echo(msgspec.json.encode(probe.answer(probe.read(share.read()))))
@@ -229,8 +248,10 @@ def one_host(action: str, share: BinaryIO) -> None:
         from lockstep.cluster.doctor import examine_share
 
         click.echo(msgspec.json.encode(examine_share(own)))
+    elif action == "runs":
+        click.echo("yes" if host.runs(own) else "no")
     else:
-        getattr(host, action)(own)
+        getattr(host, action.replace("-", "_"))(own)
 
 
 @click.command()

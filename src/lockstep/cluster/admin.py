@@ -1,5 +1,6 @@
 """What an operator does to a running cluster: give and revoke access, and drain nodes."""
 
+import contextlib
 import time
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
@@ -7,11 +8,12 @@ from pathlib import Path
 
 from lockstep.client import access
 from lockstep.client.access import Access
-from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
+from lockstep.client.leader import Leader, Unreachable
+from lockstep.cluster import revocations
 from lockstep.errors import LockstepError
 from lockstep.net.authority import Authority, read_identity
-from lockstep.net.credentials import Identity, Role
-from lockstep.protocol.client import ClusterStatus, Drain, Revoke, RunStatus, Suspend, Unlist
+from lockstep.net.credentials import Role
+from lockstep.protocol.client import ClusterStatus, Drain, RunStatus, Suspend, Unlist
 
 ACCESS_FILE = "access.pem"
 
@@ -40,7 +42,7 @@ def state_of(operator: Access) -> Path:
 
 def add_user(state: Path, name: str, out: Path, admin: bool = False) -> None:
     """Writes the user's access file. For a name that has one, it is the same credential."""
-    authority = Authority(state / "authority")
+    authority = _informed(state)
     role, other = (Role.ADMIN, Role.USER) if admin else (Role.USER, Role.ADMIN)
     if authority.path(other, name).exists():
         raise LockstepError(f"{name} has a credential as {other} already: revoke that first")
@@ -53,39 +55,44 @@ def add_user(state: Path, name: str, out: Path, admin: bool = False) -> None:
 def revoke_user(state: Path, name: str) -> None:
     """The user's runs go on, and a new credential of the same name owns them again."""
     authority = Authority(state / "authority")
-    current = [each for each in _people(authority) if each.name == name]
+    current = [each for each in authority.people() if each.name == name]
     if not current and all(each.name != name for each in authority.retired()):
-        raise LockstepError(f"there is no user {name!r}")
-    operator = read_identity(state / ACCESS_FILE)
-    if operator in current:
-        raise LockstepError(f"{name} is the operator, without whom nobody could revoke anyone")
-    for identity in current:
-        authority.retire(identity)
-    try:
-        send_revocations(state)
-    except Unreachable as error:
         raise LockstepError(
-            f"{name} is revoked only at the next `cluster start` or `user revoke`, as {error}"
+            f"there is no user {name!r}. If this state folder is a backup from before there was, "
+            "`user add` and then `user revoke` end the earlier access file too"
+        )
+    if read_identity(state / ACCESS_FILE) in current:
+        raise LockstepError(f"{name} is the operator, without whom nobody could revoke anyone")
+    serials = {*(each.serial for each in current), authority.next_serial(name)}
+    authority.revoke(serials)
+    try:
+        leader = Leader(access.find(state / ACCESS_FILE))
+        known = leader.survey().revoked
+        if not serials.isdisjoint(known):
+            authority.revoke(known)  # The folder was behind, and so may lack a later credential.
+            authority.revoke([authority.next_serial(name)])
+        revocations.exchange(authority, leader, known)
+    except Unreachable as trouble:
+        raise LockstepError(
+            f"{name} is revoked only at the next `cluster start` or `user revoke`, as {trouble}"
         ) from None
 
 
-def send_revocations(
-    state: Path, known: Collection[str] = (), patience_s: float = PATIENCE_S
-) -> None:
-    leader = Leader(access.find(state / ACCESS_FILE), patience_s)
-    for identity in Authority(state / "authority").retired():
-        if identity.serial not in known:
-            leader.call(Revoke(identity.serial))
-
-
 def list_users(state: Path) -> list[User]:
-    authority = Authority(state / "authority")
+    authority = _informed(state)
     users = [
         User(each.name, each.role is Role.ADMIN, each.serial, revoked)
-        for revoked, group in ((False, _people(authority)), (True, authority.retired()))
+        for revoked, group in ((False, authority.people()), (True, authority.retired()))
         for each in group
     ]
     return sorted(users, key=lambda user: (user.name, user.revoked))
+
+
+def exchange_revocations(state: Path, patience_s: float = _LEADER_S) -> None:
+    """Does nothing if no leader answers."""
+    leader = Leader(access.find(state / ACCESS_FILE), patience_s)
+    with contextlib.suppress(Unreachable):
+        revocations.exchange(Authority(state / "authority"), leader, leader.survey().revoked)
 
 
 def drain(
@@ -136,9 +143,9 @@ def give_up(operator: Access, node: str) -> list[str]:
     return known.at_risk if known else []
 
 
-def suspend(operator: Access) -> list[str]:
+def suspend(operator: Access, patience_s: float = _LEADER_S) -> list[str]:
     """Before a stop, brings every run to rest. Returns the ids of those that did not get there."""
-    leader, deadline = Leader(operator, _LEADER_S), time.monotonic() + _SUSPEND_S
+    leader, deadline = Leader(operator, patience_s), time.monotonic() + _SUSPEND_S
     while True:
         status = leader.call(Suspend())  # Each time, since there may be a new leader.
         assert isinstance(status, ClusterStatus)
@@ -171,5 +178,6 @@ def _needs_a_machine(run: RunStatus) -> bool:
     return run.reason.startswith("waiting for") or "lockstep drain" in run.reason
 
 
-def _people(authority: Authority) -> list[Identity]:
-    return authority.issued(Role.ADMIN) + authority.issued(Role.USER)
+def _informed(state: Path) -> Authority:
+    exchange_revocations(state)
+    return Authority(state / "authority")

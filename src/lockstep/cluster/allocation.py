@@ -1,5 +1,6 @@
 """Turns a Slurm allocation into a cluster file, by asking its hosts."""
 
+import secrets
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
@@ -7,7 +8,7 @@ from msgspec import structs
 
 from lockstep.cluster import probe, remote
 from lockstep.cluster.hosts import ClusterFile, Host, is_loopback
-from lockstep.cluster.leftovers import Leftovers
+from lockstep.cluster.left_data import Left, LeftData
 from lockstep.errors import LockstepError
 from lockstep.words import few
 
@@ -18,18 +19,29 @@ _FAILED_SHARE_MAX = 0.05
 @dataclass(frozen=True)
 class Allocation:
     cluster: ClusterFile
-    left: dict[str, str]  # By host: the data folder in which an earlier job left its run.
+    left: dict[str, Left]  # By host: what earlier jobs have left there.
+
+    @property
+    def holders(self) -> dict[str, str]:
+        """By host: the data folder that has the run which was looked for."""
+        return {name: each.data for name, each in self.left.items() if each.data}
+
+    @property
+    def searched(self) -> set[str]:
+        return {name for name, each in self.left.items() if not each.in_use}
 
     def without(self, names: Collection[str]) -> "Allocation":
         host = {name: each for name, each in self.cluster.host.items() if name not in names}
-        left = {name: data for name, data in self.left.items() if name not in names}
+        left = {name: each for name, each in self.left.items() if name not in names}
         return Allocation(structs.replace(self.cluster, hosts=list(host), host=host), left)
 
-    def delete_left(self) -> None:
-        """A host that misses this is swept by the next job that gets it."""
+    def delete(self, left: LeftData) -> None:
+        """A host that misses this is cleared by the next job that gets it."""
+        left = structs.replace(left, delete=True)
         probes = [
-            probe.Probe(name=name, address=name, data=data, leftovers=Leftovers([data]))
-            for name, data in self.left.items()
+            probe.Probe(name=name, address=name, data=self.cluster.data, left=left)
+            for name, each in self.left.items()
+            if each != Left()
         ]
         remote.through_slurm(self.cluster, probes, "probe")
 
@@ -43,11 +55,12 @@ def describe(
     stand_in: bool,
     interface: str | None,
     warn: Callable[[str], None],
-    leftovers: Leftovers | None = None,
+    left: LeftData | None = None,
 ) -> Allocation:
+    """With `left` it is for a batch job, whose cluster must not begin on another one's data."""
     cluster = remote.read_allocation(data)
     cluster.stand_in = stand_in
-    found = probe.examine(cluster, remote.through_slurm, interface, leftovers)
+    found = probe.examine(cluster, remote.through_slurm, interface, left)
     found.require_own_disks()
     if failed := few([f"{name} ({why})" for name, why in found.failures.items()]):
         if not can_spare(len(found.failures), len(cluster.hosts)):
@@ -64,4 +77,6 @@ def describe(
             address = answer.address
         hosts[name] = Host(address=address or answer.hostname)
     cluster.hosts, cluster.host = list(hosts), hosts
-    return Allocation(cluster, {n: each.left for n, each in found.answers.items() if each.left})
+    if left is not None and any(answer.occupied for answer in found.answers.values()):
+        cluster.data += f"-{secrets.token_hex(4)}"
+    return Allocation(cluster, {name: answer.left for name, answer in found.answers.items()})

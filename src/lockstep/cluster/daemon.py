@@ -14,6 +14,7 @@ from lockstep.cluster.supervisor import last_words, lockstep_command
 from lockstep.errors import LockstepError
 from lockstep.locks import flock
 
+FAILURE = "failure"
 _START_S = 60.0
 _STOP_S = 20.0
 _POLL_S = 0.02
@@ -22,10 +23,11 @@ _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 
 @contextlib.contextmanager
 def claim(folder: Path) -> Iterator[None]:
-    """Keeps every other launcher out of the folder."""
+    """Keeps every other launcher out of the folder. An error is left there for `trouble`."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     if folder.stat().st_uid != os.geteuid():
         raise LockstepError(f"{folder} belongs to another account, which could read its keys")
+    folder.chmod(folder.stat().st_mode & ~0o077)  # It may have been there before.
     with (folder / "lock").open("a") as lock:
         # Whoever asks for the holder takes the lock for an instant.
         if not _until(lambda: _try_lock(lock.fileno(), fcntl.LOCK_EX, folder), 0.2):
@@ -33,8 +35,14 @@ def claim(folder: Path) -> Iterator[None]:
         lock.truncate(0)
         with contextlib.suppress(OSError):  # On a full disk, the lock still counts.
             os.write(lock.fileno(), f"{socket.gethostname()} {os.getpid()}".encode())
-        (folder / "ready").unlink(missing_ok=True)
-        yield
+        for name in ("ready", FAILURE):
+            (folder / name).unlink(missing_ok=True)
+        try:
+            yield
+        except LockstepError as error:
+            with contextlib.suppress(OSError):
+                (folder / FAILURE).write_text(str(error))
+            raise
 
 
 def holder(folder: Path) -> int | None:
@@ -70,6 +78,8 @@ def watch(folder: Path, check: Callable[[], None]) -> None:
 def trouble(folder: Path) -> str:
     """Why the folder's processes do not all run, or else nothing."""
     if holder(folder) is None:
+        with contextlib.suppress(FileNotFoundError):
+            return (folder / FAILURE).read_text()
         return f"not running: {last_words(folder / 'launcher.log')}"
     with contextlib.suppress(FileNotFoundError):
         return (folder / "ready").read_text()

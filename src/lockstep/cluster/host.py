@@ -1,18 +1,28 @@
 """One host's share of a cluster: its node, and perhaps a controller and an etcd member."""
 
+import asyncio
 import os
 import shutil
 from pathlib import Path
 
 import msgspec
 
-from lockstep.cluster import daemon
+from lockstep.cluster import daemon, revocations
 from lockstep.cluster.etcd_program import find_etcd
-from lockstep.cluster.hosts import CONTROLLER_PORT, ETCD_PORT, NODE_PORT, VAULT_PORT, Share
+from lockstep.cluster.hosts import (
+    CONTROLLER_PORT,
+    ETCD_PORT,
+    NODE_PORT,
+    VAULT_PORT,
+    Share,
+    read_share,
+)
 from lockstep.cluster.supervisor import Service, Supervisor, Tier, arguments
 from lockstep.durable import write_private
 from lockstep.errors import LockstepError
-from lockstep.net.credentials import Role
+from lockstep.ledger.interface import Unavailable
+from lockstep.ledger.opening import open_ledger
+from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import format_address
 
 
@@ -27,11 +37,21 @@ def folder_of(share: Share) -> Path:
     return data_folder(share.data) / share.name
 
 
+def cluster_in(folder: Path) -> str | None:
+    """The `Share.cluster` of the share that last ran in a host's folder."""
+    try:
+        return read_share((folder / "share.json").read_bytes()).cluster
+    except FileNotFoundError:
+        return None
+
+
 def run(share: Share) -> None:
     """Keeps the share's processes running until SIGTERM or Ctrl-C."""
     folder = folder_of(share)
     with daemon.claim(folder):
         write_private(folder / "share.json", msgspec.json.encode(share))
+        if Role.NODE in share.credentials:
+            revocations.plant(folder / "node", share.revoked)
         with Supervisor(_services(share, folder), folder / "logs") as supervisor:
             daemon.watch(folder, supervisor.check)
 
@@ -40,7 +60,7 @@ def start(share: Share) -> None:
     """Runs the share in the background, unless it runs already."""
     folder, content = folder_of(share), msgspec.json.encode(share)
     if daemon.holder(folder) is not None:
-        if (folder / "share.json").read_bytes() != content:
+        if not share.has_settings_of(read_share((folder / "share.json").read_bytes())):
             raise LockstepError(f"{folder} is in use with other settings: stop that cluster first")
         return
     with daemon.claim(folder):
@@ -53,15 +73,60 @@ def check(share: Share) -> None:
         raise LockstepError(trouble)
 
 
+def runs(share: Share) -> bool:
+    return _is_own(share) and daemon.holder(folder_of(share)) is not None
+
+
 def stop(share: Share) -> None:
-    daemon.stop(folder_of(share))
+    if _is_own(share):
+        daemon.stop(folder_of(share))
 
 
 def erase(share: Share) -> None:
     """Stops the share, and deletes all that it stored."""
     stop(share)
-    if ((folder := folder_of(share)) / "share.json").exists():
-        shutil.rmtree(folder)
+    if _has_data(share):
+        shutil.rmtree(folder_of(share))
+
+
+def erase_ledger(share: Share) -> None:
+    """For a control host of a cluster that has stopped, and whose ledger is an existing etcd."""
+    if Role.CONTROLLER not in share.credentials or runs(share):
+        raise LockstepError("do this on a control host, once every host is stopped")
+    if not _has_data(share):  # Another cluster may have taken the namespace since.
+        raise LockstepError("the host has no data of this cluster")
+
+    from lockstep.controller.core.consensus.election import TERM_KEY
+
+    async def empty() -> None:
+        ledger = open_ledger(share.ledger, Credential(folder_of(share) / f"{Role.CONTROLLER}.pem"))
+        try:
+            keys = await ledger.read("")
+            # A namespace within this one is another cluster's, and has its own term.
+            inner = tuple(
+                key.removesuffix(TERM_KEY) for key in keys if key.endswith(f"/{TERM_KEY}")
+            )
+            for key in keys:
+                if not key.startswith(inner):
+                    await ledger.swap({}, {key: None})
+        finally:
+            await ledger.close()
+
+    try:
+        asyncio.run(empty())
+    except Unavailable as error:
+        raise LockstepError(str(error)) from None
+
+
+def _is_own(share: Share) -> bool:
+    """A host that has left one cluster may have joined another, with the same `data`."""
+    return cluster_in(folder_of(share)) in (None, share.cluster)
+
+
+def _has_data(share: Share) -> bool:
+    if not _is_own(share):
+        raise LockstepError(f"{folder_of(share)} is another cluster's now, and is left alone")
+    return (folder_of(share) / "share.json").exists()
 
 
 def _services(share: Share, folder: Path) -> list[Service]:

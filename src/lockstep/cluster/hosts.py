@@ -1,5 +1,6 @@
 """The cluster file, and each host's share of it."""
 
+import hashlib
 import ipaddress
 import sys
 from collections import Counter
@@ -12,7 +13,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model.settings import read_settings, read_toml
 from lockstep.net.authority import Authority
-from lockstep.net.credentials import Role
+from lockstep.net.credentials import Role, roots_in
 from lockstep.net.tls import format_address
 
 SHARE_FORMAT = 1
@@ -72,9 +73,20 @@ class Share(Struct, kw_only=True):
     etcd_members: list[str]
     credentials: dict[Role, str]
     slowdown: float | UnsetType = UNSET
+    revoked: list[str] = []
+
+    def has_settings_of(self, other: "Share") -> bool:
+        """A host that runs learns of revocations from the leader."""
+        return self == msgspec.structs.replace(other, revoked=self.revoked)
 
     def at(self, offset: int) -> str:
         return format_address(self.address, self.port + offset)
+
+    @property
+    def cluster(self) -> str:
+        """Is the same in all shares from one state folder, and in no other."""
+        roots = roots_in(next(iter(self.credentials.values()), ""))
+        return hashlib.sha256("".join(roots).encode()).hexdigest()[:32]
 
     @property
     def bind(self) -> str:
@@ -118,6 +130,7 @@ def divide(cluster: ClusterFile, authority: Authority) -> list[Share]:
     members = [] if cluster.ledger else control[: 3 if len(control) >= 3 else 1]
     shares: dict[str, Share] = {}
     sharing: Counter[str] = Counter()
+    revoked = sorted(authority.revoked())
     for name, host in hosts.items():
         address = host.address or name
         plays = {Role.NODE: host.node, Role.CONTROLLER: name in control, Role.ETCD: name in members}
@@ -142,6 +155,7 @@ def divide(cluster: ClusterFile, authority: Authority) -> list[Share]:
                 if played
             },
             slowdown=host.slowdown,
+            revoked=revoked,
         )
         sharing[address] += 1
     for share in shares.values():

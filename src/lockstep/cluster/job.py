@@ -6,9 +6,11 @@
 
 A job may be killed at any moment. The next one needs only those three folders, as it may get other
 hosts. If it gets the same ones, it first takes over the steps that were saved on their disks.
+
+Two rules protect those steps. Copies are deleted only once the output folder has gone on without
+them. And while a host that was not searched may have them, no published result is replaced.
 """
 
-import shutil
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -18,27 +20,27 @@ from pathlib import Path
 
 from msgspec import structs
 
-from lockstep.client import access, checkpoint, continuing, folder, rewind
+from lockstep.client import access, checkpoint, continuing, folder, rewind, snapshots
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import Observer, Progress, require_finished
 from lockstep.client.feed import TICK_S
 from lockstep.client.leader import Unreachable
+from lockstep.client.output import Output
 from lockstep.client.packing import Packed, pack
 from lockstep.client.remote import Cluster, Run, connect
-from lockstep.cluster import admin, job_lock, launch, remote, takeover
+from lockstep.cluster import admin, job_lock, launch, origins, remote, slurm, starts, takeover
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.allocation import Allocation
 from lockstep.cluster.ending import Ending
-from lockstep.cluster.hosts import read_share
-from lockstep.cluster.leftovers import Leftovers
+from lockstep.cluster.left_data import LeftData
 from lockstep.cluster.sentinel import Sentinels
 from lockstep.cluster.slurm import Start
 from lockstep.cluster.step import Step
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.protocol.bulk import Damaged
-from lockstep.protocol.client import ClusterStatus
+from lockstep.protocol.client import ClusterStatus, RunStatus
 from lockstep.protocol.record import Phase, RunRecord
-from lockstep.words import count, few
+from lockstep.words import count, few, span
 
 KEPT = 2
 LOSS_S_MAX = 900.0
@@ -49,6 +51,19 @@ _INQUIRE_AFTER_S = 5.0
 _ASK_SLURM_EVERY_S = 60.0
 _STUCK_S = 600.0
 """Slurm gives a job no new hosts, so a run that waits this long for one only wastes the others."""
+
+
+class _Elsewhere(LockstepError):
+    """The job can go on only on other hosts, or by an order."""
+
+    def __init__(self, problem: str, earlier: starts.State, searched: set[str]) -> None:
+        self.earlier, holders = earlier, earlier.note.holders
+        self.unsearched = [name for name in holders if name not in searched]
+        super().__init__(
+            f"{problem}, and {few(self.unsearched)} may still have copies of the published steps. "
+            f"Submit the job with `sbatch --nodelist={','.join(holders)}` to go on from those, "
+            "or add --give-up-copies to have their results moved aside and replaced"
+        )
 
 
 def period_s(took_s: float) -> float:
@@ -62,13 +77,14 @@ class Job:
     file: Path
     out: Path
     data: str | None
-    describe: Callable[[Leftovers], Allocation]
+    describe: Callable[[LeftData], Allocation]
     announce: Callable[[ClusterStatus, Path], None]  # Is also given the state folder.
     say: Callable[[str], None]
     observe: Observer
     ending: Ending
     checkpoint_every_s: float | None = None
     accept_changed_inputs: bool = False
+    give_up_copies: bool = False
     _drained: set[str] = field(default_factory=set, init=False)
 
     @property
@@ -88,6 +104,8 @@ class Job:
                 finished = job._go_on(jobs / remote.slurm_start())
             except LockstepError as error:
                 error.args = (shown(str(error)),)
+                if isinstance(error, _Elsewhere) and self._ask_for_holders(error):
+                    return
                 if isinstance(error, RunFailed) or not self._requeue_if_preempted(f"{error}. "):
                     raise
             else:
@@ -122,47 +140,122 @@ class Job:
         self.say(f"{trouble}The job is preempted, and goes back to the queue.")
         return Start.this().requeue()
 
-    def _go_on(self, state: Path) -> bool:
+    def _ask_for_holders(self, wish: _Elsewhere) -> bool:
+        """Once for each run, and not for hosts that are down, which might never come."""
+        note, start = wish.earlier.note, Start.this()
+        state, hosts = start.state(), slurm.in_service(note.holders)
+        if note.asked or not state or not state.can_requeue or state.chose_hosts:
+            return False
+        fits = len(hosts) <= len(remote.read_allocation(None).hosts)
+        if not fits or set(hosts).isdisjoint(wish.unsearched):
+            return False
+        wish.earlier.change(asked=True)
+        self.say(f"The job goes back to the queue, to wait for the copies on {few(hosts)}.")
+        return start.requeue_on(hosts)
+
+    def _go_on(self, path: Path) -> bool:
         """Returns whether the run has finished."""
         packed = pack(self.file, continuing.manifest_of(self.out))
-        steps = count(packed.manifest.steps, "step")
-        if self._is_complete(packed):
+        steps, jobs = count(packed.manifest.steps, "step"), path.parent
+        has_lines = self._has_all_lines(packed)
+        unfinished = takeover.unfinished_run(self.out, packed)
+        earlier = starts.of_run(jobs, unfinished)
+        if has_lines and not (earlier and earlier.note.holders):
+            self._require_no_gaps()
             self.say(f"{self.out} has all {steps}.")
             return True
-        unfinished = takeover.unfinished_run(self.out, packed)
-        hosts = self.describe(Leftovers(self._earlier_data(state.parent), unfinished))
-        shutil.rmtree(state, ignore_errors=True)  # Slurm uses its ids again.
-        if hosts.left:
-            hosts = self._take_over(unfinished, hosts, state / "takeover")
-        if not self._is_complete(packed):
-            record = self._compute(packed, hosts, state)
+        state = starts.State.make(path)
+        earlier = starts.of_run(jobs, unfinished)  # Its folder may have had this start's name.
+        hosts = self.describe(starts.left_data(jobs, unfinished))
+        if earlier:
+            earlier.hold(set(earlier.note.holders) - (hosts.searched - hosts.holders.keys()))
+        if hosts.holders:
+            hosts = self._take_over(unfinished, packed, hosts, path / "takeover", earlier)
+        last = snapshots.path_of(self.out, packed.manifest.steps - 1)
+        lacks_last = packed.spec().keep_last and not last.exists()
+        lacks_results = earlier and earlier.note.holders and folder.read_gaps(self.out)
+        if not self._has_all_lines(packed) or lacks_last or lacks_results:
+            left = starts.left_data(jobs, unfinished)
+            record = self._compute(packed, hosts, state, earlier, lambda: hosts.delete(left))
             if record.phase is Phase.PAUSED:
                 return False
             require_finished(record)
+        self._require_no_gaps()
         self.say(f"All {steps} are in {self.out}")
         return True
 
-    def _compute(self, packed: Packed, hosts: Allocation, state: Path) -> RunRecord:
-        if hosts.cluster.data in hosts.left.values():  # Left under the same id.
-            hosts.delete_left()
-        step, erase = Step(state, self.ending.ask), True
+    def _compute(
+        self,
+        packed: Packed,
+        hosts: Allocation,
+        state: starts.State,
+        earlier: starts.State | None,
+        delete_left: Callable[[], None],
+    ) -> RunRecord:
+        step, erase = Step(state.path, self.ending.ask), True
         try:
             status = launch.start_step(hosts.cluster, step, self.say)
-            self.announce(status, state)
+            self.announce(status, state.path)
             if len({node.member.machine for node in status.nodes}) < 2:
                 raise LockstepError("the job needs two machines, as each step is saved on two")
-            run = self._submit(connect(state / ACCESS_FILE), packed)
+            run, origin, unused = self._submit(connect(state.path / ACCESS_FILE), packed)
+            state.change(run=run.id, holders=tuple(sorted(hosts.cluster.hosts)))
+            elsewhere = set(earlier.note.holders) - hosts.searched if earlier else set()
+            if earlier and elsewhere and not self.give_up_copies:
+                self._repeat(run, origin, state.path, earlier, hosts.searched)
+            elif moved := rewind.rewind(self.out, origin):
+                self.say(str(moved))
+            for path, why in unused.items():
+                origins.set_aside(path, why)
             erase = False  # Until the last checkpoint, only the hosts have the last steps.
-            follower = self._accompany(run, state, hosts)
+            if elsewhere:
+                self._name_stale(elsewhere)
+            follower = self._accompany(run, state.path, delete_left)
             self._checkpoint_last(run)
             record = run.status().record
-            erase = record.reach == record.published  # A lone machine may have further steps.
             follower.finish()
+            erase = record.reach == record.published  # A lone machine may have further steps.
             return record
         finally:
+            if erase:
+                state.hold(())
             self._stop(step, erase)
 
-    def _is_complete(self, packed: Packed) -> bool:
+    def _repeat(
+        self,
+        run: Run,
+        origin: Checkpoint | None,
+        state: Path,
+        earlier: starts.State,
+        searched: set[str],
+    ) -> None:
+        """Gives the folder to the run, once that has published the very same results again."""
+        first, last = origin.head.origin.step + 1 if origin else 0, folder.last_step(self.out)
+        if first > last:
+            return
+        steps, require_progress = span(range(first, last + 1)), _progress_check()
+        self.say(f"The job computes {steps} again, and compares them with the published ones.")
+
+        def check(status: RunStatus) -> None:
+            require_progress(status)
+            if self.ending.is_near():
+                raise _Elsewhere(f"the job ends before it has repeated {steps}", earlier, searched)
+
+        step = takeover.first_difference(state / ACCESS_FILE, run.id, self.out, first, check)
+        if step is not None:
+            raise _Elsewhere(f"step {step} comes out differently now", earlier, searched)
+        with Output(self.out) as output:
+            assert output.provenance
+            output.claim(structs.replace(output.provenance, run=run.id))
+        self.say("They came out the same.")
+
+    def _name_stale(self, hosts: set[str]) -> None:
+        self.say(
+            f"The copies that an earlier job left on {few(sorted(hosts))} are no longer needed. "
+            "They stay until a job for this folder gets that host."
+        )
+
+    def _has_all_lines(self, packed: Packed) -> bool:
         """Refuses another program's folder before any host is started."""
         before, written = folder.read_provenance(self.out), folder.last_step(self.out) + 1
         if before is None or not written:
@@ -173,78 +266,114 @@ class Job:
         continuing.require_same_run(self.out, before, packed, any_name)
         return written == packed.manifest.steps
 
-    def _earlier_data(self, jobs: Path) -> list[str]:
-        """The data folders of earlier starts. Their `$TMPDIR` may not have been this one's."""
-        folders = set()
-        for start in filter(Path.is_dir, jobs.iterdir()):
-            folders.add(remote.slurm_data(self.data, start.name))
-            with suppress(StopIteration, LockstepError, OSError):
-                folders.add(read_share(next(start.glob("hosts/*.json")).read_bytes()).data)
-        return sorted(folders)
+    def _require_no_gaps(self) -> None:
+        if gaps := folder.read_gaps(self.out):
+            raise LockstepError(f"the run has ended, but {gaps[0].reason}: see `lockstep verify`")
 
-    def _take_over(self, run: str, hosts: Allocation, state: Path) -> Allocation:
+    def _take_over(
+        self, id: str, packed: Packed, hosts: Allocation, state: Path, earlier: starts.State | None
+    ) -> Allocation:
         """The copies stay unless they become a checkpoint. Returns the hosts that did start."""
-        self.say(f"The job takes over the copies of run {run} on {few(list(hosts.left))}.")
-        cluster = structs.replace(hosts.cluster, data=next(iter(hosts.left.values())))
+        self.say(f"The job takes over the copies of run {id} on {few(list(hosts.holders))}.")
+        cluster = structs.replace(hosts.cluster, data=next(iter(hosts.holders.values())))
         step, erase = Step(state, self.ending.ask), False
+        holders = set(earlier.note.holders if earlier else ())
+        hold = earlier.hold if earlier else lambda _: None
+
+        def mend(run: Run) -> None:
+            if (before := continuing.manifest_of(self.out)) and not self.accept_changed_inputs:
+                continuing.require_same_inputs(before, packed.manifest)
+            if packed.manifest.steps > run.status().record.reach:
+                run.restart(packed, packed.spec())
+
         try:
             launch.start_step(cluster, step, self.say)
-            deadline = time.monotonic() + _STUCK_S
-
-            def check(reason: str) -> None:
-                if time.monotonic() > deadline:
-                    raise LockstepError(f"the run does not get on ({reason})")
-
+            hold(holders.union(cluster.hosts))  # The run saves a few more steps, on any of them.
             try:
-                path = takeover.checkpoint_run(
-                    state / ACCESS_FILE, run, self.out, self.checkpoints, check
-                )
-            except Unreachable:
+                access_file, check = state / ACCESS_FILE, _progress_check()
+                gone = _absence_check(set(cluster.hosts).difference(step.failed))
+                run = takeover.bring_to_rest(access_file, id, self.out, gone, mend, check)
+                self.say(f"Wrote {self._checkpoint(run)}")
+            except (Unreachable, RunFailed):
                 raise  # That says nothing about the copies.
             except LockstepError as error:
+                if not (isinstance(error, takeover.Lacking) or self.give_up_copies):
+                    raise LockstepError(
+                        f"the job cannot take over those copies, which stay on their hosts: "
+                        f"{error}. To go on without them, add --give-up-copies"
+                    ) from None
                 self.say(f"The job cannot go on from those copies: {error}")
+                hold(holders)
             else:
                 erase = True
-                self.say(f"Wrote {path}")
-                checkpoint.keep_newest(self.checkpoints, KEPT)
+                hold(())
+                if stale := holders - hosts.searched:
+                    self._name_stale(stale)
         finally:
-            self._stop(step, erase)
+            self._stop(step, erase, rest=False)  # A run that lacks hosts never gets there.
         return hosts.without(step.failed)
 
-    def _submit(self, cluster: Cluster, packed: Packed) -> Run:
-        """From the newest checkpoint that is sound, or from the start if none was written."""
-        saved, origin, run = checkpoint.saved_in(self.checkpoints), None, None
-        for path in saved:
+    def _submit(
+        self, cluster: Cluster, packed: Packed
+    ) -> tuple[Run, Checkpoint | None, dict[Path, str]]:
+        """From the newest checkpoint that is sound, or from the start if none was written.
+
+        Also returns the later checkpoints, each with what is wrong with it.
+        """
+        unused, flaws = dict[Path, str](), list[LockstepError]()
+        for path in checkpoint.saved_in(self.checkpoints):
+            if origins.step_of(path) == packed.manifest.steps - 1 == folder.last_step(self.out):
+                unused[path] = "superseded"  # Only a run's last step brings its last snapshot.
+                continue
             try:
-                rewind.check(self.out, origin := Checkpoint.find(path))
+                origin = origins.load(path)
+                self._require_leads_to(origin)
                 accept = self.accept_changed_inputs
                 run = cluster.submit(packed, checkpoint=path, accept_changed_inputs=accept)
             except Damaged as error:
-                if path == saved[-1]:
-                    raise
-                self.say(f"{error}, so the checkpoint before it is used.")
+                unused[path] = "damaged"
+                flaws.append(error)
             else:
-                for damaged in saved[: saved.index(path)]:
-                    damaged.rename(damaged.with_name(f"damaged-{damaged.name}-{run.id}"))
-                break
+                for flaw in flaws:
+                    self.say(f"{flaw}, so the checkpoint before it is used.")
+                self.say(f"Run {run.id} goes on from {origin.path}")
+                return run, origin, unused
+        if flaws:
+            raise LockstepError(
+                f"{flaws[0]}, and no earlier checkpoint will do. Restore the folders from a "
+                f"backup, or move {self.checkpoints} away to begin at step 0"
+            )
         # What was packed for a folder with results lacks the inputs that only step 0 reads.
-        run = run or cluster.submit(self.file if continuing.manifest_of(self.out) else packed)
-        if origin:
-            self.say(f"Run {run.id} goes on from {origin.path}")
-        else:
-            self.say(f"Run {run.id} begins at step 0, as there is no checkpoint.")
-        if moved := rewind.rewind(self.out, origin):
-            self.say(str(moved))
-        return run
+        run = cluster.submit(self.file if continuing.manifest_of(self.out) else packed)
+        self.say(f"Run {run.id} begins at step 0, as there is no checkpoint.")
+        return run, None, unused
 
-    def _accompany(self, run: Run, state: Path, hosts: Allocation) -> "_Follower":
+    def _require_leads_to(self, origin: Checkpoint) -> None:
+        try:
+            rewind.check(self.out, origin)
+        except LockstepError:
+            step = origin.head.origin.step
+            with Output(self.out) as output:
+                if output.hash_at(step) in (None, origin.head.origin.chain):
+                    raise
+            # If the folder is the wrong one, it fits no earlier checkpoint either.
+            raise Damaged(f"the results in {self.out} did not lead to {origin.path}") from None
+
+    def _checkpoint(self, run: Run, pause: bool = True) -> Path:
+        for line in origins.set_damaged_aside(self.checkpoints):
+            self.say(line)
+        path = run.checkpoint(self.checkpoints, self.out, pause=pause)
+        checkpoint.keep_newest(self.checkpoints, KEPT)
+        return path
+
+    def _accompany(self, run: Run, state: Path, delete_left: Callable[[], None]) -> "_Follower":
         """Fetches results and writes checkpoints, until the run stops or the follower fails."""
         follower, over = _Follower(run, self.out, self.observe), threading.Event()
         follower.start()
         while follower.is_alive() and follower.progress is None:
             time.sleep(TICK_S)  # It must have the output folder before any checkpoint takes it.
         if follower.progress:  # The folder is this run's now, so the one before it has ended.
-            threading.Thread(target=hosts.delete_left, daemon=True).start()
+            threading.Thread(target=delete_left, daemon=True).start()
         threading.Thread(target=self._checkpoint_often, args=(run, over), daemon=True).start()
         try:
             self._watch(run, state, follower, over)
@@ -277,7 +406,7 @@ class Job:
                 if self.ending.preempted:  # The steps under way may outlast the grace time.
                     with suppress(LockstepError):
                         run.pause(wait=False)
-                        self.say(f"Wrote {run.checkpoint(self.checkpoints, self.out, pause=False)}")
+                        self.say(f"Wrote {self._checkpoint(run, pause=False)}")
             if over.is_set():
                 run.pause(wait=False)
             follower.join(_LOOK_EVERY_S)
@@ -304,8 +433,7 @@ class Job:
                 record = run.status().record
                 if record.saved < record.first_result or not record.phase.active:
                     continue
-                path = run.checkpoint(self.checkpoints, self.out, pause=False)
-                checkpoint.keep_newest(self.checkpoints, KEPT)
+                path = self._checkpoint(run, pause=False)
             except (LockstepError, OSError) as error:
                 if not over.is_set():
                     self.say(f"A checkpoint failed, and is tried again later: {error}")
@@ -318,19 +446,48 @@ class Job:
 
     def _checkpoint_last(self, run: Run) -> None:
         try:
-            self.say(f"Wrote {run.checkpoint(self.checkpoints, self.out)}")
+            self.say(f"Wrote {self._checkpoint(run)}")
         except LockstepError:
             if error := run.status().record.error:  # It is the cause.
                 raise RunFailed(error) from None
             raise
-        checkpoint.keep_newest(self.checkpoints, KEPT)
 
-    def _stop(self, step: Step, erase: bool) -> None:
+    def _stop(self, step: Step, erase: bool, rest: bool = True) -> None:
         step.close()
         try:
-            launch.stop(step.state, erase, warn=self.say)
+            launch.stop(step.state, erase, self.say, rest)
         except LockstepError as error:
             self.say(f"Slurm will end the hosts' processes, as Lockstep {error}.")
+
+
+def _absence_check(hosts: set[str]) -> Callable[[set[str]], set[str]]:
+    """Of the silent hosts, picks those that the job does not have. Its own may answer again."""
+    inquire_at = 0.0
+
+    def gone(silent: set[str]) -> set[str]:
+        nonlocal inquire_at
+        if silent & hosts and time.monotonic() >= inquire_at:
+            hosts.difference_update(remote.lost_to_slurm(silent & hosts))
+            inquire_at = time.monotonic() + _INQUIRE_AFTER_S
+        return silent - hosts
+
+    return gone
+
+
+def _progress_check() -> takeover.Check:
+    """Raises once a run has stood still for long. One that computes may be as slow as it likes."""
+    seen, moved_at = None, time.monotonic()
+
+    def check(status: RunStatus) -> None:
+        nonlocal seen, moved_at
+        record, now = status.record, time.monotonic()
+        place = (record.saved, record.published)
+        if place != seen or (record.phase is Phase.RUNNING and not record.degraded):
+            seen, moved_at = place, now
+        if now - moved_at > _STUCK_S:
+            raise LockstepError(f"the run does not get on ({status.reason})")
+
+    return check
 
 
 class _Follower(threading.Thread):

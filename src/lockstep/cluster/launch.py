@@ -17,20 +17,22 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 
 import msgspec
+from msgspec import structs
 
 from lockstep.client import access
-from lockstep.client.leader import Leader, Unreachable
-from lockstep.cluster import allocation, daemon, probe, remote
-from lockstep.cluster.admin import ACCESS_FILE, forget_others, send_revocations, suspend
+from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
+from lockstep.cluster import allocation, daemon, launch_record, probe, remote, revocations
+from lockstep.cluster.admin import ACCESS_FILE, exchange_revocations, forget_others, suspend
 from lockstep.cluster.hosts import ClusterFile, Share, divide, read_cluster_file
+from lockstep.cluster.launch_record import Launch, recall
 from lockstep.cluster.local import LocalCluster, account_name
 from lockstep.cluster.step import Step
 from lockstep.cluster.supervisor import arguments, last_words
 from lockstep.durable import write_private
-from lockstep.errors import LockstepError, check_format
+from lockstep.errors import LockstepError
+from lockstep.net import tls
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Role
-from lockstep.net.tls import parse_address
 from lockstep.protocol.client import ClusterStatus
 from lockstep.words import few
 
@@ -38,28 +40,11 @@ START_S = 120.0
 _INQUIRE_EVERY_S = 5.0
 _STRAGGLER_S = 60.0
 _NOT_JOINED = "its node has not joined"
-LAUNCH_FORMAT = 1
+_REACH_S = 5.0
 
 Warn = Callable[[str], None]
 
 log = logging.getLogger(__name__)
-
-
-class _Launch(msgspec.Struct):
-    cluster: ClusterFile
-    shares: list[Share]
-    slurm: bool = False
-    format: int = LAUNCH_FORMAT
-
-    def act(self, shares: list[Share], action: str) -> dict[str, str]:
-        """Returns what went wrong, by host."""
-        way = remote.through_slurm if self.slurm else remote.over_ssh
-        outcomes = way(self.cluster, shares, action)
-        return {name: text for name, (worked, text) in outcomes.items() if not worked}
-
-    def check(self, shares: list[Share]) -> dict[str, str]:
-        """Under Slurm, a host that does not run may simply not have begun yet."""
-        return {k: v for k, v in self.act(shares, "check").items() if "not running" not in v}
 
 
 def state_folder(file: Path | None = None, slurm: bool = False) -> Path:
@@ -71,34 +56,37 @@ def state_folder(file: Path | None = None, slurm: bool = False) -> Path:
     return home / "lockstep" / name
 
 
-def prepare(cluster: ClusterFile, state: Path) -> list[Share]:
+def prepare(cluster: ClusterFile, state: Path, warn: Warn = log.warning) -> list[Share]:
     """Writes the access file and each host's share, and starts nothing."""
     state.mkdir(mode=0o700, parents=True, exist_ok=True)
     authority = Authority(state / "authority")
-    shares = divide(cluster, authority)
+    shares = divide(_keep_control(cluster, state, warn), authority)
+    _require_stopped(state, shares)
+    controllers = tuple(map(tls.parse_address, shares[0].controllers))
+    if set(controllers) - set(_controllers(state) or controllers) and authority.people()[1:]:
+        warn("The control hosts have changed: write the users' access files again with `user add`.")
     (state / "hosts").mkdir(mode=0o700, exist_ok=True)
     for share in shares:
         content = msgspec.json.encode(share)
         write_private(state / "hosts" / f"{share.name}.json", content, durable=False)
     operator = authority.issue(Role.ADMIN, account_name()).read_bytes()
-    access.write(state / ACCESS_FILE, map(parse_address, shares[0].controllers), operator)
+    access.write(state / ACCESS_FILE, controllers, operator)
     return shares
 
 
 def start_hosts(file: Path, state: Path, warn: Warn = log.warning) -> ClusterStatus:
     """Starts those hosts of a cluster file that do not run yet, and waits for their nodes."""
     cluster = read_cluster_file(file)
-    launch = _Launch(cluster, prepare(cluster, state))
+    launch = Launch(cluster, prepare(cluster, state, warn))
     found = probe.examine(cluster, remote.over_ssh)  # A host that fails here also fails to start.
     found.require_own_disks()
     for warning in found.warnings:
         warn(warning)
-    _remember(launch, state)
+    launch.remember(state)
     if failed := launch.act(launch.shares, "start"):
         rest = "; the other hosts run" if len(failed) < len(launch.shares) else ""
-        with contextlib.suppress(Unreachable):
-            if rest:
-                send_revocations(state, patience_s=10)
+        if rest:
+            exchange_revocations(state, patience_s=10)
         raise LockstepError(f"could not start {_list(failed)}{rest}")
     return _await_hosts(launch, state)
 
@@ -119,10 +107,10 @@ def start_slurm(
 def start_step(cluster: ClusterFile, step: Step, warn: Warn = log.warning) -> ClusterStatus:
     """Goes on without a few hosts, if they fail meanwhile or keep all the others waiting."""
     state = step.state
-    if (state / "launch.json").exists():
+    if (state / launch_record.FILE).exists():
         raise LockstepError(f"a cluster was started in {state} already: stop it first")
-    launch = _Launch(cluster, prepare(cluster, state), slurm=True)
-    _remember(launch, state)
+    launch = Launch(cluster, prepare(cluster, state), slurm=True)
+    launch.remember(state)
     step.begin(cluster.python, launch.shares, launch.check)
     names, inquire = set(cluster.hosts), _Inquirer(launch)
     awaited, awaited_since = set(names), time.monotonic()
@@ -158,7 +146,7 @@ def start_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> C
             raise LockstepError(trouble)
 
     try:
-        return _await_nodes(state, {f"node-{number:03}" for number in range(nodes)}, check)
+        return _await_nodes(state, _names(nodes), check)
     except BaseException:
         daemon.stop(state)
         raise
@@ -170,29 +158,47 @@ def run_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> Non
     with contextlib.suppress(LockstepError, ValueError):  # Users' access files name these ports.
         (_, first), (_, second) = access.find(state / ACCESS_FILE).controllers
         ports = (first, second)
-    with LocalCluster(state, nodes, cores, virtual, ports=ports) as cluster:
+    cluster = LocalCluster(state, nodes, cores, virtual, ports=ports)
+    with daemon.claim(state):
+        revoked = Authority(state / "authority").revoked()
+        for folder in {
+            *cluster.folders.glob("node-*/"),
+            *(cluster.folders / n for n in _names(nodes)),
+        }:
+            revocations.plant(folder, revoked)
+    with cluster:
         access.write(state / ACCESS_FILE, cluster.controllers, cluster.credential.path.read_bytes())
         daemon.watch(state, cluster.check)
 
 
-def stop(state: Path, erase: bool = False, warn: Warn = log.warning) -> bool:
+def stop(state: Path, erase: bool = False, warn: Warn = log.warning, rest: bool = True) -> bool:
     """False if no cluster was started there. Its runs go on at the next start, unless erased."""
-    launch = _recall(state)
-    if not erase:
+    if (launch := recall(state)) is None:
+        return _stop_unlaunched(state, erase, warn)
+    own = [each for each in launch.shares if each.name in launch.cluster.hosts]
+    control = [each for each in own if Role.CONTROLLER in each.credentials]
+    rest = rest and not erase
+    if rest and launch.slurm:
+        _bring_to_rest(state, warn, _REACH_S)  # The job may have only seconds left.
+    elif rest and (launch.running(control) or _answers(state)):
         _bring_to_rest(state, warn)
-    if launch is None:
-        was_running = daemon.stop(state)
-        if erase and (state / "ledger.sqlite").exists():
-            shutil.rmtree(state / "nodes", ignore_errors=True)
-            for path in state.glob("ledger.sqlite*"):
-                path.unlink()
-        return was_running
-    if failed := launch.act(launch.shares, "erase" if erase else "stop"):
-        if not launch.slurm or len(failed) == len(launch.shares):
-            raise LockstepError(f"could not stop {_list(failed)}")
-        warn(f"Slurm did not reach {_list(failed)}. It ends what runs there with the job.")
-    if launch.slurm:
-        (state / "launch.json").unlink()
+    awake = [each for each in launch.shares if each in own or each.name not in launch.stopped]
+    if erase and launch.cluster.ledger:
+        launch.act(awake, "stop")
+        _erase_ledger(launch, control)
+    failed = launch.act(launch.shares if erase else awake, "erase" if erase else "stop")
+    if former := {name: failed.pop(name) for name in set(failed) - set(launch.cluster.hosts)}:
+        warn(f"Of the hosts that have left the file, this did not reach {_list(former)}.")
+    if launch.slurm and len(failed) < len(own):
+        if failed:
+            warn(f"Slurm did not reach {_list(failed)}. It ends what runs there with the job.")
+        (state / launch_record.FILE).unlink()
+        return True
+    shares = own if erase else launch.shares
+    stopped = [each.name for each in shares if each.name not in failed]
+    structs.replace(launch, shares=shares, stopped=stopped).write(state)
+    if failed:
+        raise LockstepError(f"could not stop {_list(failed)}")
     return True
 
 
@@ -206,36 +212,87 @@ def make_default(state: Path) -> bool:
     return Path(os.environ.get(access.VARIABLE) or link).resolve() == target.resolve()
 
 
-def _bring_to_rest(state: Path, warn: Warn) -> None:
+def _names(nodes: int) -> set[str]:
+    return {f"node-{number:03}" for number in range(nodes)}
+
+
+def _stop_unlaunched(state: Path, erase: bool, warn: Warn) -> bool:
+    """A cluster on this machine, or one whose hosts were started without SSH."""
+    is_local = daemon.holder(state) is not None
+    by_hand = not is_local and (state / "hosts").is_dir() and _answers(state)
+    if (is_local or by_hand) and not erase:
+        _bring_to_rest(state, warn)
+    if by_hand:
+        advice = f"run `lockstep cluster host {'erase' if erase else 'stop'} NAME.json` on each"
+        soon = "" if erase else " within two minutes, while the runs are at rest"
+        raise LockstepError(f"the hosts were started without SSH, and still run: {advice}{soon}")
+    was_running = daemon.stop(state)
+    if erase and (state / "ledger.sqlite").exists():
+        shutil.rmtree(state / "nodes", ignore_errors=True)
+        for path in state.glob("ledger.sqlite*"):
+            path.unlink()
+    return was_running
+
+
+def _bring_to_rest(state: Path, warn: Warn, patience_s: float = PATIENCE_S) -> None:
     """A cluster that does not answer is stopped all the same, as by a power cut."""
-    with contextlib.suppress(LockstepError):
-        for run in suspend(access.find(state / ACCESS_FILE)):
-            warn(f"Run {run} did not come to rest. It may wait for any host that stays off.")
-
-
-def _remember(launch: _Launch, state: Path) -> None:
-    """Hosts that have left the file stay in the record, so that a stop still ends them."""
-    names = {share.name for share in launch.shares}
-    left = [each for each in (_recall(state) or launch).shares if each.name not in names]
-    record = msgspec.structs.replace(launch, shares=launch.shares + left)
-    write_private(state / "launch.json", msgspec.json.encode(record))
-
-
-def _recall(state: Path) -> _Launch | None:
+    risk = "may wait for any host that stays off"
     try:
-        launch = msgspec.json.decode((state / "launch.json").read_bytes(), type=_Launch)
-    except FileNotFoundError:
-        return None
-    except msgspec.DecodeError as error:
-        raise LockstepError(f"{state / 'launch.json'} is damaged: {error}") from None
-    check_format(launch.format, LAUNCH_FORMAT, state)
-    return launch
+        for run in suspend(access.find(state / ACCESS_FILE), patience_s):
+            warn(f"Run {run} did not come to rest. It {risk}.")
+    except LockstepError as error:
+        warn(f"No run was brought to rest, as {error}. Each {risk}.")
+
+
+def _erase_ledger(launch: Launch, control: list[Share]) -> None:
+    """Only the control hosts have the files with which to reach an existing etcd."""
+    failed: dict[str, str] = {}
+    for share in control:
+        if not (failure := launch.act([share], "erase-ledger")):
+            return
+        failed |= failure
+    if not all("no data of this cluster" in why for why in failed.values()):
+        raise LockstepError(f"nothing is erased, as the ledger could not be: {_list(failed)}")
+
+
+def _controllers(state: Path) -> tuple[tls.Address, ...]:
+    exists = (state / ACCESS_FILE).exists()
+    return access.find(state / ACCESS_FILE).controllers if exists else ()
+
+
+def _answers(state: Path) -> bool:
+    """Whether any of the cluster's controllers runs, also if it does not lead."""
+    for address in _controllers(state):
+        with contextlib.suppress(OSError):
+            credential = access.find(state / ACCESS_FILE).credential
+            tls.connect(credential, *address, Role.CONTROLLER, _REACH_S).close()
+            return True
+    return False
+
+
+def _keep_control(cluster: ClusterFile, state: Path, warn: Warn) -> ClusterFile:
+    """By default a third host is a control host, which the two that run know nothing of."""
+    before = len(_controllers(state))
+    if cluster.control or not 0 < before < len(cluster.hosts[:3]) or not _answers(state):
+        return cluster
+    warn(f"{few(cluster.hosts[before:3])} will be a control host only after the next stop.")
+    return structs.replace(cluster, control=cluster.hosts[:before])
+
+
+def _require_stopped(state: Path, shares: list[Share]) -> None:
+    """Before a start overwrites what a stop needs, or starts hosts that disagree with others."""
+    if (before := recall(state)) is None or before.slurm:
+        return
+    new = {share.name: share for share in shares}
+    changed = [each for each in before.shares if not each.has_settings_of(new.get(each.name, each))]
+    if running := before.running(changed):
+        raise LockstepError(f"the cluster has other settings on {few(running)}: stop it first")
 
 
 class _Inquirer:
     """Now and then during a start, asks a few hosts that may be the cause of the wait."""
 
-    def __init__(self, launch: _Launch) -> None:
+    def __init__(self, launch: Launch) -> None:
         self._launch = launch
         self._due_at = time.monotonic() + _INQUIRE_EVERY_S
 
@@ -250,7 +307,7 @@ class _Inquirer:
         return failed
 
 
-def _await_hosts(launch: _Launch, state: Path) -> ClusterStatus:
+def _await_hosts(launch: Launch, state: Path) -> ClusterStatus:
     inquire = _Inquirer(launch)
 
     def check(missing: set[str]) -> None:
@@ -264,11 +321,12 @@ def _await_hosts(launch: _Launch, state: Path) -> ClusterStatus:
 def _await_nodes(state: Path, names: set[str], check: Callable[[set[str]], None]) -> ClusterStatus:
     """If `check` takes a name out of `names`, the others get their time anew."""
     leader = Leader(access.find(state / ACCESS_FILE), patience_s=2)
+    authority = Authority(state / "authority")
     deadline, missing = time.monotonic() + START_S, names
     while True:
         try:
             status = leader.survey()
-            send_revocations(state, known=status.revoked)
+            revocations.exchange(authority, leader, status.revoked)
             refused = {n.member.name: n.reason for n in status.nodes if n.state == "refused"}
             if refused.keys() & names:
                 raise LockstepError(f"the leader refuses {_list(refused)}")

@@ -19,7 +19,7 @@ from msgspec import Struct, structs
 
 from lockstep.cluster.host import data_folder
 from lockstep.cluster.hosts import ClusterFile, Host
-from lockstep.cluster.leftovers import Leftovers
+from lockstep.cluster.left_data import Left, LeftData
 from lockstep.cluster.machine import machine_name
 from lockstep.cluster.remote import Outcome
 from lockstep.errors import LockstepError
@@ -39,7 +39,7 @@ class Probe(Struct, frozen=True, kw_only=True):
     mark: str = ""  # The name of the file to leave.
     others: dict[str, str] | None = None  # By host: the path of its mark.
     interface: str | None = None
-    leftovers: Leftovers | None = None
+    left: LeftData | None = None
 
 
 class Answer(Struct, frozen=True, kw_only=True):
@@ -49,7 +49,8 @@ class Answer(Struct, frozen=True, kw_only=True):
     data: str
     in_memory: bool
     sees: str = ""  # A host whose data is on the same file system.
-    left: str = ""  # The folder among the leftovers that has their run.
+    left: Left = Left()
+    occupied: bool = False  # Whether a cluster has used the host's folder in `data`.
 
 
 @dataclass
@@ -80,7 +81,7 @@ Way = Callable[[ClusterFile, Sequence[Probe], str], dict[str, Outcome]]
 
 
 def examine(
-    cluster: ClusterFile, way: Way, interface: str | None = None, leftovers: Leftovers | None = None
+    cluster: ClusterFile, way: Way, interface: str | None = None, left: LeftData | None = None
 ) -> Findings:
     """Asks every host that has a node. Stand-ins are known to share a disk, so they do not look."""
     found, token = Findings(), secrets.token_hex(8)
@@ -91,7 +92,7 @@ def examine(
             data=host.data or cluster.data,
             mark="" if cluster.stand_in else f".probe-{token}-{name}",
             interface=interface,
-            leftovers=leftovers,
+            left=left,
         )
         for name in cluster.hosts
         if (host := cluster.host.get(name, Host())).node
@@ -128,7 +129,7 @@ def read(content: bytes) -> Probe:
 def answer(probe: Probe) -> Answer:
     """Runs on the host."""
     data, address, sees = data_folder(probe.data), _address(probe.interface), ""
-    left = probe.leftovers.sweep(probe.name) if probe.leftovers else ""
+    left = probe.left.visit(probe.name) if probe.left else Left()
     if probe.others is not None:
         sees = next((name for name, mark in probe.others.items() if _shares(data, Path(mark))), "")
         # Sharing is mutual, so whichever host looks first has seen the marks of all.
@@ -144,6 +145,7 @@ def answer(probe: Probe) -> Answer:
         in_memory=file_system(data) in IN_MEMORY,
         sees=sees,
         left=left,
+        occupied=(data / probe.name).exists(),
     )
 
 

@@ -4,6 +4,7 @@ import math
 import os
 import re
 import signal
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from msgspec import Struct
@@ -19,6 +20,7 @@ class State:
 
     can_requeue: bool
     preempted: bool  # Its grace time has begun.
+    chose_hosts: bool  # It was submitted with --nodelist.
     elapsed_s: float
     limit_s: float
 
@@ -46,6 +48,7 @@ class Start(Struct, frozen=True):
         return State(
             can_requeue=fields.get("Requeue") == "1" and fields.get("BatchFlag") != "0",
             preempted=fields.get("PreemptTime", "None") != "None",
+            chose_hosts=fields.get("ReqNodeList", "(null)") != "(null)",
             elapsed_s=_seconds(fields.get("RunTime", "")) or 0.0,
             limit_s=_seconds(fields.get("TimeLimit", "")) or math.inf,
         )
@@ -76,6 +79,12 @@ class Start(Struct, frozen=True):
     def requeue(self) -> bool:
         return remote.call(["scontrol", "requeue", self.job])[0]
 
+    def requeue_on(self, hosts: Collection[str]) -> bool:
+        """Slurm changes the hosts only of a job that waits, which it is while it still ends."""
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        wish = ["scontrol", "update", f"JobId={self.job}", f"ReqNodeList={','.join(hosts)}"]
+        return self.requeue() and remote.call(wish)[0]
+
     def cancel(self) -> bool:
         return remote.call(["scancel", self.job])[0]
 
@@ -96,6 +105,26 @@ class Start(Struct, frozen=True):
 
     def _is_this(self, fields: dict[str, str]) -> bool:
         return fields.get("Restarts") == str(self.restarts)
+
+
+def use_own_ids() -> None:
+    """A job inherits these variables from a job that submits it, and Slurm never clears them."""
+    job = str(remote.slurm_job())
+    worked, text = remote.call(["scontrol", "show", "job", job])
+    for record in re.split(r"^(?=JobId=)", text, flags=re.M) if worked else ():
+        ids = re.match(rf"JobId={job} (?:ArrayJobId=(\d+) ArrayTaskId=(\d+) )?", record)
+        if ids and (restarts := re.search(r"\bRestarts=(\d+)", record.partition("\n")[2])):
+            os.environ["SLURM_ARRAY_JOB_ID"], os.environ["SLURM_ARRAY_TASK_ID"] = ids.groups("")
+            os.environ["SLURM_RESTART_COUNT"] = restarts[1]
+
+
+def in_service(hosts: Collection[str]) -> list[str]:
+    """Those that Slurm may give to a job. Where it hides their states, there are none."""
+    states = "--states=idle,allocated,mixed,completing"
+    ask = ["sinfo", "--noheader", "--Node", "--responding", states, "-n", ",".join(hosts)]
+    worked, text = remote.call([*ask, "-o", "%N %T"])
+    lines = map(str.split, text.splitlines() if worked else ())
+    return sorted({each[0] for each in lines if each[0] in hosts and "drain" not in each[-1]})
 
 
 def _seconds(duration: str) -> float | None:

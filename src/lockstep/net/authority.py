@@ -2,9 +2,12 @@
 
 import contextlib
 import datetime
+import hashlib
 import ipaddress
+import itertools
 import re
 import secrets
+from collections.abc import Collection
 from pathlib import Path
 
 from cryptography import x509
@@ -17,6 +20,8 @@ from lockstep.errors import LockstepError
 from lockstep.net.credentials import Identity, Role
 
 NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.@-]{0,63}")
+_SERIAL = re.compile(r"[0-9A-F]{2,40}")
+PEOPLE = (Role.ADMIN, Role.USER)
 
 # No clock, however wrong, may lock a machine out. Credentials end by revocation.
 _SINCE = datetime.datetime(1950, 1, 1, tzinfo=datetime.UTC)
@@ -54,7 +59,8 @@ class Authority:
         key = ec.generate_private_key(ec.SECP256R1())
         issuer = root.certificate.subject
         usage = [ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH]
-        draft = _draft(_subject(role, name), key, issuer, root.key, is_root=False)
+        serial = int(self.next_serial(name), 16) if role in PEOPLE else None
+        draft = _draft(_subject(role, name), key, issuer, root.key, is_root=False, serial=serial)
         draft = draft.add_extension(x509.ExtendedKeyUsage(usage), critical=False)
         if hosts is not None:
             draft = draft.add_extension(hosts, critical=False)
@@ -68,11 +74,32 @@ class Authority:
     def issued(self, role: Role) -> list[Identity]:
         return [read_identity(path) for path in sorted(self.folder.glob(f"{role}-*.pem"))]
 
-    def retire(self, identity: Identity) -> None:
-        """Frees the name for a new credential. Only a leader can stop the old one from working."""
-        path = self.path(identity.role, identity.name)
-        write_private(self.folder / f"revoked-{identity.serial}.pem", path.read_bytes())
-        path.unlink()
+    def people(self) -> list[Identity]:
+        return [each for role in PEOPLE for each in self.issued(role)]
+
+    def next_serial(self, name: str) -> str:
+        """A person's first serial that is not revoked.
+
+        Serials follow from the name, so that a folder which was restored from a backup can revoke
+        a credential that it has forgotten.
+        """
+        root, revoked = self._members.certificate.fingerprint(hashes.SHA256()).hex(), self.revoked()
+        digests = (hashlib.sha256(f"{root} {name} {n}".encode()) for n in itertools.count())
+        serials = (f"4{each.hexdigest()[:39]}".upper() for each in digests)  # Positive, 20 bytes.
+        return next(serial for serial in serials if serial not in revoked)
+
+    def revoke(self, serials: Collection[str]) -> None:
+        """Frees their names for new credentials. Only a leader can stop them from working."""
+        for identity in self.people():
+            if identity.serial in serials:
+                path = self.path(identity.role, identity.name)
+                write_private(self.folder / f"revoked-{identity.serial}.pem", path.read_bytes())
+                path.unlink()
+        for serial in filter(_SERIAL.fullmatch, set(serials) - self.revoked()):
+            write_private(self.folder / f"revoked-{serial}.serial", b"")
+
+    def revoked(self) -> set[str]:
+        return {path.stem.removeprefix("revoked-") for path in self.folder.glob("revoked-*")}
 
     def retired(self) -> list[Identity]:
         return [read_identity(path) for path in sorted(self.folder.glob("revoked-*.pem"))]
@@ -113,8 +140,9 @@ def _draft(
     issuer: x509.Name,
     issuer_key: ec.EllipticCurvePrivateKey,
     is_root: bool,
+    serial: int | None = None,
 ) -> x509.CertificateBuilder:
-    public, serial = key.public_key(), x509.random_serial_number()
+    public, serial = key.public_key(), serial or x509.random_serial_number()
     signer = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key())
     return (
         x509.CertificateBuilder(issuer, subject, public, serial)

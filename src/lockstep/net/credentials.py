@@ -55,7 +55,7 @@ class Credential:
         return self._context(ssl.PROTOCOL_TLS_CLIENT, first_root=1)
 
     def roots(self) -> list[str]:
-        return _CERTIFICATE.findall(self.path.read_text(encoding="utf-8-sig"))[1:]
+        return roots_in(self.path.read_text(encoding="utf-8-sig"))
 
     def _context(self, protocol: int, first_root: int) -> ssl.SSLContext:
         """What every link demands. `libssl.copy_context` reads it from here."""
@@ -78,6 +78,10 @@ class Credential:
             ) from None
         self._contexts[protocol, first_root] = context
         return context
+
+
+def roots_in(credential: str) -> list[str]:
+    return _CERTIFICATE.findall(credential)[1:]
 
 
 def identity_of(connection: ssl.SSLObject | ssl.SSLSocket) -> Identity:

@@ -1,0 +1,7 @@
+# A takeover gave up on steps of a few minutes
+
+- **Found by** a model tester of the operator's tools.
+- **It showed** after ten minutes with steps of 240 s, when the job went back to step 0.
+- **Cause.** One deadline covered a pause that takes up to four steps.
+- **Fix.** The deadline runs only while the run neither computes nor advances, and its end keeps the copies.
+- **Test.** `test_a_takeover_has_no_deadline_while_the_run_computes` in `tests/launch/test_job_copies.py`.

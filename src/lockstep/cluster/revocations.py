@@ -1,0 +1,26 @@
+"""Keeps the state folder's list of revoked credentials, and the cluster's, the same."""
+
+from collections.abc import Collection
+from pathlib import Path
+
+from lockstep.client.leader import Leader
+from lockstep.file_system import LOCAL
+from lockstep.net.authority import Authority
+from lockstep.protocol.client import Revoke
+from lockstep.vault.util.files import Register
+
+
+def exchange(authority: Authority, leader: Leader, known: Collection[str]) -> None:
+    """`known` is the leader's list. Either side may have been restored from a backup."""
+    authority.revoke(known)
+    for serial in sorted(authority.revoked().difference(known)):
+        leader.call(Revoke(serial))
+
+
+def plant(node_data: Path, serials: Collection[str]) -> None:
+    """For a node that is about to start. It refuses them at once, and tells the leader."""
+    if serials:
+        node_data.mkdir(mode=0o700, parents=True, exist_ok=True)
+        register: Register[frozenset[str]] = Register(LOCAL, node_data / "revoked", frozenset[str])
+        if not (known := register.load() or frozenset()).issuperset(serials):
+            register.save(known.union(serials), twice=True)

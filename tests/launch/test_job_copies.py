@@ -1,0 +1,220 @@
+"""What a batch job does with the saved steps, and the checkpoints, of the job before it."""
+
+import json
+import os
+import shutil
+import signal
+from types import SimpleNamespace
+
+import pytest
+
+from lockstep.cluster import job, slurm, starts
+from lockstep.cluster.left_data import Left
+from lockstep.errors import LockstepError
+from lockstep.node.cpus import usable_cpus
+from lockstep.protocol.record import Phase
+from tests.launch.batch import Batch
+from tests.launch.rig import lockstep, processes_in
+from tests.launch.test_batch_job import (
+    begin,
+    describe_job,
+    kill,
+    kill_after_more_steps,
+    pytestmark,
+    site,
+)
+from tests.waiting import eventually
+
+__all__ = ["pytestmark", "site"]
+
+CHAIN = """
+import os
+import lockstep
+
+@lockstep.task
+def draw(before):
+    return before[-8:] + os.urandom(8)
+
+@lockstep.task
+def report(number, heads):
+    assert number != {fails_at}, "a typo"
+    return [head.hex() for head in heads]
+
+def start(step):
+    step.save("head", bytes(8))
+
+def simulate(step):
+    step.save("head", draw(step.previous("head")))
+
+def analyse(step):
+    step.publish("heads", report(step.number, step.gather(step.snapshot("head"))))
+
+program = lockstep.Program(
+    start=start, simulate=simulate, analyse=analyse, partitions=2, steps=12, keep_last=True
+)
+"""
+
+
+def run_chain(batch, *options, fails_at=None):
+    """Always under one job id, as in an allocation of `salloc`."""
+    (program := batch.out.with_name("chain.py")).write_text(CHAIN.format(fails_at=fails_at))
+    command = ["cluster", "job", program, batch.out, "--data", batch.data, "--stand-in"]
+    return lockstep(*command, *options, check=False)
+
+
+def test_an_error_in_the_analysis_costs_no_saved_step(site):
+    batch = Batch(site)
+    for _ in range(2):
+        failed = run_chain(batch, fails_at=5)
+        assert failed.returncode == 1 and "a typo" in failed.stderr, failed.stdout + failed.stderr
+    before = batch.lines()
+    mended = run_chain(batch)
+    assert mended.returncode == 0, mended.stdout + mended.stderr
+    assert len(before) == 5 and batch.lines()[:5] == before and len(batch.lines()) == 12
+    assert not (batch.out / "superseded").exists() and not list(batch.data.glob("*/*"))
+
+
+def test_the_next_job_fetches_a_last_snapshot_that_did_not_arrive(site):
+    batch = Batch(site)
+    assert run_chain(batch, fails_at=11).returncode == 1
+    (snapshots := batch.out / "snapshots").touch()  # So that the snapshot cannot be written.
+    assert run_chain(batch).returncode == 1 and len(before := batch.lines()) == 12
+    snapshots.unlink()
+    done = run_chain(batch)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert (snapshots / "step-000011.snapshot").exists() and batch.lines() == before
+    assert batch.checkpointed()[0] == 11 and "has all 12 steps" in run_chain(batch).stdout
+
+
+def end_after(batch, process, words):
+    eventually(lambda: words in batch.said() or process.poll() is not None, 240)
+    process.send_signal(signal.SIGUSR1)
+    assert process.wait(240) == 0, batch.said()
+
+
+def test_a_damaged_checkpoint_stops_neither_later_ones_nor_the_next_job(site):
+    batch = Batch(site)
+    process = begin(batch, 100_000, "--checkpoint-every=1")
+    eventually(lambda: batch.checkpointed() or process.poll() is not None, 240)
+    process.send_signal(signal.SIGSTOP)
+    damaged = batch.checkpointed()[0]
+    (batch.checkpoints / f"step-{damaged:06d}/checkpoint.json").write_text("")
+    process.send_signal(signal.SIGCONT)
+    eventually(lambda: min(batch.checkpointed(), default=0) > damaged and batch.checkpointed()[1:])
+    end_after(batch, process, "")
+
+    def change_the_chain(path):
+        head = json.loads((path / "checkpoint.json").read_text())
+        chain = head["origin"]["chain"]
+        head["origin"]["chain"] = "AB"[chain[0] == "A"] + chain[1:]
+        (path / "checkpoint.json").write_text(json.dumps(head))
+
+    for restarts, damage in enumerate([change_the_chain, lambda p: (p / "bundle.zip").unlink()], 1):
+        newest, older = batch.checkpointed()
+        damage(batch.checkpoints / f"step-{newest:06d}")
+        batch.note_the_end(origin=older)
+        assert begin(batch, len(batch.lines()) + 5, restarts=restarts).wait(240) == 0, batch.said()
+        assert batch.check_that_it_went_on()
+        assert list(batch.checkpoints.glob(f"damaged-step-{newest:06d}-*"))
+
+
+@pytest.mark.skipif(len(usable_cpus()) < 3, reason="needs three cores")
+def test_no_result_is_replaced_while_another_host_may_have_its_step(site, monkeypatch):
+    """Of three hosts, each lacks some piece."""
+    batch = Batch(site)
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
+    kill_after_more_steps(batch, begin(batch, 100_000, "--checkpoint-every=1000"))
+    batch.note_a_kill()
+    before = batch.lines()
+
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4,n5")
+    (site / "bin/sinfo").write_text(
+        '#!/bin/sh\ncase "$*" in *--states*) printf "n1 idle\\nn2 idle\\nn3 mixed\\n" ;;\n'
+        '*) echo "$SLURM_JOB_NODELIST" | tr , "\\n" | sed -E "s/n(.)/& 127.0.0.\\1/" ;; esac\n'
+    )
+    describe_job(site, Restarts=1)
+    assert begin(batch, 100_000, restarts=1).wait(240) == 0, batch.said()
+    id = os.environ["SLURM_JOB_ID"]
+    requests = f"requeue {id}\nupdate JobId={id} ReqNodeList=n1,n2,n3\n"
+    assert (site / "requests").read_text() == requests and batch.lines() == before
+
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n4,n5")
+    assert begin(batch, 100_000, restarts=2).wait(240) == 1
+    assert "sbatch --nodelist=n1,n2,n3" in batch.said() and batch.lines() == before
+
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
+    batch.log.unlink()
+    end_after(batch, begin(batch, 100_000, restarts=3), "goes on from")
+    assert batch.check_that_it_went_on() == [] and not (batch.out / "superseded").exists()
+
+
+@pytest.mark.parametrize("is_exact", [True, False])
+def test_other_hosts_go_on_with_the_same_results_or_by_an_order(site, monkeypatch, is_exact):
+    batch = Batch(site, is_exact)
+    kill_after_more_steps(batch, begin(batch, 100_000, "--checkpoint-every=1000"))
+    batch.note_a_kill() if is_exact else batch.note_the_end()
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4")
+    order = [] if is_exact else ["--give-up-copies"]
+    assert begin(batch, len(batch.lines()) + 5, *order, restarts=1).wait(240) == 0, batch.said()
+    assert bool(batch.check_that_it_went_on()) == (batch.out / "superseded").exists() != is_exact
+    assert "left on n1, n2 are no longer needed" in batch.said()
+
+
+def test_a_takeover_waits_for_a_host_of_its_job_that_is_silent_for_a_while(site):
+    (site / "n1-has-left").touch()
+    assert job._absence_check({"n1", "n2"})({"n1", "n2", "n3"}) == {"n1", "n3"}
+
+
+def test_a_job_does_not_call_a_folder_with_a_gap_complete(site):
+    batch = Batch(site)
+    assert run_chain(batch).returncode == 0
+    (batch.out / "gaps.json").write_text('[{"first": 3, "last": 4, "reason": "they are gone"}]')
+    again = run_chain(batch)
+    assert again.returncode == 1 and "they are gone" in again.stderr
+
+
+def test_a_copy_of_a_jobs_folders_does_not_own_its_hosts_data(site):
+    batch = Batch(site)
+    process = begin(batch, 100_000)
+    eventually(lambda: batch.lines() or process.poll() is not None, 240)
+    kill(processes_in(site))
+    jobs, run = site / "my out.jobs", json.loads((batch.out / "run.json").read_text())["run"]
+    copy = shutil.copytree(jobs, site / "copy.jobs", symlinks=True)
+    assert starts.left_data(copy, run).visit("n1") == Left()
+    shutil.rmtree(jobs)  # Now it was moved.
+    assert starts.left_data(copy, run).visit("n1").data
+
+
+def test_a_takeover_has_no_deadline_while_the_run_computes(monkeypatch):
+    def status(phase):
+        record = SimpleNamespace(saved=9, published=9, phase=phase, degraded=False)
+        return SimpleNamespace(record=record, reason="a reason")
+
+    now = [0.0]
+    monkeypatch.setattr(job, "time", SimpleNamespace(monotonic=lambda: now[0]))
+    check = job._progress_check()
+    for now[0] in (0, 1000, 5000):
+        check(status(Phase.RUNNING))
+    now[0] += 601
+    with pytest.raises(LockstepError, match="does not get on"):
+        check(status(Phase.RECOVERING))
+
+
+@pytest.mark.parametrize(
+    ("record", "start"),
+    [
+        ("JobId={id} JobName=a\n Restarts=0\n", ("{id}", 0)),
+        (
+            "JobId=3 ArrayJobId={id} ArrayTaskId=1 JobName=a\n Restarts=0\n\n"
+            "JobId={id} ArrayJobId={id} ArrayTaskId=2 JobName=Restarts=9\n Restarts=4\n",
+            ("{id}_2", 4),
+        ),
+    ],
+)
+def test_a_job_does_not_take_itself_for_the_one_that_submitted_it(site, monkeypatch, record, start):
+    for name in ("ARRAY_JOB_ID", "ARRAY_TASK_ID", "RESTART_COUNT"):
+        monkeypatch.setenv(f"SLURM_{name}", "7")
+    id = os.environ["SLURM_JOB_ID"]
+    (site / "job").write_text(record.format(id=id))
+    slurm.use_own_ids()
+    assert slurm.Start.this() == slurm.Start("", start[0].format(id=id), start[1])
