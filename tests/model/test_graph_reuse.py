@@ -58,6 +58,7 @@ def run(folder, extra, more=""):
         ("step.when(lambda number: number % 20 == 7)", ""),
         ("sum([step.when(lambda number: number % n == 7) for n in (20, 900)])", ""),
         ("step.previous('slow').value", ""),
+        ("step.when(lambda n: n > 30 and step.when(lambda m: m % 20 == 7))", ""),
         ("len(step.names)", "if step.when(lambda number: number > 30): step.save('late', 1)"),
     ],
 )

@@ -95,7 +95,12 @@ IN_A_STEP = [
     (lambda s: add(s.read("k", s.neighbours[0])), "task add waits for 'k' from partition 2"),
     (lambda s: s.share("k", add(s.read("k", s.neighbours[1]))), "partition 2: task add waits"),
     (lambda s: s.reduce(max if s.partition else min, 1), "waits for reduce min (collective call"),
-    (lambda s: [total(s) for _ in range(1 + s.partition)], "as many collective calls (1)"),
+    (lambda s: [total(s) for _ in range(1 + s.partition)], "(collective call 1 of 2)"),
+    (lambda s: s.publish("k", [same(1)]), "publish('k') is given a block of one partition"),
+    (lambda s: s.publish_all({"a": total(s), "b": same(1)}), "publish_all() is given a block of"),
+    (lambda s: s.publish("m", add(s.counter, s.partition)), "publish('m') is given a block of one"),
+    (lambda s: s.publish("n", [add(s.allsum([1]), s.partition)]), "publish('n') is given a block"),
+    (lambda s: s.allsum([same(None), 1.0]), "allsum() is given None"),
 ]
 
 
@@ -137,6 +142,18 @@ def test_a_misspelt_carried_name_does_not_restart_the_sum(first_read, reduced):
 
     with refused("carried('totl') names nothing that the step before carried. It carried 'total'"):
         results(analyse, steps=2)
+
+
+@pytest.mark.parametrize("function", ["start", "simulate"])
+@pytest.mark.parametrize("surplus", [lambda s: s.broadcast(300), lambda s: s.exchange(300)])
+def test_unequal_collective_calls_never_pair_up(function, surplus):
+    def declare(step):
+        if step.partition == 0:
+            surplus(step)
+        step.save("dt", surplus(step))
+
+    with refused("the program cannot go on"):
+        results(**{function: declare})
 
 
 def test_a_block_cannot_be_smuggled_out_of_its_step():

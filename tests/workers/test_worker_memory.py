@@ -133,6 +133,12 @@ def test_padding_is_no_part_of_a_block(dtype, wrap):
     assert len(contents) == 1
 
 
+@pytest.mark.parametrize("dtype", [np.longdouble, np.clongdouble])
+def test_padding_is_cleared_in_a_workers_later_arrays_too(bench, dtype):
+    blobs = [bench.run(lambda byte=byte: dirty(np.dtype(dtype), byte)) for byte in (1, 2, 3)]
+    assert len({bytes(bytes_of(blob)) for blob in blobs}) == 1
+
+
 @pytest.mark.parametrize(
     "array",
     [
@@ -141,6 +147,9 @@ def test_padding_is_no_part_of_a_block(dtype, wrap):
         np.arange(24).reshape(4, 6)[::-1, 1:4],
         np.ones(3, [("x", "f8"), ("y", "f8")])[["y", "x"]],
         np.ones(3, np.dtype(float, metadata={"unit": "nm"})),
+        np.ones(3, np.dtype([("kind", "i4"), ("mass", "f8")], align=True)),
+        np.ones(3, [("pair", np.dtype([("kind", "i4"), ("mass", "f8")], align=True), 2)]),
+        np.ones(3, np.dtype((np.record, [("x", "f8")]))),
         np.arange(3).astype(">i4"),
         np.array(["2027-01-06"], "M8[D]"),
         np.ma.masked_less(np.arange(4), 2),
@@ -150,7 +159,8 @@ def test_padding_is_no_part_of_a_block(dtype, wrap):
 )
 def test_a_task_gets_the_array_that_pickle_would_give_it(bench, array):
     def traits(x):
-        return type(x), x.dtype, str(x.dtype.metadata), x.shape, x.ravel(order="K").tolist()
+        values = str(x.ravel(order="K").tolist())
+        return type(x), x.dtype, pickle.dumps(x.dtype), x.shape, values
 
     expected = traits(pickle.loads(pickle.dumps(array, protocol=5)))
     assert bench.value(bench.run(traits, bench.run(lambda: array))) == expected

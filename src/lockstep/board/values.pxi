@@ -75,7 +75,8 @@ cdef class Form:
     cdef Py_ssize_t shape[DIMENSIONS_MAX]
 
     def __init__(self, bytes text, dtype, tuple tail):
-        self.text, self.dtype, self.builtin = text, dtype, dtype.isbuiltin == 1
+        self.text, self.dtype = text, dtype
+        self.builtin = dtype.isbuiltin == 1 and dtype.char not in "gG"  # Those have padding.
         self.ndim, self.row_bytes = 1 + len(tail), lay_out(self.shape, (1, *tail), dtype)
 
     cdef inline bint fits(self, Array *array) except -1:

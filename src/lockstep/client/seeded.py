@@ -1,6 +1,6 @@
-"""Runs a program's file inline, in a child process that hashes strings as a worker does.
+"""Runs a program's file inline, in a child process with the environment of a worker.
 
-A set of strings iterates in the order of their hashes, and a process cannot change its seed.
+A process cannot change the seed of its hashes, nor the threads with which it has loaded a file.
 """
 
 import os
@@ -12,19 +12,21 @@ from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 
 from lockstep.errors import ProgramError
+from lockstep.model.environment import OF_TASKS
 from lockstep.protocol.result import Result
 
 
 def is_needed() -> bool:
     """Not under a debugger, which could not follow the program there."""
-    return bool(sys.flags.hash_randomization) and sys.gettrace() is None
+    differs = sys.flags.hash_randomization or not OF_TASKS.items() <= os.environ.items()
+    return bool(differs) and sys.gettrace() is None
 
 
 def results(path: Path) -> Generator[Result, None, None]:
     """The child computes a step only when asked, and shares the terminal for `breakpoint()`."""
     ours, theirs = Pipe()
     command = [sys.executable, "-P", "-m", __name__, str(theirs.fileno())]
-    environment = os.environ | {"PYTHONHASHSEED": "0", "PYTHONPATH": os.pathsep.join(sys.path)}
+    environment = os.environ | OF_TASKS | {"PYTHONPATH": os.pathsep.join(sys.path)}
     with theirs:
         child = subprocess.Popen(command, env=environment, pass_fds=[theirs.fileno()])
     with child, ours:

@@ -3,8 +3,8 @@
 In reading order:
 
     What a researcher writes  program, task, step, context, settings
-    From a step to a graph    unfold, builder, loop
-    From a graph to a result  publishing
-    From a file to a bundle   loading, imports, pickling, manifest, bundle
+    From a step to a graph    unfold, builder, loop, look_ahead
+    From a graph to a result  tally, publishing
+    From a file to a bundle   loading, imports, pickling, own_classes, manifest, bundle
     Errors                    tracebacks
 """

@@ -13,6 +13,9 @@ from lockstep.protocol.graph import Export, Graph, Imports, Task, View
 ELSEWHERE = -1
 """The slot of a block that exists on partition 0 only."""
 
+COUNT = "\0"
+"""In a label, it stands for the count of all collective calls, which is known only at the end."""
+
 TASKS_MAX = 1_000_000
 _UNKNOWN = object()
 _NO_VALUE = (
@@ -26,7 +29,7 @@ active: "Builder | None" = None
 class Block:
     """A value that will exist: pass it to tasks, which receive the value itself."""
 
-    __slots__ = ("_builder", "_load", "_turn", "_value", "depth", "reduced", "slot")
+    __slots__ = ("_builder", "_load", "_turn", "_value", "depth", "made_here", "reduced", "slot")
 
     def __init__(
         self,
@@ -42,6 +45,7 @@ class Block:
         self.slot = slot
         self.depth = 0  # Of the tasks that read it: see `Task.depth`.
         self.reduced = reduced  # It derives from reductions alone, so it is the same everywhere.
+        self.made_here = False  # By a task, whose plain arguments may differ among partitions.
 
     @property
     def value(self) -> Any:
@@ -162,7 +166,9 @@ class Builder:
         self.busy = False  # A task has the present rank.
         self._used: list[Block] = []
         self._groups: dict[tuple[int, ...], int] = {}
-        self._exported: set[int] = set()
+        self.collectives = 0
+        self._exported: dict[str, tuple[Export, int]] = {}  # With the source.
+        self._imported: list[Imports] = []
 
     def blocks(self, count: int, reduced: bool = False) -> list[Block]:
         first = self.graph.slots
@@ -189,6 +195,11 @@ class Builder:
         self._used.append(self.own(block))
         return len(self._used) - 1
 
+    def blocks_in(self, value: Any) -> list[Block]:
+        self._used = []
+        pickling.dumps(value, references)
+        return self._used
+
     def call(
         self,
         name: str,
@@ -213,7 +224,7 @@ class Builder:
         task = Task(name, call, inputs, blocks[0].slot, count, self.rank, controls, wide=wide)
         task.depth = max((block.depth for block in self._used), default=0)
         for block in blocks:
-            block.depth = task.depth + 1
+            block.depth, block.made_here = task.depth + 1, True
         self.graph.tasks.append(task)
         self.busy = True
         return blocks
@@ -227,7 +238,7 @@ class Builder:
         if self.own(parent).slot == ELSEWHERE:
             return parent
         [block] = self.blocks(1, parent.reduced)
-        block.depth = parent.depth
+        block.depth, block.made_here = parent.depth, parent.made_here
         self.graph.views.append(View(block.slot, parent.slot, index, count))
         return block
 
@@ -245,17 +256,25 @@ class Builder:
         return self.call("copy", _same, (value,))[0]
 
     def export(self, label: str, block: Block, source: int, targets: Sequence[int]) -> None:
-        address = address_of(label, source)
-        if address in self._exported:
-            raise ProgramError(f"{label} is given out twice in one step")
-        self._exported.add(address)
-        self.graph.exports.append(Export(block.slot, address, self._group(targets)))
+        if label in self._exported:
+            raise ProgramError(f"{label.replace(COUNT, '')} is given out twice in one step")
+        self._exported[label] = (given := Export(block.slot, 0, self._group(targets)), source)
+        self.graph.exports.append(given)
 
     def take(self, label: str, sources: Sequence[int]) -> list[Block]:
         self.rank, self.busy = self.rank + self.busy, False
-        address, group = address_of(label, 0), self._group(sources)
-        self.graph.imports.append(Imports(self.graph.slots, address, group, label))
+        self._imported.append(taken := Imports(self.graph.slots, 0, self._group(sources), label))
+        self.graph.imports.append(taken)
         return self.blocks(len(sources))
+
+    def _address(self) -> None:
+        """With the count in their labels, partitions that differ in their calls never pair up."""
+        count = f" of {self.collectives}"
+        for label, (given, source) in self._exported.items():
+            given.address = address_of(label.replace(COUNT, count), source)
+        for taken in self._imported:
+            taken.label = taken.label.replace(COUNT, count)
+            taken.address = address_of(taken.label, 0)
 
     def _group(self, partitions: Sequence[int]) -> int:
         index = self._groups.setdefault(tuple(partitions), len(self._groups))
@@ -267,6 +286,7 @@ class Builder:
         """Marks the tasks that other partitions wait for, and the outputs that go to disk."""
         graph = self.graph
         self._used = []  # Or a cycle would keep the piece's arrays beyond the unfolding.
+        self._address()
         urgency.mark(graph)
         stored = {*graph.kept.values(), graph.result}
         _mark_hashed(graph.tasks, stored)

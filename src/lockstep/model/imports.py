@@ -8,7 +8,8 @@ import importlib.util
 import site
 import sys
 import sysconfig
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import CodeType
 
@@ -16,6 +17,7 @@ APP_PACKAGES = ("lammps", "numba", "numpy")
 """They count as installed wherever they lie: a site's `module load` puts them on `PYTHONPATH`."""
 
 _SUFFIXES = (".py", *importlib.machinery.EXTENSION_SUFFIXES)
+_IMPORTERS = ("import_module", "__import__")
 _NEVER_ON_A_NODE = ("__name__ == '__main__'", "TYPE_CHECKING", "typing.TYPE_CHECKING")
 
 
@@ -84,6 +86,36 @@ class Imports:
         )
 
 
+class _Travelled:
+    """Finds modules before `sys.path` can, which may name the user's folders as they are now."""
+
+    def __init__(self) -> None:
+        self.folders: Mapping[str, Path] = {}
+
+    def find_spec(self, name: str, *_: object, **__: object) -> ModuleSpec | None:
+        if name not in self.folders:
+            return None
+        spec = PathFinder.find_spec(name, [str(self.folders[name])])
+        if spec is not None and spec.origin is None:  # A namespace would go on to `sys.path`.
+            spec.submodule_search_locations = [str(self.folders[name] / name)]
+        return spec
+
+
+_travelled = _Travelled()
+
+
+def import_from(folders: Mapping[str, Path]) -> None:
+    """From now on, each of these top-level modules comes from its folder."""
+    _travelled.folders = folders
+    if _travelled not in sys.meta_path:
+        sys.meta_path.insert(0, _travelled)
+
+
+def top_of(file: str) -> str:
+    """The top-level module of one of `Imports.files`."""
+    return file.partition("/")[0].partition(".")[0]
+
+
 def installed_version(package: str) -> str | None:
     try:
         return importlib.metadata.version(package)
@@ -115,11 +147,16 @@ def _places(name: str) -> list[Path]:
 
 def _imported_by(code: CodeType, package: str) -> Iterator[tuple[str, bool]]:
     """Names of modules, and whether each is certain to be one."""
-    if {"import_module", "__import__"}.intersection(code.co_names):
+    if any(name in code.co_names for name in _IMPORTERS):
         for text in code.co_consts:
             if isinstance(text, str) and all(map(str.isidentifier, text.strip(".").split("."))):
                 yield text.strip("."), False
     steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+    loads = [each for each in steps if each.opname != "PUSH_NULL"]
+    for function, text, call in zip(loads, loads[1:], loads[2:], strict=False):
+        is_whole = text.opname == "LOAD_CONST" and call.opname in ("PRECALL", "CALL")
+        if is_whole and function.argval in _IMPORTERS and isinstance(text.argval, str):
+            yield text.argval, True
     for level, members, step in zip(steps, steps[1:], steps[2:], strict=False):
         if step.opname == "IMPORT_NAME":
             try:

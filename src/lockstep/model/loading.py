@@ -3,7 +3,6 @@
 import importlib
 import importlib.util
 import os
-import pickle
 import re
 import sys
 from collections.abc import Iterator, Mapping
@@ -17,13 +16,14 @@ from lockstep.errors import ProgramError
 from lockstep.model import builder, context
 from lockstep.model.imports import Imports
 from lockstep.model.manifest import Input, Manifest
+from lockstep.model.own_classes import MODULE_NAME as MODULE_NAME
+from lockstep.model.own_classes import load_program
 from lockstep.model.program import Program
 from lockstep.model.settings import read_toml
 from lockstep.model.task import registering
 from lockstep.scratch import OpenFile
 
 APPS = ("synthetic", "md", "lammps")
-MODULE_NAME = "lockstep_program"
 _LAMMPS_COMMAND = re.compile(rb"(?m)^[ \t]*(run|minimize|include|jump|units|pair_style)[ \t]")
 
 
@@ -134,7 +134,7 @@ def load(
     global origin
     if not path.is_file():
         raise ProgramError(f"{path} does not exist")
-    origin = _Origin(path.resolve().parent, dict(inputs or {}), earlier=earlier)
+    origin = _Origin(place_of(path).parent, dict(inputs or {}), earlier=earlier)
     origin.has_travelled = inputs is not None
     if str(origin.folder) not in sys.path:
         sys.path.insert(0, str(origin.folder))
@@ -145,6 +145,12 @@ def load(
     return program
 
 
+def place_of(path: Path) -> Path:
+    """Where a program's relative paths start. A linked script reads the files beside the link."""
+    is_script = path.suffix.lower() not in (".py", ".toml", ".pickle")
+    return path.parent.resolve() / path.name if is_script else path.resolve()
+
+
 def _load(path: Path) -> Program:
     match path.suffix.lower():
         case ".py":
@@ -152,8 +158,7 @@ def _load(path: Path) -> Program:
         case ".toml":
             return _from_run_file(path)
         case ".pickle":
-            program: Program = pickle.loads(path.read_bytes())
-            return program
+            return load_program(path.read_bytes())
     if _LAMMPS_COMMAND.search(path.read_bytes()):
         return _built("lammps", {"input": path.name})
     raise ProgramError(f"{path} is neither a .py program nor a .toml run file nor a LAMMPS script")

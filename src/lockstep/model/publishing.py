@@ -48,6 +48,16 @@ def pack_result(
     return packed, Receipt(step, snapshot, previous, result.hash_of(packed))
 
 
+def bytes_of(name: object, value: Any) -> bytes:
+    """Equal for values that are published alike."""
+    if isinstance(value, Mapping):
+        return msgspec.msgpack.encode(
+            [(str(key), bytes_of(key, each)) for key, each in value.items()]
+        )
+    file = _as_file(value)
+    return bytes(_json(str(name), value)) if file is None else bytes(file.data)
+
+
 def _entries(published: list[tuple[str | None, Any]]) -> list[tuple[str, Any]]:
     entries = []
     for name, value in published:

@@ -11,7 +11,7 @@ import numpy as np
 
 from lockstep.errors import ProgramError
 from lockstep.model import loop
-from lockstep.model.builder import ELSEWHERE, Block, Builder, Turn
+from lockstep.model.builder import COUNT, ELSEWHERE, Block, Builder, Turn
 from lockstep.protocol.graph import COUNTER, DIGEST, REUSES_MAX, Validity
 
 FAN_IN = 8
@@ -54,9 +54,9 @@ class Step:
         self._builder = builder
         self._given = {name: builder.known(load) for name, load in sorted(piece.items())}
         builder.graph.given = {name: block.slot for name, block in self._given.items()}
-        self._collectives = 0
         self._scope = ""
         self._knows_number = False
+        self._tried: int | None = None  # The later step on which a question is being tried.
         self._alike: Sequence[int] = range(number + 1, min(number + 1 + REUSES_MAX, steps))
         """The later steps that have given the same answers to `when`."""
         # Made now, since a slot that is made in the body of a loop is the body's.
@@ -75,9 +75,11 @@ class Step:
 
     def when(self, question: Callable[[int], Answer]) -> Answer:
         """`question(step.number)`. The graph may serve later steps that give an equal answer."""
+        if self._tried is not None:  # It is part of another question.
+            return question(self._tried)
         answer = question(self._number)
         if not self._knows_number:  # At once, for a question's variables may change, as in a loop.
-            self._alike = [each for each in self._alike if _gives(question, each, answer)]
+            self._alike = [each for each in self._alike if self._gives(question, each, answer)]
         return answer
 
     def exchange(
@@ -178,11 +180,11 @@ class Step:
         parts = [*map(builder.here, blocks)]
         for family in children:
             parts += builder.take(label, family)
-        own = parts[0] if len(parts) == 1 else self._add_up(parts)
+        own = parts[0] if len(parts) == 1 else self._add_up(_add_some, parts)
         if parent is None:
             roots = range(0, self.partitions, stride)
             self._give(label, own, roots)
-            total = self._add_up(builder.take(label, roots))
+            total = self._add_up(_add_up, builder.take(label, roots))
         else:
             self._give(label, own, [root + parent])
             [total] = builder.take(f"the result of {label}", [root + parent])
@@ -208,6 +210,15 @@ class Step:
             self._scope = ""
         return final
 
+    def _gives(self, question: Callable[[int], Any], number: int, answer: Any) -> bool:
+        self._tried = number
+        try:
+            return bool(question(number) == answer)
+        except Exception:  # That step is then declared, and fails by itself if it must.
+            return False
+        finally:
+            self._tried = None
+
     def _reduce(self, label: str, combine: Callable[[Any, Any], Any], block: Any) -> Block:
         builder = self._builder
         parent, families = _tree(self.partition, self.partitions)
@@ -228,8 +239,8 @@ class Step:
             self._give(label, total, [child for family in families for child in family])
         return Block(builder, total.slot, reduced=True)
 
-    def _add_up(self, parts: list[Block]) -> Block:
-        [total] = self._builder.call("allsum", _add_up, parts)
+    def _add_up(self, add: Callable[..., Any], parts: list[Block]) -> Block:
+        [total] = self._builder.call("allsum", add, parts)
         task = self._builder.graph.tasks[-1]
         task.builtin = task.sums = True
         return total
@@ -261,15 +272,15 @@ class Step:
             raise ProgramError(f"{verb}() takes a name first, not {type(name).__name__}")
         if name in kept:
             raise ProgramError(f"{verb}() is called twice for {name!r}")
-        kept[name] = self._builder.here(block).slot
+        kept[str(name)] = self._builder.here(block).slot
 
     def _outside_repeat(self, verb: str) -> None:
         if self._scope:
             raise ProgramError(f"{verb}() cannot be called in the body of repeat()")
 
     def _next_label(self, verb: str) -> str:
-        self._collectives += 1
-        return f"{verb} (collective call {self._collectives})"
+        self._builder.collectives += 1
+        return f"{verb} (collective call {self._builder.collectives}{COUNT})"
 
     def _label(self, key: Hashable) -> str:
         return f"{_plain(key)!r}{self._scope}"
@@ -293,7 +304,8 @@ class SimulationStep(Step):
 class AnalysisStep(Step):
     def __init__(self, *args: Any) -> None:
         super().__init__(*args)
-        self._published: list[tuple[str | None, Any]] = []
+        self._published: list[tuple[str | None, Block]] = []
+        self._to_compare: list[tuple[str | None, Block]] = []  # All partitions must make the same.
         self._carried: dict[str, Block] = {}
         self._carrying: set[str] = set()  # Also the names that only partition 0 keeps.
 
@@ -306,12 +318,13 @@ class AnalysisStep(Step):
         self._outside_repeat("carried")
         if name not in self._carried:
             [self._carried[name]] = self._builder.blocks(1)
-            self._builder.graph.carried[name] = self._carried[name].slot
+            self._builder.graph.carried[str(name)] = self._carried[name].slot
         return self._carried[name]
 
     def carry(self, name: str, block: Any) -> None:
         """Keeps a block for this partition's analysis of the next step."""
-        if not isinstance(block, Block) or block.slot != ELSEWHERE:
+        block = block if isinstance(block, Block) else self._builder.copy(block)
+        if block.slot != ELSEWHERE:
             self._keep("carry", name, block)
         self._carrying.add(name)
 
@@ -332,20 +345,25 @@ class AnalysisStep(Step):
 
     def _publish(self, name: str | None, block: Any) -> None:
         self._outside_repeat("publish")
+        builder = self._builder
+        inside = [each for each in builder.blocks_in(block) if each.slot != ELSEWHERE]
+        if self.partition and not all(each.reduced for each in inside):
+            raise of_one_partition(name)
+        made = (each for each in inside if each.reduced and each.made_here)
+        self._to_compare += [(name, each) for each in made if self.partitions > 1]
         if self.partition == 0:
+            if not isinstance(block, Block):
+                block = builder.copy(block)  # Now, since the caller may go on to change it.
+                builder.graph.tasks[-1].builtin = True
             self._published.append((name, block))
-        elif isinstance(block, Block) and block.slot != ELSEWHERE and not block.reduced:
-            raise ProgramError(
-                f"publish({name!r}) is given a block of one partition; "
-                "combine all partitions' blocks with reduce() or gather() first"
-            )
 
 
-def _gives(question: Callable[[int], Any], number: int, answer: Any) -> bool:
-    try:
-        return bool(question(number) == answer)
-    except Exception:  # That step is then declared, and fails by itself if it must.
-        return False
+def of_one_partition(name: str | None) -> ProgramError:
+    call = "publish_all()" if name is None else f"publish({name!r})"
+    return ProgramError(
+        f"{call} is given a block of one partition; "
+        "combine all partitions' blocks with reduce() or gather() first"
+    )
 
 
 def _tree(partition: int, partitions: int) -> tuple[int | None, list[range]]:
@@ -368,8 +386,15 @@ def _fold(combine: Callable[[Any, Any], Any], first: Any, rest: list[Any]) -> An
 
 
 def _add_up(*parts: Any) -> Any:
-    """The board's `sums.pxi` gives the same. None stands for partitions without blocks."""
-    arrays = [np.asarray(each) for each in parts if each is not None]
+    total = _add_some(*parts)
+    return 0.0 if total is ... else total
+
+
+def _add_some(*parts: Any) -> Any:
+    """The board's `sums.pxi` gives the same. `...` stands for partitions without blocks."""
+    if any(each is None for each in parts):
+        raise ProgramError("allsum() is given None: does a task lack its `return`?")
+    arrays = [np.asarray(each) for each in parts if each is not ...]
     for each in arrays:
         if each.dtype.kind not in "biuf":
             raise ProgramError(f"allsum() adds real numbers, not values of type {each.dtype}")
@@ -377,7 +402,7 @@ def _add_up(*parts: Any) -> Any:
             shapes = f"{arrays[0].shape} and {each.shape}"
             raise ProgramError(f"allsum() adds blocks of one shape, not of {shapes}")
     if not arrays:
-        return None
+        return ...
     with np.errstate(all="ignore"):
         total = functools.reduce(np.add, (each.astype(float, order="C") for each in arrays))
     return total if total.ndim else float(total)

@@ -1,6 +1,7 @@
 """Tasks, and the blocks that pass between them."""
 
 import functools
+import operator
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
@@ -43,7 +44,7 @@ class Task:
         self.function = function
         self.name: str = getattr(function, "__name__", type(function).__name__)
         self.outputs = outputs
-        self.wide = wide
+        self.wide = bool(wide)
         self._key: tuple[str, int] | None = None
         if _loading is not None:
             _loading[self.name] += 1
@@ -65,13 +66,14 @@ class Task:
         calls of one name are expected to take about equally long.
         """
         several = outputs is not None or self.outputs != 1
-        count = self.outputs if outputs is None else outputs
+        count = operator.index(self.outputs if outputs is None else outputs)
+        name = str(name or self.name)
         if count < 1:
             raise ProgramError(f"task {self.name} needs at least one output, not {count}")
 
         def declare(*args: Any, **kwargs: Any) -> Block | list[Block]:
             blocks = builder.current().call(
-                name or self.name, self, args, kwargs, count if several else None, after, self.wide
+                name, self, args, kwargs, count if several else None, after, self.wide
             )
             return blocks if several else blocks[0]
 

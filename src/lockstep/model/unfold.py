@@ -1,12 +1,15 @@
 """Calls a program's function for one step and partition, and returns the graph it declared."""
 
+from typing import Any
+
 from lockstep.errors import ProgramError
-from lockstep.model import builder, look_ahead
+from lockstep.model import builder, look_ahead, tally
 from lockstep.model.builder import Builder
 from lockstep.model.program import Program
 from lockstep.model.publishing import pack_result
 from lockstep.model.step import AnalysisStep, Piece, SimulationStep, Step
-from lockstep.protocol.graph import COUNTER, DIGEST, START, Graph, Side, add_digests
+from lockstep.protocol.graph import COUNTER, DIGEST, START, Graph, Side
+from lockstep.protocol.result import Receipt
 from lockstep.words import few
 
 _CHAIN = "lockstep receipt"
@@ -28,7 +31,6 @@ def unfold(
             declared = analysis = AnalysisStep(*arguments)
             program.analyse(analysis)
             _add_name_check(recorder, analysis)
-            _add_carry_check(recorder, analysis)
             _add_result(recorder, analysis)
         _copy_borrowed(recorder)
         look_ahead.limit(recorder.graph, look_ahead.rounds_for(cores, program.partitions))
@@ -62,41 +64,40 @@ def _check_names(read: dict[str, object], unread: dict[str, object]) -> None:
         )
 
 
-def _add_carry_check(recorder: Builder, step: AnalysisStep) -> None:
-    """A step that only reads is sound if an earlier one carried. A mark remembers that.
+def _add_result(recorder: Builder, step: AnalysisStep) -> None:
+    """Ties the result to the snapshot that it saw, and to the result before."""
+    first = len(recorder.graph.tasks)
+    said = (step._from_node(DIGEST), sorted(step._carried), bool(step._carrying), step._to_compare)
+    [own] = recorder.call("tally", tally.of_partition, said)
+    total = step._reduce(step._next_label("the end of analyse()"), tally.add, own)
+    if step.partition == 0:
+        before = (step.carried(_HAS_CARRIED), step.carried(_CHAIN))
+        arguments = (step.counter, total, *before, step._published)
+        packed, has_carried, receipt = recorder.call("publish", _conclude, arguments, outputs=3)
+        recorder.graph.result = packed.slot
+        step.carry(_CHAIN, receipt)
+        step.carry(_HAS_CARRIED, has_carried)
+    for task in recorder.graph.tasks[first:]:
+        task.builtin = True
 
-    Partition 0 alone can tell, since only it keeps what comes from a `reduce`.
-    """
-    if step.partition == 0 and step._carried and not step._carrying and step.when(bool):
-        arguments = (dict(step._carried), step.carried(_HAS_CARRIED))
-        [mark] = recorder.call("carried", _check_carried, arguments)
-        recorder.graph.tasks[-1].builtin = True
-        step.carry(_HAS_CARRIED, mark)
 
-
-def _check_carried(read: dict[str, object], has_carried: bool | None) -> bool:
-    if not has_carried and all(value is None for value in read.values()):
-        name = min(read)
+def _conclude(
+    step: int,
+    total: tally.Tally,
+    had_carried: bool | None,
+    before: Receipt | None,
+    published: list[tuple[str | None, Any]],
+) -> tuple[bytes, bool, Receipt]:
+    """Stored state of an earlier release may lack `had_carried`, and may have carried."""
+    has_carried = total.carries or (step > 0 and had_carried is not False)
+    if step > 0 and total.reads and not has_carried:
+        name = min(total.reads)
         raise ProgramError(
             f"carried({name!r}) is read, but no step has carried anything: "
             f"call step.carry({name!r}, ...), with None until there is a value"
         )
-    return True
-
-
-def _add_result(recorder: Builder, step: AnalysisStep) -> None:
-    """Ties the result to the snapshot that it saw, and to the result before."""
-    first = len(recorder.graph.tasks)
-    # With the count in the label, partitions whose calls pair up wrongly never publish.
-    label = f"the end of an analyse() with as many collective calls ({step._collectives})"
-    snapshot = step._reduce(label, add_digests, step._from_node(DIGEST))
-    if step.partition == 0:
-        arguments = (step.counter, snapshot, step.carried(_CHAIN), step._published)
-        packed, receipt = recorder.call("publish", pack_result, arguments, outputs=2)
-        recorder.graph.result = packed.slot
-        step.carry(_CHAIN, receipt)
-    for task in recorder.graph.tasks[first:]:
-        task.builtin = True
+    packed, receipt = pack_result(step, total.snapshot, before, published)
+    return packed, has_carried, receipt  # The node looks for a receipt in a task's last output.
 
 
 def _copy_borrowed(recorder: Builder) -> None:

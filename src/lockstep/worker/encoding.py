@@ -14,6 +14,7 @@ from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import NDArray
 
 from lockstep.errors import ProgramError
+from lockstep.model import own_classes
 from lockstep.protocol.arena import aligned
 from lockstep.protocol.graph import FORM_BYTES, FORM_INTEGER, FORM_LITERAL, FORM_NONE
 from lockstep.worker import padding
@@ -25,7 +26,7 @@ _NO_FORM = (None, False)
 def array_form(value: Any) -> tuple[bytes | None, bool]:
     """The form of an array that comes back the same from its rows alone, and whether its bytes
     can be copied as they are. Any other value has no such form, and is pickled."""
-    if type(value) is not np.ndarray or not value.ndim or (dtype := value.dtype).metadata:
+    if type(value) is not np.ndarray or not value.ndim or not _is_described(dtype := value.dtype):
         return _NO_FORM
     found = _array_form(dtype, value.shape[1:])
     if value.flags.c_contiguous:
@@ -65,12 +66,12 @@ def read(form: bytes, rows: int, data: Any) -> Any:
         index, count, whole = form[1:].split(b" ", 2)
         return _split(read(whole, -1, data), int(index), int(count))
     if form.isalnum():  # One part, as of a number.
-        return pickle.loads(data)
+        return own_classes.loads(data)
     at, parts, view = 0, [], memoryview(data)
     for size in map(int, form[1:].split()):
         parts.append(view[at : at + size])
         at += aligned(size)
-    return pickle.loads(parts[0], buffers=parts[1:])
+    return own_classes.loads(parts[0], parts[1:])
 
 
 def _split(whole: Any, index: int, count: int) -> NDArray[Any]:
@@ -90,6 +91,15 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             make, (dtype, _) = value.__reduce__()  # type: ignore[str-unpack]
             return make, (dtype, copy.tobytes())
         return copy.__reduce_ex__(5)
+
+
+def _is_described(dtype: np.dtype[Any]) -> bool:
+    """Whether it has nothing that a description leaves out, and that `==` overlooks too."""
+    if dtype.metadata or dtype.isalignedstruct or dtype.type is np.record:
+        return False
+    if dtype.subdtype is not None:
+        return _is_described(dtype.base)
+    return all(_is_described(dtype[name]) for name in dtype.names or ())
 
 
 @functools.lru_cache(maxsize=4096)

@@ -1,0 +1,135 @@
+"""A program means the same where it is submitted, on a node, inline, and after a resume."""
+
+import io
+import json
+import os
+import subprocess
+import sys
+import zipfile
+
+import pytest
+
+from lockstep.client.packing import pack
+from lockstep.model.imports import Imports
+
+WALK = """
+import dataclasses, enum, sys, lockstep
+
+class Phase(enum.Enum):
+    SOLID = 1
+
+@dataclasses.dataclass
+class State:
+    x: int
+    phase: Phase = Phase.SOLID
+
+    def advanced(self):
+        return dataclasses.replace(self, x=self.x + STRIDE * (self.phase is Phase.SOLID))
+
+advance = lockstep.task(lambda state: state.advanced())
+x_of = lockstep.task(lambda state: state.x)
+program = lockstep.Program(
+    start=lambda step: step.save("state", State(0)),
+    simulate=lambda step: step.save("state", advance(step.previous("state"))),
+    analyse=lambda step: step.publish("x", step.reduce(max, x_of(step.snapshot("state")))),
+    partitions=2, steps=STEPS, keep_every=1,
+)
+if __name__ == "__main__":
+    lockstep.run(program, nodes=2, cores=1, virtual_cores=True, out="out").wait()
+"""
+
+
+def python(folder, *words, **options):
+    command = [sys.executable, "-B", *words]
+    done = subprocess.run(command, cwd=folder, capture_output=True, text=True, **options)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def write_walk(folder, stride, steps):
+    (folder / "walk.py").write_text(WALK.replace("STRIDE", stride).replace("STEPS", steps))
+
+
+def on_a_node(path, folder):
+    """The first result of the program's bundle, in a process that has not loaded the program."""
+    zipfile.ZipFile(io.BytesIO(b"".join(pack(path).chunks()))).extractall(folder)
+    code = (
+        "import json, pathlib, lockstep; from lockstep.model import bundle; "
+        "print(json.dumps(next(lockstep.run_inline(bundle.load(pathlib.Path.cwd())))))"
+    )
+    return json.loads(python(folder, "-c", code))
+
+
+def test_a_resumed_program_object_gives_its_state_the_mended_class(tmp_path):
+    for stride, steps in ("1", "2"), ("100", "4"):
+        write_walk(tmp_path, stride, steps)
+        python(tmp_path, "walk.py")
+    lines = (tmp_path / "out/results.jsonl").read_text().splitlines()
+    assert [json.loads(line)["x"] for line in lines] == [1, 2, 102, 202]
+
+
+def test_a_kept_block_of_the_programs_own_class_is_read(tmp_path):
+    write_walk(tmp_path, "1", "2")
+    python(tmp_path, "-m", "lockstep", "run", "walk.py", "--inline", "--out", "out")
+    read = "lockstep.read_snapshot('out').piece(0)['state']"
+    assert (
+        python(tmp_path, "-c", f"import lockstep, walk; print({read} == walk.State(2))") == "True\n"
+    )
+    with pytest.raises(AssertionError, match="exactly one imported program must define"):
+        python(tmp_path, "-c", f"import lockstep; {read}")
+
+
+@pytest.mark.parametrize(
+    ("pattern", "folder", "expected"),
+    [
+        ("'data/*.txt'", "''", ["data/1.txt", "data/2.txt"]),
+        ("'./data/*.txt'", "''", ["./data/1.txt", "./data/2.txt"]),
+        ("'*.txt'", "HERE / 'data'", ["1.txt", "2.txt"]),
+        ("'*.txt'", "''", ["3.txt"]),
+        ("'*/*.txt'", "''", ["data/1.txt", "data/2.txt", "tables/t.txt"]),
+        ("'*.txt'", "'../apart'", ["4.txt"]),
+        ("'*.txt'", "'{top}/apart'", ["4.txt"]),
+        ("'{top}/*/4.txt'", "''", ["{top}/apart/4.txt"]),
+    ],
+)
+def test_a_node_lists_the_files_that_the_submitter_did(tmp_path, pattern, folder, expected):
+    top = tmp_path / "home"
+    for name in ["study/data/1", "study/data/2", "study/3", "study/tables/t", "apart/4"]:
+        (top / name).parent.mkdir(parents=True, exist_ok=True)
+        (top / f"{name}.txt").write_text(name)
+    (path := top / "study/main.py").write_text(
+        "from pathlib import Path; import lockstep; HERE = Path(__file__).parent\n"
+        "lockstep.input_file('tables/t.txt'), lockstep.input_file('./tables/t.txt')\n"
+        f"names = lockstep.input_names({pattern}, folder := {folder})\n".format(top=top)
+        + "paths = [lockstep.input_file(Path(folder, name)) for name in names]\n"
+        "analyse = lambda step: step.publish('names', names)\n"
+        "program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)\n"
+    )
+    assert on_a_node(path, tmp_path / "node")["names"] == [n.format(top=top) for n in expected]
+
+
+@pytest.mark.parametrize("call", ["importlib.import_module('psutil')", "__import__('psutil')"])
+def test_a_package_that_is_imported_by_its_name_is_required(call):
+    imports = Imports()
+    code = f"def fit():\n    print('pytest')\n    return {call}"
+    imports.add_code(compile(code, "main.py", "exec"), "")
+    assert [*imports.packages()] == ["psutil"]
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        ["-m", "lockstep", "run", "main.py", "--inline"],
+        ["-c", "import json, lockstep; print(json.dumps(*lockstep.run_inline('main.py')))"],
+    ],
+    ids=["command", "Python"],
+)
+def test_a_file_loads_inline_with_a_workers_one_thread(tmp_path, words):
+    (tmp_path / "main.py").write_text(
+        "import lockstep, numpy, threadpoolctl\n"
+        "threads = {each['num_threads'] for each in threadpoolctl.threadpool_info()}\n"
+        "analyse = lambda step: step.publish('threads', sorted(threads))\n"
+        "program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)\n"
+    )
+    many = os.environ | {"OPENBLAS_NUM_THREADS": "2", "PYTHONHASHSEED": "0"}
+    assert json.loads(python(tmp_path, *words, env=many))["threads"] == [1]
