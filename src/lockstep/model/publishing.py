@@ -13,6 +13,7 @@ from lockstep.errors import ProgramError
 from lockstep.protocol import result
 from lockstep.protocol.result import RESULT_BYTES_MAX, Receipt, Result
 
+_FILE_NAME_BYTES_MAX = 255
 _IMAGE_SUFFIXES = (".png", ".jpg", ".jpeg")
 
 
@@ -89,7 +90,11 @@ def _as_file(value: Any) -> File | None:
 def _path(name: str, step: int, suffix: str) -> str:
     if not re.fullmatch(r"\w[\w .-]{0,99}", name):
         raise ProgramError(f"{name!r} names a file: use letters, digits, spaces, '.', '-' and '_'")
-    return f"{'frames' if suffix in _IMAGE_SUFFIXES else 'files'}/{name}-{step:06d}{suffix}"
+    if len((file := f"{name}-{step:06d}{suffix}").encode()) > _FILE_NAME_BYTES_MAX:
+        raise ProgramError(
+            f"{name!r} is too long for a file, whose name has at most {_FILE_NAME_BYTES_MAX} bytes"
+        )
+    return f"{'frames' if suffix in _IMAGE_SUFFIXES else 'files'}/{file}"
 
 
 def _json(name: str, value: Any) -> msgspec.Raw:
