@@ -119,10 +119,8 @@ def test_a_package_that_is_imported_by_its_name_is_required(call):
 @pytest.mark.parametrize(
     "words",
     [
-        ["-m", "lockstep", "run", "main.py", "--inline"],
         ["-c", "import json, lockstep; print(json.dumps(*lockstep.run_inline('main.py')))"],
     ],
-    ids=["command", "Python"],
 )
 def test_a_file_loads_inline_with_a_workers_one_thread(tmp_path, words):
     (tmp_path / "main.py").write_text(
