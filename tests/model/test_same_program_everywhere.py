@@ -37,6 +37,12 @@ program = lockstep.Program(
 if __name__ == "__main__":
     lockstep.run(program, nodes=2, cores=1, virtual_cores=True, out="out").wait()
 """
+THREADS = """
+import lockstep, numpy, threadpoolctl
+threads = {each["num_threads"] for each in threadpoolctl.threadpool_info()}
+analyse = lambda step: step.publish("threads", sorted(threads))
+program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)
+"""
 
 
 def python(folder, *words, **options):
@@ -50,9 +56,12 @@ def write_walk(folder, stride, steps):
     (folder / "walk.py").write_text(WALK.replace("STRIDE", stride).replace("STEPS", steps))
 
 
-def on_a_node(path, folder):
-    """The first result of the program's bundle, in a process that has not loaded the program."""
+def unpack(path, folder):
     zipfile.ZipFile(io.BytesIO(b"".join(pack(path).chunks()))).extractall(folder)
+
+
+def on_a_node(folder):
+    """The first result of an unpacked bundle, in a process that has not loaded the program."""
     code = (
         "import json, pathlib, lockstep; from lockstep.model import bundle; "
         "print(json.dumps(next(lockstep.run_inline(bundle.load(pathlib.Path.cwd())))))"
@@ -105,7 +114,8 @@ def test_a_node_lists_the_files_that_the_submitter_did(tmp_path, pattern, folder
         "analyse = lambda step: step.publish('names', names)\n"
         "program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)\n"
     )
-    assert on_a_node(path, tmp_path / "node")["names"] == [n.format(top=top) for n in expected]
+    unpack(path, tmp_path / "node")
+    assert on_a_node(tmp_path / "node")["names"] == [n.format(top=top) for n in expected]
 
 
 @pytest.mark.parametrize("call", ["importlib.import_module('psutil')", "__import__('psutil')"])
@@ -116,18 +126,8 @@ def test_a_package_that_is_imported_by_its_name_is_required(call):
     assert [*imports.packages()] == ["psutil"]
 
 
-@pytest.mark.parametrize(
-    "words",
-    [
-        ["-c", "import json, lockstep; print(json.dumps(*lockstep.run_inline('main.py')))"],
-    ],
-)
-def test_a_file_loads_inline_with_a_workers_one_thread(tmp_path, words):
-    (tmp_path / "main.py").write_text(
-        "import lockstep, numpy, threadpoolctl\n"
-        "threads = {each['num_threads'] for each in threadpoolctl.threadpool_info()}\n"
-        "analyse = lambda step: step.publish('threads', sorted(threads))\n"
-        "program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)\n"
-    )
+def test_a_file_loads_inline_with_a_workers_one_thread(tmp_path):
+    (tmp_path / "main.py").write_text(THREADS)
+    code = "import json, lockstep; print(json.dumps(*lockstep.run_inline('main.py')))"
     many = os.environ | {"OPENBLAS_NUM_THREADS": "2", "PYTHONHASHSEED": "0"}
-    assert json.loads(python(tmp_path, *words, env=many))["threads"] == [1]
+    assert json.loads(python(tmp_path, "-c", code, env=many))["threads"] == [1]
