@@ -1,12 +1,15 @@
 """The board alone: real processes take tasks from it, and die at the worst moment."""
 
 import contextlib
+import gc
 import itertools
 import mmap
 import os
 import signal
 import sys
+import weakref
 
+import psutil
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -21,6 +24,7 @@ from lockstep.protocol.graph import Blob, Export, Graph, Imports, Loop, Side, Ta
 from lockstep.protocol.work import Usage
 from tests.board.fatal import Fatal
 from tests.model.small import add, everywhere, nothing, same
+from tests.waiting import eventually
 
 USAGE = Usage(0.001, 0.001, 0.001)
 
@@ -426,3 +430,51 @@ def test_outputs_are_found_in_any_order_however_many_they_are():
     offsets = WorkerHandle(board.seat(0)).allocate([8] * 300_000)
     outputs = [number(1, offset) for offset in reversed(offsets)]
     assert board.claim(0, outputs) and all(each.hold for each in outputs)
+
+
+def test_a_worker_stops_waiting_for_the_lock_once_the_board_is_broken():
+    post(board := shared_board(2), [ring(p, 2, 3) for p in range(2)])
+    queue = open_queue(board)
+    holder, waiter = (WorkerHandle(queue.seat(row)) for row in range(2))
+    pids = [in_child(lambda: holder.finish([Fatal(signal.SIGSTOP)], USAGE))]
+    os.waitid(os.P_PID, pids[0], os.WSTOPPED | os.WNOWAIT)
+    pids.append(in_child(lambda: waiter.finish([number(0)], USAGE)))
+    try:
+        eventually(lambda: psutil.Process(pids[1]).status() == psutil.STATUS_SLEEPING)
+        assert board.unseat(0) is None and board.broken
+        eventually(lambda: os.waitid(os.P_PID, pids[1], os.WEXITED | os.WNOHANG | os.WNOWAIT))
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+            os.waitpid(pid, 0)
+
+
+def test_a_board_that_is_dropped_while_a_graph_is_posted_is_freed():
+    board = shared_board(1)
+    flow = Flow(board, Side.SIMULATION, 0, "here", 1, lambda _: "here")
+    assert not Part(flow, 0, pack(ring(0, 1, 50)), {"x": placed(board, number(0))}).post(20)[1]
+    left = weakref.ref(board)
+    del board, flow
+    gc.collect()
+    assert left() is None
+
+
+def test_pages_that_are_being_returned_do_not_count_against_a_task():
+    board = shared_board(1)
+    board.limit(5 << 20)
+    post(board, [ring(0, 1, 1)])
+    seat = WorkerHandle(open_queue(board).seat(0))
+    freed, used = (placed(board, Blob(b"", -1, 0, size << 20)) for size in (4, 2))
+    del freed
+    board.trim()  # Until the agent next takes the lock, the board may be as during the trim.
+    assert seat.allocate([1 << 20]) and used.hold
+
+
+def test_a_missing_key_is_named_through_a_loop_and_a_split():
+    def simulate(step):
+        halves = step.repeat(3, lambda x, turn: (add(turn), step.receive("typo", 0)), (0, 0))[1]
+        step.save("x", add(*halves.split(2)))
+
+    flow = post(board := shared_board(1), declared(simulate))
+    names_in_order(board)
+    assert "add waits for 'typo'" in next(flow.waits())

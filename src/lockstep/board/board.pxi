@@ -278,10 +278,16 @@ cdef class Board:
         while (extent := fitting(&arena.large, 1 << 20)) != NULL:
             unbin(&arena.large, extent)
             arena.used += extent.nbytes
+            arena.trimmed += extent.nbytes
             taken.append((extent.start, extent.nbytes, self.hold(extent)))
         unlock(self.state)
-        for start, nbytes, _ in taken:
+        while taken:
+            start, nbytes, held = taken.pop()
             punch(self.arena_fd, start, nbytes)
+            del held
+            if self.lock():
+                arena.trimmed -= nbytes
+                unlock(self.state)
 
     cdef bint lock(self) noexcept:
         cdef bint taken

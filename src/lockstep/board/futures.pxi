@@ -149,9 +149,21 @@ cdef int forward(
         return fill(state, target, passed_on(state, cell.block, index, count))
     cdef Link *link = <Link *>allocate(state, sizeof(Link))
     link.target, link.index, link.count = use(target), index, count
-    target.key = target.key or cell.key
+    pass_key_on(target, cell.key, KEY_DEPTH_MAX)
     append(&cell.links, link)
     return 0
+
+
+cdef void pass_key_on(Cell *cell, int64_t key, int depth) noexcept nogil:
+    """Cells may be linked to a loop's result long before its last turn says where it comes from."""
+    if cell.key or not key or not depth:
+        return
+    cell.key = key
+    cdef Link *link = <Link *>cell.links.first
+    while link:
+        if link.target:
+            pass_key_on(link.target, key, depth - 1)
+        link = <Link *>link.node.next
 
 
 cdef int send_off(State *state, Cell *cell, Outbox *outbox, Label label) except -1 nogil:

@@ -10,6 +10,7 @@ cdef enum:
     SPARES = 16  # Extents that a row keeps ready.
     SPARES_A_TASK = 8
     TURNS_POSTED = 4  # Of one loop. Tasks that need nothing would else fill the memory ahead of it.
+    KEY_DEPTH_MAX = 10_000  # Links in a row, well within a thread's stack.
     BATCH_BYTES = 48 << 10  # For one sender. It takes about as long as waking another does.
     ACKNOWLEDGED_BYTES = 1 << 20  # Of one address. Less than this is not worth a message.
 
@@ -51,6 +52,7 @@ cdef struct Zone:
 
 cdef struct Arena:
     int64_t used, limit, size  # Bytes in use, the most that tasks may take, and the file's.
+    int64_t trimmed  # Of `used`: free bytes whose pages are being returned.
     char *small_bytes  # Where the agent has mapped the small zone, or NULL.
     Zone small, large  # A small block in the gap of a large one would keep that from being reused.
 

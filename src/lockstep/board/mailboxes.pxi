@@ -96,9 +96,18 @@ cdef bint is_jammed(State *state, Mail *mail, int64_t number, Route *route) exce
     if arena.used <= arena.limit // 4 and mail.unacknowledged <= arena.limit // 8:
         return False
     cdef Address *address = address_of(state, mail, number)
-    return address.count > 2 * TURNS_POSTED or (
-        address.unacknowledged > ACKNOWLEDGED_BYTES * route.count
-    )
+    return address.unacknowledged > ACKNOWLEDGED_BYTES * route.count or has_pile(address)
+
+
+cdef bint has_pile(Address *address) noexcept nogil:
+    """Boxes that readers have opened ahead of the giver are empty, and only it can fill them."""
+    cdef int64_t at, count = 0, nbytes = 0
+    cdef Cell *cell
+    for at in range(address.room if address.count > 2 * TURNS_POSTED else 0):
+        cell = address.boxes[at].cell
+        if cell and cell.block:
+            count, nbytes = count + 1, nbytes + cell.block.nbytes
+    return count > 2 * TURNS_POSTED and nbytes > ACKNOWLEDGED_BYTES
 
 
 cdef inline bint is_spent(Address *address, Box *box) noexcept nogil:

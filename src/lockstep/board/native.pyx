@@ -55,7 +55,7 @@ cdef extern from "sync.h" nogil:
 
     int64_t lock_sleeps
     void lock_init(Lock *)
-    bint lock_take(Lock *, int tenths_max)
+    bint lock_take(Lock *, int tenths_max, bint *broken)
     void lock_release(Lock *)
     double seconds_now()
     double process_seconds()

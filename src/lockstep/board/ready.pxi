@@ -8,7 +8,7 @@ cdef enum:
 
 cdef bint lock(State *state, int tenths_max) noexcept nogil:
     """False once the board is broken: then it may be half changed, and nobody touches it again."""
-    if not state.broken and lock_take(&state.lock, tenths_max):
+    if not state.broken and lock_take(&state.lock, tenths_max, &state.broken):
         if not state.broken:
             pass_time(state)
             return True

@@ -62,13 +62,16 @@ static int lock_spin(Lock *lock) {
 }
 
 /* False if a holder died, or held on for too long. Tenths of a second are counted and not timed,
-   so that a pause of the whole machine costs only one. */
-static int lock_take(Lock *lock, int tenths_max) {
+   so that a pause of the whole machine costs only one. After a holder's death, glibc can leave the
+   mutex taken for good, so the wait also ends once somebody has set `broken`. */
+static int lock_take(Lock *lock, int tenths_max, const volatile int *broken) {
     int outcome = pthread_mutex_trylock(&lock->mutex);
     if (outcome == EBUSY)
         outcome = lock_spin(lock);
     for (int tenth = 0; tenth < tenths_max && (outcome == EBUSY || outcome == ETIMEDOUT); tenth++) {
         struct timespec until;
+        if (*broken)
+            return 0;
         lock_sleeps++;
         clock_gettime(CLOCK_REALTIME, &until);
         until.tv_nsec += SECOND_NS / 10;

@@ -107,7 +107,7 @@ cdef class WorkerHandle:
         if not extent:
             insist(place.state)
             try:
-                if arena.used + nbytes > arena.limit or zone_for(arena, nbytes) == NULL:
+                if arena.used - arena.trimmed + nbytes > arena.limit or not zone_for(arena, nbytes):
                     raise MemoryError(refusal(arena, nbytes))
                 extent = take_extent(place.state, nbytes)
             finally:

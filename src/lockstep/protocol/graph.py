@@ -33,8 +33,8 @@ class Hold(Struct, array_like=True):
     """Keeps a part of the arena from being reused. On the wire it is empty."""
 
 
-class Blob(Struct, array_like=True, gc=False, omit_defaults=True):
-    """Where a block's bytes lie in a node's arena."""
+class Blob(Struct, array_like=True, omit_defaults=True):
+    """Where a block's bytes lie in a node's arena. Its hold can close a cycle with the board."""
 
     form: bytes  # How to read the bytes. Only workers understand it.
     rows: int  # An array's first dimension, or -1.
