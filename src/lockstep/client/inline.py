@@ -51,6 +51,7 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
         if output.last:
             raise LockstepError(f"{out} holds results already: choose another output folder")
         program = loading.load(path)
+        output.move_aside(0)  # Files that an earlier run left without their lines.
         identity = {str(name): str(value) for name, value in program.identity.items()}
         output.claim(
             Provenance(

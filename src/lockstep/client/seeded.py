@@ -12,7 +12,7 @@ from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 
 from lockstep.errors import ProgramError
-from lockstep.model.environment import OF_TASKS
+from lockstep.protocol.environment import OF_TASKS
 from lockstep.protocol.result import Result
 
 
