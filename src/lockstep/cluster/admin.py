@@ -175,7 +175,8 @@ def forget_others(leader: Leader, status: ClusterStatus, names: Collection[str])
 
 
 def _needs_a_machine(run: RunStatus) -> bool:
-    return run.reason.startswith("waiting for") or "lockstep drain" in run.reason
+    waits = run.reason.startswith("waiting for") or "lockstep drain" in run.reason
+    return waits or bool(run.unsettled)
 
 
 def _informed(state: Path) -> Authority:

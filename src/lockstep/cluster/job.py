@@ -392,11 +392,15 @@ class Job:
                 with suppress(Unreachable):
                     self._drain_lost_hosts(state)
                 inquired_at = time.monotonic()
+            is_alone = recovering and "as a result needs two copies" in progress.status.reason
+            if is_alone and over.is_set():  # It has every saved step, and the checkpoint copies it.
+                with suppress(Unreachable):
+                    self._drain_lost_hosts(state, all_silent=True)
             if now - moved_at > _STUCK_S:
                 why = f"the run cannot go on here ({progress.trouble or progress.status.reason})"
-                if progress.trouble or (recovering and record.attempt):
+                if progress.trouble or (recovering and record.attempt and not is_alone):
                     raise LockstepError(f"{why}: submit the same job again")
-                if run.status().record.degraded:  # Otherwise the program itself is that slow.
+                if is_alone or run.status().record.degraded:  # Or the program is that slow.
                     self.say(f"The job ends early, as {why}.")
                     over.set()
                 moved_at = now
@@ -411,17 +415,18 @@ class Job:
                 run.pause(wait=False)
             follower.join(_LOOK_EVERY_S)
 
-    def _drain_lost_hosts(self, state: Path) -> None:
+    def _drain_lost_hosts(self, state: Path, all_silent: bool = False) -> None:
         """The job is its cluster's operator, and a host that has left the job never comes back.
 
         A host that merely does not answer may return with the only copy of a saved step.
         """
         nodes = connect(state / ACCESS_FILE).status().nodes
         silent = {node.member.name for node in nodes if node.state == "silent"} - self._drained
-        for name in sorted(remote.lost_to_slurm(silent)) if silent else ():
+        why = "which does not answer" if all_silent else "which Slurm has taken out of it"
+        for name in sorted(silent if all_silent or not silent else remote.lost_to_slurm(silent)):
             admin.give_up(access.find(state / ACCESS_FILE), name)
             self._drained.add(name)
-            self.say(f"The job gives up on {name}, which Slurm has taken out of it.")
+            self.say(f"The job gives up on {name}, {why}.")
 
     def _checkpoint_often(self, run: Run, over: threading.Event) -> None:
         began, took_s, last = time.monotonic(), 0.0, None
