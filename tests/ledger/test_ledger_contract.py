@@ -16,6 +16,7 @@ from lockstep.cluster.supervisor import Service, Supervisor, Tier, arguments
 from lockstep.errors import LockstepError
 from lockstep.ledger.interface import Unavailable
 from lockstep.ledger.opening import open_ledger
+from lockstep.net import tls
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import format_address
@@ -190,3 +191,19 @@ def test_a_root_without_a_key_usage_is_accepted_on_every_python(
         pem = etcd.credential.path
         place = f"{etcd.url}?ca={pem}&cert={pem}&key={pem}", etcd.authority
         assert using(place, lambda ledger: ledger.read("")) == {}
+
+
+def test_a_link_gets_a_new_key_when_that_is_due_and_no_call_fails(place, monkeypatch):
+    handshakes, wrap = [], ssl.SSLContext.wrap_bio
+    monkeypatch.setattr(tls, "KEY_BYTES", 10_000)
+    monkeypatch.setattr(
+        ssl.SSLContext, "wrap_bio", lambda *a, **k: handshakes.append(1) or wrap(*a, **k)
+    )
+
+    async def scenario(ledger):
+        for number in range(20):
+            assert await ledger.swap({}, {f"keys/{number}": bytes(6000)})
+        assert len(await ledger.read("keys/")) == 20
+
+    using(place, scenario)
+    assert len(handshakes) >= 10 or place[0].startswith("sqlite:")

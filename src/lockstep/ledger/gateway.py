@@ -11,6 +11,7 @@ import aiohttp
 import msgspec
 
 from lockstep.ledger.interface import Unavailable
+from lockstep.net import tls
 
 Json = dict[str, Any]
 
@@ -41,6 +42,8 @@ class Gateway:
         self._context = context
         self._probe = {"key": encode(probe), "count_only": True}
         self._session: aiohttp.ClientSession | None = None
+        self._worn: aiohttp.ClientSession | None = None  # Calls may still be under way on it.
+        self._nbytes = 0  # Through the session's links, which each have a key.
         self._term = 0
 
     async def call(self, path: str, body: Json, repeatable: bool) -> Json:
@@ -63,14 +66,12 @@ class Gateway:
         self, endpoint: str, path: str, body: Json, timeout_s: float = CALL_TIMEOUT_S
     ) -> Json:
         """One request to one member."""
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=self._context, limit=0)
-            )
+        session = await self._fresh_session()
         url, data = f"https://{endpoint}/v3/{path}", msgspec.json.encode(body)
         try:
-            async with asyncio.timeout(timeout_s), self._session.post(url, data=data) as response:
+            async with asyncio.timeout(timeout_s), session.post(url, data=data) as response:
                 content = await response.read()
+            self._nbytes += len(data) + len(content)
             if response.status != 200:
                 text = content[:200].decode(errors="replace").strip()
                 raise Unavailable(f"etcd at {endpoint} says {text}")
@@ -93,8 +94,17 @@ class Gateway:
         return terms
 
     async def close(self) -> None:
-        if self._session is not None:
-            await self._session.close()
+        for session in filter(None, (self._worn, self._session)):
+            await session.close()
+
+    async def _fresh_session(self) -> aiohttp.ClientSession:
+        if self._session is None or self._nbytes > tls.KEY_BYTES:
+            older, self._worn, self._nbytes = self._worn, self._session, 0
+            connector = aiohttp.TCPConnector(ssl=self._context, limit=0)
+            self._session = aiohttp.ClientSession(connector=connector)
+            if older is not None:
+                await older.close()
+        return self._session
 
     async def _attempt(self, path: str, body: Json) -> Json:
         endpoint = self.endpoint

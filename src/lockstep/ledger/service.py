@@ -115,6 +115,8 @@ class ServedLedger:
 
     async def _dial(self) -> Link[_Answer]:
         async with self._dialling:
+            if self._link is not None and self._link.worn and not self._calls:
+                self._link.close()
             while self._link is None or self._link.closed:
                 try:
                     _, self._link = await asyncio.get_running_loop().create_connection(
