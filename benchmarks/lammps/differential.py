@@ -136,7 +136,7 @@ def joined(results: list[dict[str, Any]]) -> Outcome:
         for name, value in result.items():
             if isinstance(value, bytes) and name != "frame":
                 files[name] = files.get(name, b"") * (name in result[outputs.CONTINUED]) + value
-    return Outcome(results[-1], files)
+    return Outcome(results[-1], {name: data for name, data in files.items() if data})
 
 
 def differences(expected: Outcome, found: Outcome, tolerance: float = 0) -> list[str]:
