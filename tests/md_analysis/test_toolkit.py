@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from ase import units
 from ase.build import bulk
 
 import lockstep
@@ -47,3 +48,84 @@ def test_wrong_atoms_are_refused(arrays, message):
     )
     with pytest.raises(lockstep.ProgramError, match=message):
         list(lockstep.run_inline(program))
+
+
+def read_back(tmp_path, atoms, more=""):
+    """By id, what the partitions get of an XYZ file."""
+    atoms.write(tmp_path / "start.xyz")
+    (tmp_path / "read.py").write_text(f"""
+import lockstep
+from lockstep.apps.md import toolkit
+source = toolkit.read_atoms("start.xyz")
+system = toolkit.make_system(
+    lengths=source.lengths, atoms=source.count, grid=(4, 1, 2), cutoff=1, units="metal", {more}
+)
+def start(step):
+    toolkit.save_atoms(step, system, **source.atoms_of(system, step.partition)._asdict())
+def simulate(step):
+    step.save("atoms", [*map(step.previous, ("ids", "positions", "images", "velocities"))])
+def analyse(step):
+    step.publish_all({{"parts": step.gather(step.snapshot("atoms")), "masses": system.masses}})
+program = lockstep.Program(
+    start=start, simulate=simulate, analyse=analyse, partitions=8, neighbours=system.grid, steps=1
+)
+""")
+    [result] = lockstep.run_inline(tmp_path / "read.py")
+    rows = sorted(row for part in result["parts"] for row in zip(*part, strict=True))
+    return *map(np.array, zip(*rows, strict=True)), result["masses"]
+
+
+def test_atoms_outside_an_open_box_are_wrapped_into_it(tmp_path):
+    atoms = bulk("Cu", cubic=True) * 3
+    atoms.pbc = False
+    atoms.translate([-5.1, 0.1, 17.2])
+    ids, positions, images, *_ = read_back(tmp_path, atoms)
+    assert ids.tolist() == [*range(1, 109)]
+    np.testing.assert_allclose(
+        positions + images * atoms.cell.lengths(), atoms.positions, atol=1e-7
+    )
+
+
+def test_momenta_and_masses_are_the_files(tmp_path):
+    atoms = bulk("Cu", cubic=True) * 3
+    atoms.set_velocities(np.full((108, 3), 0.1))
+    for more, mass in ("", 1), ("masses=source.masses, type_names=source.type_names", 63.546):
+        *_, velocities, masses = read_back(tmp_path, atoms, more)
+        np.testing.assert_allclose(velocities, 0.1 * 1000 * units.fs, rtol=1e-5)
+        assert masses == [mass]
+
+
+@pytest.mark.parametrize("name", ["energy", "mass", "displacement", "masses", "step"])
+def test_an_array_that_the_analysis_would_hide_is_refused(name):
+    system = toolkit.make_system(lengths=(6, 6, 6), atoms=1, grid=(1, 1, 1), cutoff=2.5)
+    with pytest.raises(lockstep.ProgramError, match=f"has a '{name}' of its own"):
+        toolkit.make_analysis(system, arrays=["hop", name])
+
+
+def test_own_arrays_keep_their_type_as_atoms_move_and_are_analysed():
+    system = toolkit.make_system(lengths=(12, 6, 6), atoms=2, grid=(2, 1, 1), cutoff=2.5)
+    own = {
+        "seed": np.array([2**62 + 1, 2**62 + 2], np.uint64),
+        "spin": np.array([1 + 2j, 3j]),
+        "held": np.array([True, False]),
+        "heat": np.array([0.5, 2], np.float32),
+    }
+    table = {"dump_every": 1, "dump_columns": ["id", "held", "heat"], "width": 16, "height": 16}
+    analysis = toolkit.make_analysis(system, arrays=own, colour="held", **table)
+
+    def simulate(step):
+        atoms = {"ids": [1, 2], "positions": [[7, 1, 1], [9, 1, 1]], **own}
+        none = {name: [] for name in atoms} | {"positions": np.zeros((0, 3))}
+        toolkit.save_atoms(step, system, **none if step.partition else atoms)
+
+    def analyse(step):
+        analysis.declare(step)
+        step.publish("seed", step.gather(step.snapshot("seed")))
+        step.publish("spin", step.gather(lockstep.task(np.imag)(step.snapshot("spin"))))
+
+    program = lockstep.Program(
+        simulate=simulate, analyse=analyse, partitions=2, neighbours=system.grid, steps=1
+    )
+    [result] = lockstep.run_inline(program)
+    assert result["seed"] == [[], [2**62 + 1, 2**62 + 2]] and result["spin"] == [[], [2, 3]]
+    assert [*map(float, result["dump"].split()[-6:])] == [1, 1, 0.5, 2, 0, 2]

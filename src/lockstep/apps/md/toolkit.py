@@ -3,9 +3,10 @@
 docs/own-simulation.md describes these names, and later releases keep them.
 """
 
+import itertools
 import math
-from collections.abc import Container, Sequence
-from typing import Any
+from collections.abc import Container, Mapping, Sequence
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -14,24 +15,60 @@ from lockstep import ProgramError
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.halo import swap
+from lockstep.apps.md.analysis.quantities import TAKEN_NAMES
 from lockstep.apps.md.inputs import read_configuration
-from lockstep.apps.md.inputs.source import Source
+from lockstep.apps.md.inputs.configuration import Configuration
+from lockstep.apps.md.inputs.source import Atoms
 from lockstep.apps.md.kernel import Array
+from lockstep.apps.md.periodic_table import MASSES, by_label
 from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.units import UNITS
 
 __all__ = ["make_analysis", "make_system", "read_atoms", "save_atoms"]
 
 Arrays = dict[str, Array]
+Value = TypeVar("Value")
+
+
+class Input:
+    """A file's atoms, for a periodic box."""
+
+    def __init__(self, source: Configuration) -> None:
+        self._source = source
+        self.origin, self.lengths = source.origin, source.lengths
+        self.count, self.types, self.type_names = source.count, source.types, source.type_names
+        # ASE leaves out the masses by which it has multiplied, if they are the usual ones.
+        elements = {kind: by_label(name) for kind, name in source.type_names.items()}
+        usual = {kind: MASSES[name] for kind, name in elements.items() if name and source.momenta}
+        self.masses = usual | source.masses
+
+    def atoms_of(self, system: System, partition: int) -> Atoms:
+        """Along each axis, an atom of the cell lies in it, or is wrapped into it from outside."""
+        spans = [
+            [(-np.inf, system.edges(axis)[0]), own, (system.edges(axis)[-1], np.inf)]
+            for axis, own in enumerate(system.bounds(partition).T)
+        ]
+        parts = [self._source.atoms_within(np.array(box).T) for box in itertools.product(*spans)]
+        found = Atoms(*map(np.concatenate, zip(*parts, strict=True)))
+        positions, laps, homes = _wrapped(found.positions, system)
+        velocities = found.velocities
+        if self._source.momenta:
+            masses = dict(enumerate(system.masses, 1)) | self.masses
+            velocities = velocities / np.array([masses[kind] for kind in found.types])[:, None]
+        rows = np.flatnonzero(homes == partition)
+        rows = rows[np.argsort(found.ids[rows])]
+        whole = (found.ids, found.types, positions, velocities, found.images + laps)
+        return Atoms._make(each[rows] for each in whole)
 
 
 def read_atoms(
     path: str, frame: int = -1, atom_style: str | None = None, velocity_units: str | None = None
-) -> Source:
+) -> Input:
     """Reads whatever `md` takes as its `input`. Call it while the program loads."""
     source = read_configuration(path, frame, atom_style)
     if velocity_units:
         source.name_velocity_units(velocity_units, "metal")
-    return source
+    return Input(source)
 
 
 def make_system(
@@ -41,8 +78,8 @@ def make_system(
     grid: Sequence[int],
     cutoff: float,
     origin: Sequence[float] = (0, 0, 0),
-    masses: Sequence[float] = (1,),
-    type_names: Sequence[str] = (),
+    masses: Sequence[float] | Mapping[int, float] = (1,),
+    type_names: Sequence[str] | Mapping[int, str] = (),
     units: str = "lj",
     dt: float = 1.0,
     timesteps_per_step: int = 1,
@@ -52,6 +89,11 @@ def make_system(
         raise ProgramError("lengths, origin and grid each need three numbers")
     if not all(0 < each < math.inf for each in (*lengths, *grid, cutoff)):
         raise ProgramError("lengths, grid and cutoff must be positive")
+    if units not in UNITS:
+        raise ProgramError(f"units is one of {', '.join(UNITS)}, not {units!r}")
+    masses, type_names = _by_type("masses", masses), _by_type("type_names", type_names)
+    if not masses or not all(0 < each < math.inf for each in masses):
+        raise ProgramError(f"masses needs a positive number for each type, not {masses}")
     if type_names and len(type_names) != len(masses):
         raise ProgramError(f"there are {len(type_names)} type_names for {len(masses)} masses")
     (x, y, z), (a, b, c) = map(float, origin), map(float, lengths)
@@ -69,8 +111,21 @@ def make_system(
     )
 
 
+def _by_type(name: str, values: Sequence[Value] | Mapping[int, Value]) -> list[Value]:
+    if not isinstance(values, Mapping):
+        return list(values)
+    if values.keys() != {*(kinds := range(1, len(values) + 1))}:
+        raise ProgramError(f"{name} must have every type from 1 on, not only {sorted(values)}")
+    return [values[kind] for kind in kinds]
+
+
 def make_analysis(system: System, arrays: Container[str] = (), **table: Any) -> Analysis:
     """`table` has the keys of `[analysis]`. `arrays` names what else `save_atoms` is given."""
+    arrays = [arrays] if isinstance(arrays, str) else arrays
+    if taken := [name for name in TAKEN_NAMES if name in arrays]:
+        raise ProgramError(
+            f"the analysis has a {taken[0]!r} of its own, so give your array another name"
+        )
     return Analysis(system, lockstep.read_settings(table, AnalysisSettings), arrays=arrays)
 
 
@@ -89,17 +144,8 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
 def sort_out(given: Arrays, system: System, partition: int) -> tuple[Arrays, tuple[Array, Arrays]]:
     """The atoms that stay, and those that leave together with their new partitions."""
     arrays = _completed(given, system)
-    laps = np.floor((arrays[snapshot.POSITIONS] - system.origin) / system.lengths)
-    positions = arrays[snapshot.POSITIONS] - laps * system.lengths
-    cells = []
-    for axis in range(3):
-        edges = system.edges(axis)
-        positions[:, axis] = positions[:, axis].clip(edges[0], np.nextafter(edges[-1], -np.inf))
-        cells.append(edges.searchsorted(positions[:, axis], "right") - 1)
-    arrays[snapshot.POSITIONS] = positions
-    arrays[snapshot.IMAGES] = arrays[snapshot.IMAGES] + laps.astype(np.int32)
-
-    homes = np.asarray(np.ravel_multi_index(cells, system.grid.shape))
+    arrays[snapshot.POSITIONS], laps, homes = _wrapped(arrays[snapshot.POSITIONS], system)
+    arrays[snapshot.IMAGES] = arrays[snapshot.IMAGES] + laps
     is_far = ~np.isin(homes, [partition, *system.grid(partition, system.grid.size)])
     if is_far.any():
         raise ProgramError(
@@ -111,13 +157,26 @@ def sort_out(given: Arrays, system: System, partition: int) -> tuple[Arrays, tup
     return staying, (homes[~stays], leaving)
 
 
+def _wrapped(positions: Array, system: System) -> tuple[Array, Array, Array]:
+    """The positions inside the box, how often each has crossed it, and its partition."""
+    laps = np.floor((positions - system.origin) / system.lengths)
+    positions, cells = positions - laps * system.lengths, []
+    for axis in range(3):
+        edges = system.edges(axis)
+        positions[:, axis] = positions[:, axis].clip(edges[0], np.nextafter(edges[-1], -np.inf))
+        cells.append(edges.searchsorted(positions[:, axis], "right") - 1)
+    homes = np.asarray(np.ravel_multi_index(cells, system.grid.shape))
+    return positions, laps.astype(np.int32), homes
+
+
 def _completed(given: Arrays, system: System) -> Arrays:
     count = len(given[snapshot.IDS])
     arrays = {snapshot.TYPES: np.ones(count), snapshot.IMAGES: np.zeros((count, 3))} | given
-    kinds = {snapshot.IDS: np.int64, snapshot.TYPES: np.int32, snapshot.IMAGES: np.int32}
     vectors = (snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.FORCES, snapshot.IMAGES)
+    kinds: dict[str, type] = dict.fromkeys((*vectors, snapshot.ENERGIES), np.float64)
+    kinds |= {snapshot.IDS: np.int64, snapshot.TYPES: np.int32, snapshot.IMAGES: np.int32}
     for name, values in arrays.items():
-        array = arrays[name] = np.asarray(values, kinds.get(name, np.float64))
+        array = arrays[name] = np.asarray(values, kinds.get(name))
         if array.shape[:1] != (count,) or (name in vectors and array.shape[1:] != (3,)):
             raise ProgramError(f"save_atoms() has {count} ids, and {name} of shape {array.shape}")
     if not np.isfinite(arrays[snapshot.POSITIONS]).all():
@@ -129,7 +188,9 @@ def _completed(given: Arrays, system: System) -> Arrays:
 
 @lockstep.task
 def take_in(staying: Arrays, offers: list[tuple[Array, Arrays]], partition: int) -> list[Array]:
-    return [
-        np.concatenate([staying[name], *(each[name][homes == partition] for homes, each in offers)])
-        for name in sorted(staying)
-    ]
+    joined = []
+    for name in sorted(staying):
+        parts = [staying[name], *(each[name][homes == partition] for homes, each in offers)]
+        # An empty list has become an array of floats, which must not change the others' type.
+        joined.append(np.concatenate([each for each in parts if len(each)] or parts[:1]))
+    return joined

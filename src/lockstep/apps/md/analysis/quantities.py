@@ -11,7 +11,7 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis import mechanics
-from lockstep.apps.md.analysis.custom import UserFunction, Workshop
+from lockstep.apps.md.analysis.custom import CONSTANTS, REGION, UserFunction, Workshop
 from lockstep.apps.md.kernel import Array
 
 Part = int | Callable[[Array], Array] | None
@@ -46,6 +46,12 @@ _BUILT_IN: dict[str, tuple[str, Part]] = {
         for axis, letter in enumerate("xyz")
     },
 }
+TAKEN_NAMES = (
+    *_BUILT_IN,
+    *CONSTANTS,
+    *(REGION, "masses", "kinetic_energies", "stresses", "structures"),
+)
+"""The analysis gives these values of its own, which would hide an array of the same name."""
 
 
 class Column(NamedTuple):
@@ -57,6 +63,10 @@ class Column(NamedTuple):
 
     def numbers(self) -> Array:
         array: Array = self.array
+        if array.dtype.kind not in "biuf":
+            raise ProgramError(f"[analysis] names {self.name}, which has no real numbers")
+        if array.dtype.kind in "bf":
+            array = array.astype(np.float64, copy=False)
         if callable(self.part):
             return self.part(array)
         if array.ndim == 1 and (self.part is None or np.isnan(array).all()):
