@@ -3,18 +3,16 @@
 import functools
 import math
 import mmap
-import multiprocessing
 import re
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from pathlib import PurePath
 
 from msgspec import Struct, field
 
 from lockstep import ProgramError
-from lockstep.apps.lammps import atoms, commands, image, interpreter, per_atom
+from lockstep.apps.lammps import atoms, children, commands, image, interpreter, per_atom
 from lockstep.apps.lammps.file_names import FileNames
 from lockstep.apps.lammps.inputs import Inputs
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
@@ -84,9 +82,8 @@ class Survey(Struct):
 
 
 def survey_all(request: Request, replicas: list[dict[str, str]]) -> list[Survey]:
-    """In a child process, because workers fork from this one, and MPI must not have started."""
     image.prepare()
-    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+    with children.child() as pool:
         try:
             return [pool.submit(_survey, request, variables).result() for variables in replicas]
         except BrokenProcessPool:

@@ -102,6 +102,12 @@ class Instance:
     def timestep(self, value: int) -> None:
         self._counter().value = value
 
+    def skip_run(self, last: int) -> None:
+        """Moves the clock as a run would. Earlier iterations of `minimize` then take no time."""
+        time = ctypes.c_double.from_address(self._address(b"atime"))
+        time.value += (last - self.timestep) * self.lammps.extract_global("dt")
+        self.timestep = ctypes.c_int64.from_address(self._address(b"atimestep")).value = last
+
     @property
     def threads(self) -> int:
         """So many compute the timesteps. `start` sets the most that there can be."""

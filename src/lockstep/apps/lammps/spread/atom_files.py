@@ -54,7 +54,7 @@ def frame_bytes(frame: Frame, atoms: int) -> int:
 @lockstep.task
 def frame_rows(frame: Frame, blocks: Blocks, values: Values, ends: Any, given: Constants) -> Rows:
     atoms = per_atom.Atoms(blocks, values, given).of(frame.group)
-    atoms = atoms if frame.where is None else atoms.where(frame.where)
+    atoms = atoms if frame.where is None else atoms.where(frame.where, ends)
     found = [atoms.evaluate(each, ends) for each in frame.columns]
     columns = [
         (np.take(frame.elements, each - 1) if heading == "element" else each).tolist()

@@ -1,5 +1,6 @@
 """What a script has defined so far, and the commands that give it to a new LAMMPS."""
 
+import itertools
 import re
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -7,26 +8,21 @@ from typing import Any, NamedTuple
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.image import Instance
 from lockstep.apps.lammps.script import Line, command_of
-from lockstep.apps.lammps.spread import atom_files, fixes, reports
+from lockstep.apps.lammps.spread import atom_files, fixes, recall, reports
+from lockstep.apps.lammps.spread.checks import Witness
 from lockstep.apps.lammps.spread.fixes import Fix, Unfit, keywords, options
+from lockstep.apps.lammps.spread.membership import Groups, Regions
 from lockstep.apps.lammps.spread.plan import Handover, Obstacle
 from lockstep.apps.lammps.spread.potential import Potential
 from lockstep.apps.lammps.spread.reports import Dump, Marks, Thermo
 from lockstep.apps.lammps.spread.vocabulary import Defined, Vocabulary
 
-STATELESS = {
-    *("temp", "temp/partial", "temp/com", "pe", "ke", "pressure", "com", "gyration", "reduce"),
-    *("reduce/region", "rdf", "momentum"),
-    *(f"{name}/atom" for name in ("pe", "ke", "stress", "centroid/stress", "property", "coord")),
-    *(f"{name}/atom" for name in ("cna", "centro", "ptm", "ackland", "cnp", "orientorder")),
-    *(f"{name}/atom" for name in ("cluster", "entropy", "voronoi", "basal", "ave/sphere")),
-}
-"""Computes that depend only on the atoms as they are."""
-
 _SETTINGS = ("lattice", "neighbor", "neigh_modify", "comm_modify", "min_style", "min_modify")
 _STATEFUL = re.compile(r"\b(random|normal|next)\(")
 _IDLE = ["all", "print", "2000000000", "", "screen", "no"]
 _LISTS = dict.fromkeys(("every", "delay", "check", "one", "page", "binsize", "once"), 1)
+_PLACING = ("displace_atoms", "minimize", "change_box", "read_dump", "create_atoms", "replicate")
+_WARMING = ("velocity", "set", "mass", "create_atoms", "delete_atoms", "read_dump", "minimize")
 _CONSTANT = ("index", "loop", "string", "delete")
 
 
@@ -40,6 +36,9 @@ class Definitions:
         self.instance, self.vocabulary, self.marks = instance, Vocabulary(), Marks()
         self.vocabulary.lammps, self.set_ups, self.has_set_types = instance.lammps, 0, False
         self.log: str | None = "log.lammps"
+        self.groups = Groups(instance.lammps, self.vocabulary.late)
+        self.labels: list[str] = []  # The commands that name the types.
+        self.witnesses = itertools.count()
         self._clear(Line("", 0, ""))
 
     @property
@@ -51,30 +50,32 @@ class Definitions:
         self.boundary = "ppp"
         self.fixes: dict[str, Fix] = {}
         self.dumps: dict[str, Dump] = {}
-        self.regions: dict[str, tuple[list[str], fixes.Spacing]] = {}
+        self.regions: Regions = {}
         self.thermo, self.thermo_every = Thermo(line), (line, "0")
         self.lists = {"every": "1", "delay": "0"}
         self.has_restarted = False
-        self.restart: reports.Restart | None = None
+        self.restarts: dict[int, reports.Restart] = {}  # By the number of their names.
+        self.restarted_at: int | None = None  # When one of them last wrote.
         self.settings: list[Definition] = []
         self.vocabulary.clear()
 
     def note(self, line: Line, words: list[str]) -> None:
         vocabulary = self.vocabulary
+        self._check_state_of_fixes(words)
         if words[0] in _SETTINGS:
             self.settings.append(Definition("", [command_of(words)]))
         match words:
             case ["clear"]:
                 self._clear(line)
-            case ["minimize" | "run", *_]:
+            case ["minimize", *_]:
                 self.set_ups += 1
+            case ["run", *_]:
+                self.set_ups += 1
+                self.note_set_up(self.instance.timestep, False)
                 for name, fix in self.fixes.items():
-                    if fix.style == "ave/time" and words[0] == "run":  # It may have samples.
+                    if fix.style == "ave/time":  # It may have samples.
                         self.fixes[name] = fix._replace(style="modified")
-                for dump in self.dumps.values():
-                    is_due = words[0] == "minimize" or "first" in dump.modifiers
-                    if is_due or self.instance.timestep % reports.period(dump.words[2]) == 0:
-                        dump.written_at = self.instance.timestep
+                    self.fixes[name] = self.fixes[name]._replace(is_set_up=True)
             case ["read_restart", *_]:
                 self.has_restarted, self.potential, self.boundary = True, None, "???"
             case ["boundary" | "change_box", *_] if "boundary" in words:
@@ -103,11 +104,13 @@ class Definitions:
                 self.settings = [each for each in self.settings if each.name != name]
                 if not {"EDGE", "delete"}.intersection(rest):
                     self.settings.append(Definition(name, [command_of(words)]))
+            case ["restart", "0"]:
+                self.restarts.clear()
             case ["restart", every, *files]:
                 names = [*map(reports.file_name, files)]
-                self.restart = (
-                    reports.Restart(line, reports.period(every), names) if files else None
-                )
+                if len(names) > 2:
+                    raise Unfit(f"md has no equivalent of the keyword {files[-2]}")
+                self.restarts[len(names)] = reports.Restart(line, reports.period(every), names)
             case ["group", _, "dynamic", *_]:
                 raise Unfit("md has no dynamic groups")
             case ["pair_style", *style]:
@@ -118,6 +121,10 @@ class Definitions:
                 self.potential.coefficients.append(rest)
             case ["pair_modify", *rest] if self.potential:
                 self.potential.modifiers.append((line, rest))
+            case ["neighbor", skin, *_]:
+                self.lists["skin"] = skin
+            case ["units", _]:
+                self.lists.pop("skin", None)
             case ["neigh_modify", *rest]:
                 self.lists |= {key: value for key, [value] in keywords(rest, _LISTS)}
                 options(["once", self.lists.get("once", "no")], once="no")
@@ -150,6 +157,27 @@ class Definitions:
             case ["thermo_modify", *rest]:
                 self.thermo.modify(line, rest, vocabulary)
 
+    def note_set_up(self, first: int, has_converged: bool) -> None:
+        """Of a `run 0` or a `minimize` that has ended at the present timestep."""
+        last = self.instance.timestep
+        for dump in self.dumps.values():
+            dump.note_set_up(first, last, has_converged)
+        for restart in self.restarts.values():
+            if due := restart.between(first, last):
+                self.restarted_at = max(self.restarted_at or 0, due[-1])
+                restart.files = restart.files[:: -1 if len(due) % 2 else 1]
+
+    def _check_state_of_fixes(self, words: list[str]) -> None:
+        """What these fixes note before their first run, md takes from that run's start."""
+        is_placing = words[0] in _PLACING or (words[0] == "set" and {*"xyz"} & {*words[3:]})
+        for fix in self.fixes.values():
+            changes_group = words[:2] == ["group", fix.group]
+            if fix.style == "move" and (is_placing or changes_group):
+                raise Unfit("`fix move` would put its atoms back, and md does not")
+            is_waiting = fix.style == "nph" and fix.is_set_up and fix.began is None
+            if is_waiting and (words[0] in _WARMING or changes_group):
+                raise Unfit("`fix nph` keeps the temperature of the `run 0`, and md does not")
+
     def _is_its_own(self, name: str, compute: str) -> bool:
         """Whether a compute is the temperature that a thermostat has anyway."""
         fix = self.fixes[name]
@@ -165,22 +193,65 @@ class Definitions:
         for name in ("q", "molecule"):
             if self.lammps.extract_setting(f"{name}_flag") and atoms.read(self.lammps, name).any():
                 raise Obstacle.at(line, "md keeps no charges or molecules")
+        if any(re.match(r"fix \S+ \S+ property/atom", each) for each in defined):
+            raise Obstacle.at(line, "md does not keep what `fix property/atom` holds")
         style = [f"atom_style {self.lammps.extract_global('atom_style')}", "atom_modify map yes"]
-        return Handover(str(line), style, groups, self.potential.commands(), defined, commands, 0)
+        potential = [*self.labels, *self.potential.commands()]
+        return Handover(str(line), style, groups, potential, defined, commands, 0)
 
-    def writing(self, line: Line, words: list[str]) -> Handover:
+    def writing(self, line: Line, words: list[str]) -> tuple[Handover, Witness]:
         """For a command that LAMMPS carries out during a run."""
-        commands = [command_of(words)]
-        used = needed(self.listed(True), commands)
-        made = self.handover(line, self.group_names(), used, commands)
-        made.row_bytes = row_bytes(words)
-        return made
+        self.check_writing(words, is_in_run=True)
+        commands, thermo = [command_of(words)], self.thermo_commands(with_columns=False)
+        used = needed(self.listed(True), [*thermo, *commands])
+        made = self.handover(line, self.group_names(), used + thermo, commands)
+        witness = self.witness(line, words)
+        made.row_bytes, made.witnesses = row_bytes(words), [(0, witness.command)]
+        return made, witness
 
-    def check_restart(self, line: Line) -> None:
-        for fix in self.fixes.values():
-            if fix.style in ("nvt", "npt", "nph"):
-                what = f"md cannot write the state of `fix {fix.style}` to a restart file"
-                raise Obstacle.at(line, f"{what}. Every step is saved anyway")
+    def check_writing(self, words: list[str], is_in_run: bool) -> None:
+        if words[0] == "write_restart":
+            recall.check_restart(self.fixes.values(), self.vocabulary.computes.values())
+            if is_in_run:
+                self.vocabulary.faces.check_box()
+        elif words[0] == "write_dump":
+            self.check_recall(words[4:], command_of(words), is_in_run)
+
+    def check_recall(self, values: list[str], command: str, is_in_run: bool = False) -> None:
+        """Whether a new LAMMPS gets these values right, and the places that a command asks for."""
+        vocabulary = self.vocabulary
+        named = [each for each in self.listed(False) if each not in self.settings]
+        used = needed(named, [f"${{{name}}}" for name in re.findall(r"\bv_(\w+)", str(values))])
+        used += needed(named, re.findall(r"\bc_\w+", str(values)))
+        styles = [each.style for each in (*vocabulary.forcing, *vocabulary.fixes.values())]
+        recall.check_values([*values, *used], self.fixes, "langevin" in styles, is_in_run)
+        recall.check_places([command, *used], vocabulary.faces, self.regions)
+        if values:
+            vocabulary.faces.check_box()
+
+    def witness(self, line: Line, words: list[str]) -> Witness:
+        """Of a command that writes atoms."""
+        if words[0] == "write_dump":
+            return Witness.of_dump(line, next(self.witnesses), words)
+        names = ["step", "time", "dt", *(f"{axis}{end}" for axis in "xyz" for end in ("lo", "hi"))]
+        names += [f"count({name})" for name in self.group_names() if name.isidentifier()]
+        return Witness.of_values(line, next(self.witnesses), names)
+
+    def thermo_commands(self, with_columns: bool) -> list[str]:
+        """A formula's thermo keywords depend on them too."""
+        vocabulary = self.vocabulary
+        # The pressure keeps its temperature when `thermo_style` forgets the modifiers.
+        [felt] = vocabulary.computes["thermo_press"].arguments
+        found = [["thermo_modify", "temp", felt]] * (felt != "thermo_temp")
+        found += [["thermo_style", *(self.thermo.words if with_columns else ["one"])]]
+        if with_columns:
+            found += [["thermo", self.thermo_every[1]]]
+            found += [["thermo_modify", *words] for _, words in self.thermo.modifiers]
+        else:
+            found += [["thermo_modify", "norm", "yes" if vocabulary.normalises else "no"]]
+            if vocabulary.thermometer != "thermo_temp":
+                found += [["thermo_modify", "temp", vocabulary.thermometer]]
+        return [*map(command_of, found)]
 
     def group_names(self) -> list[str]:
         return [name for name in self.lammps.available_ids("group")[1:] if name]
@@ -188,9 +259,9 @@ class Definitions:
     def listed(self, with_fixes: bool) -> list[Definition]:
         found = [Definition(n, self.variable(n)) for n in self.lammps.available_ids("variable")]
         found += self.settings
-        for name, (group, style, rest) in self.vocabulary.computes.items():
-            if style in STATELESS and "occupation" not in rest:
-                command = command_of(["compute", name, group, style, *rest])
+        for name, compute in self.vocabulary.computes.items():
+            if recall.is_stateless(compute):
+                command = command_of(["compute", name, *compute[:2], *compute.arguments])
                 found += [Definition(name, [command])] * (not name.startswith("thermo_"))
         for name, fix in self.fixes.items() if with_fixes else ():
             words = [fix.group, fix.style, *fix.arguments]

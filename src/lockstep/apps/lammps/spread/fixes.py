@@ -1,6 +1,6 @@
 """Says in the keys of an `md` stage what a script's fixes do during one run."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 from lockstep.apps.lammps.script import Line
@@ -12,18 +12,17 @@ Spacing = tuple[float, float, float]
 YES = ("yes", "on", "true", "1")
 RANDOM = ("langevin", "temp/csvr")
 _KINDS = {"langevin": "langevin", "temp/csvr": "csvr", "temp/berendsen": "berendsen"}
-_WITHOUT_EFFECT = ("print", "ave/time", "balance", "property/atom", "box/relax")
+WITHOUT_EFFECT = ("print", "ave/time", "balance", "property/atom", "box/relax")
 _OF_MOTION = r"temperature|kinetic|pressure|velocity|atom\.(v|stress)"
 AT_END_OF_STEP = {
     **dict.fromkeys(("temp/berendsen", "temp/csvr", "temp/rescale"), _OF_MOTION),
     "deform": r"lengths|origin|volume|pressure|centre|atom\.[xyz]",
     "dt/reset": r"(^| )dt( |$)",
+    **dict.fromkeys(("setforce", "addforce"), r"atom\.f"),  # Where a run begins.
 }
 """Each with the values that it changes. md takes values only once all of them have acted."""
-_INTEGRATORS = ("nve", "nvt", "npt", "nph", "move")
-PERIODIC = ("dt/reset", "temp/rescale")
-"""Their first argument is a period, which is 1 in the trial."""
-_BESIDE_RANDOM = ("nve", "nph", "addforce", "deform", "dt/reset")
+BAROSTATS, FORCING = ("npt", "nph"), ("setforce", "addforce")
+INTEGRATORS = ("nve", "nvt", *BAROSTATS, "move")
 _NOSE_HOOVER = {
     **dict.fromkeys(("temp", "iso", "aniso", "x", "y", "z"), 3),
     **dict.fromkeys(("couple", "tchain", "pchain", "tloop", "ploop", "mtk", "drag", "dilate"), 1),
@@ -38,6 +37,7 @@ class Fix(NamedTuple):
     arguments: list[str]
     spacing: Spacing  # Of the lattice, when the fix was defined.
     began: int | None = None  # The timestep at which its first run did.
+    is_set_up: bool = False  # By a `run 0`.
 
 
 class Unfit(Exception):
@@ -75,16 +75,13 @@ def vector(words: list[str], scale: Spacing = (1, 1, 1)) -> dict[str, float]:
     return {axis: number(word) * factor for axis, word, factor in given if word != "NULL"}
 
 
-def stage_of(fixes: list[Fix], duration: float, overlap: Callable[[str, str], bool]) -> Stage:
-    """`overlap` tells whether two groups may share an atom. `!name` is a group's complement."""
+def stage_of(fixes: list[Fix], duration: float) -> Stage:
     stage: Stage = {"integrate": [], "thermostat": [], "forces": []}
     for fix in fixes:
         try:
             _add(stage, fix, duration)
-            _refuse_two_integrators(fix, fixes, overlap)
             if fix.style == "dt/reset":
                 stage["adaptive_dt"] |= _order_of(fix, fixes)
-            _refuse_interplay(fix, fixes, overlap)
         except Unfit as error:
             raise Obstacle.at(fix.line, str(error)) from None
     return {key: value for key, value in stage.items() if value or key == "integrate"}
@@ -124,7 +121,7 @@ def _add(stage: Stage, fix: Fix, duration: float) -> None:
             }
         case "deform", ["1", *rest] if fix.group == "all":
             stage["deform"] = _deform(fix, rest, duration)
-        case style, _ if style not in _WITHOUT_EFFECT:
+        case style, _ if style not in WITHOUT_EFFECT:
             raise Unfit("md has no equivalent of this fix")
 
 
@@ -194,30 +191,16 @@ def _order_of(pacing: Fix, fixes: list[Fix]) -> dict[str, bool]:
     return {"before_rescaling": True} if True in is_later else {}
 
 
-def _refuse_two_integrators(
-    fix: Fix, fixes: list[Fix], overlap: Callable[[str, str], bool]
-) -> None:
-    for each in fixes[: fixes.index(fix)] if fix.style in _INTEGRATORS else ():
-        if each.style in _INTEGRATORS and overlap(fix.group, each.group):
-            raise Unfit(f"it may share atoms with `fix {each.style}`, and md moves each atom once")
-
-
-def _refuse_interplay(fix: Fix, fixes: list[Fix], overlap: Callable[[str, str], bool]) -> None:
-    """The trial leaves random thermostats out, so it cannot tell how they act on other fixes."""
-    if fix.style not in RANDOM:
-        return
-    others = [each for each in fixes if each is not fix and each.style not in _WITHOUT_EFFECT]
-    moving = [each.group for each in others if each.style in ("nve", "nph")]
-    if all(overlap(fix.group, f"!{group}") for group in moving):
-        raise Unfit("md needs a `fix nve` on all atoms of this thermostat")
-    for each in others:
-        # A later `setforce` also removes the friction and the noise, as it does in md.
-        is_later = fix.style == "temp/csvr" or fixes.index(each) > fixes.index(fix)
-        is_known = each.style in _BESIDE_RANDOM or (each.style == "setforce" and is_later)
-        # LAMMPS's limit on the energy would count the random forces.
-        is_known &= not (fix.style == "langevin" and "emax" in each.arguments)
-        if not is_known and overlap(fix.group, each.group):
-            raise Unfit(f"md cannot combine it with `fix {each.style}` on the same atoms")
+def hastened(name: str, fix: Fix) -> list[str]:
+    """For the trial: a fix that acts now and then, as one that does so on every timestep."""
+    match fix.style, fix.arguments:
+        case "dt/reset", [_, *rest]:
+            pass
+        case "temp/rescale", [_, first, last, _, fraction]:
+            rest = [first, last, "0", fraction]
+        case _:
+            return []
+    return [" ".join(["fix", name, fix.group, fix.style, "1", *rest])]
 
 
 def shortened(stage: Stage, timesteps: int) -> Stage:
@@ -233,9 +216,8 @@ def shortened(stage: Stage, timesteps: int) -> Stage:
     for each in stage.get("thermostat", ()):
         if each["kind"] not in (_KINDS[style] for style in RANDOM):
             final = on_the_way(first := each["temperature"], each.get("final_temperature", first))
-            short["thermostat"].append(
-                each | {"final_temperature": final} | ({"every": 1} if "every" in each else {})
-            )
+            always = {"every": 1, "window": 0.0} if "every" in each else {}
+            short["thermostat"].append(each | {"final_temperature": final} | always)
     if barostat := stage.get("barostat"):
         finals = barostat["final_pressure"].items()
         final_pressure = {axis: on_the_way(barostat["pressure"][axis], p) for axis, p in finals}
@@ -270,29 +252,6 @@ def region_of(words: list[str], spacing: Spacing) -> dict[str, Any]:
         "axis": given[0],
         given[0]: interval(along, *given[4:]),
     }
-
-
-def are_apart(one: str, other: str, tables: Mapping[str, Mapping[str, Any]]) -> bool:
-    """Whether the keys of two groups rule out a common atom. Blocks may touch."""
-
-    def is_within(part: str, whole: str) -> bool:
-        table = tables.get(whole, {})
-        wholes = table.get("any_of", ()) if len(table) == 1 else ()
-        return part == whole or any(is_within(part, each) for each in wholes)
-
-    def excludes(a: str, b: str) -> bool:
-        table, its = tables.get(a, {}), tables.get(b, {})
-        if any(is_within(b, each) for each in table.get("without", ())):
-            return True
-        if parts := table.get("any_of"):
-            return all(are_apart(each, b, tables) for each in parts)
-        if table.get("outside") or its.get("outside"):
-            return {**table, "outside": not table.get("outside")} == its
-        return any(
-            table[axis][1] <= its[axis][0] for axis in "xyz" if axis in table and axis in its
-        )
-
-    return excludes(one, other) or excludes(other, one)
 
 
 def groups_named(stage: Stage) -> Iterator[str]:

@@ -21,10 +21,13 @@ from lockstep.apps.lammps.spread.per_atom import Blocks, Constants
 from lockstep.apps.lammps.spread.plan import Handover
 from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
 from lockstep.apps.md import snapshot
+from lockstep.apps.md.conditions import Stretch
 from lockstep.apps.md.simulation import STATE
 from lockstep.apps.md.snapshot import System
 
 ATOMS_MAX = 4_000_000
+_CLEARANCE = 1e-4  # LAMMPS keeps an `s` face off the atoms by so much of the box's first length.
+_MOVING = re.compile(r"fix \S+ \S+ (?!setforce|addforce|print)")
 
 Fill = Callable[[str], str]
 """Puts the results of runs into a command."""
@@ -65,8 +68,8 @@ def change(
         lammps = instance.lammps
         *blocks, _ = atoms.read_atoms(lammps, atoms.read_box(lammps))
         masks, known = atoms.read(lammps, "mask"), [EVERY_ATOM, *lammps.available_ids("group")[1:]]
-    bits = [(masks >> known.index(n) & 1) << at for at, n in enumerate(given.groups) if n in known]
-    blocks += [sum(bits, np.zeros_like(masks))] * bool(given.groups)
+    if given.groups:
+        blocks.append(_with_groups(_joined(pieces), blocks[0], masks, known, given.groups))
     positions, cells = blocks[STATE.index(snapshot.POSITIONS)], []
     for axis, is_periodic in enumerate(frame.periodic):
         edges = frame.edges(axis)
@@ -77,6 +80,18 @@ def change(
     order = np.lexsort((blocks[0], homes))
     shares = np.split(order, np.searchsorted(homes[order], range(1, frame.grid.size)))
     return [[block[rows] for block in blocks] for rows in shares]
+
+
+def _with_groups(
+    before: Blocks, ids: Any, masks: Any, known: list[str], groups: tuple[str, ...]
+) -> Any:
+    """md has some groups before the script makes them, and those stay as they are."""
+    found = before.get(snapshot.GROUPS, np.zeros_like(masks))
+    found = found[np.searchsorted(before[snapshot.IDS], ids)]
+    for at, name in enumerate(groups):
+        if name in known:
+            found = found & ~(1 << at) | (masks >> known.index(name) & 1) << at
+    return found
 
 
 @lockstep.task
@@ -98,21 +113,38 @@ def _perform(
 ) -> None:
     interpreter.start(instance, {}, 1, has_omp=False)
     lammps, player = instance.lammps, interpreter.Interpreter(instance, interpreter.Cursor([]), ())
-    origin, lengths = values["origin"], values["lengths"]
-    sides = " ".join(f"{origin[a]!r} {origin[a] + lengths[a]!r}" for a in "xyz")
+    whole, stretched = _joined(pieces), _before_stretching(handover, values)
+    sides, behind = _sides(values), int(bool(stretched))
+    for axis, share in stretched.items():
+        at, centre = "xyz".index(axis), sum(sides[axis]) / 2
+        sides[axis] = [centre + (each - centre) * share for each in sides[axis]]
+        whole[snapshot.POSITIONS][:, at] = (
+            centre + (whole[snapshot.POSITIONS][:, at] - centre) * share
+        )
+    for at, axis in enumerate("xyz"):
+        if given.boundary[at] == "s" and given.clearance:
+            sides[axis][1] = sides[axis][0] + given.clearance[at] / _CLEARANCE
+    corners = " ".join(repr(end) for axis in "xyz" for end in sides[axis])
+    timestep, time = values["timestep"] - behind, values["time"] - behind * values["dt"]
     try:
         lammps.commands_list(["log none", f"units {given.units}", *handover.before_box])
         instance.files.remove("log.lammps")
         lammps.command(f"boundary {' '.join(given.boundary)}")
-        lammps.command(f"region lockstep_box block {sides} units box")
+        lammps.command(f"region lockstep_box block {corners} units box")
         lammps.command(f"create_box {len(given.masses)} lockstep_box")
         lammps.commands_list([f"group {name} empty" for name in handover.groups])
-        _create_atoms(lammps, pieces, given.groups)
-        lammps.command(f"reset_timestep {values['timestep']} time {values['time']!r}")
-        lammps.commands_list([*handover.potential, f"timestep {values['dt']!r}"])
+        _create_atoms(lammps, whole, given.groups)
+        lammps.command(f"timestep {values['dt']!r}")
+        lammps.commands_list([f"reset_timestep {timestep} time {time!r}", *handover.potential])
         lammps.commands_list([f"mass {kind} {m!r}" for kind, m in enumerate(given.masses, 1)])
-        lammps.commands_list([*map(fill, handover.definitions)])
-        player.execute(["run", "0", "post", "no"])  # Computes need the forces and the tallies.
+        definitions = [*map(fill, handover.definitions)]
+        if stretched:
+            _stretch(lammps, definitions, {axis: _sides(values)[axis] for axis in stretched})
+        else:
+            lammps.commands_list(definitions)
+            player.execute(["run", "0", "post", "no"])  # Computes need the forces and the tallies.
+        if lammps.extract_global("dt") != values["dt"]:  # `fix dt/reset` was not due.
+            lammps.command(f"timestep {values['dt']!r}")
         for command in handover.commands:
             player.interpret(Line("", 0, fill(command)))
     except Exception as error:
@@ -124,14 +156,45 @@ def _perform(
         raise ProgramError(f"{handover.line}: LAMMPS has lost {values['atoms'] - count} atoms")
 
 
-def _create_atoms(lammps: Any, pieces: list[Blocks], groups: tuple[str, ...]) -> None:
+def _sides(values: Values) -> dict[str, list[float]]:
+    origin, lengths = values["origin"], values["lengths"]
+    return {axis: [origin[axis], origin[axis] + lengths[axis]] for axis in "xyz"}
+
+
+def _before_stretching(handover: Handover, values: Values) -> dict[str, float]:
+    """For each axis of `fix deform`, the share of its length that it had a timestep ago."""
+    done, dt, shares = values["elapsed"], values["dt"], {}
+    for axis, keys in handover.stretches.items() if done else ():
+        stretch, length = Stretch(**keys), values["lengths"][axis]
+        first = length - (stretch.velocity or 0) * done * dt  # The other kinds are proportional.
+        was, now = (stretch.length_after(first, at, done, dt) for at in (done - 1, done))
+        shares[axis] = was / now
+    return shares
+
+
+def _stretch(lammps: Any, definitions: list[str], sides: dict[str, list[float]]) -> None:
+    """Does the end of the last timestep again, since `fix deform` acts after the forces."""
+    moving = [each for each in definitions if _MOVING.match(each)]
+    lammps.commands_list([each for each in definitions if each not in moving])
+    ends = " ".join(f"{axis} final {low!r} {high!r}" for axis, (low, high) in sides.items())
+    lammps.command(f"fix lockstep_stretch all deform 1 {ends} units box")
+    atoms.ask_for_energies(lammps, lammps.extract_global("ntimestep") + 1)
+    lammps.commands_list(["run 1 post no", "unfix lockstep_stretch", *moving])
+
+
+def _joined(pieces: list[Blocks]) -> dict[str, Any]:
+    """In the order of the ids."""
     whole = {name: np.concatenate([each[name] for each in pieces]) for name in pieces[0]}
-    order, bits = np.argsort(whole[snapshot.IDS]), lammps.extract_setting("IMGBITS")
-    whole = {name: block[order] for name, block in whole.items()}
+    order = np.argsort(whole[snapshot.IDS])
+    return {name: block[order] for name, block in whole.items()}
+
+
+def _create_atoms(lammps: Any, whole: Blocks, groups: tuple[str, ...]) -> None:
+    total, bits = len(whole[snapshot.IDS]), lammps.extract_setting("IMGBITS")
     images = whole[snapshot.IMAGES].astype(np.int64) + (1 << bits - 1) & (1 << bits) - 1
     columns = [*(whole[name] for name in STATE[:4]), (images << bits * np.arange(3)).sum(axis=1)]
-    count = lammps.create_atoms(len(order), *(each.ravel().tolist() for each in columns), True)
+    count = lammps.create_atoms(total, *(each.ravel().tolist() for each in columns), True)
     masks, known = lammps.numpy.extract_atom("mask")[:count], lammps.available_ids("group")
     for at, name in enumerate(groups):
-        if name in known and count == len(order):
+        if name in known and count == total and snapshot.GROUPS in whole:
             masks |= (whole[snapshot.GROUPS] >> at & 1) << known.index(name)

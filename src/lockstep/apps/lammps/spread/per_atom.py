@@ -39,6 +39,7 @@ class Constants(NamedTuple):
     units: str
     boundary: str
     groups: tuple[str, ...]
+    clearance: snapshot.Vector | None
 
 
 def blocks_for(group: str, *wanted: Formula) -> set[str]:
@@ -57,8 +58,8 @@ class Atoms(dict[str, Any]):
     def of(self, group: str) -> "Atoms":
         return self if group == "all" else self.where(f"atom.in.{group}")
 
-    def where(self, condition: Formula) -> "Atoms":
-        kept = self.evaluate(condition) != 0
+    def where(self, condition: Formula, ends: Mapping[int, Values] | None = None) -> "Atoms":
+        kept = self.evaluate(condition, ends) != 0
         blocks = {name: block[kept] for name, block in self._blocks.items()}
         return Atoms(blocks, self._values, self._given)
 

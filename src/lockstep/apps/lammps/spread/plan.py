@@ -7,7 +7,8 @@ from msgspec import Struct, field
 
 from lockstep.apps.md.analysis import AnalysisSettings
 
-FORMAT = 1
+FORMAT = 2
+"""It only adds fields to format 1."""
 
 Formula = Any
 """A number, the name of one of md's values, or a list of an operator and its operands.
@@ -91,6 +92,15 @@ class Handover(Struct, tag=True):
     row_bytes: int  # About so much is written for each atom.
     appends: bool = False  # To a dump's file, unless it `opens_at` this timestep.
     opens_at: int | None = None
+    stretches: dict[str, Any] = {}  # Of the run's `fix deform`, in the keys of md.
+    witnesses: list[tuple[int, str]] = []  # For the trial, each after so many of the commands.
+
+
+class Kept(Struct, tag=True):
+    """A result that a variable takes after a run. It is that run's value `kept.NAME`."""
+
+    name: str
+    formula: Formula
 
 
 class Reduction(Struct):
@@ -99,7 +109,7 @@ class Reduction(Struct):
     formula: Formula
 
 
-Output = Text | Frame | Data | Average | Handover
+Output = Text | Frame | Data | Average | Handover | Kept
 
 
 class Periodic(Struct):
@@ -133,6 +143,7 @@ class Run(Struct, kw_only=True):
     opening: Handover | None = None  # It changes the atoms that the run before has left.
     periodic: list[Periodic] = []
     after: list[Output] = []  # What the script writes up to its next run.
+    stray: float | None = None  # LAMMPS has lost an atom that is further beyond an `f` face.
 
     @property
     def duration(self) -> float:
@@ -150,6 +161,8 @@ class Run(Struct, kw_only=True):
                 yield from (*each.columns, each.where)
             elif isinstance(each, Average):
                 yield from each.formulas
+            elif isinstance(each, Kept):
+                yield each.formula
 
     def due(self, timestep: int) -> Iterator[Output]:
         for each in self.periodic:

@@ -53,17 +53,37 @@ class Dump:
     types: int
     modifiers: list[str] = field(default_factory=list)
     written_at: int | None = None
+    has_run: bool = False
+    is_unsure: bool = False  # Of `written_at`, after a `minimize` that has not been done.
 
-    def periodic(self, frame: Frame | Handover, first: int, last: int) -> Periodic:
+    def is_due(self, timestep: int) -> bool:
+        """Where a run or a minimisation begins."""
+        firsts = [value for key, value in itertools.pairwise(self.modifiers) if key == "first"]
+        if self.written_at is None and {*firsts[-1:]} & {*YES}:
+            return True
+        return timestep % period(self.words[2]) == 0 and self.written_at != timestep
+
+    def note_set_up(self, first: int, last: int, has_converged: bool) -> None:
+        """Of a `run 0` or a `minimize`."""
+        if self.is_due(first):
+            self.written_at = first
+        if (due := last if has_converged else last - last % period(self.words[2])) > first:
+            self.written_at = due
+
+    def periodic(self, frame: Frame | Handover, first: int, last: int) -> list[Periodic]:
         """For the run between two timesteps, after which it counts its frames as written."""
-        every = period(self.words[2])
-        is_forced = self.written_at is None and ("first", ["yes"]) in self._modifiers()
-        at_first = is_forced or (first % every == 0 and self.written_at != first)
+        if self.is_unsure:
+            raise Unfit("md cannot go on with a dump after a `minimize` between runs")
+        every, at_first, file = period(self.words[2]), self.is_due(first), self.words[3]
         due = [first] * at_first + [first - first % every + every, last - last % every]
         if due := [at for at in due if first + (not at_first) <= at <= last]:
             frame.opens_at = min(due) if self.written_at is None else None
             self.written_at = max(due)
-        return Periodic(every, at_first, frame)
+        stays_empty = self.written_at is None and not self.has_run and "*" not in file
+        self.has_run = True
+        if stays_empty:
+            return [Periodic(0, True, Text(file_name(file), b"", continues=False))]
+        return [Periodic(every, at_first, frame)]
 
     def command(self) -> list[str]:
         """A `write_dump` for one of its frames."""
@@ -93,8 +113,10 @@ class Dump:
             headings = ["element" if "element" in given else "type", *"xyz"]
         elif style != "custom":
             raise Unfit(f"md writes no dump of the style {style}")
+        if style != "xyz":
+            vocabulary.faces.check_box()
         headings = vocabulary.expanded(headings)
-        columns = [vocabulary.per_atom("type" if w == "element" else w) for w in headings]
+        columns = [vocabulary.dumped("type" if w == "element" else w) for w in headings]
         if "element" in headings and "element" not in given:
             given["element"] = ["C"] * self.types
         forms = ["%s" if w == "element" else "%d" if w in WHOLE else "%g" for w in headings]
@@ -189,12 +211,15 @@ class Restart:
     every: int
     files: list[str]  # Two take turns, and the first is next.
 
+    def between(self, first: int, last: int) -> range:
+        return range(first - first % self.every + self.every, last + 1, self.every)
+
     def periodic(self, write: Callable[[str], Handover], first: int, last: int) -> list[Periodic]:
         names = self.files
         if len(names) == 1:
             names = [names[0] if "*" in names[0] else f"{names[0]}.*"]
-        due, cycle = first - first % self.every + self.every, self.every * len(names)
-        if len(range(due, last + 1, self.every)) % 2:
+        due, cycle = self.between(first, last).start, self.every * len(names)
+        if len(self.between(first, last)) % 2:
             self.files = self.files[::-1]
         phases = [(due + at * self.every) % cycle for at in range(len(names))]
         return [
@@ -221,6 +246,8 @@ def averaged(name: str, fix: Fix, vocabulary: Vocabulary, first: int) -> Periodi
     sample = Average(name, inputs, repeats, window, file and file_name(file), form)
     span, least = (repeats - 1) * every, period(given.get("start", "0"))
     since = -(-max(first + span, least) // period_) * period_ - span
+    if repeats == 1 and since - period_ == first:  # LAMMPS then samples once before its `start`.
+        since = first
     phases = [-at * every % period_ for at in range(repeats)]
     return Periodic(period_, False, sample, phases=phases, since=since)
 

@@ -18,6 +18,10 @@ from lockstep.apps.lammps.spread.translation import make_plan
 from lockstep.apps.md import remedies
 
 _MARK = "spread format"
+_OUTDATED = (
+    "This run goes on as release 0.3.0 translated it, which for some scripts differs from LAMMPS. "
+    "The changelog of 0.4.0 lists them. A new run may stay on one node, and then names the line"
+)
 
 
 def is_spread(identity: Mapping[str, str]) -> bool:
@@ -34,7 +38,7 @@ def build(job: Job) -> lockstep.Program:
         summary, file = lockstep.prepared_input(job.script, prepare, variables=job.variables)
     except ProgramError as error:  # As for a program that is not made from a file.
         raise Obstacle(str(error)) from None
-    if (found := summary["plan"]["format"]) != FORMAT:
+    if (found := summary["plan"]["format"]) > FORMAT:
         raise ProgramError(f"the script's translation has format {found}: upgrade Lockstep")
     plan = msgspec.json.decode(msgspec.json.encode(summary["plan"]), type=Plan)
     made, folder = program.assemble(job, plan, file), PurePath(job.script).parent
@@ -46,13 +50,14 @@ def build(job: Job) -> lockstep.Program:
         else lockstep.prepared_input(name, lambda source, _: _digest(source)).summary
         for name in plan.files
     }
-    identity = {**made.identity, **digests, "input": summary["digest"], _MARK: str(FORMAT)}
+    identity = {**made.identity, **digests, "input": summary["digest"], _MARK: str(found)}
     identity["variables"] = json.dumps(job.variables, sort_keys=True)
     opening = f"{job.script} runs across nodes. LAMMPS has set it up, and md does its timesteps"
+    notes = plan.notes + [_OUTDATED] * (found < FORMAT)
     return dataclasses.replace(
         made,
         identity=identity,
-        description="\n".join([opening, made.description, *plan.notes]),
+        description="\n".join([opening, made.description, *notes]),
         remedies=remedies.FOR_ANY_RUN_FILE,
         readout=columns.readout(plan.start.summary["units"]),
     )

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.image import Piece
+from lockstep.apps.lammps.spread.membership import Groups
 from lockstep.apps.lammps.spread.plan import Start
 from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
 from lockstep.apps.md.inputs.configuration import Configuration
@@ -27,12 +28,12 @@ Members = NDArray[np.int64]
 """Two rows: the ids in order, and for each a bit for each of some groups."""
 
 
-def members_of(lammps: Any, groups: list[str]) -> Members:
-    ids, masks = atoms.read(lammps, "id"), atoms.read(lammps, "mask")
+def members_of(lammps: Any, names: list[str], groups: Groups) -> Members:
+    ids = atoms.read(lammps, "id")
     members, order = np.zeros((2, len(ids)), _MEMBER), np.argsort(ids, kind="stable")
-    members[0], masks, known = ids[order], masks[order], lammps.available_ids("group")
-    for at, group in enumerate(groups):
-        members[1] |= (masks >> known.index("all" if group == EVERY_ATOM else group) & 1) << at
+    members[0] = ids[order]
+    for at, name in enumerate(names):
+        members[1, groups.first_members("all" if name == EVERY_ATOM else name)[order]] |= 1 << at
     return members
 
 

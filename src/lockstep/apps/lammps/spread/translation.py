@@ -1,21 +1,16 @@
-"""Makes the plan of a script, and accepts it only if `md` then does what LAMMPS does.
+"""Makes the plan of a script, and accepts it only if `md` then does what LAMMPS does."""
 
-Each half has a child process, because workers fork from this one, and MPI must not have started.
-"""
-
-import multiprocessing
 import re
 import sys
 import tempfile
 import zlib
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path, PurePath
 from typing import Any, TypeVar
 
 from lockstep import LockstepError
-from lockstep.apps.lammps import image, interpreter
+from lockstep.apps.lammps import children, image, interpreter
 from lockstep.apps.lammps.inputs import Inputs
 from lockstep.apps.lammps.spread import comparison, fixes, formulas, start, trial
 from lockstep.apps.lammps.spread.plan import Frame, Handover, Job, Obstacle, Plan
@@ -41,7 +36,7 @@ def make_plan(job: Job, target: Path) -> Plan:
 
 
 def _in_child(function: Callable[..., T], *arguments: Any) -> T:
-    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+    with children.child() as pool:
         try:
             return pool.submit(function, *arguments).result()
         except BrokenProcessPool:
@@ -68,7 +63,10 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
             instance.lammps,
             translator.defined.potential,
         )
-        members, pieces = start.members_of(lammps, groups), translator.pieces
+        members, pieces = (
+            start.members_of(lammps, groups, translator.defined.groups),
+            translator.pieces,
+        )
         begun = start.write(lammps, translator.defined.boundary, groups, members, pieces, target)
         with interpreter.blamed_on(translator.first_line, "in a trial of the first timesteps: "):
             tried = trial.perform(translator, groups, members, sample)

@@ -6,14 +6,16 @@ still follows the script, for its variables and loops, but its atoms no longer m
 
 import copy
 import re
+from pathlib import Path
 
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.image import Image, Instance, Piece
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.script import Line, unquoted
-from lockstep.apps.lammps.spread import fixes, formulas, gap, plan, reports, timings
+from lockstep.apps.lammps.spread import fixes, formulas, gap, interplay, plan, reports, timings
 from lockstep.apps.lammps.spread.checks import Entry, Probe, Shot, Watched
 from lockstep.apps.lammps.spread.definitions import Definitions
+from lockstep.apps.lammps.spread.faces import Faces
 from lockstep.apps.lammps.spread.fixes import Unfit
 from lockstep.apps.lammps.spread.formulas import Unknown
 from lockstep.apps.lammps.spread.plan import Frame, Handover, Obstacle, Periodic, Text
@@ -43,6 +45,7 @@ _SET_UP = {
 }
 _ATOM_STYLES = ("atomic", "charge", "bond", "angle", "molecular", "full")
 _PLAIN_QUOTES = str.maketrans("\u2018\u2019\u201c\u201d", "''\"\"")  # As LAMMPS reads them.
+_LABELS = "lockstep.labels"
 _COUNTING = [{"variable", style} for style in ("index", "loop")]
 
 
@@ -74,7 +77,9 @@ class Translator(Interpreter):
         while run := self.advance():
             self._line = run.line
             self._add_run(run)
-            self.instance.timestep, self.cursor.run = run.last, None
+            self.instance.skip_run(run.last)
+            self.defined.groups.note_motion()
+            self.cursor.run = None
             self._gap = self._new_gap()
         if not self.runs:
             raise Obstacle("it runs no timesteps")
@@ -104,12 +109,17 @@ class Translator(Interpreter):
         if not self.runs:
             self.has_minimised |= plain[0] == "minimize"
             is_tried = plain[0] == "minimize" and not self._minimises
+            first = self.instance.timestep
             super().execute([*words[:3], "0", "0"] if is_tried else words)
+            if plain[0] == "minimize":
+                self.defined.note_set_up(first, self.instance.timestep - first < int(plain[3]))
         elif plain[0] in gap.WRITING:
             self._gap.write(plain)
         elif plain[0] in gap.CHANGING:
             self._gap.change(words, plain)
         elif plain[0] != "restart":
+            if plain[0] in ("timestep", "reset_timestep"):
+                self._gap.before_clock(plain)
             super().execute(words)
             self.script.append(words)
         self.defined.note(self._line, plain)
@@ -138,14 +148,16 @@ class Translator(Interpreter):
             raise Obstacle.at(run.line, f"md has no equivalent of the keyword {keyword}")
         vocabulary.begin_run()
         active, timesteps = [*self.defined.fixes.values()], run.last - run.first
-        stage = fixes.stage_of(active, timesteps * dt, self._overlap)
+        stage = fixes.stage_of(active, timesteps * dt)
+        interplay.check(active, stage, self.defined.groups, self.defined.boundary)
         stage |= ({} if opening else before.opening) | {"timesteps": timesteps, "dt": dt}
+        vocabulary.faces.begin_run(stage, self.defined.lists)
         if "adaptive_dt" in stage:
             vocabulary.knows_time = vocabulary.knows_dt = False
         elif not vocabulary.knows_dt:
             raise Obstacle.at(run.line, "md needs a `timestep` command after `fix dt/reset`")
         for fix in active:
-            if self.defined.has_restarted and fix.style in ("nvt", "npt", "nph"):
+            if self.defined.has_restarted and fix.style in ("nvt", "npt", "nph", "move"):
                 raise Obstacle.at(fix.line, "md cannot take its state from a restart file")
             self.seeds += fix.arguments[3:4] * (fix.style in fixes.RANDOM)
         box_changes = "barostat" in stage or "deform" in stage or "s" in self.defined.boundary
@@ -154,10 +166,11 @@ class Translator(Interpreter):
             line=str(run.line),
             first=run.first,
             last=run.last,
-            time=lammps.get_thermo("time"),
+            time=lammps.extract_global("atime"),
             dt=dt,
             stage=stage,
             opening=opening,
+            stray=vocabulary.faces.stray,
             reductions=vocabulary.reductions,
             per_atom=vocabulary.arrays(),
             random=[name for name, fix in self.defined.fixes.items() if fix.style in fixes.RANDOM],
@@ -180,12 +193,10 @@ class Translator(Interpreter):
             self.defined.log,
             self._line,
         )
-        watched = Watched(run, {}, [], [], {}, [])
+        watched = Watched(run, {}, [], [], {}, [], [])
         try:
             for name, fix in self.defined.fixes.items():
-                if fix.style in fixes.PERIODIC:
-                    words = ["fix", name, fix.group, fix.style, "1", *fix.arguments[1:]]
-                    watched.hastened.append(" ".join(words))
+                watched.hastened.extend(fixes.hastened(name, fix))
                 if fix.style == "print":
                     line = fix.line
                     written, found = reports.printed(
@@ -209,16 +220,16 @@ class Translator(Interpreter):
                 try:
                     watched.dumps.append(Shot(line, frame := dump.frame(vocabulary)))
                 except (Unfit, Unknown):
-                    frame = self.defined.writing(line, dump.command())
+                    frame = self._writing(watched, line, dump.command())
                     frame.appends = "*" not in dump.words[3]
-                run.periodic.append(dump.periodic(frame, run.first, run.last))
-            if restart := self.defined.restart:
-                self.defined.check_restart(restart.line)
-                run.periodic += restart.periodic(
-                    lambda file: self.defined.writing(restart.line, ["write_restart", file]),
-                    run.first,
-                    run.last,
-                )
+                run.periodic += dump.periodic(frame, run.first, run.last)
+            for restart in self.defined.restarts.values():
+                line = restart.line
+                run.periodic += self._restarts(watched, restart)
+            ends = (each.between(run.first, run.last) for each in self.defined.restarts.values())
+            self.defined.restarted_at = max(
+                (due[-1] for due in ends if due), default=self.defined.restarted_at
+            )
             line, every = self.defined.thermo_every[0], reports.period(self.defined.thermo_every[1])
             for modifier in thermo.modifiers:
                 line = modifier[0]
@@ -237,6 +248,20 @@ class Translator(Interpreter):
             run.periodic.append(Periodic(every, True, Text(log, row), at_last=True))
             run.after.append(Text(log, end.encode()))
         return watched
+
+    def _writing(self, watched: Watched, line: Line, words: list[str]) -> Handover:
+        made, witness = self.defined.writing(line, words)
+        made.stretches = watched.run.stage.get("deform", {})
+        watched.witnesses.append(witness)
+        return made
+
+    def _restarts(self, watched: Watched, restart: reports.Restart) -> list[Periodic]:
+        first, last = watched.run.first, watched.run.last
+        if self.defined.restarted_at in restart.between(first, last)[:1]:
+            raise Unfit("LAMMPS would skip the file of a timestep that it has had before")
+        return restart.periodic(
+            lambda file: self._writing(watched, restart.line, ["write_restart", file]), first, last
+        )
 
     def _begin_dynamics(self) -> None:
         lammps, line = self.lammps, self._line
@@ -265,23 +290,12 @@ class Translator(Interpreter):
         if count < ATOMS_MIN and not is_costly:
             raise Obstacle.at(line, f"{count:,} atoms are too few to gain from more nodes")
         self.saved = self.instance.save(list), copy.deepcopy(self.cursor)
-
-    def _overlap(self, one: str, other: str) -> bool:
-        if other in ("!all", f"!{one}"):
-            return False
-        if self.defined.vocabulary.late.intersection([one, other.removeprefix("!")]):
-            return not self._are_apart(one, other)
-        masks = atoms.read(self.lammps, "mask")
-        inside = [masks & self._bit(name.removeprefix("!")) != 0 for name in (one, other)]
-        return bool((inside[0] & (inside[1] ^ other.startswith("!"))).any())
-
-    def _are_apart(self, one: str, other: str) -> bool:
-        stages = [*(run.stage for run in self.runs), self._gap.opening]
-        tables = {name: each for stage in stages for name, each in stage.get("groups", {}).items()}
-        return fixes.are_apart(one, other, tables)
-
-    def _bit(self, group: str) -> int:
-        return 1 << int(self.lammps.available_ids("group").index(group))
+        box, boundary = atoms.read_box(lammps), self.defined.boundary
+        self.defined.vocabulary.faces = Faces(box, boundary, count, lammps.extract_global("units"))
+        lammps.command(f"labelmap write {_LABELS}")
+        self.defined.labels = Path(_LABELS).read_text().splitlines()
+        self.instance.files.remove(_LABELS)
+        self.instance.files.take_pieces()  # The log has echoed that.
 
 
 def _taken(watched: Watched) -> set[str]:

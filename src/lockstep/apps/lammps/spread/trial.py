@@ -4,6 +4,7 @@ The trial leaves out random thermostats, whose streams are not md's. Of a system
 costly it takes a part, with atoms of every combination of groups.
 """
 
+import itertools
 import re
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -16,12 +17,14 @@ from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.interpreter import Interpreter
 from lockstep.apps.lammps.script import unquoted, words_of
 from lockstep.apps.lammps.spread import fixes, start
-from lockstep.apps.lammps.spread.checks import Probe, Shot, Watched
+from lockstep.apps.lammps.spread.checks import Probe, Shot, Watched, Witness, dollars
 from lockstep.apps.lammps.spread.plan import (
     Average,
     Data,
     Handover,
+    Kept,
     Obstacle,
+    Output,
     Periodic,
     Run,
     Start,
@@ -33,6 +36,7 @@ from lockstep.apps.lammps.spread.vocabulary import TIMINGS, WHOLE_NUMBERS
 _TIMESTEPS, _FULL_RUNS = 5, 10  # Later runs get one timestep, or chaos would begin to show.
 _TIMESTEP_S, _ATOMS = 0.1, (400, 40_000)
 _PARTS_MAX = 24
+_WARM = {"lj": 0.1, "metal": 100}
 _REST, _DATA = "lockstep_rest", "lockstep.data"
 _ENERGY, _ROWS, _LOG = "lockstep_energy", "lockstep.rows.", "lockstep.log"
 _RANDOM = re.compile(r"\b(create|random|type/(fraction|ratio|subset))\b")
@@ -55,6 +59,7 @@ class Outcome(NamedTuple):
     expected: list[Expected]
     positions: NDArray[np.float64]
     velocities: NDArray[np.float64]
+    witnessed: list[tuple[Witness, bytes]]
 
 
 class Trial(NamedTuple):
@@ -68,11 +73,16 @@ def perform(
 ) -> Trial:
     """Also completes the translator's runs with what only a running LAMMPS tells."""
     instance, (image, cursor) = translator.instance, translator.saved
+    # These also have the groups that are made later, from the atoms' first places.
+    masks = atoms.read(instance.lammps, "mask")[np.argsort(atoms.read(instance.lammps, "id"))]
     instance.load(image)
     player, lammps = Interpreter(instance, cursor, ()), instance.lammps
     size = int(np.clip(_TIMESTEP_S / translator.atom_s, *_ATOMS))
     if lammps.get_natoms() > size:
-        members = _cut(lammps, size, members)
+        members = _cut(lammps, size, members, members[1] << 32 | masks)
+    if any(run.random for run in translator.runs) and not atoms.read(lammps, "v").any():
+        # Without its thermostat, a crystal would stay at rest and show nothing.
+        lammps.command(f"velocity all create {_WARM[lammps.extract_global('units')]} 1")
     begun = start.write(lammps, translator.defined.boundary, groups, members, [], target)
     outcomes: list[Outcome] = []
     for entry in translator.script:
@@ -85,10 +95,12 @@ def perform(
             box, highest = atoms.read_box(lammps), atoms.read(lammps, "x").max(axis=0)
             x, y, z = (np.add(box.origin, box.lengths) - highest).tolist()
         elif isinstance(entry, Probe):
-            rows = np.array([lammps.expand(_dollars(entry)).split()], float)
+            rows = np.array([lammps.expand(dollars(entry.formulas)).split()], float)
             outcomes[-1].expected.append(Expected(entry, rows, False))
         elif isinstance(entry, Shot):
             outcomes[-1].expected.append(_dumped(player, entry))
+        elif isinstance(entry, Witness):
+            outcomes[-1].witnessed.append(_witnessed(lammps, entry))
         elif isinstance(entry, Data):
             _copy_tables(player, entry)
         elif entry[0] != "unfix" or lammps.has_id("fix", unquoted(entry[1])):
@@ -106,14 +118,16 @@ def _shortened(command: str) -> list[str]:
 
 
 def _tried(handover: Handover) -> Handover:
-    commands = [each for command in handover.commands for each in _shortened(command)]
-    return msgspec.structs.replace(handover, commands=commands)
+    commands = [*map(_shortened, handover.commands), []]
+    for place, command in reversed(handover.witnesses):
+        commands[place].insert(0, command)
+    return msgspec.structs.replace(handover, commands=[*itertools.chain(*commands)])
 
 
-def _cut(lammps: Any, size: int, members: start.Members) -> start.Members:
+def _cut(lammps: Any, size: int, members: start.Members, kinds: NDArray[Any]) -> start.Members:
     ids, box = atoms.read(lammps, "id"), atoms.read_box(lammps)
     positions, is_kept = lammps.numpy.extract_atom("x")[: len(ids)], np.zeros(len(ids), bool)
-    centres = members[0, np.unique(members[1], return_index=True)[1][:_PARTS_MAX]]
+    centres = members[0, np.unique(kinds, return_index=True)[1][:_PARTS_MAX]]
     for centre in positions[np.isin(ids, centres)]:
         distances = np.zeros(len(ids))
         for axis, length in enumerate(box.lengths):
@@ -130,7 +144,7 @@ def _cut(lammps: Any, size: int, members: start.Members) -> start.Members:
 
 def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     lammps, first, run = player.lammps, player.instance.timestep, watched.run
-    time, stop = lammps.get_thermo("time"), first + run.last - run.first
+    time, stop = lammps.extract_global("atime"), first + run.last - run.first
     lammps.commands_list(["restart 0", *watched.hastened])
     lammps.commands_list([f"unfix {name}" for name in run.random if lammps.has_id("fix", name)])
     energy = Probe(run.line, {"c_thermo_pe": "potential_energy"})
@@ -143,7 +157,9 @@ def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     printed = {name: each for name, each in watched.printed.items() if each.formulas}
     for name, probe in (printed := printed | {_ENERGY: energy}).items():
         # A fix that is defined again keeps its place among the others.
-        lammps.command(f'fix {name} all print 1 "{_dollars(probe)}" screen no file {_ROWS}{name}')
+        lammps.command(
+            f'fix {name} all print 1 "{dollars(probe.formulas)}" screen no file {_ROWS}{name}'
+        )
     for name in lammps.available_ids("dump"):
         lammps.command(f"dump_modify {name} delay {stop + 1}")
     lammps.commands_list([f"log {_LOG}", "thermo 1", _EVERY_DIGIT])
@@ -155,10 +171,14 @@ def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     stage, order = fixes.shortened(run.stage, timesteps), np.argsort(atoms.read(lammps, "id"))
     changes = {"first": first, "last": first + timesteps, "time": time, "stage": stage}
     changes |= {"periodic": [Periodic(1, True, each) for each in averages]}
-    changes |= {"after": [_tried(each) for each in run.outputs if isinstance(each, Handover)]}
+    after: list[Output] = [each for each in run.after if isinstance(each, Kept)]
+    after += [_tried(each) for each in run.outputs if isinstance(each, Handover)]
+    changes |= {"after": after, "stray": None}
     changes |= {"opening": run.opening and _tried(run.opening)}
     short = msgspec.structs.replace(run, columns={}, fresh=[*watched.sampled], **changes)
-    outcome = Outcome(short, [], *(atoms.read(lammps, name)[order] for name in "xv"))
+    positions, velocities = (atoms.read(lammps, name)[order] for name in "xv")
+    witnessed = [_witnessed(lammps, each) for each in watched.witnesses]
+    outcome = Outcome(short, [], positions, velocities, witnessed)
     table = _THERMO.findall(Path(_LOG).read_text(errors="replace"))[0].splitlines()
     rows = np.loadtxt([row for row in table if "WARNING" not in row][1:], ndmin=2)
     if rows.shape[1] != len(watched.words):
@@ -173,8 +193,9 @@ def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     return outcome
 
 
-def _dollars(probe: Probe) -> str:
-    return " ".join(f"$({words}:%.17g)" for words in probe.formulas)
+def _witnessed(lammps: Any, witness: Witness) -> tuple[Witness, bytes]:
+    lammps.command(witness.command)
+    return witness, Path(witness.file).read_bytes()
 
 
 def _dumped(player: Interpreter, shot: Shot) -> Expected:

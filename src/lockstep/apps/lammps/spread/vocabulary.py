@@ -8,6 +8,8 @@ from typing import Any, NamedTuple
 
 from lockstep.apps.lammps.result_dependence import FORESEEN, NAME
 from lockstep.apps.lammps.spread import formulas
+from lockstep.apps.lammps.spread.faces import Faces
+from lockstep.apps.lammps.spread.fixes import Unfit
 from lockstep.apps.lammps.spread.formulas import Unknown
 from lockstep.apps.lammps.spread.per_atom import PLAIN, are_the_atoms_own
 from lockstep.apps.lammps.spread.plan import Formula, Reduction
@@ -58,6 +60,7 @@ class Vocabulary:
         self.reductions: list[Reduction] = []  # Of the latest run.
         self.forcing: list[Defined] = []  # The fixes that changed its forces.
         self.lammps: Any = None
+        self.faces: Faces  # From the first run on.
         self.late: set[str] = set()  # Groups that follow from where a run has left the atoms.
         self.reset: dict[str, Formula] = {}  # What commands have set anew since the last run.
         self.clear()
@@ -101,7 +104,11 @@ class Vocabulary:
         return True
 
     def parse(self, text: str) -> Formula:
-        return formulas.parse(text, self._lookup)
+        return self._checked(formulas.parse(text, self._lookup))
+
+    def _checked(self, formula: Formula) -> Formula:
+        self.faces.check_names(formulas.names_in(formula))
+        return formula
 
     def column(self, word: str) -> Formula:
         """Unlike a variable, a column divides an extensive compute by the number of atoms."""
@@ -130,8 +137,14 @@ class Vocabulary:
             found += [f"{match[1]}[{at}]" for at in range(int(match[2] or 1), last + 1)]
         return found
 
+    def dumped(self, word: str) -> Formula:
+        """A column of `dump custom`, in which an atom may be at any of its images."""
+        return self._per_atom(word) if word in PLAIN else self.per_atom(word)
+
     def per_atom(self, word: str) -> Formula:
-        """A column of `dump custom`."""
+        return self._checked(self._per_atom(word))
+
+    def _per_atom(self, word: str) -> Formula:
         if word in PLAIN and word[0] != "f":
             return f"atom.{word}"
         return formulas.parse(word, self._of_atom)
@@ -140,11 +153,11 @@ class Vocabulary:
         """What the analysis can have of the script's values for each atom."""
         found = {}
         for name in (*(f"c_{n}" for n in self.computes), *(f"v_{n}" for n in self.atom_variables)):
-            with contextlib.suppress(Unknown):
+            with contextlib.suppress(Unknown, Unfit):
                 is_tensor = name[0] == "c" and self.computes[name[2:]].style == "stress/atom"
                 words = self.expanded([f"{name}[*]"]) if is_tensor else [name]
                 with self._without_effect():
-                    columns = [*map(self.per_atom, words)]
+                    columns = [*map(self._per_atom, words)]
                 if are_the_atoms_own(columns) and "atom.in." not in str(columns):
                     found[name] = ["row", *columns] if is_tensor else columns[0]
         return found
@@ -208,8 +221,9 @@ class Vocabulary:
         return force
 
     def _reduced(self, combine: str, group: str, formula: Formula) -> Formula:
-        if any(name.startswith(("reduced.", "averaged.")) for name in formulas.names_in(formula)):
-            raise Unknown("a reduction of another")
+        results = ("reduced.", "averaged.", "kept.")
+        if any(name.startswith(results) for name in formulas.names_in(formula)):
+            raise Unknown("a reduction of another result")
         if (reduction := Reduction(combine, group, formula)) not in self.reductions:
             self.reductions.append(reduction)
         return f"reduced.{self.reductions.index(reduction)}"

@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
 import lockstep
+from lockstep import ProgramError
 from lockstep.apps.lammps import image, outputs
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.spread import atom_files, averages, formulas, handover, per_atom, reports
@@ -19,6 +20,7 @@ from lockstep.apps.lammps.spread.plan import (
     Data,
     Frame,
     Handover,
+    Kept,
     Obstacle,
     Output,
     Plan,
@@ -139,6 +141,8 @@ class Writer(Observer):
         number, run, _, _ = self._place(step.number)
         of_md = thermo.declare(step, system, stage, timestep, piece)
         values = self._values(number, timestep, of_md, system.origin, system.lengths)
+        if run.stray is not None and "f" in system.boundary:
+            values = _unless_lost(values, piece[snapshot.BOX], system, run.line, run.stray)
         if not run.reductions:
             return values
         given = _constants(system, stage.groups)
@@ -199,7 +203,7 @@ class Writer(Observer):
             return [dict(zip(names, each, strict=True)) for each in parts]
 
         for output in due:
-            if isinstance(output, Text | Average):
+            if isinstance(output, Text | Average | Kept):
                 yield output
             elif isinstance(output, Handover):
                 pieces = step.gather({name: piece[name] for name in self._blocks_for(output)})
@@ -210,7 +214,8 @@ class Writer(Observer):
             elif isinstance(output, Frame):
                 names, now = sorted(atom_files.blocks_for(output)), step.broadcast(values)
                 ends = None
-                if formulas.AFTER in str(output.columns):  # That ties it to the step before.
+                # That ties it to the step before.
+                if formulas.AFTER in str([output.columns, output.where]):
                     ends = step.broadcast(step.carried(_ENDS))
                 rows = [atom_files.frame_rows(output, e, now, ends, given) for e in slices(names)]
                 yield atom_files.join_frame(output, step.gather(rows), values, given)
@@ -238,7 +243,7 @@ class Writer(Observer):
         self,
         number: int,
         written: list[Piece],
-        entries: list[tuple[Values, list[Piece | list[Piece] | Text | Average]]],
+        entries: list[tuple[Values, list[Piece | list[Piece] | Text | Average | Kept]]],
         ends: dict[int, Values] | None,
         sums: averages.Sums | None,
     ) -> tuple[dict[str, Any], dict[int, Values], averages.Sums]:
@@ -247,12 +252,15 @@ class Writer(Observer):
         for values, due in entries:
             if values["timestep"] == run.first:
                 sums = averages.begun(sums, run)
+            kept: dict[str, Any] = {}
             for each in (*due, None):
-                last = {**values, "averaged": averages.results(sums)}
+                last = {**values, "averaged": averages.results(sums), "kept": kept}
                 known |= {number: last} if number in self._kept else {}
                 if isinstance(each, Average):
                     sums, lines = averages.sample(sums, each, last, known)
                     pieces += lines
+                elif isinstance(each, Kept):
+                    kept[each.name] = formulas.evaluate(each.formula, last, known)
                 elif isinstance(each, Text):
                     text = self._filled(each.text, last, known)
                     pieces.append(Piece(each.file, text, each.continues))
@@ -320,7 +328,20 @@ class Writer(Observer):
 
 
 def _constants(system: System, groups: tuple[str, ...]) -> Constants:
-    return Constants(system.masses, system.units, system.boundary, groups)
+    return Constants(system.masses, system.units, system.boundary, groups, system.clearance)
+
+
+@lockstep.task
+def _unless_lost(values: Values, block: Any, system: System, line: str, stray: float) -> Values:
+    found, stray = box.Box.read(block, system), stray if values["elapsed"] else 0.0
+    for at in (at for at, face in enumerate(system.boundary) if face == "f"):
+        low, high = system.origin[at], system.origin[at] + system.lengths[at]
+        if found.low[at] < low - stray or found.high[at] > high + stray:
+            raise ProgramError(
+                f"{line}: by timestep {values['timestep']}, an atom has left the box through an "
+                f"`f` face along {'xyz'[at]}. LAMMPS stops there too, with `Lost atoms`"
+            )
+    return values
 
 
 @lockstep.task
