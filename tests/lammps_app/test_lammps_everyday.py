@@ -91,7 +91,7 @@ def test_a_column_has_the_name_that_the_log_gives_it(key, old, write):
 def test_msd_follows_atoms_that_get_new_ids(change, write):
     cold = NVE.replace("create 1.2", "create 0.1").replace("fcc 0.8", "fcc 1.05")
     moved = "compute d all displace/atom; variable d atom c_d[4]^2; compute m all reduce ave v_d"
-    last = run(write(f"{cold}; run 20; {moved}; {COLUMNS} c_m; run 20; {change}; run 40"))[-1]
+    last = run(write(f"{cold}; {moved}; {COLUMNS} c_m; run 40; {change}; run 40"))[-1]
     assert last["atoms"] < 108 and last["msd"] == pytest.approx(last["c_m"], rel=1e-10)
 
 

@@ -121,8 +121,8 @@ def test_the_analysis_agrees_with_lammps_own_computes(script):
         CRYSTAL
         + """
         fix 1 all nve
-        run 50
         compute moved all msd
+        run 50
         compute near all coord/atom cutoff 1.5
         compute mean all reduce ave c_near
         compute g all rdf 100 cutoff 2.5

@@ -63,7 +63,8 @@ def read_time(lammps: Any) -> float:
 def read_masses(lammps: Any) -> tuple[float, ...]:
     """NaN if masses belong to atoms and not to types."""
     types = range(1, lammps.extract_setting("ntypes") + 1)
-    masses = lammps.extract_atom("mass") if lammps.extract_setting("mass_flag") else None
+    is_by_type = lammps.extract_setting("mass_flag") and not lammps.extract_setting("rmass_flag")
+    masses = lammps.extract_atom("mass") if is_by_type else None
     return tuple(masses[kind] if masses else math.nan for kind in types)
 
 
@@ -93,6 +94,15 @@ def read_energies(lammps: Any) -> NDArray[np.float64]:
 
 def unpack_images(packed: NDArray[Any], bits: int) -> NDArray[Any]:
     return np.asarray((packed[:, None] >> bits * np.arange(3) & (1 << bits) - 1) - (1 << bits - 1))
+
+
+def read_starts(lammps: Any) -> NDArray[np.float64] | None:
+    """The block `starts`, from which displacements count."""
+    if obstacle_to_analysis(lammps):
+        return None
+    images = unpack_images(read(lammps, "image"), lammps.extract_setting("IMGBITS"))
+    unwrapped = read(lammps, "x") + images * read_box(lammps).lengths
+    return np.column_stack([read(lammps, "id"), unwrapped])
 
 
 def read_atoms(lammps: Any, box: Box) -> list[NDArray[Any]]:

@@ -13,8 +13,10 @@ import lockstep
 from lockstep import LockstepError
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.stepping import Report
-from lockstep.apps.md import exporting
+from lockstep.apps.md import exporting, snapshot
 from lockstep.apps.md.inputs.kept import HEADER, Header
+
+_CLEARANCE = 1e-4  # Of a length, as LAMMPS leaves it at an `s` face.
 
 
 class _AsOfMd:
@@ -40,15 +42,20 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
         why = report.values.get("not_analysed", "the script did not run in it")
         raise LockstepError(f"step {stored.step} has no atoms to write: {why}")
     is_dump = re.search(r"\.(dump|lammpstrj)(\.gz)?$", name.lower())
-    if any(map(math.isnan, kinds.masses)) or not (is_dump or kinds.atom_style == "atomic"):
+    if any(map(math.isnan, kinds.masses)):
+        raise LockstepError(
+            f"{name} would lack the mass that each atom has: end the script with `write_data`"
+        )
+    if not (is_dump or kinds.atom_style == "atomic"):
         raise LockstepError(
             f"{name} would lack what atom_style {kinds.atom_style} adds to the atoms: "
             "end the script with `write_data`"
         )
+    origin, lengths = _enclosing(box, piece[snapshot.POSITIONS])
     header = Header(
         timestep=report.timestep,
-        origin=box.origin,
-        lengths=box.lengths,
+        origin=origin,
+        lengths=lengths,
         units=kinds.units,
         masses=kinds.masses,
         type_names={},
@@ -59,3 +66,15 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
     blocks = {name: piece[name] for name in atoms.BLOCKS}
     blocks[HEADER] = np.frombuffer(msgspec.json.encode(header), np.uint8)
     return exporting.export(cast(lockstep.Snapshot, _AsOfMd(stored.path, blocks)), name)
+
+
+def _enclosing(box: atoms.Box, positions: Any) -> tuple[snapshot.Vector, snapshot.Vector]:
+    """Between two rebuilds of its lists, LAMMPS lets atoms stray beyond an open face."""
+    origin, lengths = [*box.origin], [*box.lengths]
+    for axis in (at for at, is_periodic in enumerate(box.periodic) if not is_periodic):
+        along, low, high = positions[:, axis], origin[axis], origin[axis] + lengths[axis]
+        if along.min() < low or along.max() >= high:
+            room = _CLEARANCE * lengths[axis]
+            origin[axis] = min(low, float(along.min()) - room)
+            lengths[axis] = max(high, float(along.max()) + room) - origin[axis]
+    return (origin[0], origin[1], origin[2]), (lengths[0], lengths[1], lengths[2])

@@ -1,7 +1,7 @@
 """Finds the files that a script may read, and makes them travel with the run."""
 
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path, PurePath
 
 import lockstep
@@ -10,6 +10,24 @@ from lockstep.apps.lammps import library
 from lockstep.apps.lammps.file_names import FileNames, Patterns
 from lockstep.apps.lammps.script import Line, read_lines
 
+_POTENTIALS = "LAMMPS_POTENTIALS"
+
+
+def identity_of(given: Iterable[str]) -> dict[str, str]:
+    """Tells nodes and resumes which of a lab's folders have these files, whatever their shell."""
+    if (earlier := lockstep.earlier_identity()) and _POTENTIALS not in earlier:
+        return {}
+    paths = [*map(PurePath, given)]
+    used = (each for each in _lab_folders() if any(p.is_relative_to(each) for p in paths))
+    return {_POTENTIALS: earlier.get(_POTENTIALS, ":".join(map(str, used)))}
+
+
+def _lab_folders() -> list[PurePath]:
+    """The wheel's own potentials are on every node. A lab's collection has to travel."""
+    listed = lockstep.earlier_identity().get(_POTENTIALS, os.environ.get(_POTENTIALS, ""))
+    folders = map(PurePath, filter(None, listed.split(":")))
+    return [each for each in folders if each != library.potentials_folder()]
+
 
 class Inputs(Mapping[str, Path]):
     """By the script's names for them. It takes on a file that only another file names."""
@@ -17,10 +35,7 @@ class Inputs(Mapping[str, Path]):
     def __init__(self, script: str, variables: dict[str, str], files: list[str]) -> None:
         self.names = FileNames(values={name: {value} for name, value in variables.items()})
         self.given: dict[str, str] = {}  # The names for `input_file`.
-        # The wheel's own potentials are on every node. A lab's collection has to travel.
-        potentials = filter(None, os.environ.get("LAMMPS_POTENTIALS", "").split(":"))
-        self._folders = [PurePath(script).parent, *map(PurePath, potentials)]
-        self._folders[1:] = [f for f in self._folders[1:] if f != library.potentials_folder()]
+        self._folders = [PurePath(script).parent, *_lab_folders()]
         self._read = self._written = Patterns()
         self._follow({PurePath(script).name})
         self._find(self.names.read())

@@ -13,6 +13,9 @@ from lockstep.apps.lammps import atoms, library
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.quantities import unknown
 
+MASSES = "masses"
+"""Among the values of a step, if its masses belong to atoms and not to types."""
+
 _KINDS = {"c": "compute", "f": "fix", "v": "variable"}
 _NAME = re.compile(r"[cfv]_\w+")
 
@@ -34,7 +37,7 @@ def defined_in(lammps: Any) -> set[str]:
 
 def read(lammps: Any, names: Iterable[str]) -> dict[str, NDArray[Any]]:
     """Without those that have no values now."""
-    found = {}
+    found = {MASSES: atoms.read(lammps, "rmass")} if lammps.extract_setting("rmass_flag") else {}
     for name in names:
         if name == snapshot.FORCES:
             found[name] = atoms.read(lammps, "f")

@@ -16,6 +16,7 @@ from lockstep import ProgramError
 from lockstep.apps.lammps import (
     atoms,
     columns,
+    inputs,
     outputs,
     per_atom,
     renumbering,
@@ -31,13 +32,14 @@ from lockstep.apps.md import remedies
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.md.analysis.shells import with_gap
-from lockstep.apps.md.snapshot import VIRIALS, System
+from lockstep.apps.md.snapshot import STARTS, VIRIALS, System
 
 Value = str | int | float
 _BYTES_PER_ATOM = 80  # The analysis's arrays.
 _ATOMS_PER_THREAD = 500
 _SHORT_RANGE = {"lj": 2.5, "metal": 5.0, "real": 5.0}
 _SPACINGS = 2.3  # The same range in other units, in mean distances between atoms.
+_SHOWN_LAST = (*atoms.BLOCKS, "per_atom", "sample", "last report")
 _SPREAD = "change what the run's first line names, so that it runs across nodes"
 _MORE_REPLICAS = "run more replicas at once, in [variables]"
 
@@ -119,7 +121,7 @@ def _on_one_node(
             blocks = dict(zip(("backlog", "outputs"), files, strict=True))
             blocks |= {"state": None, "report": Report(None, last.timestep, last.values)}
             # The last step is the one that is kept, so it has the last atoms.
-            kept = [name for name in (*atoms.BLOCKS, "last report") if name in step.names]
+            kept = [name for name in _SHOWN_LAST if name in step.names]
             blocks |= {"last report": last} | {name: step.previous(name) for name in kept}
         else:
             if "state" in before and not stepping.can_load(before["state"].value):
@@ -155,6 +157,7 @@ def _on_one_node(
             "input": replicas[0].script,
             "timesteps_per_step": str(settings.timesteps_per_step),
             "variables": json.dumps(variables, sort_keys=True),
+            **inputs.identity_of(given for each in surveys for given in each.files.values()),
             **{f"file {name}": _digest(path) for name, path in replicas[0].files.items()},
         },
         snapshot_bytes=sum(each.memory_bytes + each.atoms * _BYTES_PER_ATOM for each in surveys),
@@ -164,16 +167,20 @@ def _on_one_node(
 def _analyse(step: lockstep.AnalysisStep, analysis: Analysis) -> None:
     report: Report = step.snapshot("report").value
     solo = Solo(step)
+    if STARTS in step.names and step.snapshot(STARTS).value is None:
+        solo.hide(STARTS)
     solo.publish_all(({} if report.time is None else {"time": report.time}) | report.values)
     if "renumbered" in step.names and step.snapshot("renumbered").value is not None:
         origins = renumbering.renumber(carried_origins(step), step.snapshot("renumbered"))
         solo.replace_carried(ORIGINS, origins)
         solo.replace_carried(CHANGES, None)
     if box := report.box:
-        system = dataclasses.replace(analysis.system, origin=box.origin, lengths=box.lengths)
+        system = as_reported(analysis.system, box, report.kinds)
         if "per_atom" in step.names:
             found, ids = step.snapshot("per_atom"), step.snapshot("ids")
             names = per_atom.among(analysis.needs)
+            if any(map(math.isnan, system.masses)):
+                names += (per_atom.MASSES,) * (per_atom.MASSES in analysis.needs)
             solo.add_to_snapshot({name: per_atom.pick(found, name, ids) for name in names})
         alone = cast(lockstep.AnalysisStep, solo)
         analysis.declare_in(alone, system, box.periodic, report.timestep, report.time)
@@ -181,6 +188,15 @@ def _analyse(step: lockstep.AnalysisStep, analysis: Analysis) -> None:
         step.carry(ORIGINS, carried_origins(cast(lockstep.AnalysisStep, solo)))
     solo.publish_all(step.snapshot("outputs"))
     solo.finish()
+
+
+def as_reported(first: System, box: atoms.Box, kinds: atoms.Kinds | None) -> System:
+    """A script may change its masses between runs, and with `clear` its units too."""
+    system = dataclasses.replace(first, origin=box.origin, lengths=box.lengths)
+    if kinds is None:
+        return system
+    masses = kinds.masses + first.masses[len(kinds.masses) :]
+    return dataclasses.replace(system, masses=masses, units=kinds.units)
 
 
 def _replicas(settings: Settings, variables: list[dict[str, str]]) -> list[Replica]:

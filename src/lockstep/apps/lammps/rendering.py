@@ -1,6 +1,5 @@
 """What `lockstep render` needs to know of this program's snapshots."""
 
-import dataclasses
 from collections.abc import Mapping
 from typing import Any
 
@@ -8,7 +7,7 @@ import msgspec
 
 import lockstep
 from lockstep.apps.lammps import atoms
-from lockstep.apps.lammps.program import analysed_as
+from lockstep.apps.lammps.program import analysed_as, as_reported
 from lockstep.apps.lammps.rehearsal import Sample
 from lockstep.apps.lammps.stepping import Report
 from lockstep.apps.md.analysis.again import read_table, render_again
@@ -25,13 +24,13 @@ def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, 
 
 
 def _render(step: int, piece: Mapping[str, Any], run_file: Mapping[str, Any]) -> dict[str, Any]:
-    report: Report = piece["report"]
+    report: Report = piece.get("last report") or piece["report"]
     if not (box := report.box) or "sample" not in piece:
         why = report.values.get("not_analysed", "the script did not run in it")
         raise lockstep.LockstepError(f"step {step} has nothing to render: {why}")
     sample, count = msgspec.convert(piece["sample"], tuple[Sample, int])
     first, settings = analysed_as(sample, count, 1, read_table(run_file))
-    system = dataclasses.replace(first, origin=box.origin, lengths=box.lengths)
+    system = as_reported(first, box, report.kinds)
     now = Moment(step, report.timestep, report.time or 0.0, system, box.periodic)
     blocks = {name: piece[name] for name in atoms.BLOCKS} | piece["per_atom"]
     return render_again(first, now, lambda _: blocks, settings, piece["per_atom"])

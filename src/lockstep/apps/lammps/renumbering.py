@@ -36,6 +36,11 @@ def follow(
     return np.stack([pairs[0][earlier], latest[1][later]])
 
 
+def renumber_starts(starts: NDArray[Any], pairs: Pairs) -> NDArray[Any]:
+    _, rows, columns = np.intersect1d(starts[:, 0], pairs[0], return_indices=True)
+    return np.column_stack([pairs[1][columns], starts[rows, 1:]])
+
+
 @lockstep.task
 def renumber(records: NDArray[Any] | None, pairs: Pairs) -> NDArray[Any] | None:
     if records is None:

@@ -28,6 +28,9 @@ class Solo:
         self._added |= blocks
         self.names += tuple(blocks)
 
+    def hide(self, name: str) -> None:
+        self.names = tuple(each for each in self.names if each != name)
+
     def carried(self, name: str) -> Any:
         return self._carried[name] if name in self._carried else self._step.carried(name)
 

@@ -27,10 +27,11 @@ from lockstep.apps.lammps import (
 from lockstep.apps.lammps.image import Image, Instance, Piece
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter
 from lockstep.apps.lammps.rehearsal import Survey
+from lockstep.apps.md.snapshot import STARTS
 
 FORMAT = 3
 STATE = ("pages", "state", "backlog")
-BLOCKS = (*STATE, "outputs", "renumbered", "report", *atoms.BLOCKS, "per_atom")
+BLOCKS = (*STATE, "outputs", STARTS, "renumbered", "report", *atoms.BLOCKS, "per_atom")
 
 _THREADS_GROWTH = 4
 _AHEAD = 2
@@ -121,6 +122,9 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
         live, ahead = _resume(instance, replica, step, before)
         live.follows_atoms, live.wanted = step > 0, replica.per_atom
         live.seen = _without_atoms(before.get("report") or Report(None, 0, {}), None)
+        starts = None
+        if step == 0 and live.advance():
+            starts, live.follows_atoms = atoms.read_starts(live.lammps), True
         _run_one_step(live, replica, ahead)
         is_last = step >= replica.last_step
         while is_last and not replica.may_stop_early and live.advance():
@@ -133,7 +137,9 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
                 seen, state = live.seen, [None, None]
                 pieces += instance.files.take_pieces()
     seen[1].values.update(remarks)
-    return [*state, *publish(replica, step, pieces), *seen]
+    if starts is not None and seen[0] is not None:
+        starts, seen[0] = renumbering.renumber_starts(starts, seen[0]), None
+    return [*state, *publish(replica, step, pieces), starts, *seen]
 
 
 def can_load(state: bytes) -> bool:

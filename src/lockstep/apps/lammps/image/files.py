@@ -171,10 +171,10 @@ class Files:
         for name in self.names():
             with Path(name).open("rb") as file:
                 file.seek(self._taken.get(name, 0))
-                if data := file.read():
+                # An empty file may replace one that was published before.
+                if (data := file.read()) or name not in self._taken:
                     pieces.append(Piece(name, data, name in self._taken))
-                if file.tell() or name in self._taken:
-                    self._taken[name] = file.tell()
+                self._taken[name] = file.tell()
         return pieces
 
     def go_on_with(self, name: str) -> bool:

@@ -31,7 +31,7 @@ _RECOMPUTED = 1e-6  # Nothing tells how much cancels in such a value.
 
 def compare(job: Job, plan: Plan, tried: Trial, sample: Path) -> None:
     program.assemble(job, plan, None)  # It may refuse the potential, or the analysis's distances.
-    marks = Marks()
+    marks = Marks(plan.marks)
     runs = [_writing_all(each, marks) for each in tried.outcomes]
     short = msgspec.structs.replace(plan, start=tried.start, runs=runs, marks=[*marks])
     results = lockstep.run_inline(program.for_trial(job, short, sample))

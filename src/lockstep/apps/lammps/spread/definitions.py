@@ -215,6 +215,8 @@ class Definitions:
             if is_in_run:
                 self.vocabulary.faces.check_box()
         elif words[0] == "write_dump":
+            if not words[2].startswith("xyz"):
+                self.vocabulary.faces.check_box()
             self.check_recall(words[4:], command_of(words), is_in_run)
 
     def check_recall(self, values: list[str], command: str, is_in_run: bool = False) -> None:

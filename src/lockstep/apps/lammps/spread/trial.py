@@ -234,6 +234,6 @@ def _name_columns(player: Interpreter, run: Run, words: list[str]) -> None:
 def _copy_tables(player: Interpreter, data: Data) -> None:
     player.execute(["write_data", _DATA, *data.keywords])
     found = _HEAD.match(Path(_DATA).read_text(errors="replace"))
-    if not found or " Type Labels" in found[2]:
+    if not found:
         raise Obstacle(f"md cannot write {data.file} as LAMMPS does")
     data.title, data.tables = found.groups()
