@@ -10,9 +10,10 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import library
+from lockstep.apps.lammps import atoms, library
 from lockstep.client.leader import Leader
 from lockstep.cluster.local import LocalCluster
+from lockstep.model import loading
 from tests.lammps_app import styles
 
 pytest.importorskip("lammps")
@@ -66,7 +67,7 @@ def test_sums_noise_and_files_are_exact_through_the_loss_of_each_node(tmp_path):
     assert differential.differences(expected, differential.joined(results)) == []
 
 
-def test_a_run_that_0_2_0_stopped_resumes(tmp_path):
+def test_a_run_that_0_2_0_stopped_resumes(tmp_path, monkeypatch):
     """Its second replica deletes a group, and 0.2.0 itself could not have gone on with that."""
     with tarfile.open(Path(__file__).with_name("stopped-0.2.0.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
@@ -78,7 +79,8 @@ def test_a_run_that_0_2_0_stopped_resumes(tmp_path):
         results = list(run)
     assert (tmp_path / "run/results.jsonl").read_text().startswith(before)
     assert len(results) == 4 and b"107 atoms" in results[-1]["replica1.end.data"]
-    for result, expected in zip(results, lockstep.run_inline(run_file), strict=True):
+    monkeypatch.setattr(atoms, "read_starts", lambda _: None)  # 0.2.0 saved none.
+    for result, expected in zip(results, lockstep.run_inline(loading.load(run_file)), strict=True):
         for name in ("replica0.Temp", "replica0.msd", "replica1.Temp", "replica1.timestep"):
             assert result[name] == pytest.approx(expected[name], rel=1e-9)
     assert b"read_restart" in results[1]["replica0.log.lammps"]  # No step was simulated again.

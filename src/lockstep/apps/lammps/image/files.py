@@ -177,12 +177,6 @@ class Files:
                 self._taken[name] = file.tell()
         return pieces
 
-    def go_on_with(self, name: str) -> bool:
-        """Makes a file's next piece follow on, even if it has had none. Tells whether it has."""
-        has_pieces = name in self._taken
-        self._taken.setdefault(name, 0)
-        return has_pieces
-
     def save(self, read_later: ReadLater) -> SavedFiles:
         """Of what is only written, little need be kept: the rest is in pieces."""
         self._flush()

@@ -190,9 +190,6 @@ class Definitions:
         assert self.potential is not None
         if found := _STATEFUL.search("\n".join([*defined, *commands])):
             raise Obstacle.at(line, f"{found[1]}() would begin anew in each LAMMPS that md starts")
-        for name in ("q", "molecule"):
-            if self.lammps.extract_setting(f"{name}_flag") and atoms.read(self.lammps, name).any():
-                raise Obstacle.at(line, "md keeps no charges or molecules")
         if any(re.match(r"fix \S+ \S+ property/atom", each) for each in defined):
             raise Obstacle.at(line, "md does not keep what `fix property/atom` holds")
         style = [f"atom_style {self.lammps.extract_global('atom_style')}", "atom_modify map yes"]

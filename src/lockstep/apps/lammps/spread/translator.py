@@ -177,9 +177,6 @@ class Translator(Interpreter):
         )
         shows_volume = box_changes or any(fix.style == "balance" for fix in active)
         self.script.append(self._add_reports(made, shows_volume))
-        for file in (each.file for each in made.outputs if isinstance(each, Text | plan.Average)):
-            if file and not self.instance.files.go_on_with(file) and self.runs:
-                self.runs[-1].after.append(Text(file, b"", continues=False))
         self.runs.append(made)
         for name in (name for name, fix in self.defined.fixes.items() if fix.began is None):
             self.defined.fixes[name] = self.defined.fixes[name]._replace(began=run.first)
@@ -277,6 +274,9 @@ class Translator(Interpreter):
                 obstacle = obstacle or f"md has no {name} {found}"
         if any(lammps.extract_global(f"n{k}s") for k in ("bond", "angle", "dihedral", "improper")):
             obstacle = obstacle or "md has no bonds"
+        for name in ("q", "molecule"):
+            if lammps.extract_setting(f"{name}_flag") and atoms.read(lammps, name).any():
+                obstacle = obstacle or "md keeps no charges or molecules"
         if all(atoms.read_box(lammps).periodic):
             self.defined.boundary = "ppp"
         if not re.fullmatch("[pfs]{3}", self.defined.boundary):
