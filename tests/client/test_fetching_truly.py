@@ -253,9 +253,11 @@ def test_a_step_is_held_through_another_checkpoint_and_the_end(
 
 def test_a_checkpoint_without_a_pause_leaves_a_queued_run_queued(cluster, tmp_path):
     run = finished(cluster, model(tmp_path, 1, 2))
+    run.checkpoint(tmp_path / "saved")  # The same step, with the program that has ended.
     packed = lockstep.client.packing.pack(model(tmp_path, 1, 4))
     assert run.restart(packed, packed.spec(nodes_min=9)).record.phase is Phase.QUEUED
-    assert run.checkpoint(tmp_path / "saved", pause=False).name == "step-000001"
+    path = run.checkpoint(tmp_path / "saved", pause=False)
+    assert path.name == "step-000001" and Checkpoint.find(path).head.spec.steps == 4
     assert run.status().record.phase is Phase.QUEUED
 
 

@@ -155,3 +155,16 @@ def test_help_and_completion_load_no_subcommand(cli):
     loaded = subprocess.check_output([sys.executable, "-c", probe], text=True).split()
     assert not {"numpy", "msgspec", "ssl", "lockstep.cli.run"}.intersection(loaded)
     assert "_LOCKSTEP_COMPLETE" in cli("completion", "zsh")
+
+
+def test_a_broken_link_is_reported_and_a_closed_pipe_is_not(cli, run_file):
+    broken = "import os, lockstep.cli.runs as r; r.connect = lambda _: os.write(w, b'x')"
+    probe = (
+        f"{broken}; c, w = os.pipe(); os.close(c); from lockstep.cli import main; main(['list'])"
+    )
+    done = subprocess.run([sys.executable, "-c", probe], capture_output=True, text=True)
+    assert (done.returncode, done.stderr) == (1, "Error: Broken pipe\n")
+    process = cli.start("run", run_file(1000), "--inline")
+    process.stdout.close()
+    process.stdout = None
+    assert "Error" not in process.communicate(timeout=180)[1]

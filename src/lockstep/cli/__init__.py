@@ -1,7 +1,9 @@
 """The `lockstep` command. A subcommand's module loads only when that subcommand is used."""
 
 import difflib
+import errno
 import importlib
+import select
 from typing import Any
 
 import click
@@ -93,9 +95,19 @@ class _Commands(click.Group):
             with own_errors():
                 return super().invoke(ctx)
         except LockstepError as error:
+            if isinstance(error, OSError) and error.errno == errno.EPIPE and _reader_has_left():
+                raise  # click ends quietly, as a pipe into `head` expects.
             raise click.ClickException(str(error)) from None
         except KeyboardInterrupt:
             ctx.exit(INTERRUPTED)
+
+
+def _reader_has_left() -> bool:
+    """Of stdout or stderr. A link to the cluster can break with the same error."""
+    poll = select.poll()
+    for descriptor in (1, 2):
+        poll.register(descriptor, 0)
+    return bool(poll.poll(0))
 
 
 @click.group(cls=_Commands, context_settings={"help_option_names": ["-h", "--help"]})

@@ -2,7 +2,7 @@
 
     DIR/step-000041/checkpoint.json, bundle.zip, piece-00000 ..., carry-00000 ...
 
-A step's folder appears whole or not at all, and takes the name only of one that is damaged.
+A step's folder appears whole or not at all, and one that it takes the place of is only renamed.
 """
 
 import errno
@@ -209,9 +209,9 @@ def _write(
         durable.write_file(draft / _HEAD, msgspec.json.format(text))
         durable.sync(draft)
         ready(origin.step)
-        for damaged in saved_in(folder):
-            if int(damaged.name.removeprefix("step-")) >= origin.step:
-                damaged.rename(folder / f"damaged-{damaged.name}-{secrets.token_hex(4)}")
+        for path in saved_in(folder):
+            if int(path.name.removeprefix("step-")) >= origin.step:
+                path.rename(folder / f"{_fate(path)}-{path.name}-{secrets.token_hex(4)}")
         draft.rename(target)
     finally:
         shutil.rmtree(draft, ignore_errors=True)
@@ -221,11 +221,13 @@ def _write(
 
 
 def _existing(folder: Path, head: Head) -> Checkpoint | None:
-    """A sound one that makes this one needless. Without it, all from its step on are damaged."""
+    """A sound one that makes this one needless. Without it, all from its step on must go."""
     for path in saved_in(folder):
         with suppress(Damaged):
             found = Checkpoint.find(path)
             step, ours = found.head.origin.step, head.origin.step
+            if found.head.origin == head.origin and found.head.spec.bundle != head.spec.bundle:
+                break  # The run has another program now.
             if found.head.origin == head.origin or (found.head.run == head.run and step > ours):
                 found.check()
                 return found
@@ -235,6 +237,14 @@ def _existing(folder: Path, head: Head) -> Checkpoint | None:
                 raise LockstepError(f"{path} is from another run: choose another folder")
             break
     return None
+
+
+def _fate(path: Path) -> str:
+    try:
+        Checkpoint.find(path).check()
+    except Damaged:
+        return "damaged"
+    return "superseded"
 
 
 def _checksum(fields: dict[str, object]) -> str:

@@ -132,12 +132,10 @@ class Feed:
                     return
             if error:
                 raise error
-            if batch or waits or not self._store_trouble:
+            if batch or waits or not (trouble := self._store_trouble):
                 stalled_at = time.monotonic()
             elif time.monotonic() - stalled_at > PATIENCE_S:
-                raise (
-                    gaps.Missing(gap) if (gap := self._gap) else LockstepError(self._store_trouble)
-                )
+                raise (gaps.Missing(gap) if (gap := self._gap) else LockstepError(trouble))
 
     def _guard(self, work: Callable[[], None]) -> None:
         try:

@@ -19,7 +19,7 @@ def own_errors() -> Iterator[None]:
     """Also a decorator."""
     try:
         yield
-    except (FileError, BrokenPipeError):  # A command ends quietly in a pipe into `head`.
+    except FileError:
         raise
     except OSError as error:
         own = FileError(str(error))
