@@ -4,11 +4,13 @@ import json
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import numpy as np
 import pytest
 
 import lockstep
-from lockstep.client import checkpoint, collect, folder, leader, stores
+from lockstep.client import access, checkpoint, collect, folder, leader, stores
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.feed import Feed
 from lockstep.client.leader import Leader, Unreachable
@@ -49,6 +51,24 @@ def at_gate(cluster, tmp_path, steps, *arguments):
     run = cluster.submit(model(tmp_path, 1, steps, *arguments, gated=3))
     eventually(lambda: run.status().record.published == 2)
     return run
+
+
+def test_a_state_folder_that_existed_becomes_private(tmp_path):
+    tmp_path.chmod(0o755)
+    with running(tmp_path, 2):
+        assert tmp_path.stat().st_mode & 0o077 == 0
+
+
+def test_a_cluster_on_one_machine_keeps_its_runs_when_its_keys_are_replaced(tmp_path):
+    with running(tmp_path / "state", 2):
+        run = finished(lockstep.connect(), model(tmp_path, 1, 2))
+    leaked = shutil.copy(tmp_path / "state/access.pem", tmp_path)
+    (tmp_path / "state/authority").rename(tmp_path / "leaked")
+    with running(tmp_path / "state", 2) as local:
+        assert [each["x"] for each in lockstep.connect().run(run.id)] == [1, 2]
+        access.write(tmp_path / "old.pem", local.controllers, Path(leaked).read_bytes())
+        with pytest.raises(lockstep.LockstepError, match="for another cluster"):
+            lockstep.connect(tmp_path / "old.pem").status()
 
 
 @pytest.mark.parametrize("steps", [3, 4, 6])
@@ -291,6 +311,14 @@ def test_a_resume_that_fails_leaves_a_running_run_going(cluster, tmp_path, monke
         run.resume(model(tmp_path, 2, 5))
     (tmp_path / "gate").touch()
     assert [each["x"] for each in run] == [1, 2, 3, 4, 5]
+
+
+def test_a_request_that_cannot_be_sent_is_not_blamed_on_the_cluster(cluster, tmp_path):
+    path = model(tmp_path, 1, 2)
+    assert cluster.submit(path, nodes_max=np.int64(2)).status().record.spec.nodes_max == 2
+    for wrong in ({"nodes_max": 2.0}, {"nodes_max": 1 << 64}, {"name": "caf\udce9"}):
+        with pytest.raises(lockstep.LockstepError, match=r"whole numbers|cannot be sent"):
+            cluster.submit(path, **wrong)
 
 
 def test_a_place_that_cannot_be_written_gives_an_error_of_lockstep(cluster, tmp_path):

@@ -1,5 +1,6 @@
 """`lockstep run` deletes only what is its own, and puts no other program's steps in a folder."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -199,3 +200,11 @@ def test_the_python_client_raises_its_own_errors(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(lockstep.LockstepError, match="Not a directory"):
         lockstep.run(model(tmp_path, 1, 1), out=tmp_path / "file/out")
+
+
+def test_status_reads_the_folder_of_a_job_that_has_ended(cli, tmp_path):
+    write(tmp_path / "out", results(3))
+    (tmp_path / "out.jobs").mkdir()
+    (tmp_path / "out.jobs/lock").touch()
+    status = json.loads(cli("status", tmp_path / "out", "--json"))
+    assert (status["phase"], status["published"]) == ("stopped", 2)

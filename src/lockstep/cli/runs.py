@@ -22,7 +22,7 @@ from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import require_finished
 from lockstep.client.folder import CLUSTER, Provenance, last_step, read_access, read_provenance
 from lockstep.client.remote import Run, connect
-from lockstep.cluster import daemon
+from lockstep.cluster import daemon, job_lock
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.errors import LockstepError
 from lockstep.protocol.client import RunStatus
@@ -97,6 +97,8 @@ def status(run: str | None, cluster: Path | None, as_json: bool) -> None:
                 return _show_at_rest(out, provenance, as_json)
             cluster = out / CLUSTER / ACCESS_FILE
         elif provenance:
+            if cluster is None and job_lock.has_ended(out):
+                return _show_at_rest(out, provenance, as_json)
             cluster = cluster or read_access(out)
         return _show(connect(cluster).run(provenance.run if provenance else run).status(), as_json)
     found = connect(cluster).status()

@@ -12,9 +12,8 @@ import msgspec
 from lockstep.client import gaps
 from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
 from lockstep.errors import LockstepError
-from lockstep.net import vault_client
-from lockstep.net.vault_client import Unavailable
-from lockstep.protocol import bulk, result
+from lockstep.net.vault_client import Unavailable, VaultClient
+from lockstep.protocol import result
 from lockstep.protocol.bulk import ALIVE_EVERY_S, Alive
 from lockstep.protocol.client import Inspect, RunStatus
 from lockstep.protocol.record import Key, Member, Phase
@@ -30,18 +29,6 @@ _BATCH_BYTES_MAX = 64 << 20
 
 Batch = list[tuple[Result, bytes]]
 """Consecutive results, each with its hash."""
-
-
-class VaultClient(vault_client.VaultClient):
-    def follow_copies(self, run: str, step: int) -> Iterator[tuple[Key, bytes] | Alive]:
-        """Like `follow`, with each result's key, which says which attempt made it."""
-        self._send(bulk.Follow(run, step))
-        while True:
-            if isinstance(reply := self._channel.receive(), Alive):
-                yield reply
-            else:
-                manifest = self._expect(bulk.Found, reply).manifest
-                yield manifest.key, self._whole(manifest)
 
 
 class _Behind(Unavailable):

@@ -10,6 +10,8 @@ from collections.abc import Callable, Iterator
 from contextlib import closing
 from typing import TypeVar
 
+import msgspec
+
 from lockstep.client.access import Access
 from lockstep.errors import LockstepError
 from lockstep.net import tls
@@ -110,12 +112,21 @@ def _expect(reply: object, kind: type[T]) -> T:
     return reply
 
 
+def _sendable(request: Request) -> Request:
+    """A controller drops the link for one that it cannot read, which looks like no leader."""
+    try:
+        msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=type(request))
+    except (msgspec.MsgspecError, TypeError, ValueError, OverflowError) as error:
+        raise LockstepError(f"the request cannot be sent: {error}") from None
+    return request
+
+
 class _Race:
     """One request, put to every controller until one of them answers as the leader."""
 
     def __init__(self, access: Access, request: Request) -> None:
         self._access = access
-        self._request = request
+        self._request = _sendable(request)
         self._over = threading.Event()
         self._deciding = threading.Lock()
         self._winner: queue.SimpleQueue[tuple[Channel[Reply], RunStatus | ClusterStatus | Refused]]

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import operator
 import os
 import tempfile
 import time
@@ -79,6 +80,10 @@ class Cluster:
 
         With a `checkpoint` folder it goes on from there, by default with the program saved in it.
         """
+        try:
+            nodes_min, nodes_max = operator.index(nodes_min), operator.index(nodes_max)
+        except TypeError:
+            raise LockstepError("nodes_min and nodes_max must be whole numbers") from None
         if nodes_min < 1 or (nodes_max and nodes_max < nodes_min):
             raise LockstepError(f"a run cannot have from {nodes_min} to {nodes_max} nodes")
         chosen = Policy.parse(policy)
@@ -89,7 +94,9 @@ class Cluster:
             packed = origin.program()
         else:
             raise LockstepError("give a program, a checkpoint, or both")
-        spec = packed.spec(policy=chosen, trace=trace, nodes_min=nodes_min, nodes_max=nodes_max)
+        spec = packed.spec(
+            policy=chosen, trace=bool(trace), nodes_min=nodes_min, nodes_max=nodes_max
+        )
         spec = structs.replace(spec, name=name or spec.name)
         if origin:
             _check_continues(spec, origin.head.spec, origin.head.origin.step)

@@ -23,6 +23,7 @@ from lockstep.protocol.client import Delete, NotNow, Refused, RunStatus
 from lockstep.protocol.record import Phase, RunRecord
 
 _STATUS_EVERY_S = 0.2
+_HARMLESS = client.Survey | client.Inspect | client.Watch | client.Revoke | client.Suspend
 
 
 @dataclass(frozen=True)
@@ -67,6 +68,8 @@ class ClientApi:
             self._reply(link, Refused("this credential has been revoked"))
         elif self._docket.may_be_behind(now):
             self._reply(link, NotNow("the nodes have yet to say which runs they know"))
+        elif not self._roster.nodes and not isinstance(request, _HARMLESS):
+            self._reply(link, NotNow("no node is up to say whether the ledger is out of date"))
         elif isinstance(request, client.Survey):
             self._reply(link, self._cluster_status(now))
         elif isinstance(request, client.Administration):
