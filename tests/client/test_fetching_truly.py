@@ -123,20 +123,22 @@ def test_run_json_names_the_steps_that_an_earlier_version_simulated(cluster, tmp
 
 
 def test_a_run_that_ends_during_a_fetch_is_fetched_to_its_end(cluster, tmp_path):
-    def let_it_end(progress):
-        (tmp_path / "gate").touch()
-        run.wait()
-        eventually(lambda: feeds[0].status.record.phase is Phase.FINISHED)
+    def append_slowly(output, batch):
+        append(output, batch)
+        if output.next_step == 3:
+            (tmp_path / "gate").touch()
+            eventually(lambda: feeds[0].status.record.phase is Phase.FINISHED)
 
     class Seen(Feed):
         def __enter__(self):
             feeds.append(self)
             return super().__enter__()
 
-    run, feeds = at_gate(cluster, tmp_path, 6), []
+    run, feeds, append = at_gate(cluster, tmp_path, 6), [], Output.append
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(collect, "Feed", Seen)
-        summary = run.fetch(tmp_path / "out", observe=let_it_end)
+        patch.setattr(Output, "append", append_slowly)
+        summary = run.fetch(tmp_path / "out")
     assert (summary["phase"], summary["steps"]) == ("finished", 6)
 
 
