@@ -39,7 +39,7 @@ class Crowded:
     def watch(self, run):
         self.watches += 1
         while True:
-            yield next(each for each in (self.status, *self.others) if each.record.id == run)
+            yield from (each for each in (self.status, *self.others) if each.record.id == run)
             time.sleep(0.2)
 
     def results(self):

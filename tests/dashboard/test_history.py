@@ -33,3 +33,10 @@ def test_the_first_steps_read_are_spread_over_the_run_and_over_a_period(steps):
     order = History(0).lacking(steps - 1)
     early = [next(order) for _ in range(100)]
     assert {step % 10 for step in early} == {step * 10 // steps for step in early} == {*range(10)}
+
+
+def test_a_folder_that_begins_late_has_every_step_of_a_short_run():
+    history = History(4500)
+    for step in range(4500, 4582):
+        history.add(step, {"energy": step % 7})
+    assert history.plots()[0].xs == [*range(4500, 4582)]

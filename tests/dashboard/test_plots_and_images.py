@@ -149,3 +149,21 @@ def test_a_folders_login_page_asks_for_the_printed_link(page, start_dashboard, t
     page.goto(link.partition("#")[0])
     expect(page.locator("#for-folder")).to_be_visible()
     assert "lockstep link" not in page.locator("#login").inner_text()
+
+
+def test_only_a_list_that_is_named_as_an_axis_is_one(page, start_dashboard, tmp_path):
+    values = (
+        "{'rdf': [1] * 5, 'rdf_integral': [*range(70, 75)], 'rdf_r': [*range(10, 15)], "
+        "'sizes': [1] * 5, 'sizes_cumulative': [*range(30, 35)]}"
+    )
+    page.goto(start_dashboard(publish(tmp_path, values, 1))[1])
+    ends = {"rdf": "14", "rdf_integral": "4", "sizes": "4", "sizes_cumulative": "4"}
+    expect(page.locator("#plots figcaption span")).to_have_text([*ends])
+    for name, end in ends.items():
+        expect(plot(page, name).locator("svg text").last).to_have_text(end)
+
+
+def test_the_page_claims_no_count_or_policy_that_it_does_not_know(page, start_dashboard, tmp_path):
+    page.goto(start_dashboard(publish(tmp_path, "{f'v{k}': n for k in range(300)}", 2))[1])
+    expect(page.locator("#partial")).to_contain_text("and over 190 more")
+    expect(page.locator("#about")).to_have_text("inline")

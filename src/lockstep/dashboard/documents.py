@@ -10,7 +10,7 @@ import msgspec
 from lockstep.client import spending
 from lockstep.client.outline import outline
 from lockstep.dashboard.history import SERIES_MAX, History
-from lockstep.dashboard.offline import Offline
+from lockstep.dashboard.offline import Offline, Summed
 from lockstep.protocol.client import ClusterStatus, RunStatus, StepStats
 from lockstep.protocol.record import Phase
 
@@ -28,9 +28,12 @@ class Document:
         return time.monotonic() - self._made_at
 
 
-def cluster_view(status: ClusterStatus, trouble: str, age_s: float) -> dict[str, Any]:
+def cluster_view(
+    status: ClusterStatus, trouble: str, age_s: float, is_folder: bool
+) -> dict[str, Any]:
     listed = _listed(status.runs)
     return {
+        "folder": is_folder,
         "leader": status.leader,
         "trouble": trouble,
         "age_s": round(age_s, 1),
@@ -60,7 +63,7 @@ def run_view(
     return _summary(status) | {
         "first": status.record.first_result,
         "error": status.record.error,
-        "diagnosis": status.diagnosis,
+        "diagnosis": _diagnosis(status),
         "totals": status.record.totals,
         "uses": [
             {"label": group.label, "colour": group.colour, "share": round(share, 4)}
@@ -71,11 +74,18 @@ def run_view(
         "doubtful": isinstance(status, Offline) and status.is_doubtful,
         "edition": history.edition,
         "unplotted": history.plotted()[SERIES_MAX:],
+        "uncounted": history.has_more_names,
         "newest": history.newest,
         "read": history.count,
         "spent": spent,
         "series": history.plots(),
     }
+
+
+def _diagnosis(status: RunStatus) -> str:
+    """A summary has the commonest verdict, and the leader only the latest."""
+    when = "Most of the time" if isinstance(status, Summed) else "At the last look"
+    return status.diagnosis and f"{when}: {status.diagnosis}"
 
 
 def _listed(runs: list[RunStatus]) -> list[RunStatus]:
@@ -104,6 +114,7 @@ def _summary(status: RunStatus) -> dict[str, Any]:
         phase = "loading"
     return outline(status) | {
         "phase": phase,
+        "policy": status.policy if isinstance(status, Offline) else str(record.spec.policy),
         "cores": status.cores,
         "submitted": record.submitted_at,
     }

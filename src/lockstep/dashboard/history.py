@@ -35,7 +35,8 @@ class Plot(Struct):
 
 
 class _Series:
-    def __init__(self) -> None:
+    def __init__(self, first: int) -> None:
+        self._first = first
         self.nulls = 0
         self._width = 1
         self._ends: list[Point] = []
@@ -44,7 +45,7 @@ class _Series:
     def add(self, point: Point) -> None:
         self.nulls += point[1] is None
         self._ends = [min([point, *self._ends]), max([point, *self._ends])]
-        if (width := 2 * stride(point[0] + 1)) > self._width:
+        if (width := 2 * stride(point[0] + 1 - self._first)) > self._width:
             self._width, kept, self._stretches = width, self._stretches, {}
             for points in kept.values():
                 self._merge(points)
@@ -59,7 +60,7 @@ class _Series:
 
     def _merge(self, points: list[Point]) -> None:
         """Keeps a stretch's lowest and highest number, and its first and last null."""
-        index = points[0][0] // self._width
+        index = (points[0][0] - self._first) // self._width
         points = points + self._stretches.get(index, [])
         if len(points) > 2:
             numbers = sorted((value, step) for step, value in points if value is not None)
@@ -89,9 +90,9 @@ class _Steps:
 class _Name:
     """Which steps have published a name, and as what."""
 
-    def __init__(self) -> None:
+    def __init__(self, first: int) -> None:
         self.has_numbers = self.has_others = self.has_images = False
-        self.series = _Series()
+        self.series = _Series(first)
         self._nulls, self._values = _Steps(), _Steps()
 
     @property
@@ -116,6 +117,7 @@ class History:
         self.count = 0  # Of the steps that have been added.
         self.edition = secrets.token_hex(4)  # Tells the page that a new history has begun.
         self.first = first
+        self.has_more_names = False  # Than it keeps track of.
         self._names: dict[str, _Name] = {}
         self._steps = bytearray()  # From `first` on: whether each has been added.
 
@@ -149,8 +151,9 @@ class History:
                 continue
             if name not in self._names:
                 if len(self._names) >= _NAMES_MAX * (1 + _is_image(value)):
+                    self.has_more_names = True
                     continue
-                self._names[name] = _Name()
+                self._names[name] = _Name(self.first)
             self._names[name].add(index, value)
             if self._names[name].is_plotted and (value is None or _is_number(value)):
                 fits = value is not None and abs(value) <= sys.float_info.max

@@ -5,7 +5,7 @@ import time
 
 from lockstep.client.leader import Unreachable
 from lockstep.dashboard import documents, metrics
-from lockstep.dashboard.sources import Source
+from lockstep.dashboard.sources import FolderSource, Source
 from lockstep.dashboard.track import Track
 
 SURVEY_EVERY_S = 1.0
@@ -18,7 +18,7 @@ class Hub:
         self.revoked = frozenset(self.status.revoked)
         self._source = source
         self._trouble = ""
-        self._surveyed_at = time.monotonic()
+        self._asked_at = self._surveyed_at = time.monotonic()
         self._tracks: dict[str, Track] = {}
         self._document: documents.Document | None = None
         self._metrics = b""
@@ -27,9 +27,10 @@ class Hub:
         """Raises once the leader refuses the dashboard's own credential."""
         while True:
             await asyncio.sleep(SURVEY_EVERY_S)
+            asked_at = time.monotonic()
             try:
                 self.status, self._trouble = await asyncio.to_thread(self._source.survey), ""
-                self._surveyed_at = time.monotonic()
+                self._asked_at, self._surveyed_at = asked_at, time.monotonic()
             except Unreachable as error:
                 self._trouble = str(error)
             self.revoked = self.revoked.union(self.status.revoked)
@@ -39,7 +40,8 @@ class Hub:
     def document(self) -> documents.Document:
         if self._document is None or self._document.age_s > SURVEY_EVERY_S:
             age_s = time.monotonic() - self._surveyed_at
-            view = documents.cluster_view(self.status, self._trouble, age_s)
+            is_folder = isinstance(self._source, FolderSource)
+            view = documents.cluster_view(self.status, self._trouble, age_s, is_folder)
             self._document = documents.Document(view)
         return self._document
 
@@ -55,6 +57,6 @@ class Hub:
             return None
         if run not in self._tracks or self._tracks[run].ended:
             self._tracks[run] = Track(self._source, status)
-        self._tracks[run].offer(status)
+        self._tracks[run].offer(status, self._asked_at)
         self._tracks[run].viewed_at = time.monotonic()
         return self._tracks[run]

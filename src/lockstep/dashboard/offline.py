@@ -4,18 +4,24 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from msgspec import structs
+
 from lockstep.client import folder
 from lockstep.client.folder import Provenance
 from lockstep.cluster import daemon
 from lockstep.errors import LockstepError
 from lockstep.protocol.client import RunStatus
-from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase, RunRecord, RunSpec, Totals
 
 _STOPPED = (Phase.PAUSED, Phase.CANCELLED, Phase.FAILED)
 
 
-class Offline(RunStatus, frozen=True):
+class Summed(RunStatus, frozen=True):
+    """Its diagnosis is that of the folder's summary."""
+
+
+class Offline(Summed, frozen=True):
+    policy: str = ""  # Only a summary names it.
     phase: str = ""  # In place of the record's, which has no word for not knowing.
 
     @property
@@ -28,7 +34,7 @@ def read_status(path: Path) -> Offline:
     if (made := folder.read_provenance(path)) is None:
         raise LockstepError(f"{path} is not a Lockstep output folder")
     summary, last = folder.read_summary(path), folder.last_step(path)
-    policy = Policy.parse(summary.get("policy", "auto"))
+    policy = summary.get("policy", "")
     if (summary.get("run"), summary.get("steps")) != (made.run, max(last + 1, made.first_step)):
         summary = {}  # The run has gone on since.
     phase, reason = _phase(path, made, summary, last)
@@ -36,9 +42,7 @@ def read_status(path: Path) -> Offline:
         id=made.run,
         user="",
         submitted_at=0.0,
-        spec=RunSpec(
-            name=made.name, bundle=b"", partitions=made.partitions, steps=made.steps, policy=policy
-        ),
+        spec=RunSpec(name=made.name, bundle=b"", partitions=made.partitions, steps=made.steps),
         phase=Phase.PAUSED,
         error=summary.get("error", "") if phase == Phase.FAILED else "",
         saved=last,
@@ -46,9 +50,17 @@ def read_status(path: Path) -> Offline:
         first_result=made.first_step,
         totals=_totals(summary),
     )
+    diagnosis = summary.get("diagnosis", "")
     return Offline(
-        record, last, 0, (0, 0), reason, [], diagnosis=summary.get("diagnosis", ""), phase=phase
+        record, last, 0, (0, 0), reason, [], diagnosis=diagnosis, policy=policy, phase=phase
     )
+
+
+def with_summary(status: RunStatus, path: Path) -> RunStatus:
+    """A stopped run's status, with the verdict on all of it if the folder has one."""
+    if status.record.phase.stopped and (diagnosis := read_status(path).diagnosis):
+        return structs.replace(Summed(**structs.asdict(status)), diagnosis=diagnosis)
+    return status
 
 
 def _totals(summary: dict[str, Any]) -> Totals:

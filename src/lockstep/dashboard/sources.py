@@ -1,5 +1,6 @@
 """Where the figures come from: a running cluster, or an output folder with or without one."""
 
+import math
 import threading
 from collections import OrderedDict
 from collections.abc import Iterator
@@ -17,7 +18,7 @@ from lockstep.errors import LockstepError
 from lockstep.net.credentials import Credential
 from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol import result
-from lockstep.protocol.client import ClusterStatus, RunStatus
+from lockstep.protocol.client import ClusterStatus, RunStatus, StepStats
 from lockstep.protocol.result import Result
 
 _PATIENCE_S = 2.0
@@ -182,12 +183,15 @@ class FolderSource:
         return ClusterStatus("", 0, [], [stored], [])
 
     def watch(self, run: str) -> Iterator[RunStatus]:
-        steps = [each.stats for each in meter.read_timings(self._path) if each.stats]
+        timings = [*meter.read_timings(self._path)]
         try:
             for status in self._leader().watch(run):
-                yield structs.replace(self._from_first_line(status), steps=steps + status.steps)
-                steps = []
+                steps = _stats_of(timings, status.record.totals.admitted_at) + status.steps
+                yield structs.replace(self._from_first_line(status), steps=steps)
+                timings = []
         except (LockstepError, OSError):
+            timings = [*meter.read_timings(self._path)]
+            steps = _stats_of(timings, timings[-1].admitted_at) if timings else []
             yield structs.replace(offline.read_status(self._path), steps=steps)
 
     def results(self) -> Results:
@@ -197,7 +201,7 @@ class FolderSource:
         """A folder may begin before the run, with a checkpoint's steps, or later than it."""
         made = folder.read_provenance(self._path)
         record = structs.replace(status.record, first_result=made.first_step if made else 0)
-        return structs.replace(status, record=record)
+        return offline.with_summary(structs.replace(status, record=record), self._path)
 
     def _leader(self) -> Leader:
         """Each start of the run has new addresses."""
@@ -205,3 +209,13 @@ class FolderSource:
         if made and made.local:
             return Leader(access.find(self._path / folder.CLUSTER / ACCESS_FILE), _PATIENCE_S)
         return Leader(access.find(self._cluster or folder.read_access(self._path)), _PATIENCE_S)
+
+
+def untimed(stats: StepStats) -> StepStats:
+    """Of a step before a resume, when the run's clock started again."""
+    return structs.replace(stats, published_s=math.nan)
+
+
+def _stats_of(timings: list[meter.Timing], admitted_at: float) -> list[StepStats]:
+    found = ((each.stats, each.admitted_at == admitted_at) for each in timings if each.stats)
+    return [stats if is_timed else untimed(stats) for stats, is_timed in found]

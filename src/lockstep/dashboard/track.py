@@ -10,7 +10,7 @@ import msgspec
 
 from lockstep.dashboard import documents
 from lockstep.dashboard.history import History, stride
-from lockstep.dashboard.sources import Source
+from lockstep.dashboard.sources import Source, untimed
 from lockstep.errors import LockstepError
 from lockstep.protocol.client import RunStatus, StepStats
 
@@ -31,6 +31,7 @@ class Track:
         self._source = source
         self._lock = threading.Lock()
         self._stats: dict[int, StepStats] = {}
+        self._admitted_at = status.record.totals.admitted_at
         self._history = History(status.record.first_result)
         self._heard_at = time.monotonic()
         self._origin = -1, self.results.origin(status, -1)  # Of the newest step.
@@ -45,10 +46,10 @@ class Track:
             self._ended.set()
         return self._ended.is_set()
 
-    def offer(self, status: RunStatus) -> None:
-        """Takes the survey's status while its own link is quiet, so that it is never the older."""
+    def offer(self, status: RunStatus, asked_at: float) -> None:
+        """Takes the survey's status if its own link had long been quiet when that was asked for."""
         with self._lock:
-            if time.monotonic() - self._heard_at > _QUIET_S:
+            if asked_at - self._heard_at > _QUIET_S:
                 self.status = status
 
     def document(self) -> documents.Document:
@@ -75,6 +76,9 @@ class Track:
         for status in self._source.watch(self.status.record.id):
             with self._lock:
                 self.status, self._heard_at = status, time.monotonic()
+                if (admitted_at := status.record.totals.admitted_at) != self._admitted_at:
+                    self._stats = {step: untimed(each) for step, each in self._stats.items()}
+                    self._admitted_at = admitted_at
                 if status.steps:
                     self._stats = _thinned(self._stats | {each.step: each for each in status.steps})
             if self.ended:
@@ -127,5 +131,5 @@ class Track:
 
 def _thinned(by_step: dict[int, StepStats]) -> dict[int, StepStats]:
     last = max(by_step)
-    every = stride(last + 1)
+    every = stride(last + 1 - min(by_step))
     return {step: each for step, each in by_step.items() if step % every == 0 or step == last}

@@ -11,12 +11,12 @@ let chosen = null, user = null, wake = () => {};
 let freshAt = null, trouble = "", doubt = "";
 
 // The page never turns to another run by itself. A folder, though, has only one.
-function choose({ leader, runs }) {
+function choose({ folder, runs }) {
   const named = new URLSearchParams(location.hash.slice(1)).get("run");
   const own = runs.filter((run) => run.user === user);
   const open = (own.length ? own : runs).filter((run) => !STOPPED.includes(run.phase));
   const likeliest = open.findLast((run) => run.phase === "running") ?? open.at(-1) ?? own[0] ?? runs[0];
-  return named || (leader && chosen) || likeliest?.id;
+  return named || (!folder && chosen) || likeliest?.id;
 }
 
 async function getRun(id) {
@@ -54,7 +54,7 @@ async function refresh() {
   chosen = choose(cluster);
   const run = chosen && (await getRun(chosen));
   freshAt = surveyedAt;
-  trouble = cluster.trouble && (cluster.leader ? "No controller leads" : "The folder cannot be read");
+  trouble = cluster.trouble && (cluster.folder ? "The folder cannot be read" : "No controller leads");
   doubt = run?.doubtful ? "No controller answers: these figures are the folder’s, and may be old" : "";
   $("trouble").title = cluster.trouble;
   document.querySelector("main").hidden = false;

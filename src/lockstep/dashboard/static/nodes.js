@@ -22,14 +22,14 @@ function blend(colours, share) {
 export function showNodes(all, run) {
   [nodes, chosen] = [all, all.some((node) => node.runs.some((other) => other !== run)) ? run : null];
   $("nodes").hidden = !nodes.length;
+  show($("unwell"), unwell());
+  $("unwell").hidden = !$("unwell").textContent;
   if (!nodes.length) return;
   const { colours, ends } = METRICS[metric];
   show($("metrics"), ...Object.keys(METRICS).map((name) => html("button", { "aria-pressed": name === metric }, name)));
   show($("low"), ends[0]);
   show($("high"), ends[1] + (chosen ? " · a bar marks the chosen run" : ""));
   $("ramp").style.background = `linear-gradient(to right, ${colours.map((each) => `rgb(${each})`)})`;
-  show($("unwell"), unwell());
-  $("unwell").hidden = !$("unwell").textContent;
   paint();
 }
 

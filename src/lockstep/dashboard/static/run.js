@@ -19,7 +19,7 @@ export function showRun(run) {
   document.title = `${run.name} · Lockstep`;
   show($("name"), run.name);
   show($("phase"), phase(run));
-  const about = [run.user, run.id, `policy ${run.policy}`, run.nodes && count(run.nodes, "node")];
+  const about = [run.user, run.id, run.policy && `policy ${run.policy}`, run.nodes && count(run.nodes, "node")];
   show($("about"), about.filter(Boolean).join(" · "));
   show($("reason"), run.error ? "" : run.reason || run.diagnosis);
   show($("error"), run.error);
@@ -39,8 +39,8 @@ function showProgress(run) {
     return [html("span", { class: "dim" }, name), html("div", { class: "bar" }, bar), html("span", { id: name }, done)];
   });
   show($("progress"), ...rows);
-  const { totals } = run, pace = stepSeconds(run.stats);
-  const moving = run.phase === "running" && pace && totals.wall_s - run.stats.at(-1).published_s < STALL_S + 2 * pace;
+  const { totals } = run, timed = run.stats.filter((each) => each.published_s !== null), pace = stepSeconds(timed);
+  const moving = run.phase === "running" && pace && totals.wall_s - timed.at(-1).published_s < STALL_S + 2 * pace;
   const figures = [
     [`${run.saved - run.published} of ${LAG_STEPS_MAX}`, "lag"],
     [totals.core_s ? percent(Math.min(1, totals.useful_core_s / totals.core_s)) : "–", "mean efficiency"],
@@ -104,10 +104,10 @@ function showPlots(run) {
 }
 
 // The last few steps of a running run are always on their way, which is not worth a note.
-function showCoverage({ first, published, phase, newest, read, spent }, unplotted) {
+function showCoverage({ first, published, phase, newest, read, spent, uncounted }, unplotted) {
   const behind = Date.now() - caughtUpAt > 1000 * ARRIVING_S, arriving = phase === "running" && !behind;
   const steps = (arriving ? (newest ?? first - 1) : published) + 1 - first;
-  const more = unplotted.length > NAMED_MAX ? ` and ${number(unplotted.length - NAMED_MAX)} more` : "";
+  const more = unplotted.length > NAMED_MAX ? ` and ${uncounted ? "over " : ""}${number(unplotted.length - NAMED_MAX)} more` : "";
   const notes = [
     behind && `These results are old: the run has published step ${number(published)}, which has not arrived here.`,
     read < steps && `The plots cover ${number(read)} of ${count(steps, "step")}.`,
@@ -119,10 +119,10 @@ function showCoverage({ first, published, phase, newest, read, spent }, unplotte
   show($("partial"), notes.join(" "));
 }
 
-// A list named like "rdf_r" is the x axis of "rdf".
+// "rdf_r" is the x axis of "rdf". Any other suffix may as well be a measurement.
 function curves(lists) {
   const isAxis = ([axis, xs], [name, ys]) =>
-    axis.startsWith(`${name}_`) && xs.length === ys.length && xs.every((x, i) => !i || x > xs[i - 1]);
+    axis === `${name}_r` && xs.length === ys.length && xs.every((x, i) => !i || x > xs[i - 1]);
   const plotted = lists.filter((list) => !lists.some((other) => isAxis(list, other)));
   return plotted.map((list) => [...list, lists.find((other) => isAxis(other, list))?.[1]]);
 }

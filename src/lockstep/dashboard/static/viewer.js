@@ -23,12 +23,16 @@ export class Viewer {
   #shown = "";
   #run = null;
   #live = true;
+  #chosen = 0; // Where the slider was put. Its range is empty for a moment when the server starts anew.
   #loading = false;
   #onChange;
 
   constructor(onChange) {
     this.#onChange = onChange;
-    $("slider").oninput = () => this.#setLive(false);
+    $("slider").oninput = () => {
+      this.#chosen = $("slider").value;
+      this.#setLive(false);
+    };
     $("live").onclick = () => this.#setLive(!this.#live);
     $("views").onclick = ({ target }) => {
       if (target.matches("button")) this.#view = target.getAttribute("data-view");
@@ -58,7 +62,8 @@ export class Viewer {
   #setLive(live) {
     this.#live = live;
     $("live").setAttribute("aria-pressed", live);
-    if (live) $("slider").value = $("slider").max;
+    if (live) this.#chosen = $("slider").max;
+    $("slider").value = this.#chosen;
     this.#load();
   }
 
