@@ -4,6 +4,7 @@
 cdef enum:
     TEMPLATES_MAX = 512
     TEMPLATE_BYTES_MAX = 1 << 16
+    DELAY_FACTOR_MAX = 20  # A task that hardly computes waits for a core only to wake up.
 
 
 cdef class Caller:
@@ -49,6 +50,7 @@ cdef class Caller:
         cdef Spent *spent = &self.spent
         cdef double cpu_began = clock.cpu_s(), began = seconds_now()
         cdef int64_t waits = clock.waits
+        cdef double delay_s = clock.delay_s
         self.slept_s, self.marked_at, self.in_task, self.heap.seat = 0, began, True, seat
         try:
             made = self.compute(clock, blobs, call, turn)
@@ -67,8 +69,10 @@ cdef class Caller:
         spent.owed_s, spent.blocked_s = self.slept_s * self.timers, 0
         spent.wall_s = spent.cost_s if self.timers else (seconds_now() - began) * self.cores
         if clock.waits > waits and not self.slept_s:
-            # It waited for something of its own, so the core is not to blame.
-            spent.cost_s, spent.blocked_s = spent.wall_s, max(0.0, spent.wall_s - spent.cost_s)
+            # It waited for something of its own, so the core is to blame only for the delay.
+            delay_s = min((clock.delay_s - delay_s) * self.cores, DELAY_FACTOR_MAX * spent.cost_s)
+            spent.blocked_s = max(0.0, spent.wall_s - spent.cost_s - delay_s)
+            spent.cost_s = min(spent.wall_s, spent.cost_s + spent.blocked_s)
         return made
 
     cdef object compute(self, TaskClock clock, list blobs, bytes call, int64_t turn):

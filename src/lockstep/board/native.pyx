@@ -59,6 +59,7 @@ cdef extern from "sync.h" nogil:
     void lock_release(Lock *)
     double seconds_now()
     double process_seconds()
+    double thread_delay_seconds()
     int64_t thread_sleeps()
     void set_errno(int)
     int sched_yield()

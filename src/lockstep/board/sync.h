@@ -1,9 +1,11 @@
 /* Clocks, and a lock that works between processes, any of which may die at any moment. */
 
 #include <errno.h>
+#include <fcntl.h>
 #include <pthread.h>
 #include <sched.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <time.h>
@@ -102,6 +104,19 @@ static int64_t thread_sleeps(void) {
     struct rusage usage;
     getrusage(RUSAGE_THREAD, &usage);
     return usage.ru_nvcsw;
+}
+
+/* How long this thread has been ready while another had its core. 0 if the kernel does not say. */
+static double thread_delay_seconds(void) {
+    char text[80] = {0};
+    long long running_ns, delay_ns = 0;
+    int fd = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
+    if (fd < 0)
+        return 0;
+    if (read(fd, text, sizeof text - 1) > 0)
+        sscanf(text, "%lld %lld", &running_ns, &delay_ns);
+    close(fd);
+    return delay_ns * 1e-9;
 }
 
 static void set_errno(int number) {

@@ -201,6 +201,7 @@ cdef class TaskClock:
     cdef double read_at, read_s
     cdef int64_t sleeps
     cdef int64_t waits  # As of the last reading: the thread's sleeps, other than on the lock.
+    cdef double delay_s  # And how long it has waited for a core.
 
     cdef double cpu_s(self) noexcept:
         cdef double elapsed_s = seconds_now() - self.read_at
@@ -214,6 +215,7 @@ cdef class TaskClock:
         self.read_at, self.read_s, self.sleeps = now, process_seconds(), lock_sleeps
         if fabs(self.read_s - before_s - elapsed_s) > BRIEF_SPAN_S / 10:  # It has left its core.
             self.waits = thread_sleeps() - lock_sleeps
+            self.delay_s = thread_delay_seconds()
 
 
 cdef str refusal(Arena *arena, nbytes):
