@@ -195,6 +195,19 @@ def test_a_task_that_writes_past_the_end_of_its_array_is_named(shape, beyond, re
     assert caught.value.__notes__ == ["in task careless of analysis step 0, partition 0"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only one row behind an array is watched"
+)
+def test_a_task_that_writes_far_past_the_end_of_its_array_is_named():
+    @lockstep.task
+    def overrun():
+        out = lockstep.empty(1024)
+        ctypes.c_double.from_address(out.ctypes.data + 4 * out.nbytes).value = 1.0
+
+    with refused("past the end of an array"):
+        results(lambda step: overrun(), partitions=1)
+
+
 def test_the_limits_are_named(monkeypatch):
     monkeypatch.setattr(publishing, "RESULT_BYTES_MAX", 1000)
     with refused("a result has at most 1,000 bytes"):

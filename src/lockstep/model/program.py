@@ -71,7 +71,7 @@ def _nothing(*_: object) -> None:
 
 @dataclass(frozen=True, kw_only=True)
 class Program:
-    """A simulation and its analysis. Each function is called once per step and partition."""
+    """A simulation and its analysis. Each function declares one step of one partition."""
 
     simulate: Callable[[SimulationStep], None]
     analyse: Callable[[AnalysisStep], None]
