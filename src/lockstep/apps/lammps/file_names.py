@@ -6,13 +6,13 @@ A name is a pattern: a variable stands for each value that the script or the run
 import functools
 import itertools
 import math
-import os
 import re
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import PurePath
 
 from msgspec import Struct
 
+from lockstep.apps.lammps.image import plain_name
 from lockstep.apps.lammps.script import Line, commands_in, is_label
 
 # No script has these characters.
@@ -31,7 +31,7 @@ _WITHOUT_FILES = ("if", "print", "variable", "label", "run", "shell", "thermo_st
 
 class Patterns(frozenset[str]):
     def __contains__(self, name: object) -> bool:
-        return bool(_regex_of(self).fullmatch(os.path.normpath(str(name))))
+        return bool(_regex_of(self).fullmatch(plain_name(str(name))))
 
     def examples(self) -> list[str]:
         return sorted(re.sub("[\1-\4]", "0", each) for each in self)
@@ -51,7 +51,7 @@ class Patterns(frozenset[str]):
         for pattern in self:
             regex, series = _regex_of(frozenset([pattern])), dict[str, tuple[int, str]]()
             for name in names:
-                if (found := regex.fullmatch(os.path.normpath(name))) and found.lastindex:
+                if (found := regex.fullmatch(plain_name(name))) and found.lastindex:
                     key = found.string[: found.start(1)] + _NEWEST + found.string[found.end(1) :]
                     series[key] = max(series.get(key, (-1, "")), (int(found[1]), name))
                 elif found:
@@ -132,7 +132,7 @@ class FileNames(Struct):
     def _patterns(self, words: Iterable[str]) -> Patterns:
         texts = {text for word in set(words) for text in self._spellings(word, ())}
         texts.update([part for text in texts for part in text.split()])
-        return Patterns(os.path.normpath(text) for text in texts if PurePath(text).name.strip(_ANY))
+        return Patterns(plain_name(text) for text in texts if PurePath(text).name.strip(_ANY))
 
     def _spellings(self, word: str, outer: Collection[str]) -> list[str]:
         parts = _VARIABLE.split(_IMMEDIATE.sub(_NUMBER, word))

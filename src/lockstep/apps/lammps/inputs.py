@@ -8,6 +8,7 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
 from lockstep.apps.lammps.file_names import FileNames, Patterns
+from lockstep.apps.lammps.image import LAB, plain_name
 from lockstep.apps.lammps.script import Line, read_lines
 
 _POTENTIALS = "LAMMPS_POTENTIALS"
@@ -20,6 +21,11 @@ def identity_of(given: Iterable[str]) -> dict[str, str]:
     paths = [*map(PurePath, given)]
     used = (each for each in _lab_folders() if any(p.is_relative_to(each) for p in paths))
     return {_POTENTIALS: earlier.get(_POTENTIALS, ":".join(map(str, used)))}
+
+
+def in_lab(name: str) -> str:
+    """Where a potential's path leads nowhere, LAMMPS looks for its last part."""
+    return f"{LAB}/{PurePath(name).name}"
 
 
 def _lab_folders() -> list[PurePath]:
@@ -39,9 +45,12 @@ class Inputs(Mapping[str, Path]):
         self._read = self._written = Patterns()
         self._follow({PurePath(script).name})
         self._find(self.names.read())
+        for name in self.names.read().examples():
+            if name not in self.given and "/" in name:
+                self.get(in_lab(name))
         self._refuse_folders()
         for name in files:
-            self.given[os.path.normpath(name)] = str(self._folders[0] / name)
+            self.given[plain_name(name)] = str(self._folders[0] / name)
         self._read, self._written = self.names.read(), self.names.written()
 
     def __getitem__(self, name: str) -> Path:
@@ -49,12 +58,13 @@ class Inputs(Mapping[str, Path]):
             return lockstep.input_file(self.given[name])
         # LAMMPS also opens a file to see whether it can write there. An old output need not travel.
         if name in self._read or name not in self._written:
-            for folder in self._folders:
+            own = name.removeprefix(f"{LAB}/")
+            for folder in self._folders[own != name :]:
                 try:
-                    path = lockstep.input_file(folder / name)
+                    path = lockstep.input_file(folder / own)
                 except (ProgramError, OSError):
                     continue
-                self.given[name] = str(folder / name)
+                self.given[name] = str(folder / own)
                 return path
         raise KeyError(name)
 

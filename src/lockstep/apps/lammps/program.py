@@ -4,6 +4,7 @@ import dataclasses
 import hashlib
 import json
 import math
+import os
 from collections.abc import Mapping
 from pathlib import Path, PurePath
 from typing import Annotated, Any, cast
@@ -158,7 +159,7 @@ def _on_one_node(
             "timesteps_per_step": str(settings.timesteps_per_step),
             "variables": json.dumps(variables, sort_keys=True),
             **inputs.identity_of(given for each in surveys for given in each.files.values()),
-            **{f"file {name}": _digest(path) for name, path in replicas[0].files.items()},
+            **{_key_of(name): _digest(path) for name, path in replicas[0].files.items()},
         },
         snapshot_bytes=sum(each.memory_bytes + each.atoms * _BYTES_PER_ATOM for each in surveys),
     )
@@ -309,6 +310,16 @@ def analysed_as(
         timesteps_per_step=timesteps_per_step,
     )
     return system, with_gap(settings, system, sample.gap)
+
+
+def _key_of(name: str) -> str:
+    """Of a file in the identity. Release 0.3.0 shortened `a/../b` to `b`."""
+    key, short, earlier = (
+        f"file {name}",
+        f"file {os.path.normpath(name)}",
+        lockstep.earlier_identity(),
+    )
+    return short if short in earlier and key not in earlier else key
 
 
 def _digest(path: Path) -> str:

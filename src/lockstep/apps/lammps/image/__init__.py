@@ -3,11 +3,12 @@
 Its code and its heap lie at fixed addresses, so every pointer in a saved image stays valid.
 """
 
-from lockstep.apps.lammps.image.files import Piece, ascii_name, local_name
+from lockstep.apps.lammps.image.files import LAB, Piece, ascii_name, local_name, plain_name
 from lockstep.apps.lammps.image.instance import Image, Instance, fits, prepare, session
 from lockstep.apps.lammps.image.running import Span
 
 __all__ = [
+    "LAB",
     "Image",
     "Instance",
     "Piece",
@@ -15,6 +16,7 @@ __all__ = [
     "ascii_name",
     "fits",
     "local_name",
+    "plain_name",
     "prepare",
     "session",
 ]

@@ -17,6 +17,9 @@ ReadLater = Callable[[list[str]], Collection[str]]
 
 STREAM_BYTES = 224  # A FILE of glibc, with its table of functions.
 STREAMS_MAX = 4096
+LAB = "LAMMPS_POTENTIALS"
+"""The folder, among the inputs, in which LAMMPS finds the potentials of a lab."""
+
 _HEAD_BYTES = 4096  # Of an open file. The keyword `overwrite` replaces all but the header.
 _UNBUFFERED = 2
 _DEVICES = ("/dev/null", "/dev/stdout", "/dev/stderr")
@@ -84,9 +87,9 @@ class Files:
             self._taken.pop(local, None)
         elif mode.startswith("a") and not os.path.lexists(local):
             self._taken[local] = 0
-            if os.path.normpath(name) in set(self._inputs):  # The script reads it too.
+            if plain_name(name) in set(self._inputs):  # The script reads it too.
                 Path(local).parent.mkdir(parents=True, exist_ok=True)
-                shutil.copyfile(self._inputs[os.path.normpath(name)], local)
+                shutil.copyfile(self._inputs[plain_name(name)], local)
                 self._taken[local] = Path(local).stat().st_size
         return self._open_at(address, Stream(name, mode, program), mode)
 
@@ -159,7 +162,7 @@ class Files:
             return Path(name)
         if name in _DEVICES or os.path.lexists(local_name(name)):
             return Path(name if name in _DEVICES else local_name(name))
-        return self._inputs.get(os.path.normpath(name))
+        return self._inputs.get(plain_name(name))
 
     def names(self) -> list[str]:
         return sorted(str(path) for path in Path().rglob("*") if path.is_file())
@@ -256,6 +259,11 @@ class Files:
 
 def _true_name(name: str) -> str:
     return re.sub(r"\+U([\da-f]{6})", lambda match: chr(int(match[1], 16)), name)
+
+
+def plain_name(name: str) -> str:
+    """It keeps each `..`, since the folder before it may be a link."""
+    return str(PurePath(name))
 
 
 def local_name(name: str) -> str:

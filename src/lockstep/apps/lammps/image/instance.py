@@ -20,7 +20,7 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
 from lockstep.apps.lammps.image import hooks, running
-from lockstep.apps.lammps.image.files import Files, ReadLater, SavedFiles
+from lockstep.apps.lammps.image.files import LAB, Files, ReadLater, SavedFiles
 from lockstep.apps.lammps.image.relocated import words_at
 
 _PAGE_BYTES = 4096
@@ -70,7 +70,7 @@ def session(inputs: Mapping[str, Path], cores: int) -> Iterator["Instance"]:
     hooked, potentials = hooks.hooked(), library.potentials_folder()
     before = os.environ.get("LAMMPS_POTENTIALS")
     with tempfile.TemporaryDirectory(prefix="lockstep-lammps-") as folder, contextlib.chdir(folder):
-        os.environ["LAMMPS_POTENTIALS"] = str(potentials)  # `inputs` has a lab's own.
+        os.environ["LAMMPS_POTENTIALS"] = f"{LAB}:{potentials}"
         hooked.files, hooked.refusal = Files(hooks.STREAMS_AT, inputs, potentials), None
         hooked.lammps_mpi_init()
         library.remove_mpi_segments()

@@ -81,9 +81,8 @@ class Dump:
             self.written_at = max(due)
         stays_empty = self.written_at is None and not self.has_run and "*" not in file
         self.has_run = True
-        if stays_empty:
-            return [Periodic(0, True, Text(file_name(file), b"", continues=False))]
-        return [Periodic(every, at_first, frame)]
+        opened = [Periodic(0, True, Text(file_name(file), b"", continues=False))] * stays_empty
+        return [*opened, Periodic(every, at_first, frame)]
 
     def command(self) -> list[str]:
         """A `write_dump` for one of its frames."""

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 from lockstep import LockstepError
 from lockstep.apps.lammps import children, image, interpreter
-from lockstep.apps.lammps.inputs import Inputs
+from lockstep.apps.lammps.inputs import Inputs, in_lab
 from lockstep.apps.lammps.spread import comparison, fixes, formulas, start, trial
 from lockstep.apps.lammps.spread.plan import Frame, Handover, Job, Obstacle, Plan
 from lockstep.apps.lammps.spread.translator import Translator
@@ -71,7 +71,12 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
         with interpreter.blamed_on(translator.first_line, "in a trial of the first timesteps: "):
             tried = trial.perform(translator, groups, members, sample)
         assert potential is not None
-        named = {word: inputs.given[word] for word in potential.words() if word in inputs.given}
+        named = {
+            word: inputs.given[name]
+            for word in potential.words()
+            for name in (in_lab(word), image.plain_name(word))
+            if name in inputs.given
+        }
         plan = Plan(
             start=begun,
             boundary=translator.defined.boundary,

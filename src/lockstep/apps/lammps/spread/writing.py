@@ -67,7 +67,10 @@ class Writer(Observer):
         self._files = {}
         if any(isinstance(each, Handover) for run in plan.runs for each in run.outputs):
             image.prepare()
-            self._files = {w: lockstep.input_file(n) for w, n in plan.potential_files.items()}
+            self._files = {
+                image.plain_name(word): lockstep.input_file(name)
+                for word, name in plan.potential_files.items()
+            }
         self._hand_over = lockstep.task(self.hand_over)
         self._changed = lockstep.task(self.changed)
 

@@ -1,0 +1,123 @@
+"""What Lockstep adds to a script on one node has that script's masses, files and last atoms."""
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+import lockstep
+from benchmarks.lammps import differential
+from lockstep.apps.lammps import library
+from lockstep.cli import main
+from lockstep.model import loading
+from tests.lammps_app import comparing
+
+pytest.importorskip("lammps")
+
+LIQUID = (
+    "lattice fcc 0.8442; region box block 0 4 0 4 0 4; create_box 1 box; create_atoms 1 box; "
+    "mass 1 1; pair_style lj/cut 2.5; pair_coeff * * 1 1; velocity all create 1 1; fix 1 all nve"
+)
+COPPER = (
+    "units metal; lattice fcc 3.615; region box block 0 {0} 0 {0} 0 {0}; create_box 1 box; "
+    "create_atoms 1 box; pair_style eam; pair_coeff * * {1}; fix 1 all nve; run 2"
+)
+CLUSTER = {"nodes": 2, "cores": 1, "virtual_cores": True}
+
+
+def command(*words):
+    done = CliRunner().invoke(main, [*map(str, words)])
+    assert done.exit_code == 0, done.output
+
+
+def with_analysis(folder, script, table):
+    comparing.load(folder, script)
+    path = folder / "run.toml"
+    path.write_text(f"{path.read_text()}\n{table}\n")
+    return path
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"{LIQUID}; run 10; mass 1 3",
+        f"{LIQUID}; fix 2 all property/atom rmass ghost yes; set atom * mass 1; set atom 9* mass 4",
+        f"units real; {LIQUID.replace('fcc 0.8442', 'fcc 1.68')}; timestep 0.01",
+    ],
+)
+def test_kinetic_energies_are_those_of_lammps(script, tmp_path):
+    table = 'dump_every = 1\ndump_columns = ["c_k", "kinetic_energy"]'
+    path = with_analysis(tmp_path, f"{script}; compute k all ke/atom; run 10", table)
+    theirs, ours = np.loadtxt([*lockstep.run_inline(path)][-1]["dump"].splitlines()[9:]).T
+    assert ours == pytest.approx(theirs, rel=1e-9) and theirs.all()
+
+
+def test_msd_counts_from_the_start_of_the_first_run(tmp_path):
+    script = f"{LIQUID}; compute m all msd; thermo_style custom step c_m[4]; run 20"
+    results = [*lockstep.run_inline(comparing.load(tmp_path, script))]
+    assert [each["msd"] for each in results] == pytest.approx([e["c_m[4]"] for e in results])
+
+
+def test_a_file_that_is_emptied_is_published_again(tmp_path):
+    script = (
+        f"{LIQUID}; dump d all atom 5 a.dump; run 7; undump d; dump d all atom 99 a.dump; run 5"
+    )
+    assert comparing.differences(tmp_path, comparing.load(tmp_path, script)) == []
+
+
+def test_lammps_reads_the_export_of_a_box_whose_faces_lag_behind(tmp_path):
+    comparing.load(tmp_path, f"boundary p p s; {LIQUID}; run 4")
+    lockstep.run(tmp_path / "run.toml", out=tmp_path / "out", **CLUSTER).wait()
+    command("export", tmp_path / "out", tmp_path / "end.data")
+    (tmp_path / "in.more").write_text(
+        "boundary p p s\nread_data end.data\nthermo_style custom atoms\nrun 0\n"
+    )
+    assert differential.unbroken(tmp_path / "in.more").thermo["Atoms"] == 288
+
+
+def test_a_replica_that_has_ended_is_rendered_as_it_ended(tmp_path):
+    (tmp_path / "in.test").write_text(f"{LIQUID}; run $n\n".replace("; ", "\n"))
+    path = tmp_path / "run.toml"
+    path.write_text(
+        'app = "lammps"\ninput = "in.test"\ntimesteps_per_step = 5\n[variables]\nn = [5, 10]\n'
+        "[analysis]\nwidth = 64\nheight = 64\n"
+    )
+    lockstep.run(path, out=tmp_path / "out", **CLUSTER).wait()
+    command("render", tmp_path / "out", path, "--output", tmp_path / "again")
+    assert len([*(tmp_path / "again").rglob("*.png")]) == 2
+
+
+@pytest.fixture
+def lab(tmp_path, monkeypatch):
+    """Its `Cu_u3.eam` is silver's."""
+    (folder := tmp_path / "lab").mkdir()
+    (folder / "Cu_u3.eam").write_bytes((library.potentials_folder() / "Ag_u3.eam").read_bytes())
+    monkeypatch.setenv("LAMMPS_POTENTIALS", str(folder))
+    (tmp_path / "job").mkdir()
+    return tmp_path / "job"
+
+
+def energy(program):
+    return [*lockstep.run_inline(program)][-1]["E_pair"]
+
+
+@pytest.mark.parametrize("cells", [3, 8])
+def test_a_path_that_leads_nowhere_finds_the_labs_potential(cells, lab):
+    found = energy(comparing.load(lab, COPPER.format(cells, "../../potentials/Cu_u3.eam")))
+    assert found == energy(comparing.load(lab, COPPER.format(cells, "Ag_u3.eam")))
+
+
+def test_a_node_finds_the_labs_potential_without_its_environment(lab, monkeypatch):
+    program = comparing.load(lab, COPPER.format(3, "Cu_u3.eam"))
+    monkeypatch.delenv("LAMMPS_POTENTIALS")
+    monkeypatch.setattr(lockstep, "earlier_identity", lambda: dict(program.identity))
+    on_node = loading.load(lab / "run.toml")
+    assert on_node.identity == program.identity and energy(on_node) == energy(program)
+
+
+def test_a_path_through_a_link_is_read_as_the_system_reads_it(tmp_path):
+    (tmp_path / "far/deep").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("far/deep")
+    (tmp_path / "length.in").write_text("variable n index 3\n")
+    (tmp_path / "far/length.in").write_text("variable n index 7\n")
+    program = comparing.load(tmp_path, f"include link/../length.in; {LIQUID}; run $n")
+    assert [each["timestep"] for each in lockstep.run_inline(program)] == [7]
