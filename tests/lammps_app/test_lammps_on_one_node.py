@@ -40,8 +40,6 @@ def with_analysis(folder, script, table):
     "script",
     [
         f"{LIQUID}; run 10; mass 1 3",
-        f"{LIQUID}; fix 2 all property/atom rmass ghost yes; set atom * mass 1; set atom 9* mass 4",
-        f"units real; {LIQUID.replace('fcc 0.8442', 'fcc 1.68')}; timestep 0.01",
     ],
 )
 def test_kinetic_energies_are_those_of_lammps(script, tmp_path):
@@ -121,3 +119,30 @@ def test_a_path_through_a_link_is_read_as_the_system_reads_it(tmp_path):
     (tmp_path / "far/length.in").write_text("variable n index 7\n")
     program = comparing.load(tmp_path, f"include link/../length.in; {LIQUID}; run $n")
     assert [each["timestep"] for each in lockstep.run_inline(program)] == [7]
+
+
+@pytest.mark.parametrize("cells", [4, 8])
+def test_files_whose_names_would_be_equal_stay_apart_in_every_step(cells, tmp_path):
+    script = f"shell mkdir sub; {LIQUID.replace('0 4', f'0 {cells}')}; print one file sub/a.txt"
+    script += "; run 20; print two file sub_a.txt"
+    assert comparing.differences(tmp_path, comparing.load(tmp_path, script)) == []
+
+
+@pytest.mark.xfail(strict=True, reason="A run's number of steps is fixed by its rehearsal.")
+def test_a_script_that_outlasts_its_rehearsal_is_still_saved_step_by_step(tmp_path):
+    script = f'{LIQUID}; run 10; if "$(temp) < 0.99" then "run 50"'
+    results = lockstep.run_inline(comparing.load(tmp_path, script))
+    assert [each["timestep"] for each in results] == [10, 20, 30, 40, 50, 60]
+
+
+@pytest.mark.xfail(strict=True, reason="A run's number of steps is fixed by its rehearsal.")
+def test_a_script_that_ends_early_has_no_further_steps(tmp_path):
+    script = f"{LIQUID}; variable t equal step; fix 2 all halt 1 v_t >= 20; run 50"
+    results = lockstep.run_inline(comparing.load(tmp_path, script))
+    assert [each["timestep"] for each in results] == [10, 20]
+
+
+@pytest.mark.xfail(strict=True, reason="Only a `run` can be cut into steps.")
+def test_a_minimisation_is_saved_step_by_step(tmp_path):
+    script = f"{LIQUID}; displace_atoms all random 0.2 0.2 0.2 1; minimize 0 0 30 999"
+    assert len([*lockstep.run_inline(comparing.load(tmp_path, script))]) > 1

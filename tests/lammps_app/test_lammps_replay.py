@@ -1,12 +1,13 @@
 """A script goes on after LAMMPS has been upgraded, although its memory image no longer loads."""
 
 import itertools
+from unittest import mock
 
 import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import build, image, stepping
+from lockstep.apps.lammps import build, image, replay, stepping
 from tests.lammps_app import styles
 
 pytest.importorskip("lammps")
@@ -56,6 +57,31 @@ def test_another_trajectory_can_be_accepted_and_is_marked_in_its_first_step(run)
     results = run(NOISY, NOISY.replace("1 2 1 3", "1 2 1 4"), replay_may_differ=True)
     assert [each["step"] for each in results if "trajectory_changed" in each] == [UPGRADED_AT]
     assert [each["timestep"] for each in results] == [12, 24, 36, 48, 60]
+
+
+@pytest.mark.parametrize(("damage", "steps"), [(b"", 2), (b"rot", 4)])
+def test_a_replay_that_was_cut_off_goes_on(damage, steps, run, tmp_path, monkeypatch):
+    def take_step(*arguments, real=stepping.take_step):
+        if arguments[1] != UPGRADED_AT:
+            return real(*arguments)
+        with mock.patch.object(stepping, "_run_one_step", wraps=stepping._run_one_step) as done:
+            done.side_effect = [mock.DEFAULT, mock.DEFAULT, InterruptedError]
+            with pytest.raises(InterruptedError):
+                real(*arguments)
+            [kept] = (tmp_path / "cache").rglob("replay-*")
+            with kept.open("r+b") as file:
+                file.seek(5000)
+                file.write(damage)
+            done.reset_mock(side_effect=True)
+            blocks = real(*arguments)
+        assert done.call_count == steps and not kept.exists()
+        return blocks
+
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setattr(replay, "_SAVE_EVERY_S", 0)
+    monkeypatch.setattr(stepping, "take_step", take_step)
+    found = differential.joined(run(NOISY))
+    assert differential.differences(differential.unbroken(tmp_path / "in.test"), found) == []
 
 
 def test_an_image_of_an_earlier_format_is_replayed_too(tmp_path, monkeypatch, capfd):

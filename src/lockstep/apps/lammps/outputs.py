@@ -5,7 +5,8 @@ from pathlib import PurePath
 from typing import Any
 
 import lockstep
-from lockstep.apps.lammps.image import Piece
+from lockstep.apps.lammps.file_names import FileNames
+from lockstep.apps.lammps.image import Piece, local_name
 
 CONTINUED = "continued"
 
@@ -15,14 +16,22 @@ def bytes_per_step(replicas: int) -> int:
     return lockstep.RESULT_BYTES_MAX // 2 // replicas
 
 
-def take(backlog: list[Piece], size: int) -> tuple[dict[str, Any], list[Piece]]:
-    """The values that publish the first `size` bytes, and the pieces that must wait."""
+def paths_in(names: FileNames) -> list[str]:
+    """Those that the script may write, as far as their published names could be equal."""
+    return [local_name(each) for each in names.written().examples() if re.search("[./]", each)]
+
+
+def take(backlog: list[Piece], size: int, others: list[str]) -> tuple[dict[str, Any], list[Piece]]:
+    """The values that publish the first `size` bytes, and the pieces that must wait.
+
+    With the `others` that the script may write, a file has the same name in every step.
+    """
     queue: dict[str, Piece] = {}
     for piece in backlog:
         if piece.continues and (earlier := queue.get(piece.name)):
             piece = Piece(piece.name, earlier.data + piece.data, earlier.continues)
         queue[piece.name] = piece
-    names = published_names(sorted(queue))
+    names = published_names(sorted({*queue, *others}))
     values: dict[str, Any] = {CONTINUED: []}
     waiting = []
     for piece in sorted(queue.values(), key=lambda each: len(each.data)):

@@ -12,7 +12,7 @@ from pathlib import PurePath
 from msgspec import Struct, field
 
 from lockstep import ProgramError
-from lockstep.apps.lammps import atoms, children, commands, image, interpreter, per_atom
+from lockstep.apps.lammps import atoms, children, commands, image, interpreter, outputs, per_atom
 from lockstep.apps.lammps.file_names import FileNames
 from lockstep.apps.lammps.inputs import Inputs
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
@@ -66,6 +66,7 @@ class Survey(Struct):
     unpublished_bytes: int = 0  # Of written files, after those steps.
     files: dict[str, str] = {}  # From the script's name for a file to the name for `input_file`.
     names: FileNames = field(default_factory=FileNames)
+    paths: list[str] = []  # That it may write.
     sample: Sample | None = None
     obstacle: str | None = None  # To the analysis, with its line.
     atoms: int = 0  # The most.
@@ -96,7 +97,7 @@ def survey_all(request: Request, replicas: list[dict[str, str]]) -> list[Survey]
 
 def _survey(request: Request, variables: dict[str, str]) -> Survey:
     inputs = Inputs(request.script, variables, request.files)
-    survey = Survey(names=inputs.names)
+    survey = Survey(names=inputs.names, paths=outputs.paths_in(inputs.names))
     with image.session(inputs, cores=1) as instance:
         lammps_has_omp = instance.has_package("OPENMP")
         rehearsal = _Rehearsal(instance, request, survey)

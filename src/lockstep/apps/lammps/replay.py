@@ -4,16 +4,25 @@ A memory image fits one build of LAMMPS. The atoms and thermo columns beside it 
 whether the replay has found the trajectory that the run published.
 """
 
+import contextlib
+import hashlib
 import math
+import os
 import sys
+import tempfile
 import time
+import zipfile
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from lockstep import ProgramError
+from lockstep.apps.lammps.image import Image, instance
+from lockstep.apps.lammps.interpreter import Cursor
 from lockstep.apps.md import snapshot
 
 BLOCKS = (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES)
@@ -23,20 +32,67 @@ _TOLERANCE = 1e-5
 """Of the mean distance between atoms, or of a thermo column. Chaos soon takes a replay past it."""
 _ZERO = 1e-9  # A column such as the total momentum is all rounding.
 _SAY_EVERY_S = 60
+_SAVE_EVERY_S = 120
 
 
-def steps(script: str, count: int) -> Iterator[int]:
+class Progress:
+    """How far a replay has come. It is one task, and may need longer than a batch job lasts.
+
+    The user's cache keeps it, under a digest of the snapshot to arrive at and of the new build.
+    """
+
+    def __init__(self, format_: int, pages: NDArray[np.int64], state: bytes) -> None:
+        digest = hashlib.sha256(f"{format_} {instance.build_id()}".encode() + state)
+        digest.update(np.ascontiguousarray(pages).data)
+        cache = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache").expanduser()
+        self._path = cache / "lockstep" / f"replay-{digest.hexdigest()[:32]}.npz"
+        self._saved_at = time.monotonic()
+
+    def load(self) -> tuple[int, Image, Cursor] | None:
+        """So many steps are done. The archive's checksums reveal a damaged file."""
+        try:
+            with self._path.open("rb") as file, np.load(file) as found:
+                done, contents, cursor = msgspec.msgpack.decode(
+                    found["rest"].tobytes(), type=tuple[int, bytes, Cursor]
+                )
+                return done, Image(found["pages"], contents), cursor
+        except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile):
+            return None
+
+    def is_due(self) -> bool:
+        return time.monotonic() - self._saved_at >= _SAVE_EVERY_S
+
+    def save(self, done: int, image: Image, cursor: Cursor) -> None:
+        rest = np.frombuffer(msgspec.msgpack.encode((done, image.contents, cursor)), np.uint8)
+        try:
+            self._path.parent.mkdir(0o700, parents=True, exist_ok=True)
+            with tempfile.TemporaryDirectory(dir=self._path.parent) as folder:
+                np.savez(draft := Path(folder, self._path.name), pages=image.pages, rest=rest)
+                draft.chmod(0o600)
+                draft.replace(self._path)
+        except OSError as error:
+            _say(f"The replay cannot keep its progress, so a fault makes it begin again: {error}")
+        self._saved_at = time.monotonic()
+
+    def remove(self) -> None:
+        with contextlib.suppress(OSError):
+            self._path.unlink()
+
+
+def steps(script: str, first: int, count: int) -> Iterator[int]:
     """Counts the steps of a replay, and says why it takes long."""
     _say(
         f"{script}: this LAMMPS cannot load the snapshot of step {count - 1}, so the script is "
         "computed again up to there. That takes as long as it first did. If only some nodes have "
         "this build of LAMMPS, install it on all of them."
     )
+    if first:
+        _say(f"{script}: an earlier replay has done {first:,} of those steps")
     began = said = time.monotonic()
-    for step in range(count):
+    for step in range(first, count):
         yield step
         if (now := time.monotonic()) - said > _SAY_EVERY_S:
-            said, left_min = now, (now - began) / (step + 1) * (count - step - 1) / 60
+            said, left_min = now, (now - began) / (step + 1 - first) * (count - step - 1) / 60
             _say(f"{script}: replayed {step + 1:,} of {count:,} steps; {left_min:,.0f} min to go")
 
 

@@ -117,7 +117,7 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
         remarks = {}
         # The node that declared the task has judged by its own build, which may not be this one's.
         if "state" in before and not can_load(before["state"]) and replay.BLOCKS[0] in before:
-            saved, before = before, {**before, **_replay(instance, replica, step)}
+            saved, before = before, {**before, **_replay(instance, replica, step, before)}
             remarks = replay.judge(replica.script, saved, before, replica.replay_may_differ)
         live, ahead = _resume(instance, replica, step, before)
         live.follows_atoms, live.wanted = step > 0, replica.per_atom
@@ -153,7 +153,7 @@ def can_load(state: bytes) -> bool:
 
 def publish(replica: Replica, step: int, pieces: list[Piece]) -> list[Any]:
     """The blocks `backlog` and `outputs`."""
-    values, backlog = outputs.take(pieces, replica.output_bytes)
+    values, backlog = outputs.take(pieces, replica.output_bytes, replica.survey.paths)
     if backlog and step == replica.steps - 1:
         more = math.ceil(sum(len(each.data) for each in backlog) / replica.output_bytes)
         raise ProgramError(
@@ -175,25 +175,39 @@ def _resume(
         with contextlib.suppress(ProgramError):
             upgrade.restore(live, before["restart"], before["cursor"], step)
             return live, None
-    return _from_start(instance, replica, step), None
+    return _from_start(instance, replica, step, None), None
 
 
-def _from_start(instance: Instance, replica: Replica, steps: int) -> _Live:
+def _from_start(
+    instance: Instance, replica: Replica, steps: int, progress: replay.Progress | None
+) -> _Live:
     """The script after so many steps, whose files have been published already."""
-    live, files = _start(instance, replica), instance.files
-    live.include(replica.script)
+    done, files = 0, instance.files
+    if progress and (found := progress.load()):
+        done, saved, cursor = found
+        instance.load(saved)
+        live = _Live(instance, cursor, replica.allowed)
+    else:
+        live = _start(instance, replica)
+        live.include(replica.script)
     live.seen = _without_atoms(Report(None, 0, {}), None)
-    for _ in replay.steps(replica.script, steps) if steps else ():
+    for step in replay.steps(replica.script, done, steps) if steps else ():
         _run_one_step(live, replica, None)
         files.take_pieces()
         # Or a whole trajectory would fill the disk.
         files.load(files.save(_read_later(live, replica)))
+        if progress and step + 1 < steps and progress.is_due():
+            progress.save(step + 1, instance.save(_read_later(live, replica)), live.cursor)
     return live
 
 
-def _replay(instance: Instance, replica: Replica, steps: int) -> dict[str, Any]:
+def _replay(
+    instance: Instance, replica: Replica, steps: int, saved: Mapping[str, Any]
+) -> dict[str, Any]:
     """The snapshot that this build of LAMMPS would have made."""
-    live = _from_start(instance, replica, steps)
+    progress = replay.Progress(FORMAT, saved["pages"], saved["state"])
+    live = _from_start(instance, replica, steps, progress)
+    progress.remove()
     blocks = dict(zip(STATE, _save(live, replica), strict=False))
     return blocks | dict(zip(BLOCKS[-len(live.seen) :], live.seen, strict=True))
 

@@ -204,6 +204,7 @@ class Plan(Struct, kw_only=True):
     potential_files: dict[str, str]  # By the script's words for them.
     written_bytes: int  # By the set-up.
     notes: list[str]
+    paths: list[str] = []  # That it may write.
 
     def formulas(self) -> list[Formula]:
         return [*(f for run in self.runs for f in run.formulas()), *(f for f, _ in self.marks)]

@@ -10,7 +10,7 @@ from pathlib import Path, PurePath
 from typing import Any, TypeVar
 
 from lockstep import LockstepError
-from lockstep.apps.lammps import children, image, interpreter
+from lockstep.apps.lammps import children, image, interpreter, outputs
 from lockstep.apps.lammps.inputs import Inputs, in_lab
 from lockstep.apps.lammps.spread import comparison, fixes, formulas, start, trial
 from lockstep.apps.lammps.spread.plan import Frame, Handover, Job, Obstacle, Plan
@@ -89,6 +89,7 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
             potential_files=named,
             written_bytes=sum(len(each.data) for each in pieces),
             notes=[*translator.notes],
+            paths=outputs.paths_in(inputs.names),
         )
     return plan, tried
 

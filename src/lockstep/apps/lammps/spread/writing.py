@@ -270,7 +270,7 @@ class Writer(Observer):
                 elif each:
                     pieces += each if isinstance(each, list) else [each]
         columns = {name: formulas.evaluate(each, last, known) for name, each in run.columns.items()}
-        files, _ = outputs.take(pieces, lockstep.RESULT_BYTES_MAX)
+        files, _ = outputs.take(pieces, lockstep.RESULT_BYTES_MAX, self._plan.paths)
         clock = {name: last[name] for name in ("timestep", "time", "atoms")}
         return clock | columns | files, known, sums
 
