@@ -96,9 +96,9 @@ def test_damaged_results_are_fetched_again_before_the_other_keeper_goes(tmp_path
             trial.finish()
 
 
-def test_the_last_machine_publishes_what_is_saved_and_waits_for_a_second(tmp_path):
+def test_the_last_machine_publishes_what_is_saved_once_the_other_is_given_up(tmp_path):
     with trial_on(tmp_path, nodes=2, cores=4) as trial:
-        with catalogue.MOMENTS["full_lag"](trial), trial.lab.down("n0"):
+        with catalogue.MOMENTS["full_lag"](trial), trial.lab.down("n0"), trial.given_up("n0"):
             saved = trial.record.saved
             await_reason(trial, "only h1 is up")
             trial.until("the saved steps", lambda: trial.readers[0].next_step > saved)
@@ -109,11 +109,13 @@ def test_the_last_machine_publishes_what_is_saved_and_waits_for_a_second(tmp_pat
 
 def test_what_the_last_machine_published_is_computed_again_when_its_disk_is_lost(tmp_path):
     with trial_on(tmp_path, nodes=2, cores=4) as trial:
-        with catalogue.MOMENTS["full_lag"](trial), trial.lab.down("n0"):
-            saved = trial.record.saved
-            trial.until("the saved steps", lambda: trial.readers[0].next_step > saved)
-            with trial.lab.down("n1"):
+        with contextlib.ExitStack() as last_off:
+            with catalogue.MOMENTS["full_lag"](trial), trial.lab.down("n0"), trial.given_up("n0"):
+                saved = trial.record.saved
+                trial.until("the saved steps", lambda: trial.readers[0].next_step > saved)
+                last_off.enter_context(trial.lab.down("n1"))
                 wipe(trial, "n1")
+            trial.await_return("n0")
         trial.settle()
         trial.finish()
 

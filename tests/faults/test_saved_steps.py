@@ -143,20 +143,39 @@ def test_a_lost_snapshot_whose_result_is_stored_costs_no_step(tmp_path, held):
         trial.finish()
 
 
+def test_the_disk_of_the_last_machine_takes_no_result_along(tmp_path):
+    with trial_on(tmp_path, "gated", nodes=2) as trial:
+        step = hold(trial, "analysis")
+        trial.until("a lag of 3", lambda: trial.record.saved == step + 2)
+        await_saved(trial, step + 2)
+        with trial.lab.down("n0"):
+            await_reason(trial, "as a result needs two copies")
+            trial.release("analysis")
+            with trial.lab.down("n1"):
+                trial.replace_disk("n1")
+                assert trial.record.published == step - 1
+        trial.settle()
+        trial.finish()
+
+
 def test_resume_publishes_the_saved_steps_whose_results_went_with_a_lone_machine(tmp_path):
     """The analysis is not exact, so the run must first stop, and say that it cannot repeat them."""
     with trial_on(tmp_path, "gated", nodes=2) as trial:
         step = hold(trial, "analysis")
         trial.until("a lag of 3", lambda: trial.record.saved == step + 2)
         await_saved(trial, step + 2)
-        with trial.lab.down("n0"):
-            await_reason(trial, "only h1 is up")
-            trial.release("analysis")
-            trial.until("the saved steps", lambda: len(trial.folder.lines) == step + 3)
-            trial.until("the readers", lambda: all(r.next_step == step + 3 for r in trial.readers))
-            seen = (trial.out / "results.jsonl").read_bytes().splitlines()[step:]
-            with trial.lab.down("n1"):
+        with contextlib.ExitStack() as last_off:
+            with trial.lab.down("n0"), trial.given_up("n0"):
+                await_reason(trial, "only h1 is up")
+                trial.release("analysis")
+                trial.until("the saved steps", lambda: len(trial.folder.lines) == step + 3)
+                trial.until(
+                    "the readers", lambda: all(r.next_step == step + 3 for r in trial.readers)
+                )
+                seen = (trial.out / "results.jsonl").read_bytes().splitlines()[step:]
+                last_off.enter_context(trial.lab.down("n1"))
                 trial.replace_disk("n1")
+            trial.await_return("n0")
         eventually(lambda: trial.record.phase is Phase.FAILED)
         assert f"result {step}" in trial.record.error, trial.record.error
         assert trial.client.wait(60) == 1

@@ -12,7 +12,9 @@ from collections import defaultdict
 import psutil
 
 import lockstep
+from lockstep.client import access
 from lockstep.client.folder import values_of
+from lockstep.cluster import admin
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError
@@ -165,6 +167,22 @@ class Trial:
         with self.ruining(node):
             self.lab.replace_disk(node, old)
             self.watches[node].forget()
+
+    @contextlib.contextmanager
+    def given_up(self, node):
+        """For a node that is down. Afterwards it is in service again."""
+        operator = access.find(self.lab.access)
+        self.until(f"the silence of {node}", lambda: self._state_of(node) == "silent")
+        admin.give_up(operator, node)
+        yield
+        admin.drain(operator, node, draining=False)
+
+    def await_return(self, node):
+        """No run waits for a node that was given up, so a test must."""
+        self.until(f"the return of {node}", lambda: self._state_of(node) == "up")
+
+    def _state_of(self, node):
+        return {each.member.name: each.state for each in self.lab.cluster.status().nodes}.get(node)
 
     def resume_without_results(self, step):
         """The user of a run that could not repeat its results lets it replace them."""

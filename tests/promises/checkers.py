@@ -17,7 +17,6 @@ from tests.promises.history import (
     Disturbed,
     Elected,
     Ended,
-    Forgotten,
     Frontier,
     Granted,
     Healed,
@@ -127,7 +126,7 @@ def p1_saved(history):
         elif ends[run].complete:
             yield f"step {step} of {run} was saved, but is not in the output"
     yield from _simulated_again(snapshots)
-    retractions = of(history, Retracted, Forgotten)
+    retractions = of(history, Retracted)
     for seen in of(history, Seen):
         run, step = seen.run, seen.line.step
         if any(each.run == run and each.step <= step and each.at > seen.at for each in retractions):
@@ -162,9 +161,9 @@ def p2_ordered(history):
     """Each reader gets each result after the one before, and none before it is published."""
     first = {each.run: each.first_step for each in of(history, Begun)}
     expected, newest, retracted = {(e.reader, e.run): e.step for e in of(history, Joined)}, {}, {}
-    for event in of(history, Seen, Frontier, Denied, Retracted, Forgotten):
+    for event in of(history, Seen, Frontier, Denied, Retracted):
         seen = newest.get(event.run)
-        if isinstance(event, Retracted | Forgotten):
+        if isinstance(event, Retracted):
             retracted |= {reader: event.step for reader in expected if reader[1] == event.run}
             continue
         if isinstance(event, Denied):

@@ -105,16 +105,6 @@ class Retracted(Event, frozen=True):
     step: int
 
 
-class Forgotten(Event, frozen=True):
-    """The test destroyed the results from `step` on, and every ledger and disk that knew of them.
-
-    Nothing is left to compare with, so that excuses other results, but not other snapshots.
-    """
-
-    run: str
-    step: int
-
-
 class Rewound(Event, frozen=True):
     """A run went back behind a step that it had called saved, and so may simulate again."""
 
@@ -195,7 +185,6 @@ AnyEvent = (
     | Denied
     | Retracted
     | ResultDestroyed
-    | Forgotten
     | Rewound
     | Ended
     | Running

@@ -32,7 +32,6 @@ GONE = h.ResultDestroyed(35, "r", line(0))
 OLD_GRANT = h.Granted(5, "n0", 32, 32, epoch=1)
 
 GOOD = {
-    "no trace of a result was left": [*saved(1, 0), SEEN, h.Forgotten(40, "r", 0), REDONE],
     "both copies of a result were destroyed": [*saved(1, 0), SEEN, GONE, ended(line(1))],
     "a reader goes back after a retraction": [SEEN, h.Retracted(35, "r", 0), h.Seen(36, *AGAIN)],
     "a lost ledger's leader ends its lease": [h.Elected(4, 2, ledger=1), OLD_GRANT],

@@ -7,7 +7,6 @@ and following its advice must help.
 import os
 import random
 import re
-import time
 from typing import NamedTuple
 
 import psutil
@@ -275,8 +274,6 @@ def test_a_machine_that_is_missing():
         node.suspend()
         try:
             until(lambda: run.status().reason, lambda reason: "stand-in-001" in reason)
-            until(lambda: run.status().record.degraded)
-            time.sleep(1)
-            assert run.status().reason.startswith("waiting for machine stand-in-001")
+            until(lambda: re.match("waiting for .*stand-in-001.? or another", run.status().reason))
         finally:
             node.resume()

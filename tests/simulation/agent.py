@@ -117,7 +117,7 @@ class Agent(Shell):
 
     def _be_present(self, link):
         if not link.closed:
-            link.send(control.Present(self.host.name))
+            link.send(control.Present(self.host.name, self.node._hardware.version))
             self.after(_PRESENT_EVERY_S, self._be_present, link)
 
     def _on_controller_lost(self, name):

@@ -10,12 +10,13 @@ from collections import Counter, defaultdict
 import msgspec
 
 from lockstep.controller.core.consensus.election import TERM_KEY
+from lockstep.controller.core.membership.admin import SETTINGS_KEY
 from lockstep.controller.core.runs.stored import RUNS_PREFIX, read_record
+from lockstep.protocol.drains import Service
 from lockstep.protocol.record import Key, Kind, Phase, Term
 from tests.promises.history import (
     Destroyed,
     Elected,
-    Forgotten,
     Frontier,
     ResultDestroyed,
     Retracted,
@@ -40,6 +41,7 @@ class Audit:
         self.lost = set()  # The keys whose last good copy a fault destroyed.
         self.ledgers = 0  # How often the ledger was lost or restored.
         self.ledger_of = {}  # By term: the last ledger that had it, counting rebuilds as new ones.
+        self.given_up = False  # Whether an operator has given up any node.
         self.tombstones = set()  # The runs that some ledger has called deleted.
         self.pairings = set()  # Of every layout: its pairs of holders, and its voters.
         self._lives = 0
@@ -55,6 +57,9 @@ class Audit:
         """With the whole ledger before and after the transaction."""
         if key == TERM_KEY:
             self._elected(before.get(key) and _TERM.decode(before[key]), _TERM.decode(after[key]))
+        elif key == SETTINGS_KEY:
+            drains = msgspec.msgpack.decode(after[key])["drains"].values()
+            self.given_up |= any(service == Service.GIVEN_UP for *_, service in drains)
         elif key.startswith(RUNS_PREFIX):
             record = read_record(after, key.removeprefix(RUNS_PREFIX))
             if key in before:
@@ -106,21 +111,6 @@ class Audit:
                 self.lost.add(key)
                 if key.kind is Kind.RESULT:
                     self._world.note(ResultDestroyed, key.run, self._lines[key])
-
-    def look_for_traces(self):
-        """Call it once a disk or the ledger has been replaced."""
-        world = self._world
-        for run, published in self.published.items():
-            records = [host.disk.records.get(run) for host in world.hosts]
-            if RUNS_PREFIX + run in world.ledger.keys:
-                records.append(read_record(world.ledger.keys, run))
-            known = (max([each.published, *each.pledged]) for each in records if each)
-            step = max(known, default=-1) + 1
-            copies = (key for key in self._lines if (key.run, key.step) == (run, step))
-            if step <= published and not any(map(self.holders, copies)):
-                world.note(Forgotten, run, step)
-                for reader in world.readers[run]:  # Their users fetch them into a new folder.
-                    del reader.lines[step:]
 
     def holders(self, key):
         """The machines that have a good copy now."""
@@ -198,15 +188,15 @@ class Audit:
         partitions, keys = range(record.spec.partitions), []
         if record.saved > old.saved:
             keys += [record.key(Kind.PIECE, record.saved, each) for each in partitions]
-        if record.published > old.published and not old.degraded:
+        if record.published > old.published and not (old.degraded and self.given_up):
             keys += [record.key(Kind.CARRY, record.published, each) for each in partitions]
             keys.append(record.key(Kind.RESULT, record.published, 0))
         # A recovery publishes stored results as it finds them, with a way back, if a forgotten
-        # ledger may have shown them or what they were made from is gone. So may a lone machine,
-        # which publishes with one copy in any case. Neither excuses a snapshot.
+        # ledger may have shown them or what they were made from is gone. So may a lone machine
+        # whose mates were given up. Neither excuses a snapshot.
         lost = (key.step for key in self.lost if key.run == record.id)
         gone = any(old.published <= step <= record.published for step in lost)
-        cause = self.ledgers or record.degraded or gone
+        cause = self.ledgers or (record.degraded and self.given_up) or gone
         found = cause and old.phase is not Phase.RUNNING and record.fallback
         for key in keys:
             if found and key.kind is Kind.CARRY and record.phase.stopped != old.phase.stopped:

@@ -86,6 +86,7 @@ class Program:
     stored_bytes: int = 500  # What a vault really gets of each block. The cores see `piece_bytes`.
     deterministic: bool = True
     wide: bool = False
+    all_wide: bool = False  # Not just the brief last task of each partition's simulation.
     flaw: str = ""  # "crashes", "raises" or "stalls", in partition 0 of `flawed_step`.
     flawed_step: int = 2
 
@@ -138,8 +139,9 @@ class Program:
     def _chunk_tasks(self, side, step, partition, inputs, slot):
         cost_s = self.cost_s(side, step, partition) / self.tasks
         flaw = self.flaw * ((side, step, partition) == (Side.SIMULATION, self.flawed_step, 0))
+        wide = self.all_wide and side is Side.SIMULATION
         return [
-            _task("chunk", Code(_mix, cost_s, index, flaw), inputs, slot + index, 1, 1)
+            _task("chunk", Code(_mix, cost_s, index, flaw), inputs, slot + index, 1, 1, wide=wide)
             for index in range(self.tasks)
         ]
 

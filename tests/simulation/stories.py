@@ -1,5 +1,6 @@
 """A small cluster in mid-run, for scripted stories to start from."""
 
+from lockstep.protocol import client
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Phase
 from tests.simulation.program import Program
@@ -40,6 +41,13 @@ class Story(World):
 
     def begin(self, fault, lasts_s=0.0, *victims):
         self.network.kernel.spawn(fault(self, lasts_s, *victims))
+
+    def go_on_without(self, host):
+        """An operator gives a silent node up, and takes that back once the other runs alone."""
+        self.run_until(lambda: self.leader.core.leader.roster.is_silent(host.name))
+        self.spawn(self.request(client.Drain(host.name, give_up=True)))
+        self.run_until(lambda: self.record.degraded)
+        self.spawn(self.request(client.Drain(host.name, draining=False)))
 
     def holders(self, partition=0):
         """The owner of a partition, and its partner."""

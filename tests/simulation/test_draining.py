@@ -5,7 +5,7 @@ import pytest
 from lockstep.protocol import client
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Phase
-from tests.simulation import faults
+from tests.simulation import faults, resting
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.verdict import judge
@@ -99,3 +99,14 @@ def test_a_node_that_has_left_a_run_gives_a_shipped_task_back():
     story.wait(0.5)
     assert not shipping.away and not any(each.waiting for each in _attempt(store).lanes)
     story.reach(story.record.published + 1)
+
+
+def test_a_node_without_partitions_finishes_its_tasks_before_it_is_drained():
+    story = Story(nodes=5, policy="auto", partitions=1, costs_s=(48, 0.1), tasks=16, steps=9)
+    record = story.reach(0).record
+    guest = next(h for h in story.hosts if h.name not in {*record.plan.holders, *record.keepers})
+    story.run_until(lambda: _attempt(guest).shipping.guests)
+    story.wait(0.5)
+    assert resting.drain(story, guest) == []
+    story.wait(1)
+    assert guest.interrupted == 0 and guest.name not in story.record.plan.workers

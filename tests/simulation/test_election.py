@@ -4,6 +4,8 @@ import itertools
 
 from lockstep.controller.core.consensus.election import LEASE_S, MARGIN_S, Election
 from lockstep.controller.core.effects import Read, Swap
+from tests.simulation import faults
+from tests.simulation.stories import Story
 
 
 def campaigns_at(blind_s):
@@ -30,3 +32,25 @@ def test_a_lease_that_a_backup_may_have_put_back_is_waited_for_again():
 
 def test_an_election_within_the_ledger_does_not_delay_a_failover():
     assert campaigns_at(blind_s=1.5) < LEASE_S + MARGIN_S + 0.3
+
+
+def test_a_controller_of_another_release_leaves_the_lead_to_the_others():
+    story = Story(steps=999).reach(1)
+    odd, other = (each for each in story.controllers.values() if each is not story.leader)
+    odd.core._version = "0.0.1"
+    story.wait(2)
+    other.core.election._abstain_until = story.clock.now + 4  # So that it would lose the race.
+    story.begin(faults.kill_leader, 100)
+    story.run_until(lambda: story.leader is other, limit_s=20)
+    assert other.core.election.term.epoch == 2
+
+
+def test_a_clock_that_is_behind_changes_neither_the_queue_nor_a_run_s_time():
+    story = Story(steps=999).reach(3)
+    for each in story.controllers.values():
+        each.core._unix_offset_s -= 3600
+    story.begin(faults.kill_leader, 100)
+    before = story.reach(12).record
+    assert story.reach(20).record.totals.wall_s > before.totals.wall_s + 2
+    leader = story.leader
+    assert leader.core.leader.docket.submission_time(leader.now) > before.submitted_at

@@ -2,6 +2,7 @@
 
 import random
 
+import numpy as np
 import pytest
 
 from tests.promises.checkers import RESUME_S, first_results, p5_cut_off
@@ -47,5 +48,41 @@ def test_an_analysis_that_owns_no_core_does_not_wait_for_the_lag_limit(policy):
     world.clock.run_for(1.01)
     world.note(Healed, host.name, [RUN])
     host.reported.clear()  # A task that has just ended must not stand for all later ones.
+    world.clock.run_for(RESUME_S + 1)
+    assert list(p5_cut_off(world.history)) == []
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("nodes", [3, 6])
+def test_no_gap_between_results_is_much_longer_than_a_step(nodes, seed):
+    """Analysis that is suddenly kept back doubles a gap, and a heal may come just before that."""
+
+    def cost_s(side, step, partition):
+        return STEP_S * 2 * nodes * (0.97, 0.03)[side] / PARTITIONS
+
+    world, times = World(seed, (2,) * nodes), []
+    world.submit(RUN, Program(PARTITIONS, 1000, cost_s, tasks=16), nodes_min=nodes - 1)
+    world.run_until(lambda: world.audit.published[RUN] >= 1, every_s=0.5)
+    world.spawn(faults.cut_from_all(world, 1000, world.hosts[-1], "both"))
+    for last in range(2, 6):
+        world.run_until(lambda last=last: world.audit.published[RUN] >= last, every_s=0.1)
+        times.append(world.clock.now)
+    assert np.diff(times).max() < 1.5 * STEP_S * nodes / (nodes - 1), np.diff(times)
+
+
+@pytest.mark.parametrize("phase_s", [0.2, 7])
+def test_a_healed_node_gets_a_wide_task_before_it_has_a_partition(phase_s):
+    world = World(0, (2,) * 4)
+    program = Program(4, 1000, lambda side, *_: (7, 0.1)[side], tasks=1, wide=True, all_wide=True)
+    world.submit(RUN, program, nodes_min=4)
+    world.run_until(lambda: world.audit.published[RUN] >= 1, every_s=0.5)
+    host, others = world.hosts[3], [*world.controllers, *world.machines[:3]]
+    pairs = [pair for each in others for pair in ((host.machine, each), (each, host.machine))]
+    world.network.cut(pairs)
+    world.run_until(lambda: world.audit.records[RUN].saved >= 4, limit_s=300)
+    world.clock.run_for(phase_s)
+    world.network.heal(pairs)
+    world.note(Healed, host.name, [RUN])
+    host.reported.clear()
     world.clock.run_for(RESUME_S + 1)
     assert list(p5_cut_off(world.history)) == []

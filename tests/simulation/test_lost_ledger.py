@@ -13,8 +13,10 @@ from lockstep.vault.util import threads
 from lockstep.vault.util.files import Register
 from tests.simulation import faults, storage
 from tests.simulation.disk import ROOT
+from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.users import Client
+from tests.simulation.world import World
 
 
 def test_nodes_with_stale_records_do_not_fork_the_run():
@@ -187,3 +189,21 @@ def test_runs_are_not_shown_before_the_nodes_have_corrected_the_ledger(from_back
     story.wait(10)
     assert shown == sorted(shown) and shown[-1] > shown[0] >= [10]
     assert {len(runs) for runs in shown} == {1} and story.record.generation > 1000
+
+
+def test_a_restored_ledger_does_not_undo_the_cancel_of_a_queued_run():
+    world = World(0, cores=[2] * 4)
+    world.submit(RUN, Program(4, 5, lambda *_: 0.1), nodes_min=5)
+    world.clock.run_for(6)
+    backup, world.owners[RUN].holds = dict(world.ledger.keys), 1
+    world.spawn(world.request(client.Cancel(RUN)))
+    world.clock.run_for(1)
+    for name in world.audit.records[RUN].plan.member:
+        world.spawn(faults.lose_power(world, 15, world.host(name)))
+    world.spawn(faults.kill_controllers(world, 2))
+    world.spawn(faults.restore_ledger(world, 0.5, backup))
+    for index in range(4, 8):
+        world.add_node(f"machine-{index}", 2)
+    world.clock.run_for(40)
+    record = world.leader.core.leader.docket.runs[RUN].record
+    assert (record.phase, record.published) == (Phase.CANCELLED, -1)

@@ -105,11 +105,12 @@ def test_a_new_partner_that_missed_the_whole_attempt_is_still_a_witness(monkeypa
 
 
 def published_alone(**options):
-    """One of two machines is off, and the other has published steps whose snapshots both have."""
+    """One of two machines is given up. The other has published steps whose snapshots both have."""
     story = Story(nodes=2, **options).reach(3)
     story.run_until(lambda: story.record.saved == story.record.published + 3)
     last, other = story.hosts
     story.begin(faults.lose_power, 20, other)
+    story.go_on_without(other)
     story.run_until(lambda: len(story.readers[RUN][0].lines) > story.record.saved)
     story.wait(2)
     return story, last
@@ -119,10 +120,22 @@ def published_alone(**options):
 def test_what_a_lone_machine_published_is_computed_again_when_its_disk_is_lost(steps):
     story, last = published_alone(deterministic=True, steps=steps)
     assert (story.record.phase is Phase.FINISHED) == (steps == 7)
-    story.begin(faults.empty_disk, 1, last)
+    story.begin(faults.empty_disk, 20, last)  # Nothing waits for the other, so that comes first.
     story.wait(40)
     story.finish()
     assert all(len(host.disk.results) == steps for host in story.hosts)
+
+
+def test_a_run_that_failed_with_its_lone_machine_can_resume_when_the_other_returns():
+    story, last = published_alone(deterministic=True)
+    story.begin(faults.empty_disk, 1, last)
+    story.run_until(lambda: story.record.phase is Phase.FAILED)
+    story.wait(40)
+    story.spawn(story.request(client.Resume(RUN)))
+    story.run_until(lambda: story.record.phase is Phase.FINISHED)
+    assert [line.content for line in story.readers[RUN][0].lines[:7]] == story.programs[
+        RUN
+    ].expected()[:7]
 
 
 def test_an_operator_can_give_up_on_a_lone_machine():
@@ -140,7 +153,7 @@ def test_a_result_that_comes_out_differently_takes_the_place_of_the_first_only_o
     story, last = published_alone(deterministic=False)
     seen, owner = list(story.readers[RUN][0].lines), story.owners[RUN]
     owner.holds += 1
-    story.begin(faults.empty_disk, 1, last)
+    story.begin(faults.empty_disk, 20, last)
     story.wait(100)
     assert story.record.phase is Phase.FAILED and "comes out differently" in story.record.error
     assert story.readers[RUN][0].lines == seen
@@ -271,3 +284,44 @@ def test_a_run_goes_on_without_a_machine_of_several_nodes_that_reaches_only_the_
     story.wait(10)
     assert story.record.saved > saved, story.reason
     story.finish()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_holder_that_cannot_reach_the_source_of_a_copy_does_not_hold_the_run_up(seed):
+    story = Story(nodes=5, seed=seed).reach(3)
+    story.begin(faults.lose_power, 1000, story.holders()[1])
+    for host in story.hosts:
+        host.drive.room = Urgency.ESSENTIAL
+    story.recover()
+    key, reach = story.record.key(Kind.PIECE, story.record.saved, 0), story.record.reach
+    holder = next(host for host in story.holders() if key not in host.disk.files)
+    source = story.host(story.record.plan.restore(key.kind, key.step).source(0))
+    story.begin(faults.cut_from_peer, 60, holder.machine, source.machine)
+    for host in story.hosts:
+        host.drive.room = Urgency.LATER
+    story.run_until(lambda: story.record.published > reach, limit_s=30)
+
+
+def test_a_node_that_others_cannot_connect_to_stays_aside():
+    story = Story(nodes=4, steps=1000).reach(3)
+    walled, network = story.hosts[3], story.network
+    # Only who opens a link matters, as with a firewall.
+    network.listeners = {
+        at: p for at, p in network.listeners.items() if p not in walled.processes()
+    }
+    network.reset([end for end in network.ends if end.process is walled.agent.vault])
+    story.wait(15)
+    generation, published = story.record.generation, story.record.published
+    story.wait(20)
+    assert story.leader.core.leader.roster.trouble(walled.name) == "cut off"
+    assert story.record.generation == generation and story.record.published > published
+
+
+def test_a_run_whose_program_is_lost_says_how_to_go_on():
+    story = Story(nodes=2).reach(3)
+    story.begin(faults.lose_all_power, 2)
+    story.wait(1)
+    for host in story.hosts:
+        fs = host.file_system()
+        fs.remove_folder(Path(ROOT, "runs", RUN, "bundles"))
+    story.run_until(lambda: f"`lockstep resume {RUN} FILE`" in story.reason, limit_s=60)

@@ -166,7 +166,7 @@ def test_rule_08_no_space_or_no_second_machine_pauses_the_run_and_says_so(room):
     assert story.reason == "paused: the disk of node-0 is full"
     story.reach(10).begin(faults.lose_power, 20, story.hosts[1])
     story.wait(19)
-    assert "only machine-0 is up" in story.reason
+    assert story.reason.startswith("waiting for node-1 (machine machine-1) or another")
     story.finish()
 
 
@@ -218,7 +218,7 @@ def test_rule_11_a_result_that_does_not_follow_is_never_published(field, monkeyp
 def test_rule_12_one_machine_publishes_what_is_saved_and_keeps_the_snapshots():
     story = Story(nodes=2).reach(5)
     story.begin(faults.empty_disk, 30, story.hosts[1])
-    story.recover()
+    story.go_on_without(story.hosts[1])
     first = story.record.published + 1
     story.wait(20)
     assert story.record.degraded and story.record.published == story.record.saved > first
@@ -239,7 +239,7 @@ def test_rule_12_a_machine_that_was_alone_saved_nothing_and_is_not_waited_for():
     story = _down_to_two()
     alone, partner = story.holders()
     story.begin(faults.lose_power, 4, partner)
-    story.run_until(lambda: story.record.degraded)
+    story.go_on_without(partner)
     story.begin(faults.destroy_machine, 0, alone)
     story.finish()
 

@@ -93,3 +93,30 @@ def test_a_node_that_is_emptied_for_being_slow_takes_no_simulation_task():
     slow.reported.clear()
     world.clock.run_for(10)
     assert (RUN, Side.SIMULATION) not in slow.reported
+
+
+def test_a_task_that_is_refused_memory_gets_that_of_shipped_inputs():
+    world, _ = hot_block(8)
+    world.run_until(lambda: world.audit.published[RUN] >= 1)
+    record = world.audit.records[RUN]
+    run = world.host(record.plan.layouts[-1].owner(0)).agent.node.runs[RUN]
+    lane = run.attempt.lanes[Side.ANALYSIS]
+    world.run_until(lambda: run.attempt.shipping._sent and lane.heap)
+    run.memo.give_up()
+    run.on_raised(lane.pop(), "the run's blocks would take too much", out_of_memory=True)
+    assert not run.attempt.shipping._sent
+    world.run_until(lambda: world.audit.published[RUN] == 7)
+    assert world.audit.records[RUN].generation == record.generation
+
+
+def test_large_inputs_are_kept_only_while_a_shipped_task_reads_them(shipments):
+    world, program = hot_block(3)
+    world.run_until(lambda: world.audit.published[RUN] >= 0)
+    ends = [host.agent.node.runs[RUN].attempt.shipping for host in world.hosts]
+    for each in ends:
+        each._kept_bytes_max = BLOCK_BYTES / 2
+    shipments.clear()
+    world.run_until(lambda: any(each.tasks for each in shipments))
+    world.run_until(lambda: shipments[-1].forget, every_s=0.0002)
+    assert not any(each._received for each in ends)
+    finish(world, program)

@@ -2,10 +2,12 @@
 
 import pytest
 
-from lockstep.protocol.record import Kind
+from lockstep.protocol.record import Kind, Phase
 from tests.simulation import faults
+from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.verdict import judge
+from tests.simulation.world import World
 
 
 def _seen_but_unheard(**options):
@@ -68,3 +70,27 @@ def test_a_result_that_no_keeper_can_have_served_does_not_fail_the_run():
         _corrupt_carried_state(story, host)
     story.begin(faults.lose_ledger, 0.5)
     story.finish()
+
+
+@pytest.mark.parametrize("power_fails", [False, True])
+def test_results_that_left_no_trace_are_replaced_only_when_the_user_resumes(power_fails):
+    story = World(0, cores=[0, 0, 2, 2, 2, 2])
+    story.submit(RUN, Program(4, 30, lambda *_: 0.05, deterministic=False), "static:1", 4)
+    story.run_until(lambda: story.audit.published[RUN] >= 5)
+    keepers = [story.host(name) for name in story.audit.records[RUN].keepers]
+    others = [host for host in story.hosts if host not in keepers]
+    for host in others:
+        story.spawn(faults.cut_from_controllers(story, 1.5, host, "in"))
+    story.clock.run_for(1.2)
+    heard = max(host.disk.records[RUN].published for host in others)
+    assert story.audit.published[RUN] > heard
+    story.spawn(faults.kill_controllers(story, 1))
+    story.spawn(faults.lose_ledger(story, 0.5))
+    for host in keepers:
+        story.spawn(faults.empty_disk(story, 1, host))
+    for host in others if power_fails else ():
+        story.spawn(faults.lose_power(story, 1, host))
+    story.run_until(lambda: story.audit.failures[RUN], limit_s=60)
+    [failed] = story.audit.failures[RUN]
+    assert failed.published == heard and f"result {heard + 1} may have been seen" in failed.error
+    story.run_until(lambda: story.audit.records[RUN].phase is Phase.FINISHED)

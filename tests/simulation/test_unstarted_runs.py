@@ -154,3 +154,10 @@ def test_a_silent_node_whose_results_were_copied_again_puts_nothing_at_risk():
     story.host(name := story.record.keepers[0]).stop()
     story.wait(20)
     assert node_status(story, name).at_risk == []
+
+
+@pytest.mark.parametrize("step", [2**64 - 1, -(2**63), -7, 5])
+def test_a_checkpoint_of_no_step_of_the_run_is_refused(step):
+    spec = RunSpec(name=RUN, bundle=BUNDLE_DIGEST, partitions=2, steps=5)
+    assert "one of the run's steps" in edits.check(spec, client.Origin(step, bytes(16), bytes(16)))
+    assert edits.check(spec, client.Origin(4, bytes(16), bytes(16))) == ""

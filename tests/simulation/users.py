@@ -3,6 +3,7 @@
 import io
 import itertools
 import zipfile
+from collections import Counter
 
 import msgspec
 
@@ -143,6 +144,7 @@ class Reader(Client):
         self._hashes = {}  # By step.
         self._owner = owner
         self._known = {}
+        self._told = Counter()  # By step: how often it was replaced without a hash.
         self._open = {}
         self.threads.spawn(self._follow)
 
@@ -181,5 +183,7 @@ class Reader(Client):
 
     def _move_aside(self, replaced):
         for step, old in replaced:
-            if step < len(self.lines) and self._hashes[step] == old:
+            unknown = old == result.UNKNOWN_HASH and self._told[step] < replaced.count((step, old))
+            self._told[step] += unknown
+            if step < len(self.lines) and (unknown or self._hashes[step] == old):
                 del self.lines[step:]

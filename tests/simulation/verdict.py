@@ -70,7 +70,8 @@ def _results(world, run):
 def _awaited(world, run):
     record, status = world.audit.records.get(run), world.owners[run].status
     if record and world.lost_its_program(run):
-        return ""
+        is_told = status and ("uploads it again" in status.reason or not record.phase.active)
+        return "" if is_told else "has lost its program, and does not say so"
     if record is None or status is None:
         return "was never submitted"
     if any(is_resumable(each) or not each.phase.stopped for each in (record, status.record)):
@@ -111,6 +112,8 @@ def _is_excused(world, record, program):
         _FLAWS[program.flaw] in record.error or (program.flaw == "crashes" and killed)
     ):
         return record.published == program.flawed_step - 1
+    if "lost with the ledger and both keepers' disks" in record.error:
+        return world.audit.ledgers > 0 and world.destructions > 0
     if redone := _DIFFERS.match(record.error):
         published_alone = (key for key in world.audit.lost if key.run == record.id)
         return not program.deterministic and any(k.step >= int(redone[1]) for k in published_alone)

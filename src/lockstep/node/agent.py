@@ -180,7 +180,7 @@ class Agent:
             if await dial.dial(link, self._credential, host, port, Role.CONTROLLER, _CONNECT_S):
                 # Sending is also what makes TCP notice a cut.
                 while not (link.closed or link.worn) and link.backlog < _UNREAD_MAX:
-                    link.send(control.Present(self._config.name))
+                    link.send(control.Present(self._config.name, self._release))
                     timer = self._loop.call_later(_PRESENT_EVERY_S, closed.set)
                     await closed.wait()
                     timer.cancel()

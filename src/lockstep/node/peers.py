@@ -72,11 +72,13 @@ class Peers:
             link.close()
 
     async def probe(self, peer: Member) -> None:
-        link = Link(_CODEC)
-        if await dial.dial(link, self._credential, peer.host, peer.port, Role.NODE, _PROBE_S):
+        for port in (peer.port, peer.vault_port):
+            link = Link(_CODEC)
+            if not await dial.dial(link, self._credential, peer.host, port, Role.NODE, _PROBE_S):
+                return
             link.close()
-            self.node.handle(events.PeerReached(peer), time.monotonic())
-            self._wake()
+        self.node.handle(events.PeerReached(peer), time.monotonic())
+        self._wake()
 
     def _open(self, peer: Member) -> Link[Parcel]:
         link = self._new_link(peer)

@@ -32,6 +32,7 @@ from lockstep.node.core.scheduling.ready_queue import (
 )
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
+from lockstep.protocol.environment import OF_TASKS
 from lockstep.protocol.graph import COUNTER, DIGEST
 
 _FROM_WORKER: Codec[work.FromWorker] = Codec(work.FromWorker)
@@ -41,14 +42,12 @@ TIMER_STEP_S = 0.001  # The loop's timers may be this early, and no task may end
 _DOZE_S = 0.0002  # Ample for a worker that has a CPU to get from its reply to sleep.
 _FORKS_ASKED_MAX = 64  # The server's socket holds some 270 requests, fewer than a large node makes.
 
-_THREAD_LIMITS = ("OMP", "OPENBLAS", "MKL", "BLIS", "NUMBA", "NUMEXPR")
-_ENVIRONMENT = {f"{library}_NUM_THREADS": "1" for library in _THREAD_LIMITS} | {
+_ENVIRONMENT = OF_TASKS | {
     # After a wide task, idle library threads must sleep and not spin.
     "OMP_WAIT_POLICY": "passive",
     "GOMP_SPINCOUNT": "0",  # These two overrule the policy, and a site may have set them.
     "KMP_BLOCKTIME": "0",
     "OPENBLAS_THREAD_TIMEOUT": "4",
-    "PYTHONHASHSEED": "0",  # A set of strings must iterate alike on every node.
     "PYTHONUNBUFFERED": "1",
 }
 

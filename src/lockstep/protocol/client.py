@@ -148,6 +148,7 @@ class RunStatus(Message, frozen=True):
     steps: list[StepStats] = []  # For `Watch`: those since the last status, or the recent ones.
     unsettled: str = ""  # Why a stopped run's disks cannot be searched, if so.
     diagnosis: str = ""  # The last verdict on its speed, whatever it does now.
+    incomplete: str = ""  # Why readers may have seen results beyond `record.published`, if so.
 
 
 class NodeStatus(Struct, frozen=True):

@@ -31,6 +31,7 @@ class Present(Message, frozen=True):
     """The first message on a link to any controller, and a standby's sign of life."""
 
     name: str
+    version: str = ""
 
 
 class Hello(Message, frozen=True):
@@ -123,6 +124,7 @@ class Disk(Struct, frozen=True):
     holder_searches: dict[str, Search] = {}
     lacking: dict[str, Lack] = {}  # By run, if it lacks any or the run's copies are moving.
     catching_up: tuple[str, ...] = ()  # Runs whose results or kept pieces it has yet to check.
+    without_program: tuple[str, ...] = ()  # Runs whose program it has asked others for in vain.
 
 
 class LongTask(Struct, frozen=True, array_like=True):
@@ -216,6 +218,7 @@ class Inventory(Message, frozen=True):
     damaged: bool  # It has found a bad copy, so the lack of a copy proves nothing.
     results: list[Kept] = []
     unreadable: bool = False  # It began with ruined files, which hold nothing that it confirmed.
+    behind: bool = False  # It lacks the last published result.
 
 
 class Fatal(Message, frozen=True):

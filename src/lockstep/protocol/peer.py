@@ -70,12 +70,14 @@ class Shipped(Struct, array_like=True):
     predicted_s: float
     call: Call  # With no inputs of its own:
     inputs: list[int]  # these are numbers of blobs in this shipment, or in the one before it.
+    wide: bool = False
 
 
 class Shipment(Message):
     numbers: list[int]  # Of its blobs.
     tasks: list[Shipped]
     offer: Pace | None  # If it has more.
+    forget: bool = False  # No later shipment refers to the inputs of earlier ones.
 
 
 class Returned(Message):

@@ -19,6 +19,8 @@ PARTITIONS_MAX = 65_536
 LAG_STEPS_MAX = 3
 """How many saved steps the analysis may be behind."""
 
+SNAPSHOTS_IN_MEMORY = LAG_STEPS_MAX + 3
+
 
 class Term(Struct, frozen=True):
     """One leader's time in office."""
@@ -156,6 +158,9 @@ class Plan(Struct, frozen=True, dict=True):
     topology: Topology = Topology()
     heirs: tuple[str, ...] = ()  # They took copies off draining nodes, outside of any layout.
     arbiter: str = ""  # Until there is a layout: it votes beside the keepers.
+    # They have left the crew, and finish the tasks that were shipped to them. With the revision
+    # that told them so, and the last step to which such a task can belong.
+    finishing: dict[str, tuple[int, int]] = {}
 
     @functools.cached_property
     def member(self) -> dict[str, Member]:
@@ -168,7 +173,7 @@ class Plan(Struct, frozen=True, dict=True):
     @functools.cached_property
     def workers(self) -> frozenset[str]:
         """The nodes that run the program."""
-        return self.owners.union(self.crew)
+        return self.owners.union(self.crew, self.finishing)
 
     @functools.cached_property
     def holders(self) -> frozenset[str]:
@@ -258,6 +263,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     phase: Phase
     error: str = ""
     revision: int = 0
+    orders: int = 0  # From users. No generation that a restored ledger begins outranks one.
     generation: int = 0  # Every recovery raises it.
     attempt: int = 0  # The last generation that got to run.
     confirmed_in: int = 0  # The last epoch whose leader knew this to be the latest record, or -1.
@@ -298,7 +304,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
             max(self.published, self.supersedes),
             max(self.saved, self.supersedes),
             self.attempt,
-            self.published + self.saved + self.saving,
+            self.published + self.saved + self.saving + self.orders,
             self.generation,
             self.revision,
         )

@@ -6,6 +6,8 @@ from msgspec import Struct
 
 RESULT_FORMAT = 1
 RESULT_BYTES_MAX = 512 << 20
+UNKNOWN_HASH = b""
+"""In a record's `pledged` and `replaced`: of a result that may have been seen, and is gone."""
 
 
 class Result(Struct, frozen=True):

@@ -159,6 +159,7 @@ class Surveyed(Message):
     damaged: bool
     results: list[Kept] = []
     unreadable: bool = False  # It has files that it could not read at its start.
+    behind: bool = False  # It lacks the last published result.
 
 
 class Unpacked(Message):

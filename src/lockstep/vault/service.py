@@ -229,6 +229,7 @@ class Service:
             self._as_holder.searches.repeated.copy(),
             {run.id: lack for run in self._disk.runs() if (lack := run.lack)},
             tuple(run.id for run in self._disk.runs() if run.is_catching_up()),
+            tuple(run.id for run in self._disk.runs() if run.lacks_program),
         )
 
     def _stir(self) -> None:

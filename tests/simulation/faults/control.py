@@ -79,7 +79,6 @@ def rewind_ledger(world, lasts_s, keys):
     world.log("  the ledger is replaced")
     world.audit.ledger_replaced(keys)
     world.ledger.keys = keys
-    world.audit.look_for_traces()
     world.ledger.outages -= 1
 
 

@@ -12,7 +12,6 @@ def replace_disk(world, host, disk):
     host.mount(disk)
     kept = disk.files | disk.results
     world.audit.destroyed(host, [key for key in old.files | old.results if key not in kept])
-    world.audit.look_for_traces()
 
 
 def _return_with(world, lasts_s, host, disk):

@@ -7,7 +7,7 @@ from msgspec import structs
 from lockstep.protocol.control import Duplicated, Progress, Work
 from lockstep.protocol.graph import Side, add_digests
 from lockstep.protocol.record import RunRecord, SavedStep
-from lockstep.protocol.result import Receipt
+from lockstep.protocol.result import UNKNOWN_HASH, Receipt
 
 
 class Mismatch(Exception):
@@ -82,6 +82,12 @@ class Steps:
         [saved] = [each for each in record.live if each.step == step]
         if (receipt.snapshot, receipt.previous) != (saved.digest, record.chain):
             raise Mismatch(f"result {step} does not match its snapshot and the result before")
+        if record.pledged.get(step) == UNKNOWN_HASH:
+            raise Mismatch(
+                f"result {step} may have been seen, and was lost with the ledger and both keepers' "
+                "disks, so nothing shows whether it comes out differently now\n"
+                "Resume the run to publish the new results in place of any that were lost."
+            )
         if record.pledged.get(step, receipt.hash) != receipt.hash:
             raise Mismatch(
                 f"result {step} was lost with the only machine that had it or the state after it, "

@@ -28,6 +28,7 @@ class Controller:
         self._unix_offset_s = unix_offset_s
         self._nodes: dict[LinkId, tuple[str, float]] = {}  # With when each was last present.
         self._present_at: dict[str, float] = {}
+        self._strangers: set[str] = set()  # The nodes that run another release.
         self._users: dict[LinkId, User] = {}
         self._loading: Term | None = None
 
@@ -53,7 +54,12 @@ class Controller:
 
     def on_tick(self, now: float) -> None:
         heard = {name for name, at in self._nodes.values() if now - at < _REACH_WINDOW_S}
-        self.election.reach = len(heard)
+        # One of another release would refuse the nodes, so it leaves the lead to the others.
+        strangers = heard & self._strangers
+        self.election.reach, self.election.defers = (
+            len(heard - strangers),
+            2 * len(strangers) > len(heard),
+        )
         self.election.tick(now)
         if self.leader is not None:
             self.leader.tick(now)
@@ -69,6 +75,9 @@ class Controller:
                 self._out.append(Tell(link, control.Leading(leader.office.term, self._version)))
             self._nodes[link] = (message.name, now)
             self._present_at[message.name] = now
+            self._strangers.discard(message.name)
+            if message.version != self._version:
+                self._strangers.add(message.name)
         elif isinstance(message, control.Outranked):
             if message.term != self.election.term:
                 self.election.outranked(message.term, now)

@@ -19,7 +19,7 @@ from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.migration import Handovers
 from lockstep.node.core.scheduling.chores import Chores
 from lockstep.node.core.scheduling.partition_graph import Part
-from lockstep.node.core.scheduling.priority import Backfill, arrange, is_overdue
+from lockstep.node.core.scheduling.priority import Backfill, Deadline, arrange, is_overdue
 from lockstep.node.core.scheduling.ready_queue import (
     Item,
     OwnTask,
@@ -75,9 +75,12 @@ class Attempt:
         self.pipelines = (self.simulation, self.analysis)
         self.copies = Copies(here, record, held, lookahead, out, self._stored, self._loaded)
         self.handovers = Handovers(self.copies, self._send_reliably)
-        self.shipping = Shipping(here, cores, record, ring, self.lanes, self._send)
+        self.shipping = Shipping(
+            here, cores, hardware.memory_bytes, record, ring, self.lanes, self._send
+        )
         self.homecoming = Rejoin(here, self.lanes, self.shipping, self._send)
         self.reserve = Backfill(cores)
+        self._deadline = Deadline()
         self.waits = Waits(board, self.pipelines)
         self.has_news = False  # The leader should get `progress`.
         # Peers that were sent what cannot be sent again, and the last step that needs it.
@@ -137,7 +140,8 @@ class Attempt:
     def arrange(self, owned: Mapping[Tenant, int]) -> None:
         """Before cores are given out: settles which program wins one that both want."""
         behind = self.simulation.computed_through() - self.analysis.computed_through()
-        circumstances = (bool(self.shipping.away), self.reserve.wanted, is_overdue(self.record))
+        overdue = self._deadline.has_passed or is_overdue(self.record)
+        circumstances = (bool(self.shipping.away), self.reserve.wanted, overdue)
         is_open, loan = arrange(self.lanes, self.record.spec.policy, behind, owned, *circumstances)
         for lane, sign in zip(self.lanes, (1, -1), strict=True):
             lane.steer(is_open[lane.side], sign * loan, lane.side in self.homecoming.volunteers)
@@ -221,6 +225,7 @@ class Attempt:
         before_s, self._lingered_s = self._lingered_s, self.board.idle_s(range(self._cores))
         self.reserve.add_idle((self._lingered_s - before_s) * counts)
         self.reserve.observe(simulated, free * counts, traded, now)
+        self._deadline.observe(simulated, self.analysis.computed_through(), now)
 
     def progress(self, now: float) -> Progress:
         self.has_news = False

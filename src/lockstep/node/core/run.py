@@ -206,7 +206,7 @@ class Run:
         self._surveyed = True
         if self._is_asked():
             found = (Holding.of(reply.copies), reply.damaged, reply.results, reply.unreadable)
-            self._announce(Inventory(self.record.id, generation, *found))
+            self._announce(Inventory(self.record.id, generation, *found, reply.behind))
         self._proceed(now)
 
     def on_copied(
@@ -285,6 +285,9 @@ class Run:
         assert self.attempt is not None
         if isinstance(item, StolenTask):
             self.attempt.shipping.give_back(item, [], None)
+            return
+        if out_of_memory and self.attempt.shipping.let_go():
+            item.lane.push(item)
             return
         if out_of_memory and self.memo.nbytes:
             self.memo.give_up()

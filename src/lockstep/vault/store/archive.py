@@ -165,6 +165,12 @@ class Archive(Store[Row | Draft]):
                 found.append(Kept(key.generation, receipt_of(data)))
         return found
 
+    def lacks_latest(self, kept: RunRecord) -> bool:
+        key = rules.result_key(kept, kept.published)
+        with contextlib.suppress(OSError):
+            return key is not None and key not in self.listed(kept.id, key.kind, key.step, key.step)
+        return True
+
     def advance(self, kept: RunRecord) -> bool:
         """Moves `complete` on, and returns whether it has reached the published step."""
         with self._lock:

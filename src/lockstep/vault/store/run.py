@@ -65,6 +65,7 @@ class Run:
         self._attempt_tidied = 0
         self._counting = threads.lock()
         self.lack: Lack | None = None  # For `Disk.lacking`.
+        self.sought_in_vain = b""  # The last bundle that no other node gave it.
 
         lock = threads.rlock()  # For the four values below.
         self.changed = threads.condition(lock)  # A record is on disk, or the fence has moved.
@@ -112,6 +113,12 @@ class Run:
         if kept is None or not self.is_keeper:
             return False
         return kept.phase is not Phase.QUEUED or self.bundles.exists(kept.spec.bundle)
+
+    @property
+    def lacks_program(self) -> bool:
+        """For `Disk.without_program`."""
+        digest, kept = self.sought_in_vain, self.kept
+        return kept is not None and kept.spec.bundle == digest and not self.bundles.known(digest)
 
     def holds(self, key: Key) -> bool:
         """Of a piece or carried state."""
@@ -247,6 +254,7 @@ class Run:
             with contextlib.suppress(Damaged):  # The shelf remembers.
                 self.stores[manifest.key.kind].verify(manifest.key)
         results = self.archive.unpublished(self.kept) if self.kept else []
+        behind = self.kept is not None and self.archive.lacks_latest(self.kept)
         with self.changed:
             if rules.is_fenced(self.latest, generation):
                 respond(FENCED)
@@ -256,7 +264,7 @@ class Run:
                 copies = [manifest.copy for manifest in self._manifests()]
                 damaged = self.pieces.is_damaged(self.kept) or self.carried.is_damaged(self.kept)
                 unreadable = bool(self.pieces.unreadable or self.carried.unreadable)
-                respond(Surveyed(copies, damaged, results, unreadable))
+                respond(Surveyed(copies, damaged, results, unreadable, behind))
 
     def _may_survey(self, generation: int) -> bool:
         if self._keep_error is not None or rules.is_fenced(self.latest, generation):

@@ -88,6 +88,7 @@ class Fetcher:
                         run.space.refuse(run.id, Urgency.OLDEST)
                 if run.bundles.has(digest):
                     return None
+        run.sought_in_vain = digest
         return failed
 
     def _bundle_sources(self, record: RunRecord) -> Iterator[tuple[Member, bool]]:

@@ -29,6 +29,7 @@ def of_run(run: Coordinator, roster: Membership, now: float) -> RunStatus:
         summary.reason(run, roster, now),
         [up[name].member for name in stores if name in up],
         unsettled=run.unsettled,
+        incomplete=run.incomplete,
         diagnosis=accounts.breakdown.verdict.line,
     )
 

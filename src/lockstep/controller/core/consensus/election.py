@@ -59,6 +59,7 @@ class Election:
     def __init__(self, name: str, token: Callable[[], str], out: list[Effect]) -> None:
         self.term: Term | None = None  # Set while this controller leads.
         self.reach = 0  # How many nodes it hears. Its owner keeps this current.
+        self.defers = False  # It takes over only if no other standby does.
         self._name = name
         self._token = token
         self._out = out
@@ -158,6 +159,7 @@ class Election:
         # One that was ousted alive, again and again, knows that a late leader need not be dead.
         patience = max(1, sum(now - at < _OUSTED_MEMORY_S for at in self._ousted_at))
         wait_s = GRANT_VALID_S if lease.released else patience * (LEASE_S + MARGIN_S)
+        wait_s += self.defers * _PATIENCE_MAX * (LEASE_S + MARGIN_S)
         if now - self._seen[_LEASE_KEY][1] >= wait_s and now >= self._abstain_until:
             following = Term(term.ledger, term.epoch + 1, self._token(), term.rebuilt_in)
             self._campaign(expect, following, now)

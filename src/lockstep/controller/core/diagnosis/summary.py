@@ -21,6 +21,8 @@ def reason(run: Coordinator, roster: Membership, now: float) -> str:
 
 def _state(run: Coordinator, roster: Membership, now: float) -> str:
     record = run.record
+    if record.phase.active and (lost := shortage.lost_program(record, roster)):
+        return "; ".join(filter(None, (run.waiting, lost)))
     match record.phase:
         case Phase.QUEUED if len(roster.up) < record.spec.nodes_min:
             return f"waiting for nodes: {len(roster.up)} of {record.spec.nodes_min} are up"

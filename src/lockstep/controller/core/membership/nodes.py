@@ -29,7 +29,9 @@ class NodeState:
     reported_at: float | None = None
     late_s: float = 0.0  # The recent mean, beyond the time between two reports.
     silent: bool = False
-    cut_from: str | None = None  # It is set aside until it reaches this peer.
+    cut_from: str | None = None  # It is set aside until it and this peer reach each other.
+    probed: set[tuple[str, str]] = field(default_factory=set)  # Who has reached whom since then.
+    may_swap: bool = False  # Nothing says that it is more to blame for the cut than that peer.
     resting_until: float = 0.0  # It is set aside because its disk keeps failing.
     strikes: list[float] = field(default_factory=list)
     disk_strikes: list[float] = field(default_factory=list)
@@ -60,6 +62,7 @@ class Membership:
         self._office = office
         self._version = version
         self._began_at = self._ticked_at = self._probe_at = now
+        self._first_hello_at: float | None = None
         self._stale = False
 
     @property
@@ -74,6 +77,11 @@ class Membership:
     def warming_up(self, now: float) -> bool:
         """So soon after an election, a node that has not said hello may be perfectly well."""
         return now - self._began_at < self.silence_s
+
+    def is_gathering(self, now: float) -> bool:
+        """Whether the first nodes have only just come, however long after the election."""
+        first = self._first_hello_at
+        return self.warming_up(now) or (first is not None and now - first < self.silence_s)
 
     def awaits_hello(self, now: float) -> bool:
         """No node has said hello, or one that seems alive has yet to."""
@@ -115,6 +123,8 @@ class Membership:
         if old is not None and old.link is not None and now - old.heard_at < 1:
             self._office.out.append(Note(f"refused a second node named {name}"))
             return False
+        if not (self.nodes or self.warming_up(now)):
+            self._first_hello_at = now
         report = Report(0, 1.0, [], Disk(hello.disk_bytes))
         self.nodes[name] = NodeState(hello, link, now, report, greeted_at=now, usable_at=now)
         self._names[link] = name
@@ -186,9 +196,19 @@ class Membership:
         for node in (*ends[accused], *ends[accuser]):
             node.strikes = _recent(node.strikes, now)
         culprit, other = sorted(pair, key=lambda node: -len(node.strikes))
-        for node in ends[culprit.member.name]:
-            node.cut_from = other.member.name
-            self._changed(f"{node.member.name} is set aside: no link to {node.cut_from}")
+        self._set_aside(ends[culprit.member.name], other, whole and len(culprit.strikes) == 1)
+
+    def swap_ends(self, name: str) -> None:
+        """A run cannot do without a node. If it is set aside for a link, the other end may be."""
+        node = self.nodes.get(name)
+        if node is None or node.silent or not node.may_swap or node.cut_from not in self.up:
+            return
+        assert node.cut_from is not None
+        peer = self.nodes[node.cut_from]
+        for each in self.nodes.values():
+            if each.member.machine == node.member.machine and each.may_swap:
+                self._take_back(each)
+        self._set_aside(self._beside(peer), node, may_swap=False)
 
     def blame_disk(self, name: str, now: float) -> None:
         node = self.nodes[name]
@@ -198,9 +218,13 @@ class Membership:
             self._changed(f"{name} is set aside: its disk keeps failing")
 
     def reached(self, node: NodeState, peer: str) -> None:
-        if node.cut_from == peer:
-            node.cut_from = None
-            self._changed(f"{node.member.name} no longer lacks a link")
+        """A link may work in one direction only, so both ends must have reached the other."""
+        name = node.member.name
+        for aside, other in ((node, peer), (self.nodes.get(peer), name)):
+            if aside is not None and aside.cut_from == other:
+                aside.probed.add((name, peer))
+                if (peer, name) in aside.probed:
+                    self._take_back(aside)
 
     def tick(self, now: float) -> None:
         stalled_s, self._ticked_at = now - self._ticked_at, now
@@ -226,7 +250,7 @@ class Membership:
             if node.resting_until and now > node.resting_until:
                 node.resting_until = 0.0
                 self._changed(f"{name} may try its disk again")
-            if node.cut_from is not None and probing:
+            if node.cut_from is not None and probing and not self._stale:
                 self._probe(node, self.nodes[node.cut_from])
 
     def settle(self) -> None:
@@ -262,8 +286,18 @@ class Membership:
         if target := self.up.get(peer.member.name) or next(iter(self._beside(peer)), None):
             node.cut_from = target.member.name
             self.tell(node.member.name, Probe(self._office.term.epoch, target.member))
+            self.tell(target.member.name, Probe(self._office.term.epoch, node.member))
         else:
-            self.reached(node, peer.member.name)
+            self._take_back(node)
+
+    def _set_aside(self, nodes: Iterable[NodeState], peer: NodeState, may_swap: bool) -> None:
+        for node in nodes:
+            node.cut_from, node.probed, node.may_swap = peer.member.name, set(), may_swap
+            self._changed(f"{node.member.name} is set aside: no link to {node.cut_from}")
+
+    def _take_back(self, node: NodeState) -> None:
+        node.cut_from, node.may_swap = None, False
+        self._changed(f"{node.member.name} no longer lacks a link")
 
     def _beside(self, node: NodeState) -> list[NodeState]:
         return [each for each in self.up.values() if each.member.machine == node.member.machine]

@@ -169,4 +169,7 @@ class Accounts:
         return cost_s
 
     def _wall_s(self, now: float) -> float:
-        return max(self._base.wall_s, now + self._unix_offset_s - self._base.admitted_at)
+        """It goes on from the last leader's count, even if this one's clock is behind."""
+        wall_s = now + self._unix_offset_s - self._base.admitted_at
+        self._unix_offset_s += max(0.0, self._base.wall_s - wall_s)
+        return max(self._base.wall_s, wall_s)

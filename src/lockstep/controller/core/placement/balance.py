@@ -154,6 +154,11 @@ class Balancer:
         return self.geometry.divide(orphans, costs, shares, places)
 
 
+def is_better(new: Sequence[str], old: Sequence[str], costs: Sequence[float], rates: Rates) -> bool:
+    new_s, old_s = (max(_loads(each, costs, rates).values()) for each in (new, old))
+    return new_s < (1 - _GAIN_MIN) * old_s
+
+
 def moved(before: Sequence[str], after: Sequence[str]) -> int:
     return sum(map(operator.ne, before, after))
 

@@ -7,7 +7,7 @@ from typing import Any
 from msgspec import structs
 
 from lockstep.controller.core.membership.nodes import Membership
-from lockstep.controller.core.placement import balance, home_pairs
+from lockstep.controller.core.placement import balance, home_pairs, memory
 from lockstep.controller.core.placement.costs import Costs
 from lockstep.controller.core.placement.geometry import Geometry
 from lockstep.controller.core.placement.replicas import (
@@ -18,7 +18,7 @@ from lockstep.controller.core.placement.replicas import (
 from lockstep.protocol.control import Work
 from lockstep.protocol.graph import START, Side
 from lockstep.protocol.layout import Layout, pack_indices
-from lockstep.protocol.record import Kind, Phase, Restore, RunRecord
+from lockstep.protocol.record import SNAPSHOTS_IN_MEMORY, Kind, Phase, Restore, RunRecord
 
 _STEPS_BEFORE_MOVES = 2
 _PLACED_AHEAD = 2
@@ -55,7 +55,7 @@ class Planner:
         stores = (*record.archives, plan.arbiter, *plan.homes.nodes, *plan.homes.former)
         # Without a layout, any node that was once chosen may know of an attempt.
         chosen = plan.crew if plan.layouts else (*plan.crew, *plan.away)
-        names = sorted(plan.holders.union(chosen, stores, *silent))
+        names = sorted(plan.holders.union(chosen, stores, plan.finishing, *silent))
         # A holder keeps its incarnation until a recovery: its return is no reason to trust it.
         running = record.phase is Phase.RUNNING
         fixed = record.plan.holders.union(record.writes_to) if running else ()
@@ -106,6 +106,7 @@ class Planner:
             owners, partners = balancer.repair(_owners(old, record), costs, rates), old.partner_of
         else:
             owners, partners = balancer.cut((), costs, rates), {}
+        owners = list(self._within_memory(record, owners, owners, costs, rates))
         # A node that got nothing has its share once the run is under way.
         self._fitted = frozenset(owners)
         layout = self._layout(record, START, owners, partners, rates)
@@ -184,6 +185,11 @@ class Planner:
             owners = balancer.repair(before, costs, rates)
         elif self._steers(record):
             owners = balancer.rebalance(before, costs, rates, self.costs)
+        if owners != before:
+            wanted, owners = owners, self._within_memory(record, owners, before, costs, rates)
+            optional = owners is not wanted and set(last.nodes) == rates.keys()
+            if optional and not balance.is_better(owners, before, costs, rates):
+                owners = before
         self._fitted = frozenset(rates)
         if owners == before and self._changes_seen == self._roster.changes:
             return ()
@@ -194,6 +200,23 @@ class Planner:
             return ()
         self._moved_at = step
         return (structs.replace(layout, early_steps=held_from - step),)
+
+    def _within_memory(
+        self,
+        record: RunRecord,
+        owners: Sequence[str],
+        before: Sequence[str],
+        costs: Sequence[float],
+        rates: balance.Rates,
+    ) -> Sequence[str]:
+        nodes = ((name, self._roster.up[name]) for name in rates)
+        rooms = {
+            name: node.hello.memory_bytes / SNAPSHOTS_IN_MEMORY / max(len(node.report.meters), 1)
+            for name, node in nodes
+        }
+        stated = [record.spec.snapshot_bytes // len(costs)] * len(costs)
+        nbytes = self.costs.nbytes if self.costs.steps_seen else stated
+        return memory.within(owners, before, costs, nbytes, rooms)
 
     def _is_new(self, record: RunRecord, step: int) -> bool:
         """Whether a step begins from a piece that this attempt makes, and so can be handed over."""

@@ -1,8 +1,8 @@
-"""A run with one machine left still publishes its saved steps, and each result has only one copy.
+"""Once the others are given up, the last machine publishes the saved steps, each with one copy.
 
-If that disk is lost too, the silent machine still has the snapshots. The run then goes back to
-where it stood, and computes those results again. If one comes out differently, the run stops,
-and only `resume` lets it take the place of what readers may have seen.
+If that disk is lost, another machine may yet return with the snapshots. The run then goes back to
+where it stood, and computes those results again. If one comes out differently, the run stops, and
+only `resume` lets it take the place of what readers may have seen.
 """
 
 from collections.abc import Collection

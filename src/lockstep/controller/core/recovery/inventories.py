@@ -155,6 +155,12 @@ class Inventories:
         holders = record.plan.layout(record.saved).all_holders if record.plan.layouts else ()
         return bool(answer.copies) or record.saved < 0 or name not in holders
 
+    def has_kept_results(self, keeper: str) -> bool:
+        """Whether a keeper has answered, from an archive that shows no sign of a loss."""
+        if keeper not in self.answers or self.answers[keeper].behind:
+            return False
+        return keeper not in self._blank or self.has_lasted(keeper, self._record.attempt)
+
     def _machine(self, name: str) -> str:
         return self._members[name].machine if name in self._members else name
 

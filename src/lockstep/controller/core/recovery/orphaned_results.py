@@ -75,6 +75,13 @@ def maybe_seen(
     return tuple(usable), seen if len(seen) > len(usable) else ()
 
 
+def may_have_been_made(record: RunRecord, held: Inventories, step: int) -> bool:
+    """Whether no witness rules out that the record's attempt published a step's result."""
+    made = next((each.generation for each in record.live if each.step == step), record.attempt)
+    keys = held.keys(Kind.PIECE, step, made) + held.keys(Kind.CARRY, step, record.attempt)
+    return record.degraded or not any(map(held.was_single, keys))
+
+
 def pledge(record: RunRecord, results: Sequence[Kept]) -> RunRecord:
     hashes = {each.receipt.step: each.receipt.hash for each in results}
     return structs.replace(record, pledged=record.pledged | hashes)

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec import structs
 
-from lockstep.controller.core.membership.nodes import Membership
+from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.recovery import degraded, freshness, orphaned_results, search
 from lockstep.controller.core.recovery.freshness import Freshness
 from lockstep.controller.core.recovery.inventories import Inventories
@@ -51,6 +51,10 @@ class InventoryRound:
     @property
     def answered(self) -> frozenset[str]:
         return frozenset(self._inventories)
+
+    @property
+    def awaited(self) -> tuple[str, ...]:
+        return self._searched.nodes if isinstance(self._searched, Wait) else ()
 
     def holdings(self) -> set[tuple[str, Key]]:
         return {
@@ -127,7 +131,33 @@ class InventoryRound:
         if awaited := freshness.lacking_for_quorum(record, held, roster.draining):
             why = f"waiting for {few(awaited)}, since one machine may not go on without the others"
             return Wait(tuple(awaited), why, _open_steps(record))
+        if awaited := self._needed_for_second_copies(record, held, outcome):
+            why = f"waiting for {_where(record, awaited)} or another, as a result needs two copies"
+            return Wait(tuple(awaited), why, _open_steps(record))
+        if stale and (step := self._untraced(record, held, outcome)) is not None:
+            if awaited := held.silent(record.archives):
+                why = f"the ledger was lost, and {few(awaited)} may know a later state of the run"
+                return Wait(tuple(awaited), why, f"every step from {step} on")
+            outcome = dataclasses.replace(outcome, untraced=step)
         return dataclasses.replace(outcome, epoch=self._term.epoch)
+
+    def _needed_for_second_copies(
+        self, record: RunRecord, held: Inventories, found: Found
+    ) -> list[str]:
+        """The last machine publishes by itself only once the others have been given up."""
+        publishes = found.falls_back or min(found.saved, record.last_step) > record.published
+        if not (record.phase.active and publishes) or machines(self._roster.stores().values()) > 1:
+            return []
+        return sorted(held.silent(record.plan.holders.union(record.keepers)))
+
+    def _untraced(self, record: RunRecord, held: Inventories, found: Found) -> int | None:
+        """The first result that a lost ledger may have published, and of which nothing is left."""
+        step = record.published + max(len(found.results), len(found.pledged)) + 1
+        if record.at_rest or not record.attempt or step > record.last_step:
+            return None
+        if step in record.pledged or any(map(held.has_kept_results, record.archives)):
+            return None
+        return step if orphaned_results.may_have_been_made(record, held, step) else None
 
     def _may_have_served(self, record: RunRecord, held: Inventories) -> list[str]:
         """Silent keepers, if the analysis got beyond the record and no other can say how far."""
@@ -163,10 +193,13 @@ def _open_steps(record: RunRecord, first: int | None = None) -> str:
     return f"step {first}" if first == last else f"steps {first} to {last}"
 
 
-def describe(record: RunRecord, gap: Missing) -> str:
+def _where(record: RunRecord, names: Iterable[str]) -> str:
     member = record.plan.member
-    names = gap.silent or gap.holders
-    where = few([f"{n} (machine {member[n].machine})" if n in member else n for n in names])
+    return few([f"{n} (machine {member[n].machine})" if n in member else n for n in names])
+
+
+def describe(record: RunRecord, gap: Missing) -> str:
+    where = _where(record, gap.silent or gap.holders)
     what = "snapshot" if gap.kind is Kind.PIECE else "carried analysis state"
     piece = f"partition {gap.partition} of step {gap.step}'s {what}"
     if gap.kind is Kind.RESULT:

@@ -15,7 +15,7 @@ from lockstep.controller.core.recovery import degraded, orphaned_results
 from lockstep.controller.core.recovery.inventories import Inventories
 from lockstep.protocol import lineage
 from lockstep.protocol.record import LAG_STEPS_MAX, Extent, Key, Kind, Restore, RunRecord, SavedStep
-from lockstep.protocol.result import Kept
+from lockstep.protocol.result import UNKNOWN_HASH, Kept
 
 
 @dataclass(frozen=True)
@@ -43,6 +43,7 @@ class Found:
     results: tuple[Kept, ...] = ()  # Stored results, which are published as they are.
     pledged: tuple[Kept, ...] = ()  # Readers may have seen them, but they must be computed again.
     judged: int = -1  # The last result that a lost ledger may have published, and that was found.
+    untraced: int | None = None  # Readers may have seen this result, and nothing is left of it.
 
     def applied(self, record: RunRecord) -> RunRecord:
         """The record of a new attempt, which has yet to make its second copies."""
@@ -50,6 +51,8 @@ class Found:
         record = orphaned_results.pledge(
             orphaned_results.publish(record, self.results), self.pledged
         )
+        if self.untraced is not None:
+            record = structs.replace(record, pledged=record.pledged | {self.untraced: UNKNOWN_HASH})
         record = structs.replace(
             degraded.undo(record) if self.falls_back else record,
             attempt=record.generation,

@@ -33,7 +33,8 @@ def need(
     """
     if record.phase in (Phase.UPLOADING, Phase.DELETED):
         return ""  # Nothing of an upload is confirmed, and its client gets other keepers.
-    if holds and (node in record.plan.holders or node == record.plan.arbiter):
+    works = record.phase.active and node in record.plan.workers
+    if holds and (works or node in record.plan.holders or node == record.plan.arbiter):
         return holds
     if behind := _waiting_for(node, record, roster):
         return f"its snapshot has yet to reach {few(behind)}"

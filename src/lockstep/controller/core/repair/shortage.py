@@ -58,6 +58,16 @@ def describe(record: RunRecord, roster: Membership, now: float) -> str:
     return f"its copies on {few(unsure)} are being checked" if unsure else ""
 
 
+def lost_program(record: RunRecord, roster: Membership) -> str:
+    """Says so if every keeper and worker that is up has sought the program in vain."""
+    names = {*record.keepers, *(record.plan.workers if record.phase.active else ())}
+    disks = [roster.up[name].report.disk for name in names if name in roster.up]
+    if not disks or any(record.id not in each.without_program for each in disks):
+        return ""
+    remedy = f"`lockstep resume {record.id} FILE` uploads it again"
+    return f"waiting for its program, which no node that is up has: {remedy}"
+
+
 def lost_result(record: RunRecord, roster: Membership) -> str:
     """A result that each of its keepers, or of its homes, has sought in vain if it is up."""
     stores = (name for name in (*record.keepers, *record.plan.homes.nodes) if name in roster.up)

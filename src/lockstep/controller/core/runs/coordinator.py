@@ -96,6 +96,18 @@ class Coordinator:
         """What keeps a stopped run's copies from being found and made again."""
         return self.mender.waiting if self.mender else ""
 
+    @property
+    def incomplete(self) -> str:
+        """Why readers may have seen results that the record does not call published, if so."""
+        record = self.record
+        if record.published >= record.spec.steps - 1:
+            return ""
+        if record.published + 1 in record.pledged:
+            return f"result {record.published + 1} was lost, and has yet to be computed again"
+        if not record.at_rest and freshness.of(record, self._office.term) is Freshness.STALE:
+            return "the ledger was lost, and the run's latest results are still being looked for"
+        return ""
+
     def at_risk(self, node: str) -> str:
         """The steps that it may cost to give up on a silent node."""
         return self._generation.inquiry.at_risk(self.record, node)
@@ -281,7 +293,7 @@ class Coordinator:
         record = structs.replace(
             self._next_generation(record), phase=Phase.RECOVERING, quiescent=record.at_rest
         )
-        return self.planner.amend(record, **self._crew_changes(record))
+        return self.planner.amend(record, finishing={}, **self._crew_changes(record))
 
     def _crew_up(self) -> tuple[str, ...]:
         return tuple(name for name in self.crew if name in self._roster.up)
@@ -309,6 +321,8 @@ class Coordinator:
         found = inquiry.conclude(record, self.audience.nodes, now)
         if isinstance(found, str):
             self.waiting = found
+            for name in inquiry.awaited:
+                roster.swap_ends(name)
             return inquiry.fail(record, found) if inquiry.hopeless else record
         self.waiting = self._unready(crew)
         if self.waiting:
@@ -354,11 +368,28 @@ class Coordinator:
             if self._roster.draining.intersection(record.keepers):
                 record = self.planner.with_keepers(record, record.plan.crew)
             record = self._follow_roster(record)
+        record = self._let_finish(record)
         try:
             record = self._advance(record, now)
         except Mismatch as mismatch:
             self._suspect(str(mismatch))
         return self._end_if_done(record) or record
+
+    def _let_finish(self, record: RunRecord) -> RunRecord:
+        """A node that leaves the crew keeps its program until the tasks that it has are done."""
+        plan, old = record.plan, self.record.plan
+
+        def is_busy(name: str, revision: int, step: int) -> bool:
+            if name in plan.crew or name not in self._roster.up or record.published >= step:
+                return False
+            meter = self.accounts.meters.get(name)
+            informed = meter is not None and meter.revision >= revision
+            return not (meter and informed) or any(g.running or g.ready for g in meter.gauges)
+
+        left = () if plan.crew is old.crew else set(old.crew).difference(plan.crew)
+        leaving = dict.fromkeys(sorted(left), (record.revision + 1, record.last_credited))
+        busy = {name: at for name, at in (plan.finishing | leaving).items() if is_busy(name, *at)}
+        return record if busy == plan.finishing else self.planner.amend(record, finishing=busy)
 
     def _loss(self, record: RunRecord, now: float) -> str:
         for name in sorted(record.plan.holders.union(record.writes_to)):

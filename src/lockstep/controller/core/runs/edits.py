@@ -17,6 +17,7 @@ from lockstep.protocol.record import (
     SavedStep,
 )
 
+_STEPS_MAX = 1 << 47  # A vault takes no copy of a step much beyond that.
 _IDENTITY_CHARS_MAX = 16_384
 _HOLDS_MAX = 4  # A client that is killed leaves its hold behind.
 
@@ -47,7 +48,13 @@ def new_record(request: client.Submit, user: str, submitted_at: float) -> RunRec
     )
 
 
-def check(spec: RunSpec) -> str:
+def check(spec: RunSpec, origin: client.Origin | None = None) -> str:
+    if spec.steps > _STEPS_MAX:
+        return f"a run has at most {_STEPS_MAX:,} steps"
+    if origin and not (
+        0 <= origin.step < spec.steps and len(origin.digest) == len(origin.chain) == 16
+    ):
+        return "a checkpoint must be of one of the run's steps, and have its two digests"
     if not (1 <= spec.partitions <= PARTITIONS_MAX and spec.steps >= 1):
         return f"a run needs 1 to {PARTITIONS_MAX:,} partitions, and at least one step"
     if len(spec.name) > 200 or len(spec.bundle) != 16:
@@ -61,6 +68,13 @@ def check(spec: RunSpec) -> str:
 
 def steer(request: client.Request, record: RunRecord) -> RunRecord | str:
     """Resumes, pauses, cancels or deletes."""
+    steered = _steer(request, record)
+    if isinstance(steered, str) or steered is record or isinstance(request, client.Hold):
+        return steered
+    return structs.replace(steered, orders=record.orders + 1)
+
+
+def _steer(request: client.Request, record: RunRecord) -> RunRecord | str:
     phase = record.phase
     if phase is Phase.DELETED:
         return record if isinstance(request, client.Delete) else f"run {record.id} was deleted"

@@ -42,6 +42,11 @@ class RunRegistry:
             self._file(run)
         return run
 
+    def submission_time(self, now: float) -> float:
+        """It orders the queue, so it never goes back with this leader's clock."""
+        earlier = (run.record.submitted_at + 1e-3 for run in self.open.values())
+        return max([now + self._office.unix_offset_s, *earlier])
+
     def next_serial(self) -> Serial:
         return self._series, next(self._numbers)
 
@@ -56,7 +61,7 @@ class RunRegistry:
     def may_be_behind(self, now: float) -> bool:
         """Any ledger may be a lost or an old one, until the nodes have said what they know."""
         roster, runs = self._roster, self.runs
-        return roster.warming_up(now) and (
+        return roster.is_gathering(now) and (
             roster.awaits_hello(now)
             or any(
                 run not in runs or not runs[run].exists or theirs > runs[run].record.mark

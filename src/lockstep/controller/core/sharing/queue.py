@@ -12,10 +12,9 @@ from lockstep.controller.core.membership.nodes import NodeState
 from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.sharing import fair_share, packing
 from lockstep.controller.core.sharing.fair_share import Demand
-from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord
+from lockstep.protocol.record import SNAPSHOTS_IN_MEMORY, Phase, RunRecord
 
 ALLOCATE_EVERY_S = 0.5
-SNAPSHOTS_IN_MEMORY = LAG_STEPS_MAX + 3
 SNAPSHOTS_ON_DISK_MIN = 2 * 3
 
 _RUNS_PER_NODE_MIN, _CORES_PER_RUN_MIN = 4, 2

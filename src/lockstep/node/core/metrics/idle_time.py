@@ -99,9 +99,9 @@ class Waits:
         off_cpu_s = usage.wall_s - usage.cost_s
         core_s[use] -= held_s - useful_s
         if item.wide:
-            assert isinstance(item, OwnTask)  # A wide task is never shipped.
-            self._wide.add(item.job.kind)
-            self._tasks[item.lane.side, item.job.kind, item.part.partition] += held_s - useful_s
+            if isinstance(item, OwnTask):
+                self._wide.add(item.job.kind)
+                self._tasks[item.lane.side, item.job.kind, item.part.partition] += held_s - useful_s
             core_s[Use.WIDE_TASK] += held_s - useful_s
         else:
             core_s[Use.OTHER_PROCESSES] += off_cpu_s

@@ -16,6 +16,8 @@ _TRADE_WASTE = 0.05
 _CALM_STEPS = 24
 """A reserve hides the waits that it fills. Only doing without tells, and that has to be rare."""
 
+_SLIP_S = 3.0
+
 
 class Backfill:
     """Decides whether a node keeps analysis back to fill the simulation's waits.
@@ -58,6 +60,27 @@ class Backfill:
             self._steps_left -= 1
 
 
+class Deadline:
+    """Lets a step wait for its analysis only `_SLIP_S` longer than the step before did.
+
+    A reserve that began all at once would double one gap between results, however long steps are.
+    """
+
+    def __init__(self) -> None:
+        self.has_passed = False
+        self._simulated_at: dict[int, float] = {}
+        self._waited_s = 0.0
+
+    def observe(self, simulated: int, analysed: int, now: float) -> None:
+        """This node has computed its part of each side through those steps."""
+        for step in [each for each in self._simulated_at if each <= analysed]:
+            self._waited_s = now - self._simulated_at.pop(step)
+        for step in range(analysed + 1, simulated + 1):
+            self._simulated_at.setdefault(step, now)
+        waiting_s = now - self._simulated_at.get(analysed + 1, now)
+        self.has_passed = waiting_s > self._waited_s + _SLIP_S
+
+
 def is_overdue(record: RunRecord) -> bool:
     """Whether readers have had no result since a recovery, which has already kept them waiting."""
     return record.published >= 0 and record.era(record.published) != record.generation
@@ -76,7 +99,7 @@ def arrange(
 
     `behind` counts the steps that this node has simulated and not yet analysed.
     `helped` says that other nodes are running some of its tasks. `reserve` is `Backfill.wanted`,
-    and `overdue` is `is_overdue`.
+    and `overdue` is `is_overdue` or a `Deadline` that has passed.
     """
     simulation, analysis = lanes
     if policy.name == "turns":

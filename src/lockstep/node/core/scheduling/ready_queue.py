@@ -111,6 +111,7 @@ class StolenTask(Item):
     ) -> None:
         super().__init__(lane, shipped.name, shipped.predicted_s, (-2, shipped.step))
         self.step = shipped.step
+        self.wide = shipped.wide
         self.owner = owner
         self.id = shipped.id
         self.call = shipped.call

@@ -32,7 +32,7 @@ class Rejoin:
         self._shipping = shipping
         self._send = send
         self._crew: Sequence[str] = ()
-        self._homeless = False
+        self._homeless = self._gives_wide = False
         self._renew_at = 0.0
         self._lacking: list[Side] = []
         self._asks = 0
@@ -41,6 +41,8 @@ class Rejoin:
     def update(self, record: RunRecord) -> None:
         plan, is_new = record.plan, self._here not in self._crew
         self._crew = plan.crew
+        # A wide task may be dear to move, so it goes only to a node that is due a partition.
+        self._gives_wide = record.spec.partitions >= len(plan.crew)
         self._homeless = self._here in plan.crew and self._here not in plan.layouts[0].partitions_of
         if is_new or not self._homeless:
             self._lacking = list(Side) * self._homeless
@@ -74,7 +76,7 @@ class Rejoin:
             lane = self._lanes[side]
             nodes[:] = [node for node in nodes if node in self._crew]  # Some may have left again.
             while nodes and isinstance(item := lane.claim_head(), OwnTask):
-                if item.wide or item.job.builtin or item.taken_back:
+                if (item.wide and not self._gives_wide) or item.job.builtin or item.taken_back:
                     break
                 lane.pop()
                 self._shipping.ship(nodes.pop(0), [item], now)

@@ -40,6 +40,7 @@ _UNEVEN, _UNEVEN_STEPS = 1.25, 8
 Guests delay a thief's own tasks, and moves leave backlogs, so equal loads then say little.
 """
 
+_KEPT_SHARE = 1 / 16  # Of the memory. Larger inputs stay only while a shipped task reads them.
 _ASK_TIMEOUT_S = 0.3
 _REST_S = 0.02
 _ROUND_TRIP_S = 0.02  # With the wake-ups of two busy agents.
@@ -84,6 +85,7 @@ class Shipping:
         self,
         here: str,
         cores: int,
+        memory_bytes: int,
         record: RunRecord,
         ring: Ring,
         lanes: Sequence[ReadyQueue],
@@ -97,12 +99,13 @@ class Shipping:
         self.is_sure = False  # Of its load, which is partly a guess until a step is done.
         self._here = here
         self._cores = cores
+        self._kept_bytes_max = memory_bytes * _KEPT_SHARE
         self._ring = ring
         self._lanes = lanes
         self._send = send
         self._head = (record.id, record.generation)
         self._ids = itertools.count(record.revision << 32)  # Unlike any earlier attempt's.
-        self._steals = self._works = False
+        self._steals = self._works = self._owns = False
         self._ships = record.spec.policy.ships
         self._peers: set[str] = set()
         self._untold: dict[str, float] = {}  # Peers to make an offer to, and from when on.
@@ -132,6 +135,7 @@ class Shipping:
             # Under every policy, a node that has come back works before it has partitions again.
             peers -= set(plan.layouts[0].nodes)
         self._steals, self._works = self._here in plan.crew, self._here in plan.workers
+        self._owns = self._here in plan.layouts[0].partitions_of
         self._turn_guests_away()
         # Telling all again also reaches a peer that has restarted.
         self._peers, self._untold, self._told = peers, dict.fromkeys(sorted(peers), 0.0), {}
@@ -169,7 +173,8 @@ class Shipping:
             for node in [node for node, after in self._untold.items() if after <= now]:
                 self._send(node, Offer(*self._head, [], self._offer_to(node)))
         busiest_s, sides = max(self._offers.values(), default=0.0), [*Side]
-        if not self._steals or busiest_s <= self.pace.load_s * self._alike:
+        unmeasured = self._owns and not (self.is_sure or self.pace.load_s)  # Not idle, only late.
+        if not self._steals or unmeasured or busiest_s <= self.pace.load_s * self._alike:
             return None
         can_wait = self._lanes[Side.ANALYSIS].waiting and self._simulation_first
         if can_wait and busiest_s > self.pace.load_s * _UNEVEN and not self.faster:
@@ -230,7 +235,7 @@ class Shipping:
             read.update(zip(inputs, call.inputs, strict=True))
             call.inputs, self._sent[node] = [], (item.step, read)
             about = (item.lane.side, item.step, item.name, item.predicted_s)
-            tasks.append(Shipped(next(self._ids), *about, call, inputs))
+            tasks.append(Shipped(next(self._ids), *about, call, inputs, item.wide))
         new = {number: blob for number, blob in read.items() if number not in kept}
         nbytes = sum(blob.nbytes for blob in new.values())
         self._sending_until = max(now, self._sending_until) + nbytes * _SEND_BYTE_S
@@ -246,6 +251,8 @@ class Shipping:
         self._asked.pop(node, None)
         self.on_offer(node, shipment.offer)
         self.guests += len(shipment.tasks)
+        if shipment.forget:
+            self._received.pop(node, None)
         _, kept = self._received.get(node, (0, {}))
         blobs = kept | dict(zip(shipment.numbers, shipment.blobs, strict=True))
         read = {n: blobs[n] for task in shipment.tasks for n in task.inputs if n in blobs}
@@ -258,6 +265,12 @@ class Shipping:
             else:  # A link has broken, or this node heard first that their step is published.
                 self.give_back(guest, [], None)
         self._turn_guests_away()
+
+    def let_go(self) -> bool:
+        """Drops the inputs that were kept for later shipments. Returns whether there were any."""
+        had = bool(self._sent or self._received)
+        self._sent, self._received = {}, {}
+        return had
 
     def give_back(self, guest: StolenTask, outputs: list[Blob], usage: Usage | None) -> None:
         self.guests -= 1
@@ -273,7 +286,15 @@ class Shipping:
             return None
         away = self.away.pop(returned.id)
         self._paces[away.thief] = returned.pace
+        self._drop_large_inputs(away.thief)
         return away.item
+
+    def _drop_large_inputs(self, node: str) -> None:
+        _, kept = self._sent.get(node, (0, {}))
+        is_large = sum(blob.nbytes for blob in kept.values()) > self._kept_bytes_max
+        if is_large and all(away.thief != node for away in self.away.values()):
+            del self._sent[node]
+            self._send(node, Shipment(*self._head, [], [], [], None, forget=True))
 
     def validate(self, here: Sequence[Item]) -> None:
         """`here` are the tasks that wait or run on this node."""

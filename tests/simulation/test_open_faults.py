@@ -1,0 +1,45 @@
+"""Faults that are known, and not mended. The README lists them."""
+
+import pytest
+
+from lockstep.protocol.record import Phase
+from tests.promises.history import Elected, Granted, of
+from tests.simulation import faults
+from tests.simulation.program import Program
+from tests.simulation.stories import RUN, Story
+from tests.simulation.world import World
+
+
+@pytest.mark.xfail(strict=True, reason="a task that hangs is never killed, and keeps its core")
+def test_a_hung_task_does_not_stop_another_user_s_run():
+    world = World(0, cores=[1, 1])
+    hog = Program(2, 9, lambda side, step, partition: 1e6 if step == 2 else 0.2, tasks=1)
+    world.submit("hog", hog, nodes_min=2)
+    world.clock.run_for(15)
+    world.submit(RUN, Program(2, 3, lambda *_: 0.2))
+    world.clock.run_for(300)
+    assert world.audit.records[RUN].phase is Phase.FINISHED
+
+
+@pytest.mark.xfail(strict=True, reason="a node's speed is compared only with that of its crew")
+def test_a_run_on_one_slow_node_moves_to_an_idle_one():
+    world = World(0, cores=[1] * 3)
+    world.submit(RUN, Program(1, 9999, lambda *_: 0.1, tasks=1, all_wide=True))
+    world.run_until(lambda: world.audit.published[RUN] >= 3)
+    world.clock.run_for(30)
+    slow = world.audit.records[RUN].plan.layouts[-1].owner(0)
+    world.host(slow).speed = 0.08
+    world.clock.run_for(60)
+    assert world.audit.records[RUN].plan.layouts[-1].owner(0) != slow
+
+
+@pytest.mark.xfail(strict=True, reason="a leader cannot know at once that its ledger was replaced")
+def test_no_grant_of_a_replaced_ledger_s_leader_is_accepted():
+    story = Story(steps=999).reach(3)
+    old = story.leader.machine
+    pairs = [(name, each) for name in story.controllers if name != old for each in story.machines]
+    story.network.cut([(old, "ledger"), *pairs])
+    story.begin(faults.lose_ledger, 0.01)
+    story.wait(5)
+    new = of(story.history, Elected)[-1]
+    assert all(each.ledger == new.ledger for each in of(story.history, Granted) if each.at > new.at)
