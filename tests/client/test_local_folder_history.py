@@ -208,3 +208,17 @@ def test_status_reads_the_folder_of_a_job_that_has_ended(cli, tmp_path):
     (tmp_path / "out.jobs/lock").touch()
     status = json.loads(cli("status", tmp_path / "out", "--json"))
     assert (status["phase"], status["published"]) == ("stopped", 2)
+
+
+def test_a_name_that_no_file_can_have_is_refused_before_it_is_published():
+    def publishing(letters):
+        return lockstep.Program(
+            simulate=lambda step: None,
+            analyse=lambda step: step.publish("\u6e29" * letters, b"x"),
+            partitions=1,
+            steps=1,
+        )
+
+    assert len(list(lockstep.run_inline(publishing(80)))) == 1
+    with pytest.raises(lockstep.ProgramError, match="at most 255 bytes"):
+        list(lockstep.run_inline(publishing(82)))

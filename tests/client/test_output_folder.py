@@ -163,6 +163,24 @@ def test_a_movie_has_the_frames_in_step_order(tmp_path):
     assert reds == [0, 128, 255]
 
 
+@pytest.mark.parametrize(
+    ("mode", "colours"),
+    [("I;16", [65535, 32896, 256]), ("RGBA", [(1, 1, 1, 0), (0, 0, 0, 127), (1, 1, 1, 255)])],
+)
+def test_a_movie_shows_deep_and_transparent_frames_at_its_rate(tmp_path, mode, colours):
+    (tmp_path / "frames").mkdir()
+    for step, colour in enumerate(colours):
+        Image.new(mode, (4, 4), colour).save(tmp_path / f"frames/view-{step:06d}.png")
+    CliRunner().invoke(main, ["movie", str(tmp_path), "--fps", "30", "-o", str(tmp_path / "m.gif")])
+    greys, total_ms = [], 0
+    with Image.open(tmp_path / "m.gif") as movie:
+        for number in range(3):
+            movie.seek(number)
+            greys.append(movie.convert("L").getpixel((0, 0)))
+            total_ms += movie.info["duration"]
+    assert (greys, total_ms) == ([255, 128, 1], 100)
+
+
 def test_lines_that_are_removed_while_it_writes_are_fetched_again(tmp_path):
     write(tmp_path, results(2))
     with Output(tmp_path) as output:

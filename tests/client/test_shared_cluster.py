@@ -1,6 +1,8 @@
 import itertools
 import json
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import click
@@ -14,6 +16,7 @@ from lockstep.cli.completion import complete_run
 from lockstep.client import access
 from lockstep.client.remote import Run
 from lockstep.cluster.local import LocalCluster
+from lockstep.net.vault_client import VaultClient
 
 
 @lockstep.task
@@ -98,6 +101,29 @@ def test_a_reader_outlives_a_frozen_leader_and_a_frozen_store(run_file, tmp_path
             for process in frozen:
                 process.resume()
     assert seen == list(lockstep.run_inline(path))
+
+
+def test_a_keeper_that_freezes_during_an_upload_is_replaced(run_file, tmp_path, monkeypatch):
+    def freeze_and_upload(vault, *arguments):
+        if first.acquire(blocking=False):
+            port = vault._channel.socket.getpeername()[1]
+            [name] = [n.member.name for n in shared.status().nodes if n.member.vault_port == port]
+            parent = psutil.Process(cluster.pids()[name])
+            frozen.extend((parent, *parent.children()))
+            for process in frozen:
+                process.suspend()
+        return upload(vault, *arguments)
+
+    upload, first, frozen = VaultClient.upload_bundle, threading.Lock(), []
+    monkeypatch.setattr(VaultClient, "upload_bundle", freeze_and_upload)
+    with running(tmp_path / "state", 3) as cluster, ThreadPoolExecutor() as pool:
+        shared = lockstep.connect()
+        try:
+            run = pool.submit(shared.submit, run_file(2)).result(120)
+        finally:
+            for process in frozen:
+                process.resume()
+        assert frozen and len(list(run)) == 2
 
 
 def test_a_follower_goes_on_if_the_run_is_resumed_while_it_ends(run_file, tmp_path, monkeypatch):

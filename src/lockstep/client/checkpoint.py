@@ -28,13 +28,12 @@ from msgspec import Struct, structs
 from lockstep import durable
 from lockstep.client import stores
 from lockstep.client.feed import TICK_S, Feed
-from lockstep.client.leader import Leader
+from lockstep.client.leader import PATIENCE_S, Leader
 from lockstep.client.packing import Packed
 from lockstep.errors import LockstepError, check_format
 from lockstep.locks import flock
 from lockstep.net.checked_files import read_chunks, read_manifest
-from lockstep.net.credentials import Credential
-from lockstep.net.vault_client import Unavailable, VaultClient
+from lockstep.net.vault_client import Unavailable
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.client import Hold, Inspect, Origin
 from lockstep.protocol.graph import add_digests
@@ -284,7 +283,6 @@ def _name(kind: Kind, partition: int) -> str:
 def _download(leader: Leader, record: RunRecord, step: int, draft: Path) -> None:
     """Asks each copy's planned holders first. After a recovery, any node may have it."""
     members = {n.member.name: n.member for n in leader.survey().nodes if n.member.host}
-    credential = leader.access.credential
     wanted = {record.key(kind, step, partition) for kind, partition in _parts(record.spec)}
     for choice in range(2 if record.plan.layouts else 0):
         shares = defaultdict(list)
@@ -293,14 +291,14 @@ def _download(leader: Leader, record: RunRecord, step: int, draft: Path) -> None
                 shares[name].append(key)
         with ThreadPoolExecutor(_STREAMS) as pool:
             jobs = [
-                pool.submit(_take, credential, members[name], keys, draft)
+                pool.submit(_take, leader, members[name], keys, draft)
                 for name, keys in shares.items()
                 if name in members
             ]
             wanted.difference_update(*(job.result() for job in jobs))
     for member in members.values():
         if wanted:
-            wanted -= _take(credential, member, sorted(wanted), draft)
+            wanted -= _take(leader, member, sorted(wanted), draft)
     if wanted:
         key = min(wanted)
         raise _Gone(
@@ -309,11 +307,11 @@ def _download(leader: Leader, record: RunRecord, step: int, draft: Path) -> None
         )
 
 
-def _take(credential: Credential, member: Member, keys: list[Key], draft: Path) -> set[Key]:
+def _take(leader: Leader, member: Member, keys: list[Key], draft: Path) -> set[Key]:
     taken, rest = set(), keys[::-1]
     while rest:
         try:
-            with VaultClient(credential, member) as vault:
+            with stores.visiting(leader, member, ("silent",), PATIENCE_S) as vault:
                 while rest:
                     key = rest.pop()
                     vault.download_copy(key, draft / _name(key.kind, key.partition))

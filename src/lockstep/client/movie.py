@@ -1,5 +1,6 @@
 """Makes a movie from an output folder's frames."""
 
+import itertools
 import math
 import re
 import shutil
@@ -10,6 +11,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 from PIL import Image
 
 from lockstep.errors import LockstepError
@@ -60,10 +62,19 @@ def _images(frames: list[Path]) -> Iterator[Image.Image]:
         try:
             with Image.open(path) as image:
                 size = size or image.size
-                picture = image.convert("RGB").resize(size)
+                picture = _flat(image).resize(size)
         except OSError as error:
             raise LockstepError(f"{path} is not a readable image: {error}") from None
         yield picture
+
+
+def _flat(image: Image.Image) -> Image.Image:
+    """With eight bits a colour, and on white, as a browser shows it."""
+    if image.mode.startswith("I"):  # Pillow would clip sixteen bits at 255.
+        image = Image.fromarray((np.asarray(image) >> 8).astype(np.uint8))
+    if image.mode != "RGB" or "transparency" in image.info:
+        image = Image.alpha_composite(Image.new("RGBA", image.size, "white"), image.convert("RGBA"))
+    return image.convert("RGB")
 
 
 def _write_gif(frames: list[Path], target: Path, fps: int) -> None:
@@ -74,7 +85,9 @@ def _write_gif(frames: list[Path], target: Path, fps: int) -> None:
             f"{len(frames):,} frames are too many for a GIF: install ffmpeg for an MP4, "
             f"or keep one in {math.ceil(pixels / GIF_PIXELS_MAX)} with --every"
         )
-    first.save(target, save_all=True, append_images=images, duration=1000 / fps, loop=0)
+    ends_ms = (10 * round(100 * at / fps) for at in range(len(frames) + 1))  # It counts hundredths.
+    durations = [end - start for start, end in itertools.pairwise(ends_ms)]
+    first.save(target, save_all=True, append_images=images, duration=durations, loop=0)
 
 
 def _encode(frames: list[Path], target: Path, fps: int) -> None:

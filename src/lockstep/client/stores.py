@@ -2,9 +2,12 @@
 
 import re
 import secrets
+import socket
 import tempfile
+import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
@@ -17,11 +20,46 @@ from lockstep.protocol.record import Member
 from lockstep.scratch import OpenFile
 
 _RETRY_S = 0.05
+_LOOK_EVERY_S = 2.0
 
 
 def new_run_id(name: str) -> str:
     slug = "-".join(re.findall("[a-z0-9]+", name.lower()))[:40].strip("-")
     return f"{slug or 'run'}-{secrets.token_hex(4)}"
+
+
+class _Visit(VaultClient):
+    def interrupt(self) -> None:
+        """From another thread, which must not touch the state of TLS."""
+        socket.socket.shutdown(self._channel.socket, socket.SHUT_RDWR)
+
+
+@contextmanager
+def visiting(
+    leader: Leader, member: Member, states: Collection[str], after_s: float = 0.0
+) -> Iterator[VaultClient]:
+    """A large copy may wait minutes for a disk, so only the leader can tell that a node is gone.
+
+    The link breaks once the node has been in one of `states` for `after_s`.
+    """
+
+    def watch() -> None:
+        well_at = time.monotonic()
+        while not over.wait(_LOOK_EVERY_S):
+            with suppress(LockstepError, OSError):
+                found = {each.member.name: each.state for each in leader.survey().nodes}
+                if found.get(member.name, "silent") not in states:
+                    well_at = time.monotonic()
+                elif time.monotonic() - well_at > after_s and not over.is_set():
+                    vault.interrupt()
+
+    over = threading.Event()
+    with _Visit(leader.access.credential, member) as vault:
+        threading.Thread(target=watch, daemon=True).start()
+        try:
+            yield vault
+        finally:
+            over.set()
 
 
 def upload(leader: Leader, status: RunStatus, packed: Packed, copies: Sequence[Path] = ()) -> None:
@@ -33,7 +71,7 @@ def upload(leader: Leader, status: RunStatus, packed: Packed, copies: Sequence[P
     def serve(keeper: Member) -> str | None:
         """Returns what went wrong."""
         try:
-            with VaultClient(leader.access.credential, keeper) as vault:
+            with visiting(leader, keeper, ("silent", "disk failing")) as vault:
                 vault.upload_bundle(run, Path(packed.file))
                 for path in copies:
                     vault.upload_copy(run, path)
