@@ -1,12 +1,13 @@
 """The layout of an output folder, and how to read one."""
 
 import bisect
+import itertools
 import json
-import mmap
 import os
 import re
+import sys
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -38,6 +39,8 @@ CLUSTER = f"{HIDDEN}/cluster"
 DATA_LINK = f"{HIDDEN}/data"
 FORKED = f"{HIDDEN}/forked"  # Says that another history of the run has turned up.
 ACCESS_PATH = f"{HIDDEN}/access-path"  # Not a link, through which a copy could take the key.
+
+_READ_BYTES = 1 << 16
 
 FILE_NAME = re.compile(r"(frames|files)/\w[\w .-]*")
 
@@ -179,14 +182,21 @@ def has_had_results(folder: Path) -> bool:
 
 def line_of(folder: Path, step: int, name: str = RESULTS) -> bytes | None:
     """Found by bisection, so gaps and rewrites of the file do no harm."""
-    with suppress(FileNotFoundError, ValueError), _mapped(folder / name) as text:
+    with suppress(FileNotFoundError), (folder / name).open("rb") as file:
 
-        def line_at(offset: int) -> bytes:
-            return text[text.rfind(b"\n", 0, offset) + 1 : text.find(b"\n", offset)]
+        def sound_from(offset: int) -> tuple[int, bytes]:
+            """The first undamaged line that begins there or later, and its step."""
+            file.seek(max(0, offset - 1))
+            for line in itertools.islice(file, int(offset > 0), None):
+                if line.endswith(b"\n") and (found := step_of(line)) is not None:
+                    return found, line[:-1]
+            return sys.maxsize, b""
 
-        offsets = range(text.rfind(b"\n") + 1)
-        at = bisect.bisect_left(offsets, step, key=lambda at: step_of(line_at(at)) or 0)
-        if at in offsets and step_of(line := line_at(at)) == step:
+        offsets = range(os.fstat(file.fileno()).st_size)
+        found, line = sound_from(
+            bisect.bisect_left(offsets, step, key=lambda at: sound_from(at)[0])
+        )
+        if found == step:
             return line
     return None
 
@@ -210,18 +220,17 @@ def whole_lines(path: Path) -> Iterator[bytes]:
 
 def lines_backwards(path: Path) -> Iterator[tuple[bytes, int]]:
     """Each whole line from the last to the first, with the offset just after it."""
-    if not path.exists() or path.stat().st_size == 0:
-        return
-    with _mapped(path) as text:
-        end = text.rfind(b"\n") + 1
-        while end:
-            start = text.rfind(b"\n", 0, end - 1) + 1
-            yield text[start : end - 1], end
-            end = start
-
-
-@contextmanager
-def _mapped(path: Path) -> Iterator[mmap.mmap]:
-    """Raises `ValueError` for an empty file."""
-    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as text:
-        yield text
+    # Not by mmap, which kills the process if somebody cuts the file meanwhile.
+    with suppress(FileNotFoundError), path.open("rb") as file:
+        start, text = os.fstat(file.fileno()).st_size, b""
+        while start:
+            size = min(start, max(len(text), _READ_BYTES))
+            file.seek(start := start - size)
+            if len(chunk := file.read(size)) < size:
+                text = b""  # It was cut.
+            text = chunk + text
+            end = text.rfind(b"\n") + 1
+            while end and ((begin := text.rfind(b"\n", 0, end - 1) + 1) or not start):
+                yield text[begin : end - 1], start + end
+                end = begin
+            text = text[:end]
