@@ -140,6 +140,27 @@ def test_a_drained_node_can_be_lost_without_a_rollback(lab):
     assert "node-999" in refusal("drain", "node-999")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="tasks run as the cluster's account")
+def test_a_task_cannot_read_the_clusters_keys(lab, tmp_path):
+    (program := tmp_path / "reads.py").write_text(
+        "import lockstep\n"
+        "@lockstep.task\n"
+        "def can_read():\n"
+        "    try:\n"
+        f"        open({str(lab.state / 'authority/root-members.pem')!r}).close()\n"
+        "    except PermissionError:\n"
+        "        return False\n"
+        "    return True\n"
+        "def simulate(step): step.save('x', b'')\n"
+        "def analyse(step): step.publish('can_read', can_read())\n"
+        "program = lockstep.Program(\n"
+        "    start=simulate, simulate=simulate, analyse=analyse, partitions=1, steps=1\n"
+        ")\n"
+    )
+    [result] = api.connect(lab.ada).submit(program)
+    assert not result["can_read"]
+
+
 def test_a_revoked_user_stays_out_even_if_the_ledger_is_lost(lab, tmp_path):
     carol = lab.add("carol")
     assert carol.stat().st_mode & 0o077 == 0

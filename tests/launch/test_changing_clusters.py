@@ -76,9 +76,11 @@ def test_a_host_that_has_left_neither_fails_a_stop_nor_loses_another_clusters_da
         lockstep("cluster", "prepare", second)
         lockstep("cluster", "host", "start", share := tmp_path / "second.state/hosts/c.json")
         lockstep("cluster", "host", "stop", tmp_path / "lab.state/hosts/c.json")
+        (notes := tmp_path / "data/a/notes.txt").touch()
         assert "another cluster's" in lockstep("cluster", "stop", file, "--erase").stderr
         lockstep("cluster", "host", "check", share)
-        assert [path.name for path in (tmp_path / "data").iterdir()] == ["c"]
+        assert sorted(path.name for path in (tmp_path / "data").iterdir()) == ["a", "c"]
+        assert list(notes.parent.iterdir()) == [notes]
 
 
 def test_an_erase_empties_an_existing_etcd_but_for_other_clusters(tmp_path, etcd_program):

@@ -212,9 +212,10 @@ def job(
 
 @cluster.command(hidden=True)
 @click.argument("first_host")
-def watch(first_host: str) -> None:
+@click.option("--any-hosts", is_flag=True, help="Also drop its --nodelist.")
+def watch(first_host: str, any_hosts: bool) -> None:
     """Requeue this Slurm job once it has lost FIRST_HOST."""
-    sentinel.watch(first_host)
+    sentinel.watch(first_host, any_hosts)
 
 
 @cluster.command("host")

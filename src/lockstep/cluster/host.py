@@ -1,6 +1,7 @@
 """One host's share of a cluster: its node, and perhaps a controller and an etcd member."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 from pathlib import Path
@@ -86,7 +87,19 @@ def erase(share: Share) -> None:
     """Stops the share, and deletes all that it stored."""
     stop(share)
     if _has_data(share):
-        shutil.rmtree(folder_of(share))
+        delete(folder_of(share))
+
+
+def delete(folder: Path) -> None:
+    """Only what a share makes, as a folder with the host's name may have been there before."""
+    for name in ("node", "etcd", "logs"):
+        if (folder / name).exists():
+            shutil.rmtree(folder / name)
+    files = (*(f"{role}.pem" for role in Role), "launcher.log", "ready", daemon.FAILURE, "lock")
+    for name in (*files, "share.json"):  # That one last, so that a second try finds the rest.
+        (folder / name).unlink(missing_ok=True)
+    with contextlib.suppress(OSError):
+        folder.rmdir()
 
 
 def erase_ledger(share: Share) -> None:

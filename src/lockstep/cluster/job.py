@@ -116,7 +116,7 @@ class Job:
     def _attending(self, jobs: Path) -> Iterator[None]:
         """Meanwhile, keeps the sentinels running and the time that is left up to date."""
         jobs.mkdir(parents=True, exist_ok=True)
-        sentinels, done = Sentinels(jobs / "sentinels.log"), threading.Event()
+        sentinels, done = Sentinels(jobs / "sentinels.log", self._is_pinned()), threading.Event()
 
         def attend() -> None:
             while True:
@@ -138,20 +138,24 @@ class Job:
         if not (state and state.preempted and state.can_requeue):
             return False
         self.say(f"{trouble}The job is preempted, and goes back to the queue.")
-        return Start.this().requeue()
+        return Start.this().requeue(() if self._is_pinned() else None)
+
+    def _is_pinned(self) -> bool:
+        """If so, a requeue frees the job again, or it would wait for a host that has failed."""
+        return starts.chose_hosts(job_lock.jobs_of(self.out), Start.this().job)
 
     def _ask_for_holders(self, wish: _Elsewhere) -> bool:
         """Once for each run, and not for hosts that are down, which might never come."""
         note, start = wish.earlier.note, Start.this()
         state, hosts = start.state(), slurm.in_service(note.holders)
-        if note.asked or not state or not state.can_requeue or state.chose_hosts:
+        if note.asked_for or not state or not state.can_requeue or state.chose_hosts:
             return False
         fits = len(hosts) <= len(remote.read_allocation(None).hosts)
         if not fits or set(hosts).isdisjoint(wish.unsearched):
             return False
-        wish.earlier.change(asked=True)
+        wish.earlier.change(asked_for=start.job)
         self.say(f"The job goes back to the queue, to wait for the copies on {few(hosts)}.")
-        return start.requeue_on(hosts)
+        return start.requeue(hosts)
 
     def _go_on(self, path: Path) -> bool:
         """Returns whether the run has finished."""
@@ -282,7 +286,10 @@ class Job:
 
         def mend(run: Run) -> None:
             if (before := continuing.manifest_of(self.out)) and not self.accept_changed_inputs:
-                continuing.require_same_inputs(before, packed.manifest)
+                try:
+                    continuing.require_same_inputs(before, packed.manifest)
+                except LockstepError as error:
+                    raise RunFailed(str(error)) from None
             if packed.manifest.steps > run.status().record.reach:
                 run.restart(packed, packed.spec())
 
@@ -294,7 +301,7 @@ class Job:
                 gone = _absence_check(set(cluster.hosts).difference(step.failed))
                 run = takeover.bring_to_rest(access_file, id, self.out, gone, mend, check)
                 self.say(f"Wrote {self._checkpoint(run)}")
-            except (Unreachable, RunFailed):
+            except (Unreachable, RunFailed, OSError):
                 raise  # That says nothing about the copies.
             except LockstepError as error:
                 if not (isinstance(error, takeover.Lacking) or self.give_up_copies):

@@ -19,23 +19,27 @@ SENTINELS = 2
 _ASK_EVERY_S = 20.0  # Slurm itself takes 300 s, by default, to give a host up.
 
 
-def watch(first_host: str) -> None:
+def watch(first_host: str, any_hosts: bool = False) -> None:
     """Runs on another host. It prints nothing, as its `srun` dies with the first host."""
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])  # It also begins a grace time.
-    start = Start.this()
+    start, hosts = Start.this(), () if any_hosts else None
     while not start.has_ended():
         if remote.lost_to_slurm({first_host}) and (state := start.state()):
-            (start.requeue if state.can_requeue else start.cancel)()
+            if state.can_requeue:
+                start.requeue(hosts)
+            else:
+                start.cancel()
         signal.sigtimedwait([signal.SIGTERM], _ASK_EVERY_S)
     if start.was_killed() and start.has_lost(first_host):
-        start.requeue()
+        start.requeue(hosts)
 
 
 class Sentinels:
     """The steps that run `watch`. Under `salloc` there are none, as no script runs on a host."""
 
-    def __init__(self, log: Path) -> None:
+    def __init__(self, log: Path, any_hosts: bool = False) -> None:
         self._log = log
+        self._options = ["--any-hosts"] * any_hosts
         self._first = os.environ.get("SLURMD_NODENAME", "")
         hosts = remote.read_allocation(None).hosts if self._first else []
         self._others = [name for name in reversed(hosts) if name != self._first]
@@ -49,7 +53,7 @@ class Sentinels:
             self._steps = {name: step for name, step in self._steps.items() if step.poll() is None}
             while len(self._steps) < min(SENTINELS, len(self._others)):
                 if (name := next(self._turns)) not in self._steps:
-                    watch = ["cluster", "watch", self._first]
+                    watch = ["cluster", "watch", self._first, *self._options]
                     self._steps[name] = remote.begin_on(name, watch, self._log)
 
     def close(self) -> None:

@@ -76,11 +76,10 @@ class Start(Struct, frozen=True):
             return worked and host not in names.split()
         return False
 
-    def requeue(self) -> bool:
-        return remote.call(["scontrol", "requeue", self.job])[0]
-
-    def requeue_on(self, hosts: Collection[str]) -> bool:
-        """Slurm changes the hosts only of a job that waits, which it is while it still ends."""
+    def requeue(self, hosts: Collection[str] | None = None) -> bool:
+        """`hosts` replace its `--nodelist`. Slurm allows that as soon as the job is requeued."""
+        if hosts is None:
+            return remote.call(["scontrol", "requeue", self.job])[0]
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
         wish = ["scontrol", "update", f"JobId={self.job}", f"ReqNodeList={','.join(hosts)}"]
         return self.requeue() and remote.call(wish)[0]

@@ -23,7 +23,7 @@ class Note(Struct, frozen=True, kw_only=True):
     jobs: str  # The folder that the state folder was made in. A copy of it owns no host's data.
     run: str = ""
     holders: tuple[str, ...] = ()  # They may have steps of the run that no checkpoint has.
-    asked: bool = False  # Whether Slurm was asked for them.
+    asked_for: str = ""  # The job for which Slurm was asked for those hosts.
 
 
 @dataclass
@@ -57,6 +57,11 @@ def earlier(jobs: Path) -> list[State]:
 
 def of_run(jobs: Path, run: str) -> State | None:
     return next((state for state in earlier(jobs) if run and state.note.run == run), None)
+
+
+def chose_hosts(jobs: Path, job: str) -> bool:
+    """Whether the job's wish for certain hosts is Lockstep's, and not its user's."""
+    return any(state.note.asked_for == job for state in earlier(jobs))
 
 
 def left_data(jobs: Path, run: str) -> LeftData:
