@@ -9,10 +9,11 @@ import sys
 import pytest
 
 import lockstep as api
-from lockstep.cluster import launch
+from lockstep.cluster import admin, launch
 from lockstep.cluster.machine import machine_name
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.errors import LockstepError
+from lockstep.net.authority import Authority
 from tests.launch.rig import alive, lockstep, processes_in, refusal, synthetic
 from tests.launch.test_hosts import cluster_file
 from tests.ledger.rig import Etcd
@@ -170,6 +171,18 @@ def test_a_restored_state_folder_revokes_the_credentials_that_it_has_forgotten(t
     assert [each["revoked"] for each in users if each["name"] == "ada"] == [True]
     lockstep("user", "add", "ada", "--out=ada-3.pem")
     lockstep("list", "--cluster=ada-3.pem")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its serial was a random one")
+def test_a_restored_state_folder_revokes_a_forgotten_credential_of_an_earlier_release(
+    tmp_path, local, monkeypatch
+):
+    monkeypatch.setattr(Authority, "next_serial", lambda *_: "1234")
+    admin.add_user(tmp_path / "state", "bob", tmp_path / "bob-1.pem")
+    (tmp_path / "state/authority/user-bob.pem").unlink()
+    lockstep("user", "add", "bob")
+    lockstep("user", "revoke", "bob")
+    assert "revoked" in lockstep("list", "--cluster=bob-1.pem", check=False).stderr
 
 
 def test_a_container_is_on_the_machine_of_its_host():

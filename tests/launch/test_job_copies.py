@@ -160,6 +160,17 @@ def test_other_hosts_go_on_with_the_same_results_or_by_an_order(site, monkeypatc
     assert "left on n1, n2 are no longer needed" in batch.said()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only published results are compared or waited for"
+)
+def test_other_hosts_do_not_simulate_a_saved_step_again_that_was_not_published(site, monkeypatch):
+    batch = Batch(site)
+    if "a typo" not in run_chain(batch, fails_at=0).stderr:
+        pytest.fail("the first job did not get to its analysis")
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4")
+    assert run_chain(batch).returncode == 1
+
+
 def test_a_takeover_waits_for_a_host_of_its_job_that_is_silent_for_a_while(site):
     (site / "n1-has-left").touch()
     assert job._absence_check({"n1", "n2"})({"n1", "n2", "n3"}) == {"n1", "n3"}

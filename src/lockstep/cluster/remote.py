@@ -151,11 +151,11 @@ def _on_each(requests: Sequence[Request], act: Callable[[Request], Outcome]) -> 
         return dict(zip((each.name for each in requests), pool.map(act, requests), strict=True))
 
 
-def call(command: list[str], given: bytes = b"") -> Outcome:
+def call(command: list[str], given: bytes = b"", timeout_s: float = _ACTION_S) -> Outcome:
     try:
-        done = subprocess.run(command, input=given, capture_output=True, timeout=_ACTION_S)
+        done = subprocess.run(command, input=given, capture_output=True, timeout=timeout_s)
     except subprocess.TimeoutExpired:
-        return False, f"no answer in {_ACTION_S:.0f} s"
+        return False, f"no answer in {timeout_s:.0f} s"
     except OSError as error:
         return False, f"cannot run {command[0]}: {error.strerror}"
     if done.returncode == 0:

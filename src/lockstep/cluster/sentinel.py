@@ -25,10 +25,8 @@ def watch(first_host: str, any_hosts: bool = False) -> None:
     start, hosts = Start.this(), () if any_hosts else None
     while not start.has_ended():
         if remote.lost_to_slurm({first_host}) and (state := start.state()):
-            if state.can_requeue:
-                start.requeue(hosts)
-            else:
-                start.cancel()
+            if start.requeue(hosts) if state.can_requeue else start.cancel():
+                return
         signal.sigtimedwait([signal.SIGTERM], _ASK_EVERY_S)
     if start.was_killed() and start.has_lost(first_host):
         start.requeue(hosts)

@@ -82,7 +82,13 @@ class Start(Struct, frozen=True):
             return remote.call(["scontrol", "requeue", self.job])[0]
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
         wish = ["scontrol", "update", f"JobId={self.job}", f"ReqNodeList={','.join(hosts)}"]
-        return self.requeue() and remote.call(wish)[0]
+        if not self.requeue():
+            return False
+        if not remote.call(wish)[0]:
+            # After the loss of a host, Slurm may refuse until the job's last process has ended.
+            # It keeps a request for 5 s, so the caller leaves one behind, and exits.
+            remote.call(wish, timeout_s=1)
+        return True
 
     def cancel(self) -> bool:
         return remote.call(["scancel", self.job])[0]
