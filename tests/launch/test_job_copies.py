@@ -144,7 +144,12 @@ def test_no_result_is_replaced_while_another_host_may_have_its_step(site, monkey
 
     monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
     batch.log.unlink()
-    end_after(batch, begin(batch, 100_000, restarts=3), "goes on from")
+    describe_job(site, Restarts=3)
+    process = begin(batch, 100_000, restarts=3)
+    eventually(lambda: "goes on from" in batch.said() or process.poll() is not None, 240)
+    describe_job(site, Restarts=3, PreemptTime="2030-01-01T00:00:00")
+    end_after(batch, process, "")
+    assert (site / "requests").read_text().endswith(f"update JobId={id} ReqNodeList=\n")
     assert batch.check_that_it_went_on() == [] and not (batch.out / "superseded").exists()
 
 

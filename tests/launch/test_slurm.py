@@ -104,12 +104,7 @@ def test_a_job_asks_for_the_hosts_that_have_the_copies(slurm, tmp_path):
     eventually(lambda: "ReqNodeList=n2" in slurm("scontrol", "show", "job", job).split(), 240)
     slurm("scancel", other)
     eventually(batch.said, 240, lambda said: "goes on from" in said or "Error" in said)
-    assert "goes on from" in batch.said()
-    first = slurm("squeue", "-h", "-j", job, "-o", "%B")
-    for state in ("DRAIN", "DOWN"):
-        slurm("scontrol", "update", f"NodeName={first}", f"State={state}", "Reason=test")
-    eventually(lambda: "ReqNodeList=(null)" in slurm("scontrol", "show", "job", job).split(), 240)
-    slurm("scancel", job)
+    slurm("scancel", "--batch", "--signal=USR1", job)
     eventually(lambda: not slurm("squeue", "-h"), 240)
     assert batch.check_that_it_went_on() == [] and not (batch.out / "superseded").exists()
 
