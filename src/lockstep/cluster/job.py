@@ -304,7 +304,9 @@ class Job:
             except (Unreachable, RunFailed, OSError):
                 raise  # That says nothing about the copies.
             except LockstepError as error:
-                if not (isinstance(error, takeover.Lacking) or self.give_up_copies):
+                is_lost = isinstance(error, takeover.Lacking) or takeover.LOST in str(error)
+                # With a holder missing, what follows replaces no result either.
+                if not (is_lost or holders - hosts.searched or self.give_up_copies):
                     raise LockstepError(
                         f"the job cannot take over those copies, which stay on their hosts: "
                         f"{error}. To go on without them, add --give-up-copies"

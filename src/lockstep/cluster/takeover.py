@@ -26,7 +26,7 @@ from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import Phase, RunRecord
 
 _LOOK_EVERY_S = 0.5
-_LOST = "every copy of "
+LOST = "every copy of "
 
 Check = Callable[[RunStatus], None]
 """Is called all through a wait, and may raise."""
@@ -95,7 +95,7 @@ def bring_to_rest(
     if record.rivals:
         raise LockstepError(problem)
     if record.phase is Phase.FAILED and (record.reach > record.published or record.reach < last):
-        if problem.startswith(_LOST) or _is_forked(record):
+        if problem.startswith(LOST) or _is_forked(record):
             raise Lacking(problem)
         raise RunFailed(record.error)
     if max(record.reach, record.published) < max(last, 0):
