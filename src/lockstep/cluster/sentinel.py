@@ -24,9 +24,9 @@ def watch(first_host: str, any_hosts: bool = False) -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])  # It also begins a grace time.
     start, hosts = Start.this(), () if any_hosts else None
     while not start.has_ended():
-        if remote.lost_to_slurm({first_host}) and (state := start.state()):
-            if start.requeue(hosts) if state.can_requeue else start.cancel():
-                return
+        state = start.state() if remote.lost_to_slurm({first_host}) else None
+        if state and (start.requeue(hosts) if state.can_requeue else start.cancel()):
+            return
         signal.sigtimedwait([signal.SIGTERM], _ASK_EVERY_S)
     if start.was_killed() and start.has_lost(first_host):
         start.requeue(hosts)
