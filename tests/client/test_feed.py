@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -15,6 +16,7 @@ from lockstep.protocol.record import Key, Kind, Member, Phase, RunRecord, RunSpe
 from lockstep.protocol.result import Result, hash_of, pack
 
 STEPS = 600
+STORE = Member("a", "", 0, "", 0, 0)
 KEY = Key("r", 0, Kind.RESULT, 0, 0)
 
 
@@ -95,3 +97,28 @@ def test_a_result_that_no_store_has_is_named(monkeypatch):
     monkeypatch.setattr(feed, "PATIENCE_S", 0.2)
     with pytest.raises(LockstepError, match=r"result of step 0 \(node a lacks it"):
         read(monkeypatch, {"a": lambda step: fails(Unavailable("node a lacks it"))})
+
+
+@pytest.mark.parametrize("settles", [True, False])
+def test_a_read_does_not_end_while_the_record_may_lack_results(monkeypatch, settles):
+    def status(published, incomplete):
+        spec = RunSpec(name="r", bundle=b"", partitions=1, steps=STEPS)
+        now = {"phase": Phase.RECOVERING, "published": published, "chain": hash_of(TRUE[published])}
+        record = RunRecord(id="r", user="u", submitted_at=0, spec=spec, **now)
+        return RunStatus(record, 0, 0, (0, 0), "", [STORE], incomplete=incomplete)
+
+    def read_from(source, store, timeout_s):
+        for packed in TRUE[source._step : source.status.record.published + 1]:
+            source._accept(store, KEY, packed)
+
+    def watch(run):
+        return [status(5, "") if settles and len(seen) == 3 else first]
+
+    monkeypatch.setattr(feed.Feed, "_read_from", read_from)
+    monkeypatch.setattr(feed, "PATIENCE_S", 120 if settles else 0.2)
+    first, seen = status(2, "the disks are being searched"), []
+    outcome = nullcontext() if settles else pytest.raises(LockstepError, match="being searched")
+    with outcome, feed.Feed(SimpleNamespace(watch=watch), first, 0, None) as source:
+        for batch in source.batches(follow=False):
+            seen += batch
+    assert len(seen) == (6 if settles else 3)

@@ -97,11 +97,12 @@ class Feed:
     def batches(self, follow: bool) -> Iterator[Batch]:
         """Ends with what is published now or, to `follow`, when the run stops.
 
+        It does not end while other readers may have seen results that the record lacks.
         An empty batch comes at least every `TICK_S`, so that the caller is never stuck.
         Afterwards `status` no longer changes. If it says that the run has stopped, every step
         that it published was yielded.
         """
-        goal = self.status.record.published
+        goal: int | None = None if self.status.incomplete else self.status.record.published
         stalled_at = time.monotonic()
         while True:
             with self._changed:
@@ -112,14 +113,17 @@ class Feed:
                 self._changed.notify_all()
             yield batch
             with self._changed:
-                record = self.status.record
+                record, doubt = self.status.record, self.status.incomplete
+                if record.phase.stopped or (goal is None and not doubt):
+                    goal = record.published
                 waits = follow and not record.phase.stopped
-                if not waits and step > (record.published if record.phase.stopped else goal):
+                if not waits and goal is not None and step > goal:
                     self._closed.set()
                     return
             if error:
                 raise error
-            if batch or waits or not (trouble := self._store_trouble):
+            trouble = self._store_trouble or (doubt if goal is None else "")
+            if batch or waits or not trouble:
                 stalled_at = time.monotonic()
             elif time.monotonic() - stalled_at > PATIENCE_S:
                 raise (gaps.Missing(gap) if (gap := self._gap) else LockstepError(trouble))

@@ -144,7 +144,7 @@ class ClientApi:
         elif machines(self._roster.stores().values()) < 2:
             self._reply(link, NotNow("fewer than two machines are up, so nothing can be saved"))
         else:
-            submitted_at = now + self._office.unix_offset_s
+            submitted_at = self._docket.submission_time(now)
             record = edits.new_record(request, user.name, submitted_at)
             record = structs.replace(record, admitted_as=self._docket.next_serial())
             run = self._docket.add(record, None, now)
