@@ -63,3 +63,17 @@ def test_the_virial_is_that_of_exact_arithmetic_however_forces_are_shared():
     shared = exact_sums.total(exact_sums.virial(points, one) + exact_sums.virial(points, other))
     pairs = zip(points[:-1, 0] * 2**30, (one + other)[:-1, 1] * 2**20, strict=True)
     assert shared[3] == math.ldexp(sum(int(x) * int(force) for x, force in pairs), -50)
+
+
+def test_a_short_timestep_keeps_the_sums_exact(tmp_path):
+    keys = SILICON | {"initial_temperature": 2000, "timesteps_per_step": 12, "grid": [2, 1, 1]}
+    few, many = (run(tmp_path, **keys, dt=1e-4, domains=each)[-1] for each in (2, 8))
+    assert as_bytes(few) == as_bytes(many)
+
+
+def test_the_pressure_tensor_of_an_uneven_system_does_not_depend_on_the_domains(tmp_path):
+    name = write_data(tmp_path / "start.data", *droplet_in_gas())
+    keys = {"input": name, "grid": [2, 2, 1], "steps": 3, "timesteps_per_step": 15}
+    keys |= {"pressure_tensor": True, "initial_temperature": 1.5}
+    few, many = ([*map(as_bytes, run(tmp_path, **keys, domains=each))] for each in (4, 16))
+    assert few == many

@@ -15,7 +15,7 @@ import math
 import numpy as np
 
 from lockstep.apps.md.charts import HIGH, LENGTHS, ORIGIN, owns
-from lockstep.apps.md.integrator import BlowUp
+from lockstep.apps.md.integrator import SWERVE_GROWTH, BlowUp
 from lockstep.apps.md.kernel import In1, In2, Kernel, Out2, Reals, inlined, load_all
 from lockstep.apps.md.layout import ANCHOR, ID, IMAGE, VELOCITY
 
@@ -23,7 +23,6 @@ from lockstep.apps.md.layout import ANCHOR, ID, IMAGE, VELOCITY
 # for its acceleration. These and the lead are from a scan: see journal/md-neighbour-lists.md.
 _LIMITS = {1: 0.8, 2: 0.78, 4: 0.7, 8: 0.5, 16: 0.2, 32: 0.0}
 _LEAD_TIMESTEPS, _LEAD_MAX = 4, 0.4  # An anchor a little ahead of its atom lasts longer.
-SWERVE_GROWTH = 3  # From one timestep of a collision to the next.
 
 
 def renew(

@@ -212,10 +212,10 @@ class Couplings:
     def resume(self, saved: Reals | None, box: Box, volume: float, is_new: bool) -> Reals:
         """The variables for a step. If the stage `is_new`, the `saved` ones are another's."""
         variables = np.zeros(self._sums_at + self.sums)
-        for span, source in self._kept if is_new else [(slice(None), slice(None))]:
-            assert saved is not None
-            variables[span] = saved[source]
-        if is_new:
+        if saved is not None:  # Until 0.3.0, a stage with only `csvr` had none.
+            for span, source in self._kept if is_new else [(slice(None), slice(None))]:
+                variables[span] = saved[source]
+        if is_new or saved is None:
             variables[DT] = self._stage.dt
             for axis in {0, 1, 2} - {*(self._barostat.keys.terms if self._barostat else ())}:
                 variables[_BAROSTAT + _RATES + axis] = 0

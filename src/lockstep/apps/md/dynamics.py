@@ -1,4 +1,4 @@
-"""Velocity Verlet for a stage with groups, Nose-Hoover chains, or a box that changes.
+"""Velocity Verlet for a stage with groups, thermostats that rescale, or a box that changes.
 
 An atom's role says which force it feels and what acts on it, and `couplings` gives the factors for
 its velocity. Positions stay in the *frame*, which is the box as it was when the step began. So a
@@ -11,7 +11,6 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.md import charts, exact_sums, noise, pacing
-from lockstep.apps.md.anchors import SWERVE_GROWTH
 from lockstep.apps.md.box import DT, Box
 from lockstep.apps.md.charts import owns
 from lockstep.apps.md.couplings import FRAME, ROW, SEEN, VIRIAL, Couplings, Moment
@@ -29,7 +28,16 @@ from lockstep.apps.md.groups import (
     role_of,
     row_of,
 )
-from lockstep.apps.md.integrator import BlowUp, Integrator, View, jolt_for, jolted, remaining
+from lockstep.apps.md.integrator import (
+    SWERVE_GROWTH,
+    BlowUp,
+    Integrator,
+    View,
+    jolt_for,
+    jolt_max,
+    jolted,
+    remaining,
+)
 from lockstep.apps.md.kernel import (
     In1,
     In2,
@@ -62,7 +70,7 @@ class Dynamics(Integrator):
             self.combine = pacing.combine
         self._paces_first = stage.keys.adaptive_dt and stage.keys.adaptive_dt.before_rescaling
         self._changes_box = bool(stage.keys.changing_axes)
-        self.rescales, self.measures = False, couplings.needs_sums
+        self.measures = couplings.needs_sums
         self.needs_virial = stage.keys.barostat is not None
 
     def load(self) -> None:
@@ -202,7 +210,8 @@ def _move(
 ) -> tuple[Reals, int]:
     """Kicks for the time that the velocities are `behind`, scales them, kicks `ahead`, and drifts.
 
-    A friction is a share of the velocity that stays, and a heat. The `leap`s are those of `Pacing`.
+    A friction is a share of the velocity that stays, and a heat. It acts between the kicks.
+    The `leap`s are those of `Pacing`.
     The second result is the first atom that is too fast, or -1.
     """
     swerves, kind, mask = np.empty(len(atoms)), -1.0, -1.0
@@ -217,23 +226,25 @@ def _move(
             bend = 2 * ahead * strides.max() / mass
             for axis in range(3):
                 factor = factors[int(roles[role, BATH]), int(roles[role, SQUEEZED]), axis]
-                terms[axis, 0], terms[axis, 1] = factor, (behind * factor + ahead) / mass
+                kept = memory if roles[role, FELT + axis] else 1.0
+                terms[axis, 0], terms[axis, 1] = factor, (behind * factor * kept + ahead) / mass
                 terms[axis, 2], terms[axis, 3] = roles[role, FELT + axis], roles[role, ADDED + axis]
                 terms[axis, 4] = strides[axis] * roles[role, DRIFTS]
         drawn = signed(noise.bits(unsigned(key), unsigned(atoms[i, ID]))) if jolt else 0
-        square = travel = pull = 0.0
+        square = pull = 0.0
         for axis in range(3):
             force = forces[i, axis] * terms[axis, 2] + terms[axis, 3]
-            after = mean = atoms[i, VELOCITY + axis] * terms[axis, 0] + force * terms[axis, 1]
+            speed = atoms[i, VELOCITY + axis] * terms[axis, 0]
             if memory != 1 and terms[axis, 2]:
-                after = jolted(after, memory, drawn, axis, jolt)
-                mean = (mean + after) * 0.5
-            atoms[i, axis] += mean * terms[axis, 4]
-            atoms[i, VELOCITY + axis] = after
-            square, travel, pull = square + after**2, travel + mean**2, pull + force**2
-        if not (travel < limit) & (square < limit):
+                speed = jolted(speed, memory, drawn, axis, jolt)
+            atoms[i, VELOCITY + axis] = speed = speed + force * terms[axis, 1]
+            atoms[i, axis] += speed * terms[axis, 4]
+            square, pull = square + speed**2, pull + force**2
+        if not square < limit:
             return swerves, i
         swerves[i] = math.sqrt(pull) * bend
+        if memory != 1:
+            swerves[i] += jolt_max(square, memory, jolt) * strides.max() / SWERVE_GROWTH
         if leap:
             swerves[i] += min(math.sqrt(square) * leap_time, leap) / SWERVE_GROWTH
     return swerves, -1

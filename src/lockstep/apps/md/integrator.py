@@ -1,8 +1,8 @@
 """Velocity Verlet for atoms that are all treated alike, in a box of one size.
 
 Between timesteps, velocities are half a timestep behind positions, so two half kicks are one.
-Langevin noise acts in the middle of the drift (the BAOAB splitting of Leimkuhler and Matthews).
-The global thermostat is the stochastic rescaling of Bussi, Donadio and Parrinello.
+Langevin friction and noise act between those two, where a temperature is measured (the splitting of
+Bussi and Parrinello). Anywhere else they would hold other velocities at the temperature.
 """
 
 import functools
@@ -38,6 +38,8 @@ MOVE_MAX = 0.49
 """The longest move in one timestep, in cutoffs. It bounds who needs to hear of an atom."""
 
 _NOISE_BITS = 21  # Three components come from one draw.
+_NOISE_MAX = math.sqrt(3) * 2 ** (_NOISE_BITS - 1)
+SWERVE_GROWTH = 3  # From one timestep of a collision to the next.
 
 
 class BlowUp(lockstep.LockstepError):
@@ -68,7 +70,7 @@ def remaining(dt: float, damping: float) -> float:
 def stochastic_scale(
     seed: int, timestep: int, count: float, memory: float, heat: float, kinetic: float
 ) -> float:
-    """The factor for the velocities of `count` degrees of freedom."""
+    """Bussi, Donadio and Parrinello's factor for the velocities of `count` degrees of freedom."""
     normal, gamma = noise.normal_and_gamma(seed, timestep, (count - 1) / 2)
     share = (1 - memory) * heat / (2 * kinetic)
     along = math.sqrt(memory) + normal * math.sqrt(share)
@@ -77,10 +79,7 @@ def stochastic_scale(
 
 
 class Integrator:
-    """Its methods take and give what all domains have `shared`, and some the `sums` of `measure`.
-
-    Here the first is the whole system's kinetic energy before the move, if it `rescales`.
-    """
+    """Its methods take and give what domains have `shared`, and some the `sums` of `measure`."""
 
     measures = needs_virial = False
     combine: Callable[[Any, Any], Any] | None = None
@@ -92,7 +91,6 @@ class Integrator:
         self._inertia = np.array(system.masses) * self._units.kinetic
         self._thermostat = thermostat = next(iter(stage.keys.thermostats), None)
         self._memory = remaining(self.dt, thermostat.damping) if thermostat else 1.0
-        self.rescales = thermostat is not None and thermostat.kind == "csvr"
 
     def load(self) -> None:
         load_all(_move, _kinetic)
@@ -112,18 +110,17 @@ class Integrator:
 
     def start(self, atoms: Reals, forces: Reals, timestep: int, shared: Any) -> Any:
         """As `advance`, for velocities that are level with the positions."""
-        self._drift(atoms, forces, timestep, 1.0, self.dt * 0.5)
+        self._drift(atoms, forces, timestep, 0.0)
 
     def advance(
         self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any
     ) -> tuple[Reals, Any]:
         """Moves the atoms on from `timestep`, and tells how far a kick takes each off course."""
-        return self._drift(atoms, forces, timestep, self._scale(timestep, shared), self.dt), None
+        return self._drift(atoms, forces, timestep, self.dt / 2), None
 
     def finish(self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any) -> Any:
         """Brings the velocities level with the positions."""
-        scale = self._scale(timestep, shared)
-        self._move(atoms, forces, timestep, (scale, self.dt / 2, 0.0, 1.0, 0.0, 0))
+        self._move(atoms, forces, timestep, (self.dt / 2, 0.0, 1.0, 0.0, 0))
 
     def measure(
         self, atoms: Reals, forces: Reals, chart: Reals, virial: Reals | None, shared: Any
@@ -146,21 +143,19 @@ class Integrator:
         """As `exact_sums`."""
         return _kinetic(atoms, rows, self._inertia)
 
-    def _drift(
-        self, atoms: Reals, forces: Reals, timestep: int, scale: float, kick: float
-    ) -> Reals:
+    def _drift(self, atoms: Reals, forces: Reals, timestep: int, behind: float) -> Reals:
         memory, heat, key = 1.0, 0.0, 0
-        if self._thermostat and not self.rescales:
+        if self._thermostat:
             memory, key = self._memory, noise.key(self._seed, timestep)
             heat = (1 - memory * memory) * self._thermal_energy(self._thermostat, timestep)
-        return self._move(atoms, forces, timestep, (scale, kick, self.dt, memory, heat, key))
+        return self._move(atoms, forces, timestep, (behind, self.dt, memory, heat, key))
 
     def _move(
         self,
         atoms: Reals,
         forces: Reals,
         timestep: int,
-        terms: tuple[float, float, float, float, float, int],
+        terms: tuple[float, float, float, float, int],
     ) -> Reals:
         swerves, runaway = _move(atoms, forces, self._inertia, *terms, self._longest / self.dt)
         self._check(atoms, runaway, timestep, self.dt)
@@ -179,13 +174,6 @@ class Integrator:
     def _thermal_energy(self, thermostat: Thermostat, timestep: int) -> float:
         return self._units.boltzmann * self._stage.temperature(thermostat, timestep)
 
-    def _scale(self, timestep: int, sums: Reals | None) -> float:
-        if sums is None or not (kinetic := float(exact_sums.total(sums)[0])):
-            return 1.0
-        assert self._thermostat is not None
-        count, heat = freedoms(self._system.atoms), self._thermal_energy(self._thermostat, timestep)
-        return stochastic_scale(self._seed, timestep, count, self._memory, heat, kinetic)
-
 
 @inlined
 def jolt_for(heat: float, mass: float) -> float:
@@ -199,41 +187,50 @@ def jolted(velocity: float, memory: float, drawn: int, axis: int, jolt: float) -
     return float(velocity * memory + draw * jolt)
 
 
+@inlined
+def jolt_max(square: float, memory: float, jolt: float) -> float:
+    """The most that friction and noise change a velocity of that square."""
+    return float((1 - memory) * math.sqrt(square) + jolt * _NOISE_MAX)
+
+
 @Kernel
 def _move(
     atoms: Out2,
     forces: In2,
     inertia: In1,
-    scale: float,
-    kick: float,
+    behind: float,
     dt: float,
     memory: float,
     heat: float,
     key: int,
     speed_max: float,
 ) -> tuple[Reals, int]:
-    """The second result is the first atom that is too fast, or -1."""
+    """Kicks for the time that the velocities are `behind`, and for half of `dt`, and drifts.
+
+    The second result is the first atom that is too fast, or -1.
+    """
     swerves, kind, bend, push, jolt = np.empty(len(atoms)), -1.0, 0.0, 0.0, 0.0
     for i in range(len(atoms)):
         if atoms[i, TYPE] != kind:
             kind = atoms[i, TYPE]
             mass = inertia[int(kind)]
             bend = dt * dt / mass
-            push, jolt = kick / mass, jolt_for(heat, mass)
+            push, jolt = (behind * memory + dt / 2) / mass, jolt_for(heat, mass)
         drawn = signed(noise.bits(unsigned(key), unsigned(atoms[i, ID]))) if heat else 0
-        square = travel = 0.0
+        square = 0.0
         for axis in range(3):
-            after = mean = before = atoms[i, VELOCITY + axis] * scale + forces[i, axis] * push
+            speed = atoms[i, VELOCITY + axis]
             if memory != 1:
-                after = jolted(before, memory, drawn, axis, jolt)
-                mean = (before + after) * 0.5
-            atoms[i, axis] += mean * dt
-            atoms[i, VELOCITY + axis] = after
-            square, travel = square + after * after, travel + mean * mean
-        if not (travel < speed_max * speed_max) & (square < speed_max * speed_max):
+                speed = jolted(speed, memory, drawn, axis, jolt)
+            atoms[i, VELOCITY + axis] = speed = speed + forces[i, axis] * push
+            atoms[i, axis] += speed * dt
+            square += speed * speed
+        if not square < speed_max * speed_max:
             return swerves, i
         force = math.sqrt(forces[i, 0] ** 2 + forces[i, 1] ** 2 + forces[i, 2] ** 2)
         swerves[i] = force * bend
+        if memory != 1:
+            swerves[i] += jolt_max(square, memory, jolt) * dt / SWERVE_GROWTH
     return swerves, -1
 
 

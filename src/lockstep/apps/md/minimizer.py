@@ -11,11 +11,10 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.md import charts
-from lockstep.apps.md.anchors import SWERVE_GROWTH
 from lockstep.apps.md.box import Box
 from lockstep.apps.md.charts import owns
 from lockstep.apps.md.groups import Roles, felt, role_of
-from lockstep.apps.md.integrator import Integrator, View
+from lockstep.apps.md.integrator import SWERVE_GROWTH, Integrator, View
 from lockstep.apps.md.kernel import In1, In2, IndicesIn, Kernel, Out2, Reals, load_all
 from lockstep.apps.md.layout import ANCHOR, GROUPS, TYPE, VELOCITY
 from lockstep.apps.md.snapshot import System

@@ -75,8 +75,7 @@ class Simulation:
             inboxes = post.between_domains([each[_STATE:] for each in state])
             if self._integrator.measures:
                 inboxes = self._declare_measuring(post, state, inboxes)
-            given = {"points": None, "sums": None} | self._kinetic(step, state)
-            before = [State(*each[:_STATE])._replace(**given) for each in state]
+            before = [State(*each[:_STATE])._replace(points=None, sums=None) for each in state]
             return self._declare_timestep(post, before, inboxes, first, turn, is_last)
 
         if count > 1:
@@ -106,14 +105,14 @@ class Simulation:
         self, post: "Post", before: Piece, state: list[Blocks], timestep: Any
     ) -> Piece:
         returned, last = post.to_cells([each[_STATE:] for each in state]), State(*state[0][:_STATE])
-        virials = [State(*each[:_STATE]).sums for each in state]
-        piece = {snapshot.VIRIAL: _add_up(virials)} if self._reports else {}
+        piece = {}
+        if self._reports:  # It is rounded only as a whole, since a share depends on the domains.
+            virial = post.step.allsum([State(*each[:_STATE]).sums for each in state])
+            piece[snapshot.VIRIAL] = _share(virial, post.step.partition)
         if self._integrator.measures:
             shared = None if timestep is None else last.shared
             atoms, totals, own = self._arrive(returned, piece[snapshot.VIRIAL], shared)
             returned = [atoms, totals, self._total(post.step, [own])]
-        if timestep is not None:
-            last = last._replace(**self._kinetic(post.step, state))
         more = [name for name in (snapshot.GROUPS, snapshot.VARIABLES) if name in before]
         more += [snapshot.VIRIALS] * (self._potential.tally_width > TALLY)
         collect = self._collect.options(outputs=len(_PIECE) + len(more))
@@ -152,11 +151,6 @@ class Simulation:
     def _total(self, step: lockstep.Step, own: Blocks) -> Any:
         combine = self._integrator.combine
         return step.allreduce(combine, _fold(combine, own)) if combine else step.allsum(own)
-
-    def _kinetic(self, step: lockstep.Step, state: list[Blocks]) -> dict[str, Any]:
-        if not self._integrator.rescales:
-            return {}
-        return {"shared": step.allsum([State(*each[:_STATE]).shared for each in state])}
 
     def deal(self, where: bytes, piece: list[Any], timestep: int, shared: Any) -> list[Any]:
         """What is `shared`, and the messages. Makes the first move, if the piece has forces."""
@@ -280,8 +274,8 @@ def _later(first: int, count: int) -> tuple[int, int]:
 
 
 @lockstep.task
-def _add_up(sums: list[Reals]) -> Reals:
-    return exact_sums.total(np.sum(sums, axis=0))
+def _share(sums: Reals, partition: int) -> Reals:
+    return np.zeros(sums.shape[1]) if partition else exact_sums.total(sums)
 
 
 @lockstep.task

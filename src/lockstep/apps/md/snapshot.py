@@ -15,7 +15,7 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 | `sums`       | float64 | (4,)   | Totals over these atoms, indexed by `Sum`                     |
 | `groups`     | int32   | (n,)   | A bit for each of `Stage.groups`; absent if there are none    |
 | `box`        | float64 | (16,)  | A `box.Box`; absent if the run file has no use for it         |
-| `virial`     | float64 | (6,)   | This partition's share of the `TENSOR`; absent as `box` is    |
+| `virial`     | float64 | (6,)   | Its sum over partitions is the `TENSOR`; absent as `box` is   |
 | `variables`  | float64 | (k,)   | Those of `couplings`; absent in a stage that needs none       |
 | `starts`     | float64 | (m, 4) | Id and unwrapped position of the atoms that began here        |
 | `domains`    | float64 | (m, 7) | The next step's boxes (see `balance`); may be empty or absent |

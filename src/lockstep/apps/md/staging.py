@@ -199,5 +199,5 @@ def _is_plain(stage: Stage) -> bool:
         and not keys.changing_axes
         and len(keys.thermostats) < 2
         and all(each.acts_on == ALL for each in keys.thermostats)
-        and all(each.kind in ("langevin", "csvr") for each in keys.thermostats)
+        and all(each.kind == "langevin" for each in keys.thermostats)
     )

@@ -32,7 +32,7 @@ class State(NamedTuple):
     renewed: Any = None
     """From `anchors.renew`. Unless it is None, the lists are stale after this timestep."""
     shared: Any = None
-    """See `Integrator`. One that rescales leaves the owned atoms' kinetic energy, to be summed."""
+    """See `Integrator`."""
     points: Any = None
     """This and the next are for the timestep's later rounds."""
     sums: Any = None
@@ -87,8 +87,6 @@ class Timestep:
             swerves, shared = integrator.advance(atoms, forces, timestep, shared, sums)
         if lists is None:
             lists = Lists.read(block := Lists.build(atoms, chart).block())
-        if integrator.rescales:
-            shared = integrator.kinetic(atoms, lists.owned_atoms)
         points, renewed = lists.place(atoms, chart), None
         skin, dt = integrator.view(points, chart, timestep + 1, shared)
         if cells is None:

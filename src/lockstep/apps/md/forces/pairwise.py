@@ -18,12 +18,19 @@ from lockstep.apps.md.layout import ENERGY, FULL_TALLY, TALLY
 WIDTH = simd.DOUBLES
 
 # The largest forces that stay exact, as multiples of the potential's own scale.
-FINEST, COARSEST = 2**9, 2**16
+FINEST, _HARDEST, COARSEST = 2**9, 2**12, 2**16
 
 
 def rounder(largest: float) -> float:
     """For terms up to `largest`, and sums up to four times that."""
     return math.ldexp(1.5, math.frexp(largest)[1] + 1)
+
+
+def exact_up_to(force_max: float, scale: float) -> float:
+    """Where the bound is too high to keep, the forces of hard collisions are still exact."""
+    if force_max < scale * COARSEST:
+        return max(scale * FINEST, force_max)
+    return scale * (_HARDEST if force_max < math.inf else FINEST)
 
 
 class Pairwise(Potential):
@@ -33,11 +40,10 @@ class Pairwise(Potential):
         self.round_exactly(0.0)
 
     def round_exactly(self, force_max: float) -> bool:
-        is_possible = force_max < self._force * COARSEST
-        largest = max(self._force * FINEST, force_max if is_possible else 0.0)
+        largest = exact_up_to(force_max, self._force)
         self._rounders = rounder(largest), rounder(largest * self._length)
         """For forces, and for energies and virials."""
-        return is_possible
+        return force_max < self._force * COARSEST
 
     def no_forces(self, count: int, tally: bool) -> Reals:
         """Kernels add to four columns at a time."""

@@ -79,7 +79,7 @@ class Vectorised(ManyBody):
 
     def round_exactly(self, force_max: float) -> bool:
         is_possible = self._is_all and force_max < pairwise.COARSEST
-        self._rounder = pairwise.rounder(max(force_max, pairwise.FINEST)) if is_possible else 0.0
+        self._rounder = pairwise.rounder(pairwise.exact_up_to(force_max, 1.0)) * self._is_all
         return is_possible and self.tally_width == TALLY  # Stresses come from LAMMPS's code.
 
     def _own(self, rows: Reals, firsts: Indices, others: Indices, tally: bool) -> Reals:
