@@ -89,3 +89,11 @@ def test_the_small_demo_condenses_and_boils_to_its_end(tmp_path):
     del keys["analysis"]
     energies = [each.potential_energy for each in run(tmp_path, **keys)]
     assert min(energies) < 3 * min(energies[0], energies[-1])
+
+
+def test_long_lists_take_little_room_in_the_identity(tmp_path):
+    keys, lattice = [], {"cells": 10, "density": 0.8}
+    for last in (3000, 3002):
+        groups = {"even": {"ids": [[n, n] for n in range(2, last, 2)]}}
+        keys.append(load(tmp_path, lattice=lattice, groups=groups).identity)
+    assert keys[0] != keys[1] and len(str(keys[0])) < 2000

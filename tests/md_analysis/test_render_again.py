@@ -60,6 +60,7 @@ def test_a_kept_step_gives_the_files_of_the_run_even_where_none_were_due(folder,
     ("table", "target", "message"),
     [
         ('[analysis]\ncolour = "displacement"', ".", "no displacement"),
+        ('[analysis]\ncolour = "von_mises"', ".", "no stresses"),
         ("[analysis]\nwidht = 3", ".", "did you mean 'width'"),
         ("", "out/frames", "the run's own results"),
     ],

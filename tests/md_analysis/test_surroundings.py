@@ -37,6 +37,28 @@ def mean_height(positions):
 
 def highest(positions):
     return positions[:, 2].max()
+
+def count(positions):
+    return len(positions)
+
+def coverage(positions):
+    return len(np.unique(positions[:, :2] // 1, axis=0))
+
+def depth(positions):
+    columns = (positions[:, :2] // 1) @ [1, 100]
+    return ((columns[:, None] == columns) * positions[:, 2]).max(axis=1, initial=0)
+
+def nearest(positions, lengths):
+    return cKDTree(positions, boxsize=lengths).query(positions, 2)[0][:, 1]
+
+def late(positions, step):
+    return len(positions) + (step == 1) * (positions[:, 0] > 10).all() * len(positions) ** 2
+
+def mean_energy(energies):
+    return energies.mean()
+
+def excess(energies):
+    return energies - energies.mean()
 """
 LENGTH = 16
 SMALL = {"width": 120, "height": 90, "samples": 1}
@@ -75,3 +97,37 @@ def test_a_result_that_would_depend_on_the_partitions_stops_the_run(file, key, n
         divided = analyse(system, positions, reach=3.4, **keys)
         whole = analyse(system_of(LENGTH), positions, **keys)
         assert (divided["frame"], divided.get(name)) == (whole["frame"], whole.get(name))
+
+
+@pytest.mark.parametrize("grid", [(4, 4, 4), (3, 4, 2)])
+def test_the_longest_reach_counts_every_atom(file, grid):
+    positions, own = liquid(LENGTH) % LENGTH, {"total": f"{file}:count", "reach": LENGTH / 4}
+    assert analyse(system_of(LENGTH, grid), positions, **SMALL, **own)["count"] == len(positions)
+
+
+@pytest.mark.parametrize(
+    ("key", "name"),
+    [
+        ("total", "coverage"),
+        ("colour", "depth"),
+        ("total", "mean_energy"),
+        ("colour", "excess"),
+    ],
+)
+def test_every_axis_and_every_kind_of_function_is_tested(file, key, name):
+    keys = SMALL | {key: f"{file}:{name}"}
+    with pytest.raises(lockstep.ProgramError, match="depends on the partitions"):
+        analyse(system_of(LENGTH, (2, 2, 2)), liquid(LENGTH) % LENGTH, **keys)
+
+
+def test_every_partition_is_tested_in_every_step(file):
+    positions, own = liquid(LENGTH) % LENGTH, {"total": f"{file}:late", "reach": 0.5}
+    positions = positions[(positions[:, 0] > 1) & (positions[:, 0] < 15)]
+    with pytest.raises(lockstep.ProgramError, match="depends on the partitions"):
+        analyse(system_of(LENGTH, (4, 1, 1)), positions, positions, **SMALL, **own)
+
+
+def test_one_atom_that_looks_too_far_is_enough(file):
+    positions = np.array([[1.0, 8, 8], [2, 8, 8], [3, 8, 8], [7.5, 8, 8], [11.5, 8, 8]])
+    with pytest.raises(lockstep.ProgramError, match="depends on the partitions"):
+        analyse(system_of(LENGTH, (2, 1, 1)), positions, **SMALL, colour=f"{file}:nearest")

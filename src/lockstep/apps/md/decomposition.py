@@ -73,17 +73,19 @@ def choose_grid(
 
 
 def _least_lengths(source: Source, units: str, settings: Settings) -> list[float]:
-    """A barostat is taken to squeeze the atoms into a solid."""
+    """A barostat is taken to squeeze the atoms into a solid, which flows under a load."""
     lengths, least, spacing = list(source.lengths), list(source.lengths), UNITS[units].spacing
     for keys in settings.all_stages:
         each = keys.timesteps_per_step or settings.timesteps_per_step
         count, dt = keys.timesteps or each * (keys.steps or 0), keys.dt or settings.dt
         for axis, stretch in keys.stretches.items():
             lengths[axis] = stretch.length_after(lengths[axis], count, count, dt or UNITS[units].dt)
-        axes = keys.barostat.terms if keys.barostat else ()
-        for axis in axes:
-            filled = source.count * spacing * spacing * spacing / math.prod(least)
-            lengths[axis] *= min(filled, 1) ** (1 / len(axes))
+        axes = keys.barostat.terms if keys.barostat else {}
+        filled = source.count * spacing * spacing * spacing / math.prod(lengths)
+        for axis, (first, last, _) in axes.items():
+            is_loaded = any(first > other[0] or last > other[1] for other in axes.values())
+            lengths[axis] *= 0 if is_loaded else min(filled, 1) ** (1 / len(axes))
+            lengths[axis] = max(lengths[axis], spacing)
         least = [max(min(pair), spacing) for pair in zip(least, lengths, strict=True)]
     return least
 

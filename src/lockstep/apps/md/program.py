@@ -22,6 +22,7 @@ from lockstep.apps.md import (
     snapshot,
     stages,
     thermo,
+    upgrade,
 )
 from lockstep.apps.md.analysis import Analysis
 from lockstep.apps.md.analysis.shells import with_gap
@@ -40,6 +41,7 @@ from lockstep.apps.md.units import UNITS
 
 _FORMAT = "1"  # Of the pieces. A run does not resume across a change.
 _STAGES_SHOWN = 8
+_ENTRY_CHARS_MAX = 256
 _READOUT = {
     "lj": {"temperature": "", "total_energy": "", "time": "tau"},
     "metal": {"temperature": "K", "total_energy": "eV", "time": "ps"},
@@ -122,8 +124,9 @@ def assemble(
             step.publish_all(thermo.declare(step, system, stage, timestep, piece))
         if analyses:
             found, (shown, time) = box.saved(step, system), clock(stage, step.number)
-            enclosing = found.enclosing(system)
-            analysis.declare_in(step, enclosing, system.periodic, shown, time + found.ahead)
+            enclosing, volume = found.enclosing(system), math.prod(found.reported(system)[1])
+            time += found.ahead
+            analysis.declare_in(step, enclosing, system.periodic, shown, time, volume=volume)
 
     def warm_up() -> None:
         for staging in stagings:
@@ -131,6 +134,12 @@ def assemble(
         if analyses:
             analysis.warm_up()
 
+    description = _describe(system, source, choice.description, stagings[0].domains, schedule)
+    if settings.keep_counting and has_starts and source.starts_at is None:
+        description += (
+            "\nThe snapshot does not say where its atoms began, so msd and displacement count from "
+            f"timestep {source.timestep:,}"
+        )
     more_bytes = 4 * bool(schedule[-1].groups) + 32 * bool(has_starts and settings.keep_every)
     more_bytes += 48 * (choice.potential.tally_width > layout.TALLY)
     return lockstep.Program(
@@ -146,7 +155,7 @@ def assemble(
         neighbours=system.grid,
         warm_up=warm_up,
         identity=_identity(settings, system, source, choice, schedule) | first_shell.note(gap),
-        description=_describe(system, source, choice.description, stagings[0].domains, schedule),
+        description="\n".join([description, *upgrade.notes(schedule)]),
         snapshot_bytes=system.atoms * (snapshot.BYTES_PER_ATOM + more_bytes),
     )
 
@@ -255,7 +264,7 @@ def _identity(
             values["type_names"] = system.type_names
     if settings.velocity_units == "angstrom/ps":  # The run's own units, so it changes nothing.
         del values["velocity_units"]
-    identity = {k: msgspec.json.encode(v).decode() for k, v in values.items() if v is not None}
+    identity = {key: _entry(key, value) for key, value in values.items() if value is not None}
     if settings.input is not None:
         identity["input"] = source.digest
     if choice.files:
@@ -263,6 +272,14 @@ def _identity(
         identity["potential files"] = " ".join(map(_digest, choice.files))
     identity |= stages.identity(schedule[settings.steps is not None :])
     return identity | {"md format": _FORMAT}
+
+
+def _entry(key: str, value: Any) -> str:
+    """An identity has little room. A run that began with a long entry keeps it."""
+    text = msgspec.json.encode(value).decode()
+    if len(text) <= _ENTRY_CHARS_MAX or text == lockstep.earlier_identity().get(key):
+        return text
+    return "sha256:" + hashlib.sha256(text.encode()).hexdigest()
 
 
 def _digest(file: Path) -> str:

@@ -20,3 +20,11 @@ UNITS = {
         boltzmann=8.617343e-5, kinetic=1.0364269e-4, pressure=1.6021765e6, dt=0.001, spacing=2.5
     ),
 }
+
+KINETIC = {
+    **dict.fromkeys(("si", "cgs", "micro", "nano"), 1.0),
+    **{name: each.kinetic for name, each in UNITS.items()},
+    "real": 48.88821291 * 48.88821291,
+    "electron": 1.06657236,
+}
+"""`kinetic` in all of LAMMPS's systems, which the analysis of a script may meet."""

@@ -9,7 +9,7 @@ import lockstep
 from lockstep.apps.md.analysis.analysis import Analysis
 from lockstep.apps.md.analysis.settings import AnalysisSettings
 from lockstep.apps.md.analysis.view import Moment
-from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.snapshot import FORCES, VIRIALS, System
 
 
 class _RunFile(msgspec.Struct):
@@ -47,6 +47,11 @@ def render_again(
         raise lockstep.ProgramError(
             "one snapshot does not say where its atoms began, so it has no displacement"
         )
+    for block, what in ((VIRIALS, "stresses"), (FORCES, "forces")):
+        if block in analysis.needs and block not in piece(0):
+            raise lockstep.ProgramError(
+                f"this snapshot has no {what}: it has them only if its run's [analysis] used them"
+            )
 
     def restore(step: lockstep.SimulationStep) -> None:
         lockstep.show_progress("Reading the snapshot", step.partition / step.partitions)

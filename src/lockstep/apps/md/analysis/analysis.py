@@ -25,6 +25,7 @@ from lockstep.apps.md.analysis.quantities import Values
 from lockstep.apps.md.analysis.settings import (
     AnalysisSettings,
     Distances,
+    check_images,
     check_still_sees,
     in_view,
     settings_of_views,
@@ -84,8 +85,6 @@ class Analysis:
         self._furthest = max(
             distances.rdf * distances.rdf_is_far, distances.reach * bool(own.files)
         )
-        if "centrosymmetry" in self.needs:
-            self._depth = max(self._depth, distances.centrosymmetry)
 
         if self._measures and system.atoms > custom.GATHERED_ATOMS_MAX:
             raise ProgramError(
@@ -108,10 +107,12 @@ class Analysis:
         timestep: int,
         time: float | None = None,
         number: int | None = None,
+        volume: float | None = None,
     ) -> None:
         """Like `declare`, for a box that changes during the run.
 
         `time` is for a timestep that varies, and `number` for the snapshot of another run's step.
+        `volume` is for a box that has been widened to hold all atoms.
         """
         settings, values = self._settings, Values(step)
         time = timestep * system.dt if time is None else time
@@ -119,7 +120,7 @@ class Analysis:
         values |= {"origin": np.array(system.origin), "lengths": np.array(system.lengths)}
         values |= {"step": now.number, "timestep": timestep, "periodic": np.array(periodic)}
         values[custom.REGION] = Region.of(system, step.partition, self._distances.reach)
-        if "masses" in self.needs:
+        if "masses" in self.needs and "masses" not in step.names:
             values["masses"] = masses_of(values[snapshot.TYPES], system.masses)
         for name in sorted(self.needs & _MADE_OF.keys()):
             make, parts = _MADE_OF[name]
@@ -128,8 +129,10 @@ class Analysis:
         ids, positions = values[snapshot.IDS], values[snapshot.POSITIONS]
         bounds = system.bounds(step.partition).tolist()
         shells = self._distances.structure(system) if "structure" in self.needs else 0.0
-        depth = max(self._depth, shells)
+        opposite = min(self._distances.centrosymmetry, *system.lengths)
+        depth = max(self._depth, shells, opposite * ("centrosymmetry" in self.needs))
         check_still_sees(system, max(depth, self._furthest))
+        check_images(system, periodic, self._distances.of_pairs)
         border, rows = halo.find_border(positions, values[snapshot.TYPES], bounds, depth)
         per_atom = not self.needs.isdisjoint(_CLUSTER_ARRAYS)
         to_label = (ids, rows) if settings.clusters or per_atom else None
@@ -141,7 +144,7 @@ class Analysis:
         counts, far = step.reduce(np.add, counts), None
         if self._distances.rdf_is_far:
             far = far_pairs.declare_histogram(step, system, periodic, self._rule)
-        step.publish_all(pairs.summarise_pairs(counts, system.volume, self._rule, far))
+        step.publish_all(pairs.summarise_pairs(counts, volume or system.volume, self._rule, far))
         if labelled:
             arrays = clusters.declare_clusters(step, system.grid, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))
@@ -152,7 +155,7 @@ class Analysis:
             values["structure"], counts = structure.identify(*near, shells)
             values["structures"] = structure.name_counts(step.reduce(np.add, counts))
             step.publish("structures", values["structures"])
-        values.makers["centrosymmetry"] = lambda: self._centrosymmetry(*near)
+        values.makers["centrosymmetry"] = lambda: self._centrosymmetry(*near, opposite)
 
         for function in self._measures:
             function.declare_measure(step, values)
@@ -162,8 +165,7 @@ class Analysis:
             view.declare(step, now, values, ghosts, rows)
 
     def _centrosymmetry(self, *near: Any) -> Any:
-        neighbours = self._settings.centrosymmetry_neighbours
-        return centrosymmetry_of(*near, self._distances.centrosymmetry, neighbours)
+        return centrosymmetry_of(*near, self._settings.centrosymmetry_neighbours)
 
     def warm_up(self) -> None:
         """Compiles or loads the kernels, by analysing one atom."""
@@ -181,7 +183,7 @@ class Analysis:
         if "structure" in self.needs:
             structure.identify(positions, ghosts, self.system.lengths, 1.0)
         if "centrosymmetry" in self.needs:
-            self._centrosymmetry(positions, ghosts, self.system.lengths)
+            self._centrosymmetry(positions, ghosts, self.system.lengths, 1.0)
         if self._has_own_code:
             with exact_numpy():
                 pass

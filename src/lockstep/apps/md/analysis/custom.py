@@ -61,8 +61,9 @@ class UserFunction:
         function = _with_exact_numpy(function)
         self._run = lockstep.task(function)
         self._run_on_all = lockstep.task(_on_all_atoms(function))
-        self._paint = _task_around(surroundings.per_atom, function, reference)
-        self._add = _task_around(surroundings.share_of_total, function, reference)
+        around = functools.partial(_task_around, function=function, reference=reference)
+        self._paint = around(surroundings.per_atom), around(surroundings.per_atom_alone)
+        self._add = around(surroundings.share_of_total), around(surroundings.total_alone)
 
     def declare_per_atom(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
         """Its result for one partition's atoms."""
@@ -77,14 +78,15 @@ class UserFunction:
         share = named(self.name, self._declare(self._add, step, values))
         step.publish_all(step.reduce(surroundings.add_totals, share))
 
-    def _declare(self, task: Any, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
+    def _declare(self, tasks: Any, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
         arrays, constants = self._arguments(values)
         region: Region = values[REGION]
-        if not (snapshot.POSITIONS in arrays and region.reach and region.grid.size > 1):
+        with_surroundings, alone = tasks
+        if region.grid.size == 1 or not region.reach:
             return self._run(**arrays, **constants)
-        # Every partition checks the first step. After that they take turns.
-        check = step.number == 0 or step.number % step.partitions == step.partition
-        return task(surroundings.declare(step, region, arrays), region, constants, check)
+        if snapshot.POSITIONS in arrays:
+            return with_surroundings(surroundings.declare(step, region, arrays), region, constants)
+        return alone(arrays, values[snapshot.IDS], constants)
 
     def _arguments(self, values: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
         arrays = {name: values[name] for name in self.parameters if name not in CONSTANTS}

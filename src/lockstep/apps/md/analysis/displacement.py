@@ -5,7 +5,8 @@ starting point is offered to the neighbours. The few that none of them claims, b
 crossed a whole partition between two snapshots, go to all partitions.
 
 They are carried as a block that stays the same for many steps, and so is not sent to the partner
-again, and as the changes since.
+again, and as the changes since. A step that does not measure drops them. They are then taken from
+the snapshot's `starts`, and without those they are NaN.
 """
 
 from typing import Any
@@ -29,15 +30,16 @@ Changes = tuple[Array, Array]
 
 def carried_origins(step: lockstep.AnalysisStep) -> Any:
     """As one block, which may be carried as `ORIGINS` without any `CHANGES`."""
-    return apply_changes(step.carried(ORIGINS), step.carried(CHANGES))
+    carried = apply_changes(step.carried(ORIGINS), step.carried(CHANGES))
+    if snapshot.STARTS in step.names:
+        return or_from_starts(carried, step.snapshot(snapshot.STARTS))
+    return np.empty(0, _ORIGIN) if step.number == 0 else carried
 
 
 def declare_displacement(step: lockstep.AnalysisStep, lengths: Vector, per_atom: bool) -> Any:
     """Publishes `msd`. With `per_atom`, returns a block of how far each atom has moved."""
     base, changes = step.carried(ORIGINS), step.carried(CHANGES)
     ids, carried = step.snapshot(snapshot.IDS), carried_origins(step)
-    if step.number == 0 and snapshot.STARTS in step.names:
-        carried = as_origins(step.snapshot(snapshot.STARTS))
     rows, newcomers, leavers = match_origins(carried, ids)
     arrivals, claimed = claim_origins(swap(step, leavers), newcomers)
     strays = step.allreduce(join_records, find_strays(leavers, swap(step, claimed)))
@@ -57,7 +59,9 @@ def declare_displacement(step: lockstep.AnalysisStep, lengths: Vector, per_atom:
 
 
 @lockstep.task
-def as_origins(starts: Array) -> Array:
+def or_from_starts(carried: Array | None, starts: Array) -> Array:
+    if carried is not None:
+        return carried
     origins = np.empty(len(starts), _ORIGIN)
     origins["id"], origins["position"] = starts[:, 0], starts[:, 1:]
     return origins
@@ -125,7 +129,8 @@ def measure_displacement(
     if carried is not None and len(carried):
         carried.take(rows, out=origins, mode="clip")
     origins["id"] = ids
-    origins["position"][unknown] = unwrapped[unknown]  # An atom seen for the first time.
+    # An atom that is seen for the first time begins here, unless all origins have been dropped.
+    origins["position"][unknown] = np.nan if carried is None else unwrapped[unknown]
     offered = join_records(*found)
     here, there = _common(ids[unknown], offered["id"])
     origins.put(unknown[here], offered.take(there))

@@ -5,13 +5,13 @@ import numpy as np
 import lockstep
 from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import TENSOR
-from lockstep.apps.md.units import UNITS
+from lockstep.apps.md.units import KINETIC, UNITS
 
 
 @lockstep.task
 def kinetic_energies(masses: Array, velocities: Array, units: str) -> Array:
     x, y, z = np.square(velocities).T
-    return np.asarray(masses * (x + y + z) * (UNITS[units].kinetic / 2))
+    return np.asarray(masses * (x + y + z) * (KINETIC[units] / 2))
 
 
 @lockstep.task

@@ -4,6 +4,7 @@ import functools
 import itertools
 import math
 import re
+from collections.abc import Sequence
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
@@ -176,8 +177,10 @@ class Distances:
         self.rdf_is_far = settings.rdf_bins > 0 and self.rdf > FAR * self.neighbour
         is_near = settings.rdf_bins and not self.rdf_is_far
         self.halo = max(self.rdf if is_near else 0, self.neighbour)
-        _check("rdf_distance", self.rdf if settings.rdf_bins else 0, min(widths))
-        _check("neighbour_distance", self.neighbour, min(widths))
+        self.of_pairs = {"rdf_distance": self.rdf * bool(settings.rdf_bins)}
+        self.of_pairs["neighbour_distance"] = self.neighbour
+        for key, distance in self.of_pairs.items():
+            _check(key, distance, min(widths))
         self.picture = max(self.occlusion, TOUCHING * max(self.radii))
         if settings.frame_every:
             narrowest = min(divided, default=math.inf)  # Pictures show no periodic images.
@@ -205,6 +208,17 @@ def check_still_sees(system: System, distance: float) -> None:
             raise ProgramError(
                 f"the box has shrunk until a partition is {width:.6g} wide, but the analysis must "
                 f"see {distance:g} into the next one; lower its longest distance, and resume"
+            )
+
+
+def check_images(system: System, periodic: Sequence[bool], distances: dict[str, float]) -> None:
+    """An axis that is not divided has one periodic image on each side."""
+    side = min(itertools.compress(system.lengths, periodic), default=math.inf)
+    for key, distance in distances.items():
+        if distance > side * (1 + 1e-9):
+            raise ProgramError(
+                f"the box has shrunk until a side is {side:.6g} long, but analysis.{key} is "
+                f"{distance:g}; lower it, and resume"
             )
 
 

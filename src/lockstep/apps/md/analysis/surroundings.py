@@ -25,7 +25,6 @@ Function = Callable[..., Any]
 Arrays = dict[str, Array]
 
 _TOLERANCE = 1e-5  # Functions may compute in single precision.
-_COLOURS_OFF_MAX = 0.01  # A lone atom's nearest neighbours, or a tie among them, stop no run.
 
 
 class Region(NamedTuple):
@@ -43,8 +42,15 @@ class Region(NamedTuple):
 
     @property
     def cut_axes(self) -> list[int]:
-        """Along the others a widened cell would meet its own periodic image, so it takes all."""
-        return [at for at in range(3) if self.lengths[at] - self.widest[at] >= 3 * self.depth]
+        """Along the others a widened cell would meet its own periodic image, so it takes all.
+
+        Among four cells or more, one that it does not hear from lies between the two.
+        """
+        return [
+            axis
+            for axis, count in enumerate(self.grid.shape)
+            if count > 3 or self.lengths[axis] - self.widest[axis] >= 3 * self.depth
+        ]
 
     @property
     def depth(self) -> float:
@@ -86,70 +92,106 @@ def find_surroundings(arrays: Arrays, region: Region) -> Border:
     return Border(region.partition, _take(arrays, wanted), *(each[wanted] for each in border[2:]))
 
 
-def per_atom(
-    function: Function, name: str, blocks: Any, region: Region, constants: Any, check: bool
-) -> Array:
-    def call(arrays: Arrays) -> Array:
-        values, count = function(**arrays, **constants), len(arrays[snapshot.POSITIONS])
-        if np.shape(values) != (count,):
-            raise ProgramError(
-                f"{name} must return one number for each of {count} atoms, "
-                f"not shape {np.shape(values)}"
-            )
-        return np.asarray(values, np.float64)
-
+def per_atom(function: Function, name: str, blocks: Any, region: Region, constants: Any) -> Array:
+    call = functools.partial(_values, function, name, constants)
     arrays, owned, _ = _widen(blocks, region)
     if not owned:
         return np.empty(0)
     values = call(arrays)
-    for axis in region.cut_axes[:1] if check else ():
+    for axis in region.cut_axes:
         offsets = region.offsets(arrays[snapshot.POSITIONS], axis)
         offsets -= np.median(offsets[:owned])
-        kept = offsets <= region.depth
-        tested = (offsets <= 0) & (offsets >= -region.depth) & (np.arange(len(kept)) < owned)
-        off = _differ(values[tested], call(_take(arrays, kept))[tested[kept]]).sum()
-        if off > max(_COLOURS_OFF_MAX * tested.sum(), 3):
-            raise _looks_too_far(name, region)
+        for beyond in (offsets, -offsets):
+            kept = beyond <= region.depth
+            tested = (beyond <= 0) & (np.arange(len(kept)) < owned)
+            if _differ(values[tested], call(_take(arrays, kept))[tested[kept]], values):
+                raise _looks_too_far(name, region)
     return values[:owned]
 
 
-def share_of_total(
-    function: Function, name: str, blocks: Any, region: Region, constants: Any, check: bool
-) -> dict[str, Any]:
-    def call(chosen: Array) -> dict[str, Any]:
-        result = function(**_take(arrays, chosen), **constants)
-        return dict(result) if isinstance(result, Mapping) else {name.rpartition(":")[2]: result}
+def per_atom_alone(
+    function: Function, name: str, arrays: Arrays, ids: Array, constants: Any
+) -> Any:
+    """For a function that is to look at no other atom."""
+    call = functools.partial(_values, function, name, constants, count=len(ids))
+    values = call(arrays)
+    for half in _halves(arrays):
+        if _differ(values[half], call(_take(arrays, half), count=half.sum()), values):
+            raise _needs_others(name, "an atom's value depends on other atoms")
+    return values
 
-    def add_up(terms: list[tuple[Any, int]]) -> dict[str, Any]:
-        parts = [
-            {key: np.asarray(value) * np.int64(sign) for key, value in call(chosen).items()}
-            for chosen, sign in terms
-            if chosen.any()
-        ]
-        return functools.reduce(add_totals, parts, {})
+
+def share_of_total(
+    function: Function, name: str, blocks: Any, region: Region, constants: Any
+) -> dict[str, Any]:
+    def call(chosen: Any, sign: int = 1) -> dict[str, Any]:
+        return _sums(function, name, constants, _take(arrays, chosen), sign) if chosen.any() else {}
 
     cut = region.cut_axes
     if any(at for axis, at in enumerate(region.grid.cell(region.partition)) if axis not in cut):
         return {}  # The first cell along that axis takes these atoms.
     arrays, _, in_overlap = _widen(blocks, region)
-    for axis in cut[:1] if check and len(in_overlap) else ():
+    whole, *overlaps = (
+        call(in_overlap[:, axes].all(axis=1), (-1) ** count)
+        for count in range(len(cut) + 1)
+        for axes in map(list, itertools.combinations(cut, count))
+    )
+    for axis in cut if len(in_overlap) else ():
         offsets = region.offsets(arrays[snapshot.POSITIONS], axis)
         offsets -= np.median(offsets)
         for overlap in (region.depth, -region.depth / 2):  # Parts that overlap, and parts apart.
             low, high = offsets < overlap, offsets >= -overlap
-            whole, parts = (
-                add_up([(low | high, 1)]),
-                add_up([(low, 1), (high, 1), (low & high, -1)]),
-            )
-            if any(_differ(*_padded(whole.get(k, 0), parts.get(k, 0))).any() for k in parts):
+            both = whole if overlap > 0 else call(low | high)
+            if not _is_sum(both, [call(low), call(high), call(low & high, -1)]):
                 raise _looks_too_far(name, region, ", or it is no sum over atoms")
-    return add_up(
-        [
-            (in_overlap[:, axes].all(axis=1), (-1) ** count)
-            for count in range(len(cut) + 1)
-            for axes in map(list, itertools.combinations(cut, count))
-        ]
-    )
+    return functools.reduce(add_totals, overlaps, whole)
+
+
+def total_alone(function: Function, name: str, arrays: Arrays, ids: Array, constants: Any) -> Any:
+    """For a function whose terms are to look at no other atom."""
+    call = functools.partial(_sums, function, name, constants)
+    whole = call(arrays)
+    if not _is_sum(whole, [call(_take(arrays, half)) for half in _halves(arrays)]):
+        raise _needs_others(name, "it is no sum over single atoms")
+    return whole
+
+
+def _values(
+    function: Function, name: str, constants: Any, arrays: Arrays, count: int | None = None
+) -> Array:
+    values = np.asarray(function(**arrays, **constants))
+    count = len(arrays[snapshot.POSITIONS]) if count is None else count
+    if values.shape != (count,) or values.dtype.kind not in "biuf":
+        raise ProgramError(
+            f"{name} must return one number for each of {count} atoms, "
+            f"not {values.dtype} of shape {values.shape}"
+        )
+    return values.astype(np.float64)
+
+
+def _sums(
+    function: Function, name: str, constants: Any, arrays: Arrays, sign: int = 1
+) -> dict[str, Any]:
+    result = function(**arrays, **constants)
+    named = result if isinstance(result, Mapping) else {name.rpartition(":")[2]: result}
+    return {key: np.asarray(value) * np.int64(sign) for key, value in named.items()}
+
+
+def _halves(arrays: Arrays) -> list[Array]:
+    count = max(map(len, arrays.values()), default=0)
+    first = np.arange(count) < count // 2
+    return [first, ~first] if count > 1 else []
+
+
+def _is_sum(whole: dict[str, Any], parts: list[dict[str, Any]]) -> bool:
+    """Terms may cancel, so the parts say how much rounding to expect."""
+    totals: dict[str, Any] = functools.reduce(add_totals, parts, {})
+    for key, total in totals.items():
+        terms = np.concatenate([np.ravel(part[key]) for part in parts if key in part])
+        wanted, found = _padded(whole.get(key, 0), total)
+        if _differ(wanted, found, terms):
+            return False
+    return True
 
 
 def add_totals(a: dict[str, Any], b: dict[str, Any]) -> dict[str, Any]:
@@ -189,16 +231,24 @@ def _padded(a: Any, b: Any) -> list[Array]:
     return [a, b]
 
 
-def _differ(a: Array, b: Array) -> Array:
+def _differ(a: Array, b: Array, typical: Array) -> bool:
     if a.dtype.kind == b.dtype.kind == "i":
-        return np.asarray(a != b)
-    scale = np.abs(a[np.isfinite(a)]).max(initial=0)
-    return ~np.isclose(a, b, rtol=0, atol=_TOLERANCE * scale + 1e-9, equal_nan=True)
+        return bool((a != b).any())
+    scale = np.abs(typical[np.isfinite(typical)]).max(initial=0)
+    return not np.allclose(a, b, rtol=0, atol=_TOLERANCE * scale + 1e-9, equal_nan=True)
 
 
 def _looks_too_far(name: str, region: Region, otherwise: str = "") -> ProgramError:
+    why = f"it looks farther than analysis.reach, which is {region.reach:g}{otherwise}"
+    return _depends(name, why, "Raise reach")
+
+
+def _needs_others(name: str, why: str) -> ProgramError:
+    return _depends(name, why, "For an atom's neighbours, ask for positions")
+
+
+def _depends(name: str, why: str, remedy: str) -> ProgramError:
     return ProgramError(
-        f"{name} would give a result that depends on the partitions: it looks farther than "
-        f"analysis.reach, which is {region.reach:g}{otherwise}. Raise reach, or use "
-        "analysis.measure, which gets all atoms. With reach = 0 it gets each partition's own."
+        f"{name} would give a result that depends on the partitions: {why}. {remedy}, or use "
+        "analysis.measure, which gets all atoms."
     )

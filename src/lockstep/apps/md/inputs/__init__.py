@@ -63,7 +63,7 @@ def prepare(
             found.known |= {"boundary": boundary} if boundary else {}
             summary = convert(found, target)
             if _is_snapshot(name):
-                summary.starts_at = append_starts(source, target)
+                summary.starts_at = append_starts(source, target, summary.boundary)
         except BaseException:
             file.close()  # That ends the thread.
             raise

@@ -14,21 +14,29 @@ from lockstep.apps.md.inputs.table import Places
 _INHERITED = ("units", "type_names", "pair_style", "pairs", "boundary", "timestep", "time")
 
 
-def append_starts(path: Path, target: Path) -> int | None:
+def append_starts(path: Path, target: Path, boundary: str) -> int | None:
     """Adds the snapshot's `starts` in the order of ids, a column at a time, and returns where."""
-    stored = lockstep.read_snapshot(path)
+    stored = lockstep.read_snapshot(path, trusted=False)
     if snapshot.STARTS not in stored.piece(0):
         return None
     starts = np.concatenate([piece[snapshot.STARTS] for piece in stored])
+    starts, lengths = starts[np.argsort(starts[:, 0])], Kept(stored, path.name).header.lengths
+    # Along an open axis the atoms lose their image flags, and their starting points follow.
+    if opened := [axis for axis, letter in enumerate(boundary) if letter != "p"]:
+        ids = starts[:, 0].copy()
+        for piece in stored:
+            rows = np.searchsorted(ids, piece[snapshot.IDS])
+            for axis in opened:
+                starts[rows, 1 + axis] -= piece[snapshot.IMAGES][:, axis] * lengths[axis]
     with target.open("ab") as file:
-        offset, order = file.tell(), np.argsort(starts[:, 0])
+        offset = file.tell()
         for column in starts.T:
-            file.write(column[order].astype("<f8").data)
+            file.write(column.astype("<f8").data)
     return offset
 
 
 def read_kept(path: Path, name: str) -> Frame:
-    kept = Kept(lockstep.read_snapshot(path), name)
+    kept = Kept(lockstep.read_snapshot(path, trusted=False), name)
 
     def load(batch: list[Slice]) -> tuple[Places, Columns]:
         atoms = kept.atoms(batch)

@@ -37,6 +37,7 @@ class Header(Struct, frozen=True, kw_only=True):
     boundary: str = "ppp"
     time: float | None = None  # Releases before 0.3.0 did not note it.
     gridded: tuple[Vector, Vector] | None = None  # As in `System`.
+    first: tuple[Vector, Vector] | None = None  # The run's first box. Not noted before 0.4.0.
 
     @property
     def periodic(self) -> tuple[bool, bool, bool]:
@@ -55,6 +56,7 @@ def header_of(system: System, source: Source) -> Header:
         pair_style=source.pair_style,
         pairs=[*source.pair_coefficients.items()],
         boundary=system.boundary,
+        first=(system.origin, system.lengths),
     )
 
 
