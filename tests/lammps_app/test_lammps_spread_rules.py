@@ -87,6 +87,8 @@ STAYING = [  # A script, and the line that keeps it on one node.
     (f'{NVE}{RUN}; print "$(bound(all,xmax))"', "print"),
     (f"{SLAB}; fix 1 all nve; thermo_style custom step press{RUN}", "thermo_style"),
     (f"{SLAB}; fix 1 all nve; thermo_style custom step; dump d all atom 5 d{RUN}", "dump d"),
+    (f"{SLAB}; fix 1 all nve{RUN}", "run 10"),
+    (f"{NVE}{RUN}; fix 2 all dt/reset 1 NULL 1 0.1; run 0; unfix 2; run 7", "run 7"),
     (f"{SLAB}; {EXACT}; fix 1 all nph x 0 0 1{RUN}", "fix 1"),
     (f'{NVE}; fix 2 all temp/berendsen 1 1 1{RUN}; print "$(f_2)"', "print"),
     (f'{BULK}; fix 1 all nvt temp 1 1 1{RUN}; variable e equal ecouple; print "$e"', "print"),

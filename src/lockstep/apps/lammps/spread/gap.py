@@ -162,7 +162,8 @@ class Gap:
         active = [*self._defined.fixes.values()]
         if any(fix.style in ("print", "ave/time") for fix in active):
             raise Unfit("md has no equivalent of `run 0` with a fix that writes")
-        fixes.stage_of(active, 1.0)  # Other fixes may change the atoms even then.
+        stage = fixes.stage_of(active, 1.0)  # Other fixes may change the atoms even then.
+        self._defined.vocabulary.knows_dt &= "adaptive_dt" not in stage
         self.changed_by = self.changed_by or self.line
         self._script.append(words)
         self._set_up()

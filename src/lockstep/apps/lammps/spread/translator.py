@@ -231,7 +231,8 @@ class Translator(Interpreter):
             for modifier in thermo.modifiers:
                 line = modifier[0]
                 thermo.check(modifier[1], may_lose="f" in self.defined.boundary)
-            line, words = thermo.line, thermo.columns(vocabulary, box_changes)
+            line = thermo.line if thermo.line.number else self._line
+            words = thermo.columns(vocabulary, box_changes)
             watched.words.extend(words)
             run.columns = {word: reports.column_of(word, vocabulary) for word in words}
             row = thermo.row(words, run.columns, self.defined.marks) + b"\n"
