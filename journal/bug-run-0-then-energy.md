@@ -4,4 +4,4 @@
 - **It showed** as a drift of -13,683 in place of -0.53.
 - **Cause.** As with [the force](bug-run-0-then-force.md).
 - **Fix.** The same.
-- **Test.** `test_it_is_spread_and_right`, "a result after run 0", in `tests/lammps_app/test_lammps_spread_rules.py`.
+- **Test.** `test_it_stays_on_one_node_even_if_the_trial_is_blind` in `tests/lammps_app/test_lammps_spread_rules.py`.

@@ -4,4 +4,4 @@
 - **It showed** as a force of 0 on a released grip.
 - **Cause.** The result became a formula of the previous run's end, and the trial skipped the `run 0`.
 - **Fix.** After `run 0`, LAMMPS takes the results. A variable that must keep one for a later run keeps the script on one node.
-- **Test.** `test_it_is_spread_and_right`, "a result after run 0", in `tests/lammps_app/test_lammps_spread_rules.py`.
+- **Test.** `test_it_stays_on_one_node_even_if_the_trial_is_blind` in `tests/lammps_app/test_lammps_spread_rules.py`.

@@ -227,3 +227,15 @@ def has_ended(process):
         return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return True
+
+
+@pytest.mark.xfail(strict=True, reason="Which atoms LAMMPS has not yet wrapped is not known.")
+def test_centrosymmetry_at_a_face_under_tension_is_that_of_serial_lammps(tmp_path):
+    script = f"{NVE}; {ORDER}; fix 2 all deform 1 x erate 0.1; dump d all custom 10 a.dump id c_c"
+    assert comparing.differences(tmp_path, comparing.load(tmp_path, script + RUN)) == []
+
+
+@pytest.mark.xfail(strict=True, reason="md writes only the thermo lines of a run.")
+def test_the_log_has_the_warnings_of_a_run(tmp_path):
+    [result] = lockstep.run_inline(comparing.load(tmp_path, BULK + RUN))
+    assert b"WARNING: No fixes with time integration" in result["log.lammps"]
