@@ -40,6 +40,8 @@ def with_analysis(folder, script, table):
     "script",
     [
         f"{LIQUID}; run 10; mass 1 3",
+        f"{LIQUID}; fix 2 all property/atom rmass ghost yes; set atom * mass 1; set atom 9* mass 4",
+        f"units real; {LIQUID.replace('fcc 0.8442', 'fcc 1.68')}; timestep 0.01",
     ],
 )
 def test_kinetic_energies_are_those_of_lammps(script, tmp_path):
@@ -53,6 +55,13 @@ def test_msd_counts_from_the_start_of_the_first_run(tmp_path):
     script = f"{LIQUID}; compute m all msd; thermo_style custom step c_m[4]; run 20"
     results = [*lockstep.run_inline(comparing.load(tmp_path, script))]
     assert [each["msd"] for each in results] == pytest.approx([e["c_m[4]"] for e in results])
+
+
+def test_atoms_may_be_deleted_while_msd_is_off(tmp_path):
+    script = f"{LIQUID}; run 20; group g id 7; delete_atoms group g; run 10"
+    assert [*lockstep.run_inline(with_analysis(tmp_path, script, "msd = false"))][-1][
+        "atoms"
+    ] == 255
 
 
 def test_a_file_that_is_emptied_is_published_again(tmp_path):

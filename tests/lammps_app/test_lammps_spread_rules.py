@@ -50,6 +50,8 @@ RIGHT = {
     "a thermo keyword in a dump that LAMMPS writes": f"{NVE}; {ORDER}; compute t top temp; "
     "velocity low set 0 0 0; thermo_modify temp t norm yes; variable a atom temp+pe; "
     "dump d all custom 10 a.dump id c_c v_a; run 10",
+    "a load under which a crystal flows": f"{BULK}; {EXACT}; replicate 1 1 2; "
+    "fix 1 all npt temp 300 300 0.1 x 0 0 0.3 y 0 0 0.3 z 3e5 3e5 0.3; run 250",
     "type labels": NVE.replace("create_atoms", "labelmap atom 1 Cu; create_atoms")
     + "; run 10; write_restart end.restart; write_data end.data",
     "a result after run 0": f"{NVE}; fix 2 top setforce 0 0 0; run 10; unfix 2; "

@@ -168,11 +168,12 @@ def _on_one_node(
 def _analyse(step: lockstep.AnalysisStep, analysis: Analysis) -> None:
     report: Report = step.snapshot("report").value
     solo = Solo(step)
+    alone = cast(lockstep.AnalysisStep, solo)
     if STARTS in step.names and step.snapshot(STARTS).value is None:
         solo.hide(STARTS)
     solo.publish_all(({} if report.time is None else {"time": report.time}) | report.values)
     if "renumbered" in step.names and step.snapshot("renumbered").value is not None:
-        origins = renumbering.renumber(carried_origins(step), step.snapshot("renumbered"))
+        origins = renumbering.renumber(carried_origins(alone), step.snapshot("renumbered"))
         solo.replace_carried(ORIGINS, origins)
         solo.replace_carried(CHANGES, None)
     if box := report.box:
@@ -183,10 +184,9 @@ def _analyse(step: lockstep.AnalysisStep, analysis: Analysis) -> None:
             if any(map(math.isnan, system.masses)):
                 names += (per_atom.MASSES,) * (per_atom.MASSES in analysis.needs)
             solo.add_to_snapshot({name: per_atom.pick(found, name, ids) for name in names})
-        alone = cast(lockstep.AnalysisStep, solo)
         analysis.declare_in(alone, system, box.periodic, report.timestep, report.time)
     else:
-        step.carry(ORIGINS, carried_origins(cast(lockstep.AnalysisStep, solo)))
+        step.carry(ORIGINS, carried_origins(alone))
     solo.publish_all(step.snapshot("outputs"))
     solo.finish()
 
