@@ -11,7 +11,15 @@ import psutil
 import pytest
 
 import lockstep
-from lockstep.apps.lammps.spread import comparison, definitions, fixes, run, translator, trial
+from lockstep.apps.lammps.spread import (
+    comparison,
+    definitions,
+    fixes,
+    run,
+    translator,
+    trial,
+    vocabulary,
+)
 from tests.lammps_app import comparing, random_scripts
 from tests.waiting import eventually
 
@@ -179,6 +187,15 @@ def test_the_part_for_the_trial_has_the_groups_that_are_made_later(tmp_path):
         assert "runs across nodes" in comparing.load(tmp_path, script).description
         with mock.patch.object(fixes, "vector", lambda *_: {"x": 0.2}):
             assert "md's first timesteps differ" in comparing.load(tmp_path, script).description
+
+
+def test_the_trial_warms_a_crystal_that_only_a_random_thermostat_would(tmp_path):
+    script = f"{NVE}; velocity all set 0 0 0; compute k all ke; thermo_style custom step c_k; "
+    script += f"fix 2 all langevin 300 300 1 1{RUN}"
+    with mock.patch.object(trial, "_ATOMS", (300, 300)):
+        assert "runs across nodes" in comparing.load(tmp_path, script).description
+    with mock.patch.object(vocabulary.Vocabulary, "_compute", lambda *_: "temperature"):
+        assert "differ: c_k is" in comparing.load(tmp_path, script).description
 
 
 def test_an_atom_beyond_a_fixed_face_stops_the_run_as_in_lammps(tmp_path):

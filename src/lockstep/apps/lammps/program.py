@@ -138,10 +138,11 @@ def _on_one_node(
         for name, block in blocks.items():
             step.save(name, block)
 
+    follows_atoms = settings.analysis.msd or "displacement" in analyses[0].needs
     wider = _MORE_REPLICAS if len(replicas) > 1 else _SPREAD
     return lockstep.Program(
         simulate=simulate,
-        analyse=lambda step: _analyse(step, analyses[step.partition]),
+        analyse=lambda step: _analyse(step, analyses[step.partition], follows_atoms),
         partitions=len(replicas),
         steps=replicas[0].steps,
         keep_every=settings.keep_every,
@@ -165,14 +166,18 @@ def _on_one_node(
     )
 
 
-def _analyse(step: lockstep.AnalysisStep, analysis: Analysis) -> None:
+def _analyse(step: lockstep.AnalysisStep, analysis: Analysis, follows_atoms: bool) -> None:
     report: Report = step.snapshot("report").value
     solo = Solo(step)
     alone = cast(lockstep.AnalysisStep, solo)
     if STARTS in step.names and step.snapshot(STARTS).value is None:
         solo.hide(STARTS)
     solo.publish_all(({} if report.time is None else {"time": report.time}) | report.values)
-    if "renumbered" in step.names and step.snapshot("renumbered").value is not None:
+    if (
+        follows_atoms
+        and "renumbered" in step.names
+        and step.snapshot("renumbered").value is not None
+    ):
         origins = renumbering.renumber(carried_origins(alone), step.snapshot("renumbered"))
         solo.replace_carried(ORIGINS, origins)
         solo.replace_carried(CHANGES, None)

@@ -82,7 +82,8 @@ def perform(
         members = _cut(lammps, size, members, members[1] << 32 | masks)
     if any(run.random for run in translator.runs) and not atoms.read(lammps, "v").any():
         # Without its thermostat, a crystal would stay at rest and show nothing.
-        lammps.command(f"velocity all create {_WARM[lammps.extract_global('units')]} 1")
+        temperature = _WARM[lammps.extract_global("units")]
+        lammps.command(f"velocity all create {temperature} 1 loop local")
     begun = start.write(lammps, translator.defined.boundary, groups, members, [], target)
     outcomes: list[Outcome] = []
     for entry in translator.script:
