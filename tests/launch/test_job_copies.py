@@ -50,14 +50,16 @@ def analyse(step):
     step.publish("heads", report(step.number, step.gather(step.snapshot("head"))))
 
 program = lockstep.Program(
-    start=start, simulate=simulate, analyse=analyse, partitions=2, steps=12, keep_last=True
+    start=start, simulate=simulate, analyse=analyse, partitions=2, steps={steps}, keep_last=True
 )
 """
 
 
-def run_chain(batch, *options, fails_at=None):
+def run_chain(batch, *options, fails_at=None, steps=12):
     """Always under one job id, as in an allocation of `salloc`."""
-    (program := batch.out.with_name("chain.py")).write_text(CHAIN.format(fails_at=fails_at))
+    (program := batch.out.with_name("chain.py")).write_text(
+        CHAIN.format(fails_at=fails_at, steps=steps)
+    )
     command = ["cluster", "job", program, batch.out, "--data", batch.data, "--stand-in"]
     return lockstep(*command, *options, check=False)
 
@@ -181,12 +183,18 @@ def test_a_takeover_waits_for_a_host_of_its_job_that_is_silent_for_a_while(site)
     assert job._absence_check({"n1", "n2"})({"n1", "n2", "n3"}) == {"n1", "n3"}
 
 
-def test_a_job_does_not_call_a_folder_with_a_gap_complete(site):
+def test_a_job_does_not_call_a_folder_with_missing_steps_complete(site):
     batch = Batch(site)
     assert run_chain(batch).returncode == 0
     (batch.out / "gaps.json").write_text('[{"first": 3, "last": 4, "reason": "they are gone"}]')
     again = run_chain(batch)
     assert again.returncode == 1 and "they are gone" in again.stderr
+
+    shutil.rmtree(batch.out)
+    again = run_chain(batch, steps=15)
+    assert again.returncode == 1 and "has lost the results" in again.stderr
+    shutil.rmtree(site / "my out.jobs")  # Now the checkpoint could be anyone's.
+    assert "Steps 12 to 14 are in" in run_chain(batch, steps=15).stdout
 
 
 def test_a_copy_of_a_jobs_folders_does_not_own_its_hosts_data(site):

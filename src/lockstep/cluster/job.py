@@ -160,13 +160,11 @@ class Job:
     def _go_on(self, path: Path) -> bool:
         """Returns whether the run has finished."""
         packed = pack(self.file, continuing.manifest_of(self.out))
-        steps, jobs = count(packed.manifest.steps, "step"), path.parent
-        has_lines = self._has_all_lines(packed)
+        jobs, has_lines = path.parent, self._has_all_lines(packed)
         unfinished = takeover.unfinished_run(self.out, packed)
         earlier = starts.of_run(jobs, unfinished)
         if has_lines and not (earlier and earlier.note.holders):
-            self._require_no_gaps()
-            self.say(f"{self.out} has all {steps}.")
+            self.say(f"{self.out} has {self._whole(packed)}.")
             return True
         state = starts.State.make(path)
         earlier = starts.of_run(jobs, unfinished)  # Its folder may have had this start's name.
@@ -184,8 +182,10 @@ class Job:
             if record.phase is Phase.PAUSED:
                 return False
             require_finished(record)
-        self._require_no_gaps()
-        self.say(f"All {steps} are in {self.out}")
+        steps = self._whole(packed)
+        self.say(
+            f"{steps.capitalize()} {'is' if steps.startswith('step ') else 'are'} in {self.out}"
+        )
         return True
 
     def _compute(
@@ -202,7 +202,8 @@ class Job:
             self.announce(status, state.path)
             if len({node.member.machine for node in status.nodes}) < 2:
                 raise LockstepError("the job needs two machines, as each step is saved on two")
-            run, origin, unused = self._submit(connect(state.path / ACCESS_FILE), packed)
+            cluster = connect(state.path / ACCESS_FILE)
+            run, origin, unused = self._submit(cluster, packed, state.path.parent)
             state.change(run=run.id, holders=tuple(sorted(hosts.cluster.hosts)))
             elsewhere = set(earlier.note.holders) - hosts.searched if earlier else set()
             if earlier and elsewhere and not self.give_up_copies:
@@ -270,9 +271,14 @@ class Job:
         continuing.require_same_run(self.out, before, packed, any_name)
         return written == packed.manifest.steps
 
-    def _require_no_gaps(self) -> None:
+    def _whole(self, packed: Packed) -> str:
+        """What the folder of a finished run has. Raises if that is less than it should."""
         if gaps := folder.read_gaps(self.out):
             raise LockstepError(f"the run has ended, but {gaps[0].reason}: see `lockstep verify`")
+        provenance, steps = folder.read_provenance(self.out), packed.manifest.steps
+        if provenance and provenance.first_step:  # It began at a checkpoint from elsewhere.
+            return span(range(provenance.first_step, steps))
+        return f"all {count(steps, 'step')}"
 
     def _take_over(
         self, id: str, packed: Packed, hosts: Allocation, state: Path, earlier: starts.State | None
@@ -314,16 +320,17 @@ class Job:
                 self.say(f"The job cannot go on from those copies: {error}")
                 hold(holders)
             else:
-                erase = True
-                hold(())
-                if stale := holders - hosts.searched:
-                    self._name_stale(stale)
+                record = run.status().record
+                if erase := record.reach == record.published:  # Or a lone machine has more.
+                    hold(())
+                    if stale := holders - hosts.searched:
+                        self._name_stale(stale)
         finally:
             self._stop(step, erase, rest=False)  # A run that lacks hosts never gets there.
         return hosts.without(step.failed)
 
     def _submit(
-        self, cluster: Cluster, packed: Packed
+        self, cluster: Cluster, packed: Packed, jobs: Path
     ) -> tuple[Run, Checkpoint | None, dict[Path, str]]:
         """From the newest checkpoint that is sound, or from the start if none was written.
 
@@ -336,7 +343,7 @@ class Job:
                 continue
             try:
                 origin = origins.load(path)
-                self._require_leads_to(origin)
+                self._require_leads_to(origin, jobs)
                 accept = self.accept_changed_inputs
                 run = cluster.submit(packed, checkpoint=path, accept_changed_inputs=accept)
             except Damaged as error:
@@ -357,7 +364,12 @@ class Job:
         self.say(f"Run {run.id} begins at step 0, as there is no checkpoint.")
         return run, None, unused
 
-    def _require_leads_to(self, origin: Checkpoint) -> None:
+    def _require_leads_to(self, origin: Checkpoint, jobs: Path) -> None:
+        if folder.last_step(self.out) < 0 and starts.of_run(jobs, origin.head.run):
+            raise LockstepError(
+                f"{self.out} has lost the results that led to {origin.path}: put them back, "
+                f"or move {self.checkpoints} away to begin at step 0"
+            )
         try:
             rewind.check(self.out, origin)
         except LockstepError:
