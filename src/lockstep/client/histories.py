@@ -9,6 +9,7 @@ from lockstep.client.output import Output
 from lockstep.errors import LockstepError
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import RunRecord
+from lockstep.protocol.result import UNKNOWN_HASH
 
 log = logging.getLogger(__name__)
 
@@ -21,7 +22,7 @@ def reconcile(output: Output, record: RunRecord, hash_at: HashAt) -> None:
     """Call it before a folder takes more results of its run."""
     for step, old in record.replaced:
         first = step
-        if not old and output.last and output.last.step >= step:  # Its hash was lost with it.
+        if old == UNKNOWN_HASH and output.last and output.last.step >= step:
             shared = min(output.last.step, record.published)
             if shared >= step and output.hash_at(shared) == hash_at(shared):
                 first = shared + 1

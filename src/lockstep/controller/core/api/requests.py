@@ -139,7 +139,7 @@ class ClientApi:
     def _submit(self, link: LinkId, user: User, request: client.Submit, now: float) -> None:
         if not re.fullmatch(r"[a-z0-9-]{1,64}", request.run):
             self._reply(link, Refused("a run's id has 1 to 64 of a-z, 0-9 and '-'"))
-        elif problem := edits.check(request.spec):
+        elif problem := edits.check(request.spec, request.origin):
             self._reply(link, Refused(problem))
         elif machines(self._roster.stores().values()) < 2:
             self._reply(link, NotNow("fewer than two machines are up, so nothing can be saved"))
