@@ -196,6 +196,7 @@ class AdaptiveDt(Sparse, frozen=True, kw_only=True):
     every: Count = 1
     offset: int = 0
     before_rescaling: bool = False
+    first_forces: Annotated[int, Meta(ge=0)] | None = None
     group: str = ALL
 
     def __post_init__(self) -> None:

@@ -97,7 +97,15 @@ class Roles:
         masks = (
             np.arange(1 << len(self.bits))[:, None] >> np.arange(len(self.bits)) & 1
         ) * self.bits
-        self.table = _table(stage, masks.sum(axis=1))
+        self._stage, self._masks = stage, masks.sum(axis=1)
+        self.table = _table(stage, self._masks)
+
+    def for_pacing(self, forces: int | None) -> Reals:
+        """Atoms that nothing moves feel their forces too, as the first of `forces` leave them."""
+        table, keys = self.table.copy(), self._stage.keys
+        free = ~_union(self._stage, [*(keys.freeze or ()), *(keys.move or ())], self._masks)
+        _set_forces(table, self._stage, self._masks, free, forces)
+        return table
 
     def of(self, masks: Indices) -> Reals:
         rows = (masks[:, None] & self.bits != 0) << np.arange(len(self.bits))
@@ -124,19 +132,23 @@ def row_of(roles: Reals, role: int) -> int:
     return int(roles[role, BATH] * 2 + roles[role, SQUEEZED])
 
 
+def _set_forces(table: Reals, stage: Stage, masks: Any, feeling: Flags, count: int | None) -> None:
+    table[:, FELT : FELT + 3], table[:, ADDED : ADDED + 3] = feeling[:, None], 0
+    for force in (stage.keys.forces or ())[:count]:
+        rows = feeling & members(masks, stage.bit(force.group))
+        for axis, value in force.set.given.items() if force.set else ():
+            table[rows, FELT + axis], table[rows, ADDED + axis] = 0, value
+        for axis, value in force.add.given.items() if force.add else ():
+            table[rows, ADDED + axis] += value
+
+
 def _table(stage: Stage, masks: Any) -> Reals:
     keys, table = stage.keys, np.zeros((len(masks), _ROLE))
     frozen, moved = (_union(stage, names or (), masks) for names in (keys.freeze, keys.move))
     free = ~frozen & ~moved
     integrated = free & _union(stage, (ALL,) if keys.integrate is None else keys.integrate, masks)
-    table[:, FELT : FELT + 3] = integrated[:, None]
     table[:, DRIFTS], table[:, COUNTS] = integrated | moved, ~frozen
-    for force in keys.forces or ():
-        rows = integrated & members(masks, stage.bit(force.group))
-        for axis, value in force.set.given.items() if force.set else ():
-            table[rows, FELT + axis], table[rows, ADDED + axis] = 0, value
-        for axis, value in force.add.given.items() if force.add else ():
-            table[rows, ADDED + axis] += value
+    _set_forces(table, stage, masks, integrated, None)
     numbers = {BATH: 0, FRICTION: 0}
     for thermostat in keys.thermostats:
         column = FRICTION if thermostat.kind == "langevin" else BATH

@@ -11,7 +11,7 @@ import numpy as np
 from lockstep.apps.md.charts import owns
 from lockstep.apps.md.conditions import AdaptiveDt
 from lockstep.apps.md.couplings import ROW, VIRIAL
-from lockstep.apps.md.groups import PACES, Roles, felt, role_of, row_of
+from lockstep.apps.md.groups import DRIFTS, PACES, Roles, felt, role_of, row_of
 from lockstep.apps.md.kernel import (
     In1,
     In2,
@@ -31,7 +31,8 @@ _MASS, _SPEED, _FORCE, _PACER = 1, 2, 5, 8
 
 class Pacing:
     def __init__(self, keys: AdaptiveDt, roles: Roles, inertia: Reals) -> None:
-        self._keys, self._rules = keys, (inertia, roles.bits, roles.table)
+        self._keys, self._rules = keys, (inertia, roles.bits)
+        self._first, self._later = map(roles.for_pacing, (keys.first_forces, None))
         self._limits = (keys.move, keys.energy or math.inf)
 
     def load(self) -> None:
@@ -44,7 +45,8 @@ class Pacing:
         self, sums: Reals, atoms: Reals, forces: Reals, chart: Reals, kick: float
     ) -> Reals:
         pacers = np.zeros(((len(sums) - VIRIAL) // ROW, _PACER))
-        _find(atoms, forces, chart, *self._rules, kick, *self._limits, pacers)
+        table = self._later if kick else self._first  # Only a stage's start has no kick.
+        _find(atoms, forces, chart, *self._rules, table, kick, *self._limits, pacers)
         return np.concatenate([sums, pacers.ravel()])
 
     def choose(self, sums: Reals, factors: Reals, dt: float) -> float:
@@ -100,9 +102,10 @@ def _find(
         role = role_of(atoms[i, GROUPS], bits)
         if roles[role, PACES] and (not len(chart) or owns(chart, atoms, i, ANCHOR)):
             atom[_MASS] = mass = inertia[int(atoms[i, TYPE])]
+            own_kick = kick * roles[role, DRIFTS]
             for axis in range(3):
                 atom[_FORCE + axis] = force = felt(forces[i, axis], roles, role, axis)
-                atom[_SPEED + axis] = atoms[i, VELOCITY + axis] + force * kick / mass
+                atom[_SPEED + axis] = atoms[i, VELOCITY + axis] + force * own_kick / mass
             atom[0], row = _allowed(atom, move, energy), row_of(roles, role)
             if atom[0] < pacers[row, 0]:
                 pacers[row] = atom
