@@ -27,6 +27,8 @@ LOG_2 = _in_parts("0.693147180559945309417232121458176568075500134", 2)
 _HALF_PI = _in_parts("1.570796326794896619231321691639751442098584700", 3)
 PER_LOG_2, _ROOT_2 = 1 / sum(LOG_2), math.sqrt(2)
 _MANTISSA_BITS, _BIAS, _TINY = 52, 1023, 2.0**-1022
+_TENS_MAX = 308
+_TENS = np.array([float(f"1e{each}") for each in range(-_TENS_MAX, _TENS_MAX + 1)])
 _WHOLE_POWER_MAX = 64
 _HUGE = 1e100  # Its square is still finite.
 
@@ -111,6 +113,8 @@ def power(x: float, y: float) -> Any:
             value, left = value * square if left & 1 else value, left >> 1
             square = square * square if left else square
         return value if y >= 0 else 1 / value
+    if y == 0.5 and x > 0:
+        return np.sqrt(x)
     if x < 0 and is_whole:
         return exp(y * log(-x)) * (-1 if y % 2 else 1)
     return exp(y * log(x))
@@ -155,12 +159,16 @@ def arctan(x: float) -> Any:
 
 @also_compiled
 def log2(x: float) -> Any:
-    return log(x) / log(2.0)
+    value = log(x) / log(2.0)
+    is_power = 0 < x < math.inf and math.frexp(x)[0] == 0.5
+    return np.rint(value) if is_power else value
 
 
 @also_compiled
 def log10(x: float) -> Any:
-    return log(x) / log(10.0)
+    value = log(x) / log(10.0)
+    is_power = abs(value) < _TENS_MAX and x == _TENS[int(np.rint(value)) + _TENS_MAX]
+    return np.rint(value) if is_power else value
 
 
 @also_compiled

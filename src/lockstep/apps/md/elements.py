@@ -75,9 +75,9 @@ def settle(
     given = dict(enumerate(settings.masses or (), 1))
     stated = given or (source.masses if source.is_snapshot else {})
     _check_names(settings, source, claims, stated)
-    if settings.type_names is None:
+    if not source.is_resumed:  # An earlier release may have let it begin.
         _check_masses(str(settings.input), source.masses, elements)
-    _check_masses("the run file", given, elements)
+        _check_masses("the run file", given, elements)
 
     usual = {kind: MASSES[name] for kind, name in elements.items()}
     masses = dict.fromkeys(kinds, 1.0) if units == "lj" else usual
@@ -135,13 +135,24 @@ def _check_names(
 
 def _check_masses(who: str, masses: Mapping[int, float], elements: Mapping[int, str]) -> None:
     """A mass may be any isotope's or made up, but two types never have each other's by design."""
-    weighed = _elements_of(masses)
+    weighed = _elements_of(masses) | _rounded(masses, elements)
     for kind, element in elements.items():
         if weighed.get(kind, element) != element and _is_elsewhere(element, weighed, elements):
             raise ProgramError(
                 f"type {kind} is {element}, but {who} gives it the mass of {weighed[kind]}; put "
                 "the potential's elements, the masses and the types' names in one order"
             )
+
+
+def _rounded(masses: Mapping[int, float], elements: Mapping[int, str]) -> dict[int, str]:
+    """The run's elements whose weights these may be without their decimals: at best their own."""
+    found = {}
+    for kind, mass in masses.items():
+        if near := [name for name in elements.values() if abs(MASSES[name] - mass) < 1]:
+            is_own = elements.get(kind) in near and by_mass(mass) not in near
+            nearest = min(near, key=lambda name: abs(MASSES[name] - mass))
+            found[kind] = elements[kind] if is_own else nearest
+    return found
 
 
 def _is_elsewhere(element: str, one: Mapping[int, str | None], other: Mapping[int, str]) -> bool:

@@ -65,6 +65,7 @@ def _loops() -> dict[np.ufunc, Any]:
     loops = {}
     for ufunc, function in FUNCTIONS.items():
         loop = (_unary if ufunc.nin == 1 else _binary)(function)
+        # Numba renews their cache when this file changes, and not when `elementary` does.
         # Under one name they would share a cache index, which two processes can garble.
         loop.__qualname__ = ufunc.__name__
         loops[ufunc] = numba.cfunc(_LOOP, cache=True, error_model="numpy")(loop)

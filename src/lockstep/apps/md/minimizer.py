@@ -26,6 +26,7 @@ _POWER, _MOTION, _PULL, _SQUARE, _DT, _TURN, _DOWNHILL, _VARIABLES = range(8)
 _PATIENCE, _LONGER, _SHORTER, _DT_RANGE = 20, 1.1, 0.5, (0.02, 10)
 _FIRST_TURN, _LESS_TURN = 0.25, 0.99
 _MOVE_MAX = 0.02  # In cutoffs.
+_GOLDEN = (math.sqrt(5) - 1) / 2  # Its multiples have fractions that never repeat.
 
 
 def force_norm(variables: Reals) -> float:
@@ -72,6 +73,8 @@ class Minimizer(Integrator):
             kept, motion = 1 - turn, motion + (2 * power + dt * pull) * dt
             push = kept * dt + turn * math.sqrt(motion / pull)
         shared[_DT:], move = (dt, turn, downhill), _MOVE_MAX * self._system.cutoff
+        if power < 0:  # Moves of one length could take a pair to and fro over a cliff for ever.
+            move *= 1 - timestep * _GOLDEN % 1 / 2
         push *= not self.is_done(shared)
         broken = _descend(atoms, forces, *self._rules, kept, push, dt, move)
         self._check(atoms, broken, timestep, dt)

@@ -35,6 +35,8 @@ class Choice(NamedTuple):
     description: str
     files: list[Path]
     claims: Claims
+    corrected: tuple[str, ...] = ()
+    """What `upgrade` has to say about it."""
 
 
 def choose(settings: keys.Settings, source: Source, units: str) -> Choice:
@@ -53,11 +55,14 @@ def choose(settings: keys.Settings, source: Source, units: str) -> Choice:
             split_check.check(users, source.types, units)
         claims = Claims(by_number=users.name not in BUNDLED)
         choice = Choice(users, users.name, _file_of(users.name), claims)
+        if users.name in BUNDLED:
+            choice = choice._replace(corrected=("single atoms' energies were not those of LAMMPS",))
     elif settings.force is not None:
         if settings.cutoff is None:
             raise ProgramError("a force function needs a cutoff in the run file")
         with lockstep.noting_inputs():
             pair = CustomPair(find_function(settings.force), settings.cutoff)
+            pair.rehearse(source.types)
         claims = Claims(by_number=pair.is_typed)
         choice = Choice(pair, settings.force, _file_of(settings.force), claims)
     else:
@@ -104,13 +109,16 @@ def _pair_style(settings: keys.Settings, source: Source, units: str) -> Choice:
         claims = dataclasses.replace(claims, masses=potential.masses)
     description = f"pair_style {' '.join(given.style)}"
     description += f" with {', '.join(given.files)}" if given.files else ""
+    is_modified = "compute" in (settings.pair_modify or "").split()
+    is_modified |= not {"hybrid/scaled", "shift", "threebody"}.isdisjoint(given.style)
+    corrected = ("a factor or a keyword of the pair style could be ignored",) * is_modified
     if settings.vectorised is not False and (faster := Vectorised(potential)).terms:
         with contextlib.suppress(ProgramError):  # An option that only LAMMPS's code has, perhaps.
             split_check.check(faster, source.types, units, _VECTORISED_TOLERANCE)
             description += f" ({', '.join(faster.terms)} vectorised)"
-            return Choice(faster, description, [*given.files.values()], claims)
+            return Choice(faster, description, [*given.files.values()], claims, corrected)
     split_check.check(potential, source.types, units)
-    return Choice(potential, description, [*given.files.values()], claims)
+    return Choice(potential, description, [*given.files.values()], claims, corrected)
 
 
 def _lennard_jones(settings: keys.Settings, source: Source, units: str) -> LennardJones:
@@ -140,18 +148,29 @@ def _lennard_jones(settings: keys.Settings, source: Source, units: str) -> Lenna
         across = values[:, None]
         return np.sqrt(across * values) if rule == "geometric" else (across + values) / 2
 
-    cutoffs = np.full(count, settings.cutoff or _CUTOFF_SIGMAS * (sigmas.max() or 1))
-    for (a, b), (*_, cutoff) in given.items():
-        cutoffs[a - 1] = cutoff if a == b and cutoff else cutoffs[a - 1]
-    matrices = [mixed(epsilons, "geometric"), mixed(sigmas, table.mix), mixed(cutoffs, table.mix)]
-    for types, (epsilon, sigma, cutoff) in given.items():
-        values = (epsilon, sigma, cutoff or settings.cutoff)
-        for (a, b), (matrix, value) in itertools.product(
-            (types, types[::-1]), zip(matrices, values, strict=True)
-        ):
-            if value is not None:
-                matrix[a - 1, b - 1] = value
-    return LennardJones(*matrices)
+    def with_default(largest: float) -> LennardJones:
+        cutoffs = np.full(count, settings.cutoff or _CUTOFF_SIGMAS * (largest or 1))
+        for (a, b), (*_, cutoff) in given.items():
+            cutoffs[a - 1] = cutoff if a == b and cutoff else cutoffs[a - 1]
+        matrices = [
+            mixed(epsilons, "geometric"),
+            mixed(sigmas, table.mix),
+            mixed(cutoffs, table.mix),
+        ]
+        for types, (epsilon, sigma, cutoff) in given.items():
+            values = (epsilon, sigma, cutoff or settings.cutoff)
+            for (a, b), (matrix, value) in itertools.product(
+                (types, types[::-1]), zip(matrices, values, strict=True)
+            ):
+                if value is not None:
+                    matrix[a - 1, b - 1] = value
+        return LennardJones(*matrices)
+
+    # Until 0.3.0 only like pairs counted, and a run keeps the cutoff that it began with.
+    of_like = with_default(sigmas.max())
+    if float(lockstep.earlier_identity().get("cutoff", 0)) == of_like.cutoff:
+        return of_like
+    return with_default(max([sigmas.max(), *(sigma or 0 for _, sigma, _ in given.values())]))
 
 
 def _per_type(key: str, values: float | tuple[float, ...] | None, count: int) -> Reals:
@@ -199,4 +218,6 @@ def _eam(settings: keys.Settings, source: Source) -> Choice:
         elements = [tables.elements.index(names[kind]) for kind in kinds]
         masses = {kind: tables.masses[element] for kind, element in enumerate(elements, 1)}
         claims = Claims("eam", names, masses)
-    return Choice(EmbeddedAtom(tables, elements), f"EAM from {', '.join(files)}", paths, claims)
+    corrected = ("the file's UNITS were ignored",) * any(part.is_converted for part in parts)
+    description = f"EAM from {', '.join(files)}"
+    return Choice(EmbeddedAtom(tables, elements), description, paths, claims, corrected)

@@ -28,6 +28,7 @@ from lockstep.apps.md.analysis import Analysis
 from lockstep.apps.md.analysis.shells import with_gap
 from lockstep.apps.md.decomposition import choose_grid, divide
 from lockstep.apps.md.forces import Potential
+from lockstep.apps.md.forces.pair_style.commands import note_folders
 from lockstep.apps.md.inputs import kept, read_configuration
 from lockstep.apps.md.inputs.lattice import Lattice
 from lockstep.apps.md.inputs.source import Source
@@ -59,6 +60,11 @@ def assemble(
     units = _units(settings, source)
     if settings.initial_temperature is None:
         source.name_velocity_units(settings.velocity_units, units)
+        if source.lacks_velocities and not settings.all_stages[0].minimize:
+            raise ProgramError(
+                f"{settings.input} may be cut off: it ends before the Velocities that its writer "
+                "always adds. If they were removed on purpose, set initial_temperature"
+            )
     choice = potentials.choose(settings, source, units)
     names, masses = elements.settle(settings, source, choice.claims, units)
     system = System(
@@ -155,7 +161,7 @@ def assemble(
         neighbours=system.grid,
         warm_up=warm_up,
         identity=_identity(settings, system, source, choice, schedule) | first_shell.note(gap),
-        description="\n".join([description, *upgrade.notes(schedule)]),
+        description="\n".join([description, *upgrade.notes(schedule, choice.corrected)]),
         snapshot_bytes=system.atoms * (snapshot.BYTES_PER_ATOM + more_bytes),
     )
 
@@ -270,6 +276,7 @@ def _identity(
     if choice.files:
         identity.pop("eam", None)
         identity["potential files"] = " ".join(map(_digest, choice.files))
+        identity |= note_folders() if settings.eam or settings.pair_style else {}
     identity |= stages.identity(schedule[settings.steps is not None :])
     return identity | {"md format": _FORMAT}
 

@@ -111,7 +111,7 @@ class Simulation:
             piece[snapshot.VIRIAL] = _share(virial, post.step.partition)
         if self._integrator.measures:
             shared = None if timestep is None else last.shared
-            atoms, totals, own = self._arrive(returned, piece[snapshot.VIRIAL], shared)
+            atoms, totals, own = self._arrive(returned, piece.get(snapshot.VIRIAL), shared)
             returned = [atoms, totals, self._total(post.step, [own])]
         more = [name for name in (snapshot.GROUPS, snapshot.VARIABLES) if name in before]
         more += [snapshot.VIRIALS] * (self._potential.tally_width > TALLY)
@@ -173,14 +173,11 @@ class Simulation:
         leaving = charts.routes(atoms, ANCHOR, chart, overlapping=True)
         return [shared, *halo.send(atoms, halo.NO_PARTS, halo.NO_ROUTES, leaving)]
 
-    def arrive(self, messages: list[Reals], virial: Reals, shared: Any) -> tuple[Reals, ...]:
+    def arrive(self, messages: list[Reals], virial: Any, shared: Any) -> tuple[Reals, ...]:
         """As `Timestep.measure`, for a cell."""
         atoms, totals = self._unpack(messages)
-        return (
-            atoms,
-            totals,
-            self._integrator.measure(atoms, totals, _NO_CHART, virial[None], shared),
-        )
+        virial = None if virial is None else virial[None]
+        return atoms, totals, self._integrator.measure(atoms, totals, _NO_CHART, virial, shared)
 
     def collect(
         self, messages: list[Reals], timestep: int | None, shared: Any, more: list[str]

@@ -43,7 +43,8 @@ class Staging:
     ) -> None:
         """A stage that `reports`, or is not plain, saves its box and its virial tensor."""
         self.stage, self.domains, system = stage, division.count, division.system
-        self._reports = reports or not _is_plain(stage) or bool(stage.keys.velocities)
+        self._reports = reports or bool(stage.keys.velocities)
+        self._reports |= not _is_plain(stage, ("langevin", "csvr"))
         self._system, self._division, self._potential = system, division, potential
         self._opening, self._earlier = Opening(system, stage, seed), earlier
         self._couplings: Couplings | None = None
@@ -191,13 +192,13 @@ def _is_bounded(stage: Stage) -> bool:
     return not (keys.adaptive_dt or keys.minimize)
 
 
-def _is_plain(stage: Stage) -> bool:
-    """Whether `Integrator` can do all that it asks for."""
+def _is_plain(stage: Stage, thermostats: tuple[str, ...] = ("langevin",)) -> bool:
+    """Whether `Integrator` can do all that it asks for, besides other such `thermostats`."""
     keys = stage.keys
     return (
         _is_bounded(stage)
         and not keys.changing_axes
         and len(keys.thermostats) < 2
         and all(each.acts_on == ALL for each in keys.thermostats)
-        and all(each.kind == "langevin" for each in keys.thermostats)
+        and all(each.kind in thermostats for each in keys.thermostats)
     )

@@ -1,5 +1,6 @@
 """A pair potential that the user writes as a function of NumPy arrays."""
 
+import contextlib
 import inspect
 import runpy
 from collections.abc import Callable
@@ -28,6 +29,14 @@ class CustomPair(Potential):
         if required not in (1, 3):
             raise lockstep.ProgramError("a force function takes (r) or (r, type_a, type_b)")
         self.is_typed = required == 3
+
+    def rehearse(self, types: int) -> None:
+        """Makes the function open the files that it reads on first use. Errors wait for the run."""
+        for share in (0.3, 0.6, 0.99):
+            pairs = np.array(np.triu_indices(types if self.is_typed else 1), np.int32) + 1
+            with contextlib.suppress(Exception), np.errstate(all="ignore"):
+                r = np.full(pairs.shape[1], share * self.cutoff)
+                self._evaluate(r, [*pairs] if self.is_typed else [])
 
     def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
         table, size = points.rows.T.copy(), len(points.rows)

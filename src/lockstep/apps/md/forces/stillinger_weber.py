@@ -49,12 +49,12 @@ def _forces(
     positions: In2, firsts: IndicesIn, others: IndicesIn, parameters: In1
 ) -> tuple[Reals, Reals]:
     epsilon, sigma, a, three_body, gamma, cos_theta, height, core = parameters
-    energies, forces = np.zeros(len(firsts) - 1), np.zeros(positions.shape)
+    energies, forces = np.zeros(len(positions)), np.zeros(positions.shape)
     most, strength = np.diff(firsts).max(), epsilon * three_body
     # For each neighbour: its direction, and the energy's slope along the three axes.
     unit, slope = np.empty((most, 3)), np.empty((most, 3))
     per_r, fade, fading = np.empty(most), np.empty(most), np.empty(most)
-    for i in range(len(energies)):
+    for i in range(len(firsts) - 1):
         near, energy = others[firsts[i] : firsts[i + 1]], 0.0
         for j in range(len(near)):
             square = 0.0
@@ -77,13 +77,14 @@ def _forces(
                 cosine = unit[j, 0] * unit[k, 0] + unit[j, 1] * unit[k, 1] + unit[j, 2] * unit[k, 2]
                 half_bend = strength * fade[j] * fade[k] * (cosine - cos_theta)
                 term = half_bend * (cosine - cos_theta)
-                energy += term
+                energy += term / 3  # As in LAMMPS, each of the three atoms has a third.
                 for one, other in ((j, k), (k, j)):
+                    energies[near[one]] += term / 3
                     across = 2 * half_bend * per_r[one]
                     along = term * fading[one] - across * cosine
                     for axis in range(3):
                         slope[one, axis] += along * unit[one, axis] + across * unit[other, axis]
-        energies[i] = energy
+        energies[i] += energy
         for j in range(len(near)):
             for axis in range(3):
                 forces[near[j], axis] -= slope[j, axis]

@@ -43,7 +43,7 @@ class UserPotential(ManyBody):
         with self._exact():
             result = self._potential.forces(atoms)
         shapes = [np.shape(each) for each in result] if isinstance(result, tuple) else None
-        if shapes != [(atoms.owned,), atoms.positions.shape]:
+        if shapes not in [[(n,), atoms.positions.shape] for n in (atoms.owned, len(atoms.ids))]:
             raise ProgramError(
                 f"{self.name} must return (energies, forces): an energy for each owned atom, and "
                 "a force for each position, ghosts included"

@@ -14,6 +14,7 @@ from lockstep.apps.md.inputs.shuffle import read_ranges
 from lockstep.apps.md.inputs.source import Atoms, Source
 from lockstep.apps.md.inputs.table import InputError
 from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.periodic_table import MASSES
 from lockstep.apps.md.snapshot import System
 
 FORMAT = 1
@@ -36,6 +37,7 @@ class Summary(Struct, kw_only=True):
     starts_at: int | None = None
     has_velocities: bool
     momenta: bool = False
+    lacks_velocities: bool = False
     velocity_units_vary: bool = False
     units: str | None = None
     masses: dict[int, float] = field(default_factory=dict)
@@ -92,8 +94,16 @@ class Configuration(Source):
             system.opened(system.bounds(partition).reshape(1, 6)).reshape(2, 3)
         )
         if self.momenta:
-            atoms.velocities[...] /= np.array(system.masses)[atoms.types - 1, None]
+            atoms.velocities[...] /= self._written_masses(system)[atoms.types - 1, None]
         return atoms
+
+    def _written_masses(self, system: System) -> Reals:
+        """Those that the momenta were made with. ASE leaves out standard weights."""
+        masses, summary = np.array(system.masses), self._summary
+        usual = {kind: MASSES[name] for kind, name in summary.type_names.items() if name in MASSES}
+        for kind, mass in (usual | summary.masses).items():
+            masses[self._numbers[kind] - 1] = mass
+        return masses
 
     def atoms_within(self, bounds: Reals) -> Atoms:
         assert self._path is not None, "a run with a saved step never starts again"

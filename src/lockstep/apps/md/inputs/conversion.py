@@ -165,7 +165,8 @@ class _Conversion:
             names = {word: code for each in parsed for word, code in each.names.items()}
             if len(names) > TYPES_MAX or len(names) != len(kinds):
                 raise InputError(f"{name} has too many names of types; give the types numbers")
-            codes = [names[word] for word in sorted(names)]
+            are_numbers = all(map(str.isdecimal, names))
+            codes = [names[word] for word in sorted(names, key=int if are_numbers else str)]
             kinds = {number: kinds[code] for number, code in enumerate(codes, 1)}
         known.setdefault("types", max(kinds))
         known.setdefault("masses", {at: kind.mass for at, kind in kinds.items() if kind.mass})

@@ -33,6 +33,7 @@ _EXTRAS = (
 )
 _HARMLESS = re.compile(r"(bond|angle|dihedral|improper) types|extra \w+ per atom")
 _ROWS_SAMPLED = 1000
+_WRITERS = ("LAMMPS data file via write_data", "LAMMPS data file from Lockstep")
 _SECTIONS = ("Atoms", "Velocities", "Masses", "Pair Coeffs", "PairIJ Coeffs", "Atom Type Labels")
 
 
@@ -79,13 +80,19 @@ class _Reader:
         if "Atom Type Labels" in self._sections:
             rows = self._sections["Atom Type Labels"][0].rows()
             self._labels = {rows.words(row)[-1]: kind for row, (kind,) in self._by_type(rows, 1)}
+        is_written = title.startswith(_WRITERS)
         for table, _ in self._sections.values():
-            table.require_ending(always_ends_lines=False)
+            table.require_ending(always_ends_lines=is_written)
         velocities = []
         if "Velocities" in self._sections:
             velocities = batches(self._sections["Velocities"][0], _velocities)
         units = re.search(r"\bunits = (\w+)", title)
-        known = {"types": self._counts["atom types"], "units": units[1] if units else None}
+        known: dict[str, Any] = {
+            "types": self._counts["atom types"],
+            "units": units[1] if units else None,
+        }
+        if is_written and not velocities and [*self._sections][-1] == "Atoms":
+            known["lacks_velocities"] = True
         atoms = self._atoms()
         return Frame(
             self._text.name, self._box, atoms, velocities, known | self._masses() | self._pairs()

@@ -1,7 +1,9 @@
 """The DYNAMO formats of embedded-atom potentials: funcfl, setfl and Finnis-Sinclair setfl."""
 
+import math
+import re
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +12,7 @@ from lockstep.apps.md.inputs.text import Text, reading
 from lockstep.apps.md.kernel import Reals
 
 _HARTREE_BOHR = 27.2 * 0.529  # The format's own rounding of the unit of Z squared.
+_KCAL_PER_EV = 23.060549  # LAMMPS's.
 
 
 @dataclass(frozen=True)
@@ -30,6 +33,8 @@ class Tables:
     """The pair energy times the distance, by both elements."""
     atomic_number: float = 0
     """Of a funcfl file."""
+    is_converted: bool = False
+    """The file is in other units."""
 
 
 def read_file(path: Path, name: str) -> Tables:
@@ -39,7 +44,10 @@ def read_file(path: Path, name: str) -> Tables:
 
 def read_tables(text: Text) -> Tables:
     """A funcfl file gives one nameless element, with its effective charge in place of `pair`."""
-    _, second, third, fourth = (text.raw().partition("#")[0].split() for _ in range(4))
+    units = re.search(r"(?:^|\s)UNITS:\s+(\S+)", text.raw())
+    if units and units[1] not in ("metal", "real"):
+        raise text.error(f"the potential is in {units[1]} units, and must be in metal or real ones")
+    second, third, fourth = (text.raw().partition("#")[0].split() for _ in range(3))
     if len(fourth) > 1 and fourth[0].isdigit() and fourth[1][0].isalpha():
         tables = _setfl(text, fourth, ".fs" in text.name.lower())
     else:
@@ -59,7 +67,12 @@ def read_tables(text: Text) -> Tables:
     if spare >= tables.pair.shape[-1]:
         problem = f"there are {spare:,} values more than the header says, as in an ADP file"
         raise text.error(problem + _fs_hint(text, len(tables.elements)), line)
-    return tables
+    return _from_real(tables) if units and units[1] == "real" else tables
+
+
+def _from_real(tables: Tables) -> Tables:
+    pair = tables.pair / (_KCAL_PER_EV if tables.elements else math.sqrt(_KCAL_PER_EV))
+    return replace(tables, embedding=tables.embedding / _KCAL_PER_EV, pair=pair, is_converted=True)
 
 
 def combine(files: Sequence[Tables]) -> Tables:

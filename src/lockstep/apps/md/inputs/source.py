@@ -47,6 +47,8 @@ class Source:
     digest: str = ""
     """Of the file."""
     has_velocities: bool = False
+    lacks_velocities: bool = False
+    """Its writer always ends with them, so it has been cut off or edited."""
     momenta: bool = False
     """The velocities are still to be divided by the masses, which the input may not know."""
     velocity_units_vary: bool = False

@@ -19,6 +19,9 @@ from lockstep.apps.md.periodic_table import by_label, by_number
 
 _LABEL = re.compile(r"[A-Za-z].*")
 _TYPES = re.compile(r"\d*\*?\d*")
+_LAB = "folders of potentials"
+_PLAIN_HYBRIDS = ("hybrid", "hybrid/overlay")
+_PLAIN_MODIFIERS = {"mix", "shift", "tail"}  # No style that has a kernel reads these.
 
 
 class Commands:
@@ -34,6 +37,20 @@ class Commands:
     def _lines(self) -> list[list[str]]:
         coefficients = [["pair_coeff", *each] for each in self.coefficients]
         return [["pair_style", *self.style], *coefficients, *self._modify]
+
+    @property
+    def parts(self) -> set[str]:
+        """The names of the style and of its parts, each of which some `pair_coeff` line has."""
+        is_hybrid = self.style[0].startswith("hybrid")
+        return {self.style[0], *(line[2] for line in self.coefficients if is_hybrid and line[2:])}
+
+    def options_of(self, name: str) -> list[str] | None:
+        """The words after a part's name, unless some other word may change what it computes."""
+        modify = [word for line in self._modify for word in line[1:]]
+        if self.style[0] not in (name, *_PLAIN_HYBRIDS) or {*modify[::2]} - _PLAIN_MODIFIERS:
+            return None
+        after, parts = self.style[self.style.index(name) + 1 :], self.parts
+        return [*itertools.takewhile(lambda word: word not in parts, after)]
 
     @property
     def tells_types_by_number(self) -> bool:
@@ -131,15 +148,33 @@ def _quoted(word: str) -> str:
 
 
 def find_file(word: str) -> Path | None:
-    """Beside the run file, from where it travels with the run, or among LAMMPS's own potentials."""
-    with contextlib.suppress(ProgramError, OSError, RuntimeError):
-        return lockstep.input_file(word)
-    folders = os.environ.get("LAMMPS_POTENTIALS", "").split(os.pathsep)
-    shipped = (library.shared_folder(), Path(sys.prefix, "share/lammps"))
-    for folder in [*filter(None, folders), *(f"{each}/potentials" for each in shipped)]:
-        if os.path.isfile(path := Path(folder, word).absolute()):  # noqa: PTH113
+    """Beside the run file or in a lab's folders, from where it travels, or among LAMMPS's own."""
+    labs = filter(None, note_folders().get(_LAB, "").split(os.pathsep))
+    for name in (word, *(Path(folder, word) for folder in labs)):
+        with contextlib.suppress(ProgramError, OSError, RuntimeError):
+            return lockstep.input_file(name)
+    for folder in (*_listed_folders(), *_shipped_folders()):
+        if os.path.isfile(path := folder / word):  # noqa: PTH113
             return path
     return None
+
+
+def note_folders() -> dict[str, str]:
+    """An entry of the identity, which tells nodes the submitter's folders whatever their shell."""
+    if earlier := lockstep.earlier_identity():
+        return {_LAB: earlier[_LAB]} if _LAB in earlier else {}
+    labs = [str(each) for each in _listed_folders() if each not in _shipped_folders()]
+    return {_LAB: os.pathsep.join(labs)} if labs else {}
+
+
+def _listed_folders() -> list[Path]:
+    listed = os.environ.get("LAMMPS_POTENTIALS", "").split(os.pathsep)
+    return [Path(each).absolute() for each in listed if each]
+
+
+def _shipped_folders() -> list[Path]:
+    shared = (library.shared_folder(), Path(sys.prefix, "share/lammps"))
+    return [Path(f"{each}/potentials").absolute() for each in shared]
 
 
 def _covers(word: str, kind: int) -> bool:

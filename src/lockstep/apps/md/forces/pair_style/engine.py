@@ -66,7 +66,8 @@ class Part(NamedTuple):
 class PairStyle(ManyBody):
     def __init__(self, commands: Commands, types: int, units: str) -> None:
         self.name, self._commands, self._types, self._units = commands.name, commands, types, units
-        names = [word for word in commands.style if word not in commands.files]
+        parts = commands.parts
+        names = [word for word in commands.style if word in parts or word not in commands.files]
         if reason := styles.refusal(names):
             raise ProgramError(f'md cannot run this pair_style: {reason}; use app = "lammps"')
         self._room = Room(types) if "mliap" in names else None
@@ -105,10 +106,12 @@ class PairStyle(ManyBody):
         return whole, np.array(each).T
 
     def part(self, name: str) -> Part | None:
-        """The style of that name, if it is the only such part, and can be left out."""
+        """The style of that name, if it is the only one, is unmodified and can be left out."""
         commands, kinds = self._commands, range(1, self._types + 1)
         lists, pairs = self._shim.lists_of(name, self._types)
         if not (name in commands.style and lists and self._shim.lends_lists) or self.rounds:
+            return None
+        if (options := commands.options_of(name)) is None:
             return None
 
         def evaluate(points: Reals) -> Forces:
@@ -116,7 +119,6 @@ class PairStyle(ManyBody):
             box = np.array([points[:, :3].min(axis=0), points[:, :3].max(axis=0) + _SIDE])
             return self.forces_on(Atoms.of(rows, len(rows), True, self.cutoff, box), ~lists)
 
-        options = commands.style[commands.style.index(name) + 1 :]
         arguments = [[commands.arguments_of(name, a, b) for b in kinds] for a in kinds]
         return Part(name, options, arguments, commands.files, self.cutoff, pairs, lists, evaluate)
 

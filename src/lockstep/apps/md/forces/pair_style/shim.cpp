@@ -59,7 +59,7 @@ class Replay : public Comm {
     std::copy_n(lammps->comm->cutghost, 3, cutghost);
   }
 
-  std::vector<bool> full;  // For each list.
+  std::vector<bool> full, wanted;  // For each list. `pair_modify` can turn a part off.
 
   // A local call needs no answers: see `evaluate_locally`.
   void begin(Call *next, bool without_embedding = false) {
@@ -181,6 +181,7 @@ void compute(LAMMPS *lammps, Call *call, Share share, double sign) {
     if (!part) continue;
     // Where only the exchanges matter, the other parts of a hybrid style have nothing to give.
     part->compute_flag = exchanges(part) || (call->is_last && share != Share::BORDER);
+    if (!replay->wanted[index]) part->compute_flag = 0;
     if (index < LISTS_MAX && call->left_out >> index & 1) part->compute_flag = 0;
     if (!call->firsts || !part->compute_flag) continue;
     const Share its = replay->full[index] ? Share::ALL : exchanges(part) ? share : Share::HALF;
@@ -255,6 +256,7 @@ int lockstep_attach(LAMMPS *lammps, Call *crowd) {
     const NeighList *list = lammps->neighbor->lists[index];
     are_plain &= !list->ghost && !list->occasional;
     replay->full.push_back(are_plain && is_full(list));
+    replay->wanted.push_back(!user_of(list) || user_of(list)->compute_flag);
   }
   return are_plain;
 }

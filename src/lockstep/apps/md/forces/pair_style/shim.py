@@ -23,6 +23,7 @@ from lockstep.apps.md.forces import Forces
 from lockstep.apps.md.forces.atoms import Atoms
 from lockstep.apps.md.forces.pair_style import library
 from lockstep.apps.md.forces.pair_style.builds import build_of
+from lockstep.apps.md.forces.pair_style.packing import packed
 from lockstep.apps.md.kernel import Array, Reals
 
 _SOURCE = Path(__file__).with_name("shim.cpp")
@@ -101,6 +102,7 @@ class Shim:
         return Forces(energies, forces, self._evaluate(atoms, answers, call).virial, virials)
 
     def _evaluate(self, atoms: Atoms, answers: Sequence[Reals], call: _Call) -> _Call:
+        atoms = atoms if self.lends_lists else packed(atoms)
         if failure := self._call(self._native.lockstep_evaluate, atoms, answers, call):
             raise StyleFailed(f"LAMMPS: {failure.decode(errors='replace').strip()}")
         return call

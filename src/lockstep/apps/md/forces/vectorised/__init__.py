@@ -13,7 +13,7 @@ from lockstep import LockstepError
 from lockstep.apps.md.forces import Cost, Forces, ManyBody, Points, pairwise
 from lockstep.apps.md.forces.atoms import Atoms, Sample
 from lockstep.apps.md.forces.pair_style.engine import PairStyle, Part
-from lockstep.apps.md.forces.vectorised import lanes
+from lockstep.apps.md.forces.vectorised import clusters, lanes
 from lockstep.apps.md.forces.vectorised.adp import AngularDependent
 from lockstep.apps.md.forces.vectorised.meam import Meam
 from lockstep.apps.md.forces.vectorised.snap import Snap
@@ -32,6 +32,7 @@ _STYLES: dict[str, Callable[[Part], lanes.Terms]] = {
     "tersoff": Tersoff,
     "zbl": Zbl,
 }
+_OPTIONS = {"zbl": 2}  # How many words after its name a kernel reads.
 
 
 class Vectorised(ManyBody):
@@ -40,10 +41,11 @@ class Vectorised(ManyBody):
         self._style, self._limits, self._left_out, self._rounder = style, {}, 0, 0.0
         self.terms: dict[str, lanes.Terms] = {}
         for name, kind in _STYLES.items():
-            if part := style.part(name):
+            if (part := style.part(name)) and len(part.options) == _OPTIONS.get(name, 0):
                 # LAMMPS has read the files, so any that cannot be read here is still its to run.
                 with contextlib.suppress(lanes.Unsuited, LookupError, ValueError, LockstepError):
-                    self.terms[name] = terms = kind(part)
+                    clusters.check(terms := kind(part), part)
+                    self.terms[name] = terms
                     self._limits[name] = terms.cutoffs * terms.cutoffs * part.pairs
                     self._left_out |= part.lists
         self.name, self.cutoff = style.name, style.cutoff

@@ -23,7 +23,7 @@ class Zbl:
     cost = Cost(3e-8, 1e-8)
 
     def __init__(self, part: Part) -> None:
-        inner, outer = map(float, part.options[:2])
+        inner, outer = map(float, part.options)
         parameters, given = np.zeros((*part.pairs.shape, _PARAMETERS)), part.arguments
         for a, b in np.argwhere(part.pairs).tolist():
             one, other = map(float, given[a][b] or (given[a][a][0], given[b][b][0]))

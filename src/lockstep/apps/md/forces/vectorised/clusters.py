@@ -1,0 +1,66 @@
+"""Compares one kernel with LAMMPS's code for its style, on clusters of four atoms.
+
+A sample of a solid has no short distances, and may lack a pair of types. Here each pair meets at
+distances from a hard collision's to its own cutoff, and with every third type beside it.
+"""
+
+import math
+
+import numpy as np
+
+from lockstep.apps.md import noise
+from lockstep.apps.md.forces.columns import FAR
+from lockstep.apps.md.forces.pair_style.engine import Part
+from lockstep.apps.md.forces.vectorised import lanes
+from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.layout import ENERGY, FORCE, TYPE
+
+_ATOMS = 4
+_SHARES = (0.1, 0.15, 0.22, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.88, 0.94, 0.985)  # Of the cutoff.
+_TOLERANCE, _NEGLIGIBLE = 1e-8, 1e-9
+
+
+def check(terms: lanes.Terms, part: Part) -> None:
+    """Each cluster is judged by itself, so that a strong repulsion hides no other's error."""
+    points = _clusters(terms.cutoffs, part)
+    atoms = np.arange(len(points) - 1)
+    firsts = (np.arange(len(points)) * (_ATOMS - 1)).astype(np.int32)
+    others = (atoms[:, None] ^ np.arange(1, _ATOMS)).ravel().astype(np.int32)
+    out, limits = np.zeros_like(points), terms.cutoffs * terms.cutoffs * part.pairs
+    terms.kernel(points, *lanes.batches(points, firsts, others, limits), *terms.tables, out, 0.0)
+    ours, theirs = (
+        np.column_stack([forces.reshape(-1, _ATOMS * FORCE), energies.reshape(-1, _ATOMS).sum(1)])
+        for energies, forces, *_ in (
+            (out[:-1, ENERGY], out[:-1, :FORCE]),
+            part.evaluate(points[:-1]),
+        )
+    )
+    allowed = _TOLERANCE * np.abs(theirs).max(axis=1) + _NEGLIGIBLE
+    if not ((np.abs(ours - theirs).max(axis=1) <= allowed) | ~np.isfinite(allowed)).all():
+        raise lanes.Unsuited
+
+
+def _clusters(cutoffs: Reals, part: Part) -> Reals:
+    """Their points, and one more that is far from all."""
+    kinds, pairs = len(cutoffs), np.argwhere(part.pairs)
+    if not len(pairs):
+        raise lanes.Unsuited
+    turns = max(len(_SHARES), kinds)
+    numbers = np.arange(len(pairs) * turns)
+    drawn = np.array([noise.uniform(1, stream, numbers) for stream in range(12)]).T
+    third = numbers % turns % kinds
+    types = np.column_stack([pairs.repeat(turns, axis=0), third, (drawn[:, 0] * kinds).astype(int)])
+    shares = np.column_stack([np.take(_SHARES, numbers % len(_SHARES)), 0.4 + 0.55 * drawn[:, 1:3]])
+    arms = 2 * drawn[:, 3:].reshape(-1, _ATOMS - 1, 3) - 1
+    lengths = shares * cutoffs[types[:, :1], types[:, 1:]]
+    arms *= (lengths / np.sqrt((arms * arms).sum(axis=2)))[..., None]
+    side = math.ceil(len(numbers) ** (1 / 3)) + 1
+    centres = np.column_stack(np.unravel_index(numbers, (side,) * 3)) * 3.1 * part.cutoff
+    places = centres[:, None] + np.pad(arms, ((0, 0), (1, 0), (0, 0)))
+    points = np.zeros((len(numbers) * _ATOMS + 1, TYPE + 1))
+    points[:-1, :TYPE], points[:-1, TYPE], points[-1, :TYPE] = (
+        places.reshape(-1, 3),
+        types.ravel(),
+        FAR,
+    )
+    return points
