@@ -59,6 +59,7 @@ def choose_grid(
         return lockstep.Grid(given)
     if earlier := lockstep.earlier_identity().get("grid"):  # Perhaps by another release's rule.
         return lockstep.Grid(tuple(json.loads(earlier)))
+    at_first = most.copy()
     for axis, least in enumerate(_least_lengths(source, units, settings)):
         most[axis] = min(most[axis], max(int(least / (_SHRUNK_WIDTH_MIN * cutoff)), 1))
     job = _Job(atoms, lengths, potential, units, settings.timesteps_per_step, settings.domains)
@@ -69,7 +70,10 @@ def choose_grid(
     )
     wanted = min(max(min(tiny, _FEW_PARTITIONS), by_cost, large), _PARTITIONS_MAX)
     finest = shapes.best(job.borders, lengths, (1, 1, 1), max(job.domains, _power_of_two(wanted)))
-    return lockstep.Grid(_halve(lengths, finest, most, wanted))
+    shape = _halve(lengths, finest, most, wanted)
+    if math.prod(shape) == 1 and most != at_first:  # The best axes are those that will shrink.
+        shape = _halve(lengths, (_power_of_two(wanted),) * 3, most, wanted)
+    return lockstep.Grid(shape)
 
 
 def _least_lengths(source: Source, units: str, settings: Settings) -> list[float]:

@@ -150,7 +150,7 @@ def _quoted(word: str) -> str:
 def find_file(word: str) -> Path | None:
     """Beside the run file or in a lab's folders, from where it travels, or among LAMMPS's own."""
     labs = filter(None, note_folders().get(_LAB, "").split(os.pathsep))
-    for name in (word, *(Path(folder, word) for folder in labs)):
+    for name in (word, *(str(Path(folder, word)) for folder in labs)):
         with contextlib.suppress(ProgramError, OSError, RuntimeError):
             return lockstep.input_file(name)
     for folder in (*_listed_folders(), *_shipped_folders()):
