@@ -102,14 +102,14 @@ import numba, numpy as np
 import lockstep
 
 class Mode(enum.Enum):
-    FAST = 1
+    FAST = {enum}
 
 @dataclasses.dataclass
 class Settings:
     names: frozenset = frozenset("abcdefgh")
-    mode: Mode = Mode.FAST
+    mode: Mode = dataclasses.field(default=Mode.FAST, metadata={{"unit": {unit}}})
 
-@numba.njit
+@numba.njit("f{width}(f8)")
 def kernel(x):
     return x + {kernel}
 
@@ -137,16 +137,29 @@ except lockstep.LockstepError as error:
 
 def test_a_program_object_is_told_from_others_like_a_file(tmp_path):
     def run(name="study.py", seed="1", **changes):
-        values = {"kernel": 0, "table": 0, "rate": 1, "steps": 2} | changes
+        values = {
+            "kernel": 0,
+            "table": 0,
+            "rate": 1,
+            "steps": 2,
+            "enum": 1,
+            "unit": 1,
+            "width": 8,
+        } | changes
         (tmp_path / name).write_text(SCRIPT.format(**values))
         environment = os.environ | {"PYTHONHASHSEED": seed}
         command = [sys.executable, name]
         return subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
 
     assert run() == run(seed="2") == "[1, 2]\n"
-    for change in ("kernel", "table", "rate"):
-        assert "all the steps of another version" in run(**{change: 5})
+    for change in ("kernel", "table", "rate", "enum", "unit", "width"):
+        assert "all the steps of another version" in run(**{change: 4})
     assert "another program (study)" in run("other.py", steps=3)
+
+    record = json.loads((path := tmp_path / "out/run.json").read_text())
+    del record["versions"][0]["manifest"]["other_files"]  # As an earlier release wrote it.
+    path.write_text(json.dumps(record | {"name": "program"}))
+    assert run(seed="2") == "[1, 2]\n" and "another version" in run(rate=4)
 
 
 @pytest.mark.parametrize("had_digest", [False, True])

@@ -1,9 +1,10 @@
 """Keeps a run from going on with another program, or other input files, than it began with."""
 
+from contextlib import suppress
 from pathlib import Path
 
 from lockstep.client import folder
-from lockstep.client.folder import Provenance
+from lockstep.client.folder import Provenance, Version
 from lockstep.client.packing import NAMELESS, Packed, differences
 from lockstep.errors import LockstepError
 from lockstep.model.manifest import Manifest
@@ -42,11 +43,25 @@ def require_same_run(
         return
     elif earlier and (inputs := changed_inputs(earlier, packed.manifest)):
         problem = f"all the steps, made with another version of {few(inputs)}"
-    elif maker and not packed.is_same_program(maker.bundle, earlier):
+    elif maker and not _is_same(out, maker, packed):
         problem = "all the steps of another version of this program"
     else:
         return
     raise LockstepError(f"{out} holds {problem}: choose another output folder")
+
+
+def _is_same(out: Path, version: Version, packed: Packed) -> bool:
+    if packed.is_same_program(version.bundle, version.manifest):
+        return True
+    if packed.from_file or version.manifest is None or version.manifest.other_files:
+        return False
+    # Before 0.4.0, only the pickle itself says what a `Program` object was. The nodes keep it.
+    from lockstep.model.bundle import other_files_of  # It imports NumPy.
+
+    for bundle in (out / folder.HIDDEN).glob(f"*/nodes/*/runs/*/bundles/{version.bundle}.zip"):
+        with suppress(Exception):  # A pickle that no longer loads is another program.
+            return other_files_of(bundle) == packed.manifest.other_files
+    return False
 
 
 def changed_inputs(before: Manifest, after: Manifest) -> list[str]:

@@ -68,6 +68,10 @@ class Packed:
                 return Topology()
             return msgspec.json.decode(archive.read(TOPOLOGY_NAME), type=Topology)
 
+    @property
+    def from_file(self) -> bool:
+        return not self.manifest.entry.endswith(".pickle")
+
     @functools.cached_property
     def manifests(self) -> dict[str, Manifest]:
         """By digest, its own and those of the bundles that its run had before."""
@@ -78,7 +82,7 @@ class Packed:
 
     def after(self, before: "Packed") -> "Packed":
         """The bundle that takes the place of `before`, which the nodes will then delete."""
-        if self.manifest == before.manifest:
+        if self.manifest == before.manifest and self.from_file:
             return before
         packed = Packed(self.name, OpenFile())
         shutil.copyfile(self.file, packed.file)

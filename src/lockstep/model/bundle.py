@@ -5,6 +5,7 @@ The same program and inputs give the same bytes. Files keep their places relativ
 
 import io
 import os
+import pickle
 import platform
 import sys
 import zipfile
@@ -129,6 +130,22 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
     _pack(output, program, entry, content, pickler.imports, inputs, fixed, {}, meaning)
 
 
+def other_files_of(bundle: Path) -> str:
+    """`Manifest.other_files` for a pickled program of a release that noted none. It is loaded."""
+    with zipfile.ZipFile(bundle) as archive:
+        entry = read_manifest(archive.read(MANIFEST_NAME)).entry
+        program = pickle.loads(archive.read(entry))
+        names = sorted(set(archive.namelist()) - {MANIFEST_NAME, TOPOLOGY_NAME, entry})
+        digests = {name: xxhash.xxh3_128_hexdigest(archive.read(name)) for name in names}
+    return _other_files(
+        fingerprint(program, _Pickler(io.BytesIO(), loading.script_inputs)), digests
+    )
+
+
+def _other_files(meaning: bytes, digests: Mapping[str, str]) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode([meaning, *digests.items()]))
+
+
 @contextmanager
 def users_errors() -> Iterator[None]:
     """Turns an exception into a `ProgramError` that shows only the user's own frames."""
@@ -192,7 +209,6 @@ def _pack(
             f"a program and its input files have at most {BUNDLE_BYTES_MAX:,} bytes, not {size:,}"
         )
     digests = {name: digest_of(path) for name, path in sorted(files.items())}
-    others = msgspec.msgpack.encode([meaning or content, *digests.items()])
     manifest = Manifest(
         format=BUNDLE_FORMAT,
         entry=inside(entry),
@@ -214,7 +230,7 @@ def _pack(
         remedies=dict(program.remedies),
         keep_last=bool(program.keep_last),
         readout={str(name): str(unit) for name, unit in program.readout.items()},
-        other_files=xxhash.xxh3_128_hexdigest(others),
+        other_files=_other_files(meaning or content, digests),
     )
     files |= {each.path: Path(file) for each, file in prepared.values() if file}
     done, total = 0, sum(path.stat().st_size for path in files.values())

@@ -7,7 +7,7 @@ notebook's temporary files, and which equal values happen to be one object.
 import pickle
 from collections.abc import Iterable
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, TypeVar
 
 import xxhash
 
@@ -17,7 +17,7 @@ _CODE_PARTS = (
     *("co_argcount", "co_posonlyargcount", "co_kwonlyargcount", "co_code", "co_consts"),
     *("co_names", "co_varnames", "co_freevars", "co_exceptiontable", "co_name"),
 )
-_CLASS_NOTES = {"__doc__", "__firstlineno__", "__slotnames__", "_abc_impl", "__dataclass_fields__"}
+_CLASS_NOTES = {"__doc__", "__firstlineno__", "__slotnames__", "_abc_impl"}
 
 
 def fingerprint(value: object, pickler: Pickler) -> bytes:
@@ -55,14 +55,19 @@ class _Walk:
         if isinstance(value, ModuleType):
             return [value.__name__]
         if kind.__module__.startswith("numba.") and hasattr(value, "py_func"):
-            return [value.py_func, getattr(value, "targetoptions", None)]  # It has a random id.
+            state = _by_name(value._reduce_states(), {"uuid"})
+            # Numba numbers its types as they are first used.
+            return [(name, each if callable(each) else str(each)) for name, each in state]
+        if isinstance(value, TypeVar):
+            return [value.__name__]
         reduced = self._pickler.reducer_override(value)
         if isinstance(value, type | FunctionType):
             if reduced is NotImplemented or len(reduced) < 3:
                 return [value.__module__, value.__qualname__]
             members, slots = reduced[2]
             if isinstance(value, type):
-                return [value.__name__, value.__bases__, _by_name(members, _CLASS_NOTES)]
+                skeleton = reduced[1][:-2]  # With an enum's members, and without the random id.
+                return [skeleton, _by_name(members, _CLASS_NOTES)]
             cells = [each.cell_contents for each in value.__closure__ or () if _is_set(each)]
             defaults = value.__defaults__, value.__kwdefaults__
             return [value.__code__, defaults, cells, _by_name(slots["__globals__"]), members]
