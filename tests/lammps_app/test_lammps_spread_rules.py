@@ -58,6 +58,12 @@ RIGHT = {
     "a thermo keyword in a dump that LAMMPS writes": f"{NVE}; {ORDER}; compute t top temp; "
     "velocity low set 0 0 0; thermo_modify temp t norm yes; variable a atom temp+pe; "
     "dump d all custom 10 a.dump id c_c v_a; run 10",
+    "a timestep that atoms at rest limit": f"{BULK}; displace_atoms low random 0.3 0.3 0.3 1 "
+    "units box; velocity all scale 1; fix 1 top nve; "
+    "fix 2 all dt/reset 3 NULL 0.1 0.005 units box; thermo_style custom step dt temp; run 20",
+    "a timestep that is chosen before a force is added": f"{NVE}; fix 2 top addforce 3 0 0; "
+    "fix 3 all dt/reset 9 NULL 0.1 0.01 units box; fix 4 all addforce 0 -9 9; "
+    "thermo_style custom step dt temp; run 10",
     "a load under which a crystal flows": f"{BULK}; {EXACT}; replicate 1 1 2; "
     "fix 1 all npt temp 300 300 0.1 x 0 0 0.3 y 0 0 0.3 z 3e5 3e5 0.3; run 250",
     "type labels": NVE.replace("create_atoms", "labelmap atom 1 Cu; create_atoms")
@@ -127,8 +133,6 @@ STAYING = [  # A script, and the line that keeps it on one node.
      f"fix 2 b nve{RUN}", "fix 2"),
     (f"{BULK}; fix 1 low nve; fix 2 top npt temp 1 1 1 iso 0 0 1{RUN}", "fix 2"),
     (f"{BULK}; fix 1 all nph iso 0 0 1; run 0; velocity all scale 9{RUN}", "velocity all scale"),
-    (f"{BULK}; fix 1 top nve; fix 2 all dt/reset 1 NULL 0.001 9{RUN}", "fix 2"),
-    (f"{NVE}; fix 2 all dt/reset 1 NULL 0.001 9; fix 3 top addforce 1 0 0{RUN}", "fix 2"),
     (f"{NVE}; fix 2 top langevin 1 1 1 1; fix 3 all dt/reset 1 NULL 0.001 9{RUN}", "fix 2"),
     (f'{NVE}; fix 2 all print 5 "$(fcm(top,x))"; fix 3 top setforce 0 0 0{RUN}', "fix 2"),
 ]  # fmt: skip

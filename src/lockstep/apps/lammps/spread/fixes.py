@@ -183,12 +183,15 @@ def _deform(fix: Fix, words: list[str], duration: float) -> dict[str, Any]:
     return table
 
 
-def _order_of(pacing: Fix, fixes: list[Fix]) -> dict[str, bool]:
+def _order_of(pacing: Fix, fixes: list[Fix]) -> dict[str, Any]:
     at = fixes.index(pacing)
     is_later = {place > at for place, each in enumerate(fixes) if each.style.startswith("temp/")}
     if len(is_later) > 1:
         raise Unfit("md chooses the timestep before all thermostats or after them")
-    return {"before_rescaling": True} if True in is_later else {}
+    order: dict[str, Any] = {"before_rescaling": True} if True in is_later else {}
+    if any(each.style in FORCING for each in fixes[at:]):  # LAMMPS sets fixes up in their order.
+        order["first_forces"] = sum(each.style in FORCING for each in fixes[:at])
+    return order
 
 
 def hastened(name: str, fix: Fix) -> list[str]:

@@ -2,7 +2,6 @@
 
 from lockstep.apps.lammps.spread.fixes import (
     BAROSTATS,
-    FORCING,
     INTEGRATORS,
     RANDOM,
     WITHOUT_EFFECT,
@@ -39,13 +38,9 @@ def check(fixes: list[Fix], stage: Stage, groups: Groups, boundary: str) -> None
 
 
 def _check_reach(fix: Fix, fixes: list[Fix], groups: Groups) -> None:
-    def are_moved_by(*styles: str) -> bool:
-        return groups.cover([each.group for each in fixes if each.style in styles], fix.group)
-
-    if fix.style in RANDOM and not are_moved_by("nve", "nph"):
+    moved = [each.group for each in fixes if each.style in ("nve", "nph")]
+    if fix.style in RANDOM and not groups.cover(moved, fix.group):
         raise Unfit("md needs a `fix nve` on all atoms of this thermostat")
-    if fix.style == "dt/reset" and not are_moved_by("nve", "nvt", *BAROSTATS):
-        raise Unfit("md lets only atoms that a fix integrates limit the timestep")
     if fix.style in BAROSTATS and not groups.cover([fix.group], "all"):
         raise Unfit("md needs a barostat to move all atoms")
 
@@ -65,6 +60,4 @@ def _clash(fix: Fix, other: Fix, is_later: bool) -> str | None:
         return "md gives each atom one such thermostat"
     if fix.style in _RESCALING and other.style == "move":
         return "md's thermostats leave those out"
-    if fix.style == "dt/reset" and other.style in FORCING and is_later:
-        return "md would count that force where a run begins: swap the lines"
     return None
