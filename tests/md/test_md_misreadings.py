@@ -171,3 +171,15 @@ def test_a_labs_potential_travels_to_nodes_without_its_variable(tmp_path, monkey
     monkeypatch.delenv("LAMMPS_POTENTIALS")
     monkeypatch.setattr(lockstep, "earlier_identity", lambda: submitted)
     assert loading.load(tmp_path / "run.toml", copies).identity == submitted
+
+
+def test_a_table_that_a_potential_file_names_travels(tmp_path):
+    (table := tmp_path / "tables/angle.txt").parent.mkdir()
+    rows = "".join(f"{n + 1} {n} {(n - 90) ** 2 / 1e4} {(90 - n) / 5e3}\n" for n in range(181))
+    table.write_text(f"# angles\nBEND\nN 181\n\n{rows}")
+    entry = "Si Si Si 2.17 2.1 1.8 21 1.2 -0.33 7.05 0.6 4 0 0 tables/angle.txt BEND linear 181"
+    (tmp_path / "own.sw").write_text(f"# silicon\n{entry}\n")
+    atoms = jostled((4, 4, 4), 4.2)
+    ours, theirs = against_lammps(tmp_path, *atoms, "sw/angle/table", ["* * own.sw Si"])
+    assert ours.potential_energy == pytest.approx(theirs.potential_energy, rel=1e-9)
+    assert table.resolve() in loading.fixed_inputs()

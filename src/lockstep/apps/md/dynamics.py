@@ -133,7 +133,8 @@ class Dynamics(Integrator):
         if not skin >= _SKIN_MIN * cutoff * (self._stage.timesteps_per_step > 1):
             raise BlowUp(
                 f"the box has shrunk by {1 - least:.1%} within one step, at timestep {timestep}; "
-                "give the barostat a longer damping, or the stage fewer timesteps_per_step"
+                "go on with the last snapshot as a new run's input, and give the barostat a longer "
+                "damping, or the stage fewer timesteps_per_step"
             )
         _scale(points[:-1], chart, scales)
         return skin, shared[DT] / least

@@ -159,7 +159,8 @@ class Staging:
             if count > 1 and frame.lengths[axis] < count * frame.cutoff:
                 raise BlowUp(
                     f"the box has shrunk until its {count} partitions along {'xyz'[axis]} are "
-                    "narrower than the cutoff; start again with a coarser grid"
+                    "narrower than the cutoff; go on with the last snapshot as a new run's input, "
+                    "and a coarser grid"
                 )
         division = self._widened(frame, system.cutoff * shrink / (1 - shrink))
         planned = (self._earlier if is_new and self._earlier else self)._planned

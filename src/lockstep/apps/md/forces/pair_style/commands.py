@@ -9,7 +9,7 @@ import shlex
 import sys
 import tempfile
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import lockstep
@@ -20,6 +20,7 @@ from lockstep.apps.md.periodic_table import by_label, by_number
 _LABEL = re.compile(r"[A-Za-z].*")
 _TYPES = re.compile(r"\d*\*?\d*")
 _LAB = "folders of potentials"
+_NAMING_TABLES = ("sw/angle/table", "threebody/table")  # Their files name further ones.
 _PLAIN_HYBRIDS = ("hybrid", "hybrid/overlay")
 _PLAIN_MODIFIERS = {"mix", "shift", "tail"}  # No style that has a kernel reads these.
 
@@ -32,6 +33,8 @@ class Commands:
         self.name = f"pair_style {self.style[0]}"
         words = dict.fromkeys(word for line in self._lines for word in line[1:])
         self.files = {word: path for word in words if (path := find_file(word))}
+        naming = () if self.parts.isdisjoint(_NAMING_TABLES) else self.files.values()
+        self._tables = {word: path for word in _names_in(naming) if (path := find_file(word))}
 
     @property
     def _lines(self) -> list[list[str]]:
@@ -129,6 +132,11 @@ class Commands:
                 plain = re.sub(r"[^\w.+-]", "_", word, flags=re.ASCII)
                 names[word] = word if plain == word else f"{index}_{plain[-100:]}"
                 Path(names[word]).symlink_to(path)
+            for word, path in self._tables.items():
+                link = Path(word).absolute()
+                if ".." not in link.parts and link.is_relative_to(Path.cwd()) and not link.exists():
+                    link.parent.mkdir(parents=True, exist_ok=True)
+                    link.symlink_to(path)
             yield [" ".join(_quoted(names.get(w, w)) for w in line) for line in self._lines]
 
 
@@ -141,6 +149,12 @@ def _words(key: str, text: str) -> list[str]:
     if not words:
         raise ProgramError(f"{key} is empty")
     return words
+
+
+def _names_in(files: Iterable[Path]) -> list[str]:
+    """The words before those that say how to read a table."""
+    text = re.sub("#.*", "", "\n".join(file.read_text("latin-1") for file in files))
+    return re.findall(r"(\S+)\s+\S+\s+(?:linear|spline)\b", text)
 
 
 def _quoted(word: str) -> str:
