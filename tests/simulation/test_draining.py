@@ -110,3 +110,13 @@ def test_a_node_without_partitions_finishes_its_tasks_before_it_is_drained():
     assert resting.drain(story, guest) == []
     story.wait(1)
     assert guest.interrupted == 0 and guest.name not in story.record.plan.workers
+
+
+def test_a_run_that_is_losing_a_node_says_so_and_does_not_blame_its_program():
+    story = Story(policy="auto", partitions=8, costs_s=(3, 1), steps=99).reach(5)
+    leaving = story.hosts[3].name
+    story.spawn(story.request(client.Drain(leaving)))
+    story.wait(2)
+    assert story.reason.startswith(f"handing {leaving} over")
+    story.run_until(lambda: "efficiency" in story.reason, limit_s=300, every_s=0.5)
+    assert leaving not in story.record.plan.owners and leaving not in story.reason

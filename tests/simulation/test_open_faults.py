@@ -2,6 +2,7 @@
 
 import pytest
 
+from lockstep.controller.core.sharing.fair_share import Demand
 from lockstep.protocol.record import Phase
 from tests.promises.history import Elected, Granted, of
 from tests.simulation import faults
@@ -43,3 +44,12 @@ def test_no_grant_of_a_replaced_ledger_s_leader_is_accepted():
     story.wait(5)
     new = of(story.history, Elected)[-1]
     assert all(each.ledger == new.ledger for each in of(story.history, Granted) if each.at > new.at)
+
+
+@pytest.mark.xfail(strict=True, reason="a run's demand is averaged over only about one step")
+def test_the_demand_of_a_run_with_constant_costs_stands_still():
+    demand, planned = Demand(16, 16, 16, 0.0), set()
+    for tick in range(1, 400):  # Each step has 3 s of parallel tasks, and 3 s of a serial one.
+        demand.sample(32 if tick % 12 < 6 else 1, 6.0, tick / 2)
+        planned |= {round(demand.cores)} if tick > 200 else set()
+    assert len(planned) == 1

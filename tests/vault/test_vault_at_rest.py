@@ -246,4 +246,4 @@ def test_a_record_of_a_later_release_is_not_read_by_guessing(lab):
     node.keep(format=RECORD_FORMAT + 1)
     node.kill()
     node.launch(stderr=subprocess.PIPE)
-    assert b"needs a newer Lockstep" in node.process.communicate()[1]
+    assert b"needs a newer Lockstep" in node.process.communicate(timeout=60)[1]

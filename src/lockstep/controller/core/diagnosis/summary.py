@@ -7,6 +7,7 @@ from lockstep.controller.core.repair import shortage
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.protocol.control import REPORT_EVERY_S
 from lockstep.protocol.record import Phase
+from lockstep.words import few
 
 _MEASURING = "measuring its first steps"
 _SATURATED = 0.5
@@ -77,6 +78,12 @@ def _bottleneck(run: Coordinator, roster: Membership, nodes: dict[str, NodeState
         return "publishing its last steps"
     if (window := run.accounts.breakdown.window()) is None:
         return _MEASURING
+    rationed, crew = f"; {run.rationed}" if run.rationed else "", set(record.plan.crew)
+    # Figures from nodes that it is losing, or has lost, would blame the program.
+    if leaving := sorted(record.plan.owners - crew):
+        return f"handing {few(leaving)} over, within four steps{rationed}"
+    if any(any(core_s) for name, core_s in window.nodes.items() if name not in crew):
+        return f"measuring its steps on fewer nodes{rationed}"
     if roster.starved and window.efficiency < WELL_USED:
         cause = f"overloaded: the nodes wait for a CPU, and report {roster.late_s:.1f} s late"
     else:
@@ -84,7 +91,6 @@ def _bottleneck(run: Coordinator, roster: Membership, nodes: dict[str, NodeState
         cause = run.accounts.breakdown.judge(
             window, lambda before: Bottleneck(record, window, nodes, cores).verdict(before)
         ).line
-    rationed = f"; {run.rationed}" if run.rationed else ""
     return f"{cause}{rationed} (efficiency now {window.efficiency:.0%})"
 
 
