@@ -193,8 +193,8 @@ def p2_ordered(history):
 
 
 def _may_have_stepped_back(history, denial):
-    """After the loss of a disk or the ledger, until the run has got beyond where it then was."""
-    losses = [each.at for each in of(history, Destroyed, LedgerReplaced) if each.at < denial.at]
+    """After the ledger was replaced, until the run has got beyond where it then was."""
+    losses = [each.at for each in of(history, LedgerReplaced) if each.at < denial.at]
     if not losses:
         return False
     frontiers = [each for each in of(history, Frontier) if each.run == denial.run]

@@ -76,6 +76,10 @@ BAD = {
         "P1",
         [*saved(1, 0), h.Retracted(2, "r", 0), ended(line(0, snapshot=8))],
     ),
+    "it is denied after the loss of a disk": (
+        "P2",
+        [SEEN, h.Destroyed(40, "n9"), h.Denied(60, "bob", "r", 0)],
+    ),
     "a reader is denied a result": ("P2", [SEEN, h.Denied(35, "bob", "r", 0)]),
     "it is denied after the run has got over a loss": (
         "P2",

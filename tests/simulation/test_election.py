@@ -39,7 +39,7 @@ def test_a_controller_of_another_release_leaves_the_lead_to_the_others():
     odd, other = (each for each in story.controllers.values() if each is not story.leader)
     odd.core._version = "0.0.1"
     story.wait(2)
-    other.core.election._abstain_until = story.clock.now + 4  # So that it would lose the race.
+    other.core.election._abstain_until = other.now + 4  # So that it would lose the race.
     story.begin(faults.kill_leader, 100)
     story.run_until(lambda: story.leader is other, limit_s=20)
     assert other.core.election.term.epoch == 2

@@ -58,7 +58,7 @@ def test_snapshots_are_deleted_again_although_a_result_is_lost_for_good():
     story, last, other = left_alone(steps=100)
     give_up(story, other)
     last.stop()
-    last.disk.corrupt(keys := [story.record.key(Kind.RESULT, 5, 0)])
+    last.disk.erase(keys := [story.record.key(Kind.RESULT, 5, 0)])
     story.begin(faults.empty_disk, 1, other)
     story.audit.destroyed(last, keys)
     for host in story.hosts:

@@ -207,3 +207,17 @@ def test_a_restored_ledger_does_not_undo_the_cancel_of_a_queued_run():
     world.clock.run_for(40)
     record = world.leader.core.leader.docket.runs[RUN].record
     assert (record.phase, record.published) == (Phase.CANCELLED, -1)
+
+
+def test_a_restored_ledger_takes_no_order_before_it_has_heard_a_node():
+    story = Story(nodes=2, steps=999).reach(3)
+    backup, story.owners[RUN].holds = dict(story.ledger.keys), 1
+    story.reach(8)
+    for host in story.hosts:
+        story.begin(faults.lose_power, 15, host)
+    story.begin(faults.kill_controllers, 1)
+    story.begin(faults.restore_ledger, 0.5, backup)
+    story.spawn(story.request(client.Cancel(RUN)), 8)
+    story.wait(30)
+    record = story.leader.core.leader.docket.runs[RUN].record
+    assert record.phase is Phase.CANCELLED and record.published >= 8

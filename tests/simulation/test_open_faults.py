@@ -5,7 +5,7 @@ import pytest
 from lockstep.controller.core.sharing.fair_share import Demand
 from lockstep.protocol.record import Phase
 from tests.promises.history import Elected, Granted, of
-from tests.simulation import faults
+from tests.simulation import faults, resting
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.world import World
@@ -53,3 +53,17 @@ def test_the_demand_of_a_run_with_constant_costs_stands_still():
         demand.sample(32 if tick % 12 < 6 else 1, 6.0, tick / 2)
         planned |= {round(demand.cores)} if tick > 200 else set()
     assert len(planned) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a backup looks current until a node that knows more is up")
+def test_a_restored_ledger_does_not_deny_results_that_were_seen():
+    story = Story(nodes=2).reach(3)
+    backup = dict(story.ledger.keys)
+    story.reach(8)
+    story.begin(faults.kill_controllers, 1)
+    story.begin(faults.restore_ledger, 0.5, backup)
+    for host in story.hosts:
+        host.stop()
+    story.wait(15)
+    [status] = resting.cluster_status(story).runs
+    assert status.record.published >= 8 or status.incomplete

@@ -1,0 +1,11 @@
+# A restored ledger took orders before it had heard any node
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** The control host came up some seconds before the nodes. A revoked administrator deleted a run, and a confirmed cancel was dropped.
+
+**Cause.** The leader held users back for 2.5 s from its election, whether or not a node had come.
+
+**Fix.** It changes nothing for a user until a node has said hello, and then waits for the first nodes' records. So no run can be cancelled or deleted while every node is off.
+
+**Test.** `test_a_restored_ledger_takes_no_order_before_it_has_heard_a_node`.
