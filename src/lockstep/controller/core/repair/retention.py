@@ -55,7 +55,7 @@ def at_risk(
     if not (steps and _need_for_results(record, roster, meters, node)):
         return snapshots
     what = "results and kept snapshots" if record.keeping else "results"
-    return " and ".join(filter(None, (snapshots, f"its share of the {what} of {span(steps)}")))
+    return " and ".join(filter(None, (f"its share of the {what} of {span(steps)}", snapshots)))
 
 
 def _need_for_results(
