@@ -1,6 +1,7 @@
 """What legal programs publish and carry, in the forms that the manual allows."""
 
 import operator
+import time
 
 import numpy as np
 import pytest
@@ -27,6 +28,27 @@ def test_what_every_partition_makes_alike_is_published():
         step.publish("file", lockstep.task(lambda _: lockstep.File(b"x", ".txt"))(step.counter))
 
     assert results(analyse, steps=2)[1] == {"step": 1, "sum": 4, "plain": 1, "file": b"x"}
+
+
+def test_values_of_a_gather_and_of_a_sum_are_published_side_by_side():
+    def analyse(step):
+        gathered, summed = same(step.gather(1)), add(step.allsum([1]), 1)
+        step.publish("both", [gathered, summed])
+        step.publish_all({"gathered": gathered})
+        step.publish_all({"summed": summed})
+
+    [result] = results(analyse)
+    assert result == {"step": 0, "both": [[1, 1, 1], 4], "gathered": [1, 1, 1], "summed": 4}
+
+
+@lockstep.task
+def dated(value):
+    return f"{value} at {time.monotonic_ns()}"
+
+
+def test_a_file_of_equal_calls_may_differ_in_its_date():
+    [result] = results(lambda step: step.publish("plot", dated(step.allsum([1]))))
+    assert result["plot"].startswith("3.0 at ")
 
 
 @pytest.mark.parametrize("partitions", [1, 3, 40])

@@ -75,6 +75,19 @@ def test_a_resumed_program_object_gives_its_state_the_mended_class(tmp_path):
         python(tmp_path, "walk.py")
     lines = (tmp_path / "out/results.jsonl").read_text().splitlines()
     assert [json.loads(line)["x"] for line in lines] == [1, 2, 102, 202]
+    read = "import lockstep; print(lockstep.read_snapshot('out').piece(0)['state'].advanced().x)"
+    assert python(tmp_path, "-c", read) == "302\n"
+
+
+def test_a_class_that_a_task_makes_is_not_taken_for_the_scripts_of_that_name(tmp_path):
+    write_walk(tmp_path, "1", "1")
+    text = (tmp_path / "walk.py").read_text()
+    other = "lambda state: type('State', (), {'x': 7})()"
+    (tmp_path / "walk.py").write_text(text.replace("lambda state: state.advanced()", other))
+    python(tmp_path, "walk.py")
+    read = "import lockstep; print(lockstep.read_snapshot('out').piece(0)['state'].x)"
+    assert json.loads((tmp_path / "out/results.jsonl").read_text())["x"] == 7
+    assert python(tmp_path, "-c", read) == "7\n"
 
 
 def test_a_kept_block_of_the_programs_own_class_is_read(tmp_path):

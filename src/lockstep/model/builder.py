@@ -29,7 +29,7 @@ active: "Builder | None" = None
 class Block:
     """A value that will exist: pass it to tasks, which receive the value itself."""
 
-    __slots__ = ("_builder", "_load", "_turn", "_value", "depth", "made_here", "reduced", "slot")
+    __slots__ = ("_builder", "_load", "_turn", "_value", "depth", "recipe", "reduced", "slot")
 
     def __init__(
         self,
@@ -45,7 +45,7 @@ class Block:
         self.slot = slot
         self.depth = 0  # Of the tasks that read it: see `Task.depth`.
         self.reduced = reduced  # It derives from reductions alone, so it is the same everywhere.
-        self.made_here = False  # By a task, whose plain arguments may differ among partitions.
+        self.recipe = b""  # Then a digest of the calls that made it, whose arguments may differ.
 
     @property
     def value(self) -> Any:
@@ -224,7 +224,10 @@ class Builder:
         task = Task(name, call, inputs, blocks[0].slot, count, self.rank, controls, wide=wide)
         task.depth = max((block.depth for block in self._used), default=0)
         for block in blocks:
-            block.depth, block.made_here = task.depth + 1, True
+            block.depth = task.depth + 1
+            if block.reduced:
+                made = [call, *(each.recipe for each in self._used)]
+                block.recipe = xxhash.xxh3_128_digest(b"".join(made), block.slot - task.output)
         self.graph.tasks.append(task)
         self.busy = True
         return blocks
@@ -238,7 +241,7 @@ class Builder:
         if self.own(parent).slot == ELSEWHERE:
             return parent
         [block] = self.blocks(1, parent.reduced)
-        block.depth, block.made_here = parent.depth, parent.made_here
+        block.depth, block.recipe = parent.depth, parent.recipe
         self.graph.views.append(View(block.slot, parent.slot, index, count))
         return block
 

@@ -46,7 +46,7 @@ def repeat(builder: Builder, times: int, body: Callable[[Any, Any], Any], state:
     graph.loops.append(Loop(times, inner, firsts, constants + last, base, ranks, len(graph.tasks)))
     finals = builder.blocks(len(firsts))[len(outer) :]
     for index, (final, end) in enumerate(zip(finals, ends, strict=True)):
-        final.reduced, final.made_here = end.reduced, end.made_here
+        final.reduced, final.recipe = end.reduced, end.recipe
         if end is stand_ins[index]:
             finals[index] = initial[index]  # It may have a checksum already.
     return _shaped(state, finals)

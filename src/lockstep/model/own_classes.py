@@ -1,15 +1,17 @@
 """Gives a stored block the classes that its program has now.
 
-A block names the classes of a program's file, and holds those of a script or notebook whole,
-with the code that they had when it was written.
+A block names the program's classes. Those of a script or notebook it also holds whole, for a
+reader that lacks the script.
 """
 
 import functools
 import io
 import pickle
 import sys
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
+
+import cloudpickle
 
 from lockstep.errors import LockstepError
 from lockstep.model.program import Program
@@ -41,22 +43,24 @@ class _Unpickler(pickle.Unpickler):
         if module == MODULE_NAME:
             outer, *inner = name.split(".")
             return functools.reduce(getattr, inner, _defined(outer))
-        found = super().find_class(module, name)
-        # Every stored pickle uses these names, so cloudpickle cannot change them.
-        if module.startswith("cloudpickle"):
-            if name in ("_make_skeleton_class", "_make_skeleton_enum"):
-                return functools.partial(_class, found)
-            if name == "_class_setstate":
-                return functools.partial(_fill, found)
-        return found
+        return super().find_class(module, name)
 
 
-def _class(make: Callable[..., type], kind: Any, name: str, *rest: Any) -> type:
-    return _of_script.get(name) or make(kind, name, *rest)
+def reduce(value: object) -> tuple[Any, ...] | None:
+    """For a pickler of blocks. None unless the value is a class that came with the program."""
+    if isinstance(value, type) and _of_script.get(value.__name__) is value:
+        return _script_class, (value.__name__, _whole(value))
+    return None
 
 
-def _fill(fill: Callable[..., Any], kind: type, state: Any) -> Any:
-    return kind if _of_script.get(kind.__name__) is kind else fill(kind, state)
+@functools.cache
+def _whole(kind: type) -> bytes:
+    return bytes(cloudpickle.dumps(kind))
+
+
+def _script_class(name: str, whole: bytes) -> Any:
+    """Stored blocks name this function."""
+    return _of_script.get(name) or pickle.loads(whole)
 
 
 def _defined(name: str) -> Any:

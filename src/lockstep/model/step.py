@@ -305,7 +305,7 @@ class AnalysisStep(Step):
     def __init__(self, *args: Any) -> None:
         super().__init__(*args)
         self._published: list[tuple[str | None, Block]] = []
-        self._to_compare: list[tuple[str | None, Block]] = []  # All partitions must make the same.
+        self._to_compare: list[tuple[str | None, bytes, Block]] = []  # See `tally`.
         self._carried: dict[str, Block] = {}
         self._carrying: set[str] = set()  # Also the names that only partition 0 keeps.
 
@@ -349,8 +349,8 @@ class AnalysisStep(Step):
         inside = [each for each in builder.blocks_in(block) if each.slot != ELSEWHERE]
         if self.partition and not all(each.reduced for each in inside):
             raise of_one_partition(name)
-        made = (each for each in inside if each.reduced and each.made_here)
-        self._to_compare += [(name, each) for each in made if self.partitions > 1]
+        made = (each for each in inside if each.recipe)
+        self._to_compare += [(name, each.recipe, each) for each in made if self.partitions > 1]
         if self.partition == 0:
             if not isinstance(block, Block):
                 block = builder.copy(block)  # Now, since the caller may go on to change it.

@@ -84,7 +84,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> tuple[Callable[..., Any], tuple[Any, ...]] | Any:
         numeric = isinstance(value, np.ndarray | np.generic)
         if not numeric or padding.unused_bytes(value.dtype) is None:
-            return super().reducer_override(value)
+            return own_classes.reduce(value) or super().reducer_override(value)
         copy = np.array(value, order="A", subok=True)
         padding.clear(np.asarray(copy))
         if isinstance(value, np.generic):
