@@ -105,6 +105,13 @@ STAYING = [  # A script, and the line that keeps it on one node.
     (f"{SLAB}; fix 1 all nve; thermo_style custom step; dump d all atom 5 d{RUN}", "dump d"),
     (f"{SLAB}; fix 1 all nve{RUN}", "run 10"),
     (f"{NVE}{RUN}; fix 2 all dt/reset 1 NULL 1 0.1; run 0; unfix 2; run 7", "run 7"),
+    (f"{NVE}; dump d all atom 10 d.*{RUN}; reset_timestep 5{RUN}", "dump d"),
+    (f"{NVE}; fix 2 all ave/time 5 1 5 c_thermo_pe start 10; minimize 0 0 5 99{RUN}", "minimize"),
+    (f"{NVE}{RUN}; run 0 pre no; group hot region low{RUN}", "run 0"),
+    (f"{NVE}{RUN}; write_data d noinit; group hot region low{RUN}", "write_data"),
+    (f"{NVE}; variable a atom atan2(xcm(all,y),x); dump d all custom 5 d v_a{RUN}", "dump d"),
+    (f"{NVE}; compute t all temp; fix 2 all temp/csvr 1 1 1 1; fix_modify 2 temp t; uncompute t; "
+     f"compute t top temp{RUN}", "uncompute"),
     (f"{SLAB}; {EXACT}; fix 1 all nph x 0 0 1{RUN}", "fix 1"),
     (f'{NVE}; fix 2 all temp/berendsen 1 1 1{RUN}; print "$(f_2)"', "print"),
     (f'{BULK}; fix 1 all nvt temp 1 1 1{RUN}; variable e equal ecouple; print "$e"', "print"),

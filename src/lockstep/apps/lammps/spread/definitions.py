@@ -69,6 +69,10 @@ class Definitions:
                 self._clear(line)
             case ["minimize", *_]:
                 self.set_ups += 1
+                if any(
+                    f.style == "ave/time" and "start" in f.arguments for f in self.fixes.values()
+                ):
+                    raise Unfit("md needs a `fix ave/time` with `start` to come after it")
             case ["run", *_]:
                 self.set_ups += 1
                 self.note_set_up(self.instance.timestep, False)
@@ -134,7 +138,7 @@ class Definitions:
                 self.fixes[name] = Fix(line, group, style, rest, self.spacing())
                 vocabulary.fixes[name] = Defined(group, style, rest)
             case ["fix_modify", name, "temp", compute] if self._is_its_own(name, compute):
-                pass
+                self.fixes[name] = self.fixes[name]._replace(thermometer=compute)
             case ["fix_modify", name, *_]:
                 self.fixes[name] = self.fixes[name]._replace(line=line, style="modified")
             case ["unfix", name]:
@@ -142,6 +146,8 @@ class Definitions:
             case ["compute", name, group, style, *rest]:
                 vocabulary.computes[name] = Defined(group, style, rest)
             case ["uncompute", name]:
+                if any(fix.thermometer == name for fix in self.fixes.values()):
+                    raise Unfit("md cannot give a thermostat another temperature")
                 vocabulary.computes.pop(name, None)
             case ["dump", name, *rest]:
                 self.dumps[name] = Dump(line, rest, self.lammps.extract_setting("ntypes"))

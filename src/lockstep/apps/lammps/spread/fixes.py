@@ -38,6 +38,7 @@ class Fix(NamedTuple):
     spacing: Spacing  # Of the lattice, when the fix was defined.
     began: int | None = None  # The timestep at which its first run did.
     is_set_up: bool = False  # By a `run 0`.
+    thermometer: str | None = None  # From `fix_modify`.
 
 
 class Unfit(Exception):

@@ -145,6 +145,8 @@ class Gap:
         reports.file_name(words[3 if words[0] == "write_dump" else 1])
         if any(fix.style == "property/atom" for fix in defined.fixes.values()):
             raise Unfit("md does not write what `fix property/atom` holds")
+        if "noinit" in words[2:]:
+            raise Unfit("md has no equivalent of the keyword noinit")
         if words[0] in _WRAPPING:
             defined.vocabulary.faces.stray = 0.0
         try:
@@ -159,6 +161,7 @@ class Gap:
         )
 
     def _run_0(self, words: list[str]) -> None:
+        options(words[2:], post="yes no", pre="yes")
         active = [*self._defined.fixes.values()]
         if any(fix.style in ("print", "ave/time") for fix in active):
             raise Unfit("md has no equivalent of `run 0` with a fix that writes")

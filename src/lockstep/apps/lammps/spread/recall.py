@@ -23,7 +23,7 @@ _IN_RESTARTS = ("nvt", "npt", "nph", "temp/berendsen", "temp/rescale", "temp/csv
 _OF_THE_PAST = re.compile(r"\b(ecouple|econserve|nbuild|ndanger)\b")
 _OF_THE_RUN = re.compile(r"\b(elapsed|elaplong|ramp|vdisplace|swiggle|cwiggle)\b")
 _OF_FORCES = re.compile(r"\b(f[xyz]|fcm|fmax|fnorm|torque|f_\w+)\b")
-_DIRECTION = re.compile(r",\s*[xyz]\b")  # As in xcm(all,x).
+_DIRECTION = re.compile(r"\b([xvf]cm|angmom|torque|omega)\(\w+,\s*[xyz]")
 
 
 def is_stateless(compute: Defined) -> bool:
@@ -62,8 +62,7 @@ def check_places(commands: list[str], faces: Faces, regions: Regions) -> None:
         faces.check_columns(re.findall(r"\bbound\(\w+,\s*([xyz])", command))
         match [*map(unquoted, words_of(command))]:
             case ["variable", _, "atom", formula]:
-                formula = _DIRECTION.sub("", formula) if "cm(" in formula else formula
-                faces.check_columns(re.findall(r"\w+", formula))
+                faces.check_columns(re.findall(r"\w+", _DIRECTION.sub("", formula)))
             case ["compute", _, _, "reduce" | "reduce/region" | "property/atom", *inputs]:
                 faces.check_columns(inputs)
             case ["velocity" | "displace_atoms", _, "ramp", _, low, high, axis, *_]:

@@ -77,6 +77,8 @@ class Dump:
         every, at_first, file = period(self.words[2]), self.is_due(first), self.words[3]
         due = [first] * at_first + [first - first % every + every, last - last % every]
         if due := [at for at in due if first + (not at_first) <= at <= last]:
+            if min(due) == self.written_at:
+                raise Unfit("LAMMPS would end this dump at a timestep that it has had before")
             frame.opens_at = min(due) if self.written_at is None else None
             self.written_at = max(due)
         stays_empty = self.written_at is None and not self.has_run and "*" not in file
