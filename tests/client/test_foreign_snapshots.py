@@ -45,6 +45,10 @@ def test_export_and_render_run_no_code_from_a_snapshot(cli, tmp_path, app):
     cli("run", tmp_path / "trap.py", "--inline", "--out", out)
     for command, file in (("export", "atoms.data"), ("render", "view.toml")):
         assert "could run code" in cli(command, out, tmp_path / file, code=1)
+    if app == "md":
+        branch = 'app = "md"\nsteps = 1\ninput = "out/snapshots/step-000000.snapshot"\n'
+        (tmp_path / "branch.toml").write_text(branch)
+        assert "could run code" in cli("run", tmp_path / "branch.toml", "--inline", code=1)
     assert not mark.exists()
     lockstep.read_snapshot(out).piece(0)["header"]  # A researcher's own objects still open.
     assert mark.exists()
