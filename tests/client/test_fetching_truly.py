@@ -303,6 +303,17 @@ def test_a_resume_outlasts_a_pause_that_is_under_way(cluster, tmp_path):
     assert run.wait().record.published == 11
 
 
+def test_a_mended_program_does_not_wait_for_a_pause_that_never_comes(cluster, tmp_path):
+    run = at_gate(cluster, tmp_path, 5)
+    run.pause(wait=False)
+    with ThreadPoolExecutor() as pool:
+        try:
+            pool.submit(run.resume, model(tmp_path, 10, 5)).result(120)
+        finally:
+            (tmp_path / "gate").touch()
+    assert [each["x"] for each in run] == [1, 2, 3, 13, 23]
+
+
 def test_a_resume_that_fails_leaves_a_running_run_going(cluster, tmp_path, monkeypatch):
     def fail(*_):
         raise lockstep.LockstepError("the program could not be stored")

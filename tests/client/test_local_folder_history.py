@@ -63,6 +63,30 @@ def test_copies_of_a_folder_do_not_share_the_nodes_data(cli, tmp_path):
     assert xs(late) == [1, 2]
 
 
+def test_a_copy_does_not_give_changed_code_the_steps_that_the_original_has_made_since(
+    cli, tmp_path
+):
+    out, copy = tmp_path / "out", tmp_path / "copy"
+    command = (
+        "run",
+        model(tmp_path, 1, 6, gated=2),
+        *SMALL,
+        "--out",
+        out,
+        "--data",
+        tmp_path / "d",
+    )
+    cli.await_lines(process := cli.start(*command), out, 2)
+    process.terminate()
+    process.wait(120)
+    shutil.copytree(out, copy, symlinks=True)
+    (tmp_path / "gate").touch()
+    cli(*command)
+    for _ in range(2):
+        assert "a copy of" in cli("run", model(tmp_path, 5, 8), *SMALL, "--out", copy, code=1)
+    assert xs(copy) == [1, 2]
+
+
 def test_a_new_run_moves_the_files_of_the_one_before_aside(cli, tmp_path):
     out = tmp_path / "out"
     cli("run", model(tmp_path, 1, 3, "keep_last=True"), *SMALL, "--out", out)
@@ -97,7 +121,7 @@ def test_logs_of_a_run_that_is_under_way_or_was_killed(cli, tmp_path):
 
 
 SCRIPT = """
-import dataclasses, enum, sys
+import dataclasses, enum, typing
 import numba, numpy as np
 import lockstep
 
@@ -105,14 +129,17 @@ class Mode(enum.Enum):
     FAST = {enum}
 
 @dataclasses.dataclass
-class Settings:
+class Settings(typing.Generic[typing.TypeVar("T")]):
+    draw: object = np.random.rand if {draws} else None
     names: frozenset = frozenset("abcdefgh")
     mode: Mode = dataclasses.field(default=Mode.FAST, metadata={{"unit": {unit}}})
 
-@numba.njit("f{width}(f8)")
+@numba.njit("f{width}(f8)", fastmath={{"nnan", "ninf", "nsz", "arcp"}})
 def kernel(x):
     return x + {kernel}
 
+if {random} > 1:
+    np.random.seed({random})
 SETTINGS, TABLE = Settings(), np.full(3, {table})
 
 @lockstep.task
@@ -145,6 +172,8 @@ def test_a_program_object_is_told_from_others_like_a_file(tmp_path):
             "enum": 1,
             "unit": 1,
             "width": 8,
+            "random": 0,
+            "draws": False,
         } | changes
         (tmp_path / name).write_text(SCRIPT.format(**values))
         environment = os.environ | {"PYTHONHASHSEED": seed}
@@ -160,6 +189,9 @@ def test_a_program_object_is_told_from_others_like_a_file(tmp_path):
     del record["versions"][0]["manifest"]["other_files"]  # As an earlier release wrote it.
     path.write_text(json.dumps(record | {"name": "program"}))
     assert run(seed="2") == "[1, 2]\n" and "another version" in run(rate=4)
+
+    shutil.rmtree(tmp_path / "out")
+    assert run(draws=True) == run(draws=True) and "another version" in run(draws=True, random=7)
 
 
 @pytest.mark.parametrize("had_digest", [False, True])

@@ -9,7 +9,7 @@ import re
 import secrets
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from lockstep import durable
@@ -19,6 +19,8 @@ from lockstep.locks import flock
 
 _OWNER = "owner"
 _LOCK = "lock"
+_TURN = "turn"
+_AHEAD = "ahead"
 _NAME = re.compile(r"lockstep-[0-9a-f]{8}")
 
 
@@ -38,7 +40,10 @@ def using(out: Path, data: Path | None, resuming: bool) -> Iterator[Path | None]
         raise LockstepError(f"the run was saved in {kept}, and cannot resume from {target}")
     target.mkdir(parents=True, exist_ok=True)
     if (target / _OWNER).exists() and not _owns(out, target):
+        is_ahead = _read(target / _TURN) != _read(out / folder.DATA_TURN)
         target = _copy(target)
+        if is_ahead:
+            durable.replace_file(target / _AHEAD, b"")
     with _locked(target):
         durable.replace_file(target / _OWNER, b" ".join(_identity(out)) + b"\n")
         if target != before:
@@ -47,13 +52,39 @@ def using(out: Path, data: Path | None, resuming: bool) -> Iterator[Path | None]
             draft.symlink_to(target)
             draft.replace(link)
             durable.sync(link.parent)
-        yield target
+        _take_turn(out, target)
+        try:
+            yield target
+        finally:  # For a copy that was made meanwhile.
+            with suppress(OSError):
+                if _owns(out, target):
+                    _take_turn(out, target)
+
+
+def is_ahead(out: Path) -> bool:
+    """Whether the folder is a copy whose original had run again when the data was copied."""
+    return (out / folder.DATA_LINK / _AHEAD).exists()
+
+
+def accept(out: Path) -> None:
+    """The data's later steps are the folder's own from now on."""
+    (out / folder.DATA_LINK / _AHEAD).unlink(missing_ok=True)
 
 
 def remove_target(out: Path) -> None:
     target = (out / folder.DATA_LINK).resolve()
     if _NAME.fullmatch(target.name) and (target / _OWNER).is_file() and _owns(out, target):
         shutil.rmtree(target)
+
+
+def _take_turn(out: Path, target: Path) -> None:
+    turn = secrets.token_hex(8).encode()
+    for path in (target / _TURN, out / folder.DATA_TURN):
+        durable.replace_file(path, turn)
+
+
+def _read(path: Path) -> bytes:
+    return path.read_bytes() if path.exists() else b""
 
 
 def _new_name() -> str:

@@ -37,6 +37,7 @@ TIMINGS = f"{HIDDEN}/timings.jsonl"
 LOGS = f"{HIDDEN}/logs"
 CLUSTER = f"{HIDDEN}/cluster"
 DATA_LINK = f"{HIDDEN}/data"
+DATA_TURN = f"{HIDDEN}/data-turn"  # The data has the same, unless a copy of this folder ran since.
 FORKED = f"{HIDDEN}/forked"  # Says that another history of the run has turned up.
 ACCESS_PATH = f"{HIDDEN}/access-path"  # Not a link, through which a copy could take the key.
 

@@ -40,7 +40,13 @@ _OURS = (
 )
 _OURS_HIDDEN = (
     *(folder.SEALS, folder.TIMINGS, folder.LOGS, folder.CLUSTER, folder.DATA_LINK, folder.DRAFTS),
-    *(folder.FORKED, folder.ACCESS_PATH, aside.DRAFT, f"{folder.HIDDEN}/{folder.VALUES}"),
+    *(
+        folder.DATA_TURN,
+        folder.FORKED,
+        folder.ACCESS_PATH,
+        aside.DRAFT,
+        f"{folder.HIDDEN}/{folder.VALUES}",
+    ),
 )
 _LINES = (folder.SEALS, folder.RESULTS)  # In the order in which they are written.
 

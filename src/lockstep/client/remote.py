@@ -201,9 +201,10 @@ class Run:
     ) -> RunStatus:
         """Queues a stopped run, if you like with a corrected program or one with more steps."""
         record = self.status().record
-        if record.phase.active and record.stop_after is not None:  # Or it would stop regardless.
-            record = self._until(lambda now: now.stop_after is None or now.phase.stopped).record
         if program is None and policy is None:
+            if record.phase.active and record.stop_after is not None:  # It would stop regardless.
+                log.warning("Run %s is about to stop, and is resumed once it has.", self.id)
+                self._until(lambda now: now.stop_after is None or now.phase.stopped)
             return self._leader.ask(ask.Resume(self.id))
         old = record.spec
         spec = structs.replace(old, policy=Policy.parse(policy) if policy else old.policy)

@@ -230,14 +230,17 @@ def _admit(
     if status.record.phase is not Phase.FINISHED or status.record.spec.steps < spec.steps:
         status = Run(leader, status.record.id).restart(packed, spec)
     claim(status.record)
+    data_link.accept(output.path)
     return status
 
 
 def _check_own(output: Output, record: RunRecord, packed: Packed) -> None:
     """Copies of an output folder that was run with `--data` begin with the same nodes' data."""
     assert output.provenance is not None
-    known = {packed.digest.hex(), *(each.bundle for each in output.provenance.versions)}
-    if record.spec.bundle.hex() not in known and record.published >= output.next_step:
+    bundle, known = record.spec.bundle.hex(), {v.bundle: v for v in output.provenance.versions}
+    is_ours = packed.is_same_program(bundle, known[bundle].manifest if bundle in known else None)
+    ran_elsewhere = bundle not in known or data_link.is_ahead(output.path)
+    if ran_elsewhere and not is_ours and record.published >= output.next_step:
         raise LockstepError(
             f"a copy of {output.path} has taken its run to step {record.published} with another "
             "version of the program: go on in that copy, or choose another output folder"

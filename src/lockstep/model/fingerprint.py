@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, TypeVar
 
+import numpy as np
 import xxhash
 
 from lockstep.model.pickling import Pickler
@@ -17,6 +18,7 @@ _CODE_PARTS = (
     *("co_argcount", "co_posonlyargcount", "co_kwonlyargcount", "co_code", "co_consts"),
     *("co_names", "co_varnames", "co_freevars", "co_exceptiontable", "co_name"),
 )
+_NUMBA_TYPES = ("sigs", "locals")
 _CLASS_NOTES = {"__doc__", "__firstlineno__", "__slotnames__", "_abc_impl"}
 
 
@@ -57,7 +59,9 @@ class _Walk:
         if kind.__module__.startswith("numba.") and hasattr(value, "py_func"):
             state = _by_name(value._reduce_states(), {"uuid"})
             # Numba numbers its types as they are first used.
-            return [(name, each if callable(each) else str(each)) for name, each in state]
+            return [(name, str(each) if name in _NUMBA_TYPES else each) for name, each in state]
+        if value is np.random.mtrand._rand and _is_unseeded(value):  # SciPy's objects refer to it.
+            return []
         if isinstance(value, TypeVar):
             return [value.__name__]
         reduced = self._pickler.reducer_override(value)
@@ -77,6 +81,11 @@ class _Walk:
         if isinstance(reduced, str):
             return [reduced]
         return [*reduced[:3], *(list(items or ()) for items in reduced[3:5])]
+
+
+def _is_unseeded(generator: Any) -> bool:
+    """`np.random.seed` drops the entropy that the generator began with."""
+    return generator._bit_generator.seed_seq is not None
 
 
 def _tag(kind: type) -> bytes:
