@@ -126,3 +126,21 @@ def test_a_lone_atom_is_not_taken_for_a_symmetric_one():
     assert np.isnan(
         per_atom("centrosymmetry", np.array([[1.0, 1, 1], [2, 1, 1]]), 9, GRIDS[1])
     ).all()
+
+
+@pytest.mark.parametrize(
+    "atoms",
+    [
+        (1, 178),  # One of its nearest four is among those of another.
+        pytest.param(
+            (162, 416),
+            marks=pytest.mark.xfail(
+                strict=True, reason="a neighbour's neighbour is not among the atom's nearest 32"
+            ),
+        ),
+    ],
+)
+def test_shaken_atoms_that_ovito_does_not_take_for_diamond(atoms):
+    positions, lengths = crystal("cubic_diamond", shake=0.088)
+    found = per_atom("structure", positions % lengths, lengths, (1, 1, 1))
+    assert (found[[*atoms]] == structure.OTHER).all() and np.count_nonzero(found) >= 474

@@ -115,13 +115,18 @@ def _is_bcc(shell: Array, bonds: Array) -> bool:
 
 @inlined
 def _find_second(nearest: Array, count: int, second: Array) -> bool:
-    """The three atoms that are nearest to each of the first four, if those are twelve."""
+    """The three atoms that are nearest to each of the first four, if those are twelve.
+
+    Each of the four must in turn have the central atom among its own nearest four.
+    """
     if _sum_of_lengths(nearest, 0, 4) > _DIAMOND_GAP * _sum_of_lengths(nearest, 4, 8):
         return False
-    taken, low = signed(0), simd.load(_PLACES, 0)
+    taken, low = signed(0b1111), simd.load(_PLACES, 0)
     high, never = low + F(simd.FLOATS), simd.floats(np.inf)
     for first in range(4):
-        near = _apart(nearest, 0, first) + simd.where_less(low, F(4), never)
+        near = _apart(nearest, 0, first) + simd.where_less(
+            (low - F(first)) * (low - F(first)), F(1), never
+        )
         far = _apart(nearest, simd.FLOATS, first) + simd.where_less(F(count - 1), high, never)
         for place in range(3 * first, 3 * first + 3):
             least = -simd.largest(F(0) - simd.minimum(near, far))
@@ -134,6 +139,8 @@ def _find_second(nearest: Array, count: int, second: Array) -> bool:
             far = far + simd.where_less((high - F(best)) * (high - F(best)), F(1), never)
             for row in range(4):
                 second[row, place] = nearest[row, best]
+        if -simd.largest(F(0) - simd.minimum(near, far)) < nearest[SQUARED, first]:
+            return False
     return True
 
 
