@@ -59,6 +59,7 @@ class _Elsewhere(LockstepError):
     def __init__(self, problem: str, earlier: starts.State, searched: set[str]) -> None:
         self.earlier, holders = earlier, earlier.note.holders
         self.unsearched = [name for name in holders if name not in searched]
+        holders = tuple(slurm.in_service(holders)) or holders
         super().__init__(
             f"{problem}, and {few(self.unsearched)} may still have copies of the published steps. "
             f"Submit the job with `sbatch --nodelist={','.join(holders)}` to go on from those, "
