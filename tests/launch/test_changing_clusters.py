@@ -45,6 +45,10 @@ def test_a_third_host_joins_two_that_run(tmp_path, etcd_program):
         assert names(tmp_path / "lab.state/access.pem") == ["a", "b", "c"]
         assert not (tmp_path / "data/c/etcd").exists()
 
+        for name in "ab":  # As if they had been rebooted.
+            lockstep("cluster", "host", "stop", tmp_path / f"data/{name}/share.json")
+        lockstep("cluster", "start", file)
+
         change(file, "/data", "/other")
         refused = lockstep("cluster", "start", file, check=False)
         assert refused.returncode == 1 and "other settings on a, b" in refused.stderr
@@ -76,7 +80,8 @@ def test_a_host_that_has_left_neither_fails_a_stop_nor_loses_another_clusters_da
         (second := tmp_path / "second.toml").write_text(with_c)
         lockstep("cluster", "prepare", second)
         lockstep("cluster", "host", "start", share := tmp_path / "second.state/hosts/c.json")
-        lockstep("cluster", "host", "stop", tmp_path / "lab.state/hosts/c.json")
+        ours = tmp_path / "lab.state/hosts/c.json"
+        assert "another cluster's" in refusal("cluster", "host", "stop", ours)
         (notes := tmp_path / "data/a/notes.txt").touch()
         assert "another cluster's" in lockstep("cluster", "stop", file, "--erase").stderr
         lockstep("cluster", "host", "check", share)
@@ -171,6 +176,12 @@ def test_a_restored_state_folder_revokes_the_credentials_that_it_has_forgotten(t
     assert [each["revoked"] for each in users if each["name"] == "ada"] == [True]
     lockstep("user", "add", "ada", "--out=ada-3.pem")
     lockstep("list", "--cluster=ada-3.pem")
+
+    lockstep("cluster", "stop", "--state", "state")
+    restore()
+    assert "only at the next" in refusal("user", "revoke", "ada")
+    lockstep(*local)
+    assert "revoked" in refusal("list", "--cluster=ada-3.pem")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its serial was a random one")

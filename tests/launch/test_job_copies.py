@@ -4,12 +4,14 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 from types import SimpleNamespace
 
 import pytest
 
 from lockstep.cluster import job, slurm, starts
 from lockstep.cluster.left_data import Left
+from lockstep.cluster.supervisor import lockstep_command
 from lockstep.errors import LockstepError
 from lockstep.node.cpus import usable_cpus
 from lockstep.protocol.record import Phase
@@ -74,6 +76,45 @@ def test_an_error_in_the_analysis_costs_no_saved_step(site):
     assert mended.returncode == 0, mended.stdout + mended.stderr
     assert len(before) == 5 and batch.lines()[:5] == before and len(batch.lines()) == 12
     assert not (batch.out / "superseded").exists() and not list(batch.data.glob("*/*"))
+
+
+def test_saved_steps_are_dropped_for_another_program_or_by_an_order(site):
+    """The first, only while the folder has no result."""
+    batch = Batch(site)
+    assert run_chain(batch, fails_at=0).returncode == 1
+    assert "takes over" not in run_chain(batch, fails_at=3).stdout
+    assert "add --give-up-copies" in run_chain(batch, fails_at=3).stderr
+    assert "begins at step 0" in run_chain(batch, "--give-up-copies", fails_at=3).stdout
+
+
+def test_a_takeover_that_hangs_in_the_earlier_program_goes_on_with_the_mended_one(
+    site, monkeypatch
+):
+    batch, hang = Batch(site), "(number == 3 and __import__('time').sleep(1e6) or None)"
+    (program := site / "chain.py").write_text(CHAIN.format(fails_at=hang, steps=12))
+    command = ["cluster", "job", program, batch.out, "--data", batch.data, "--stand-in"]
+    with subprocess.Popen([*lockstep_command(), *command]) as process:
+        eventually(lambda: len(batch.lines()) == 3 or process.poll() is not None, 240)
+        kill(processes_in(site))
+    before = batch.lines()
+    (site / "sitecustomize.py").write_text(
+        "import sys\n"
+        "if 'job' in sys.orig_argv:\n"
+        "    from lockstep.cluster import job\n"
+        "    job._MEND_AFTER_S = 2\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(site), prepend=":")
+    assert run_chain(batch).returncode == 0 and batch.lines()[:3] == before
+
+
+def test_the_copies_of_a_job_that_wrote_no_note_count_too(site, monkeypatch):
+    """Like those of release 0.3.0."""
+    batch = Batch(site)
+    assert run_chain(batch, fails_at=3).returncode == 1
+    next(site.glob("my out.jobs/*/job.json")).unlink()
+    shutil.rmtree(batch.checkpoints)
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4")
+    assert "n1, n2 may still have copies" in run_chain(batch).stderr
 
 
 def test_the_next_job_fetches_a_last_snapshot_that_did_not_arrive(site):
@@ -172,10 +213,13 @@ def test_other_hosts_go_on_with_the_same_results_or_by_an_order(site, monkeypatc
 )
 def test_other_hosts_do_not_simulate_a_saved_step_again_that_was_not_published(site, monkeypatch):
     batch = Batch(site)
-    if "a typo" not in run_chain(batch, fails_at=0).stderr:
+    (fault := site / "fault").touch()
+    fails_at = f"(0 if os.path.exists({str(fault)!r}) else None)"
+    if "a typo" not in run_chain(batch, fails_at=fails_at).stderr:
         pytest.fail("the first job did not get to its analysis")
+    fault.unlink()
     monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4")
-    assert run_chain(batch).returncode == 1
+    assert run_chain(batch, fails_at=fails_at).returncode == 1
 
 
 def test_a_takeover_waits_for_a_host_of_its_job_that_is_silent_for_a_while(site):

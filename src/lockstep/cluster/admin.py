@@ -49,6 +49,7 @@ def add_user(state: Path, name: str, out: Path, admin: bool = False) -> None:
     if out.exists():
         raise LockstepError(f"{out} exists already")
     controllers = access.find(state / ACCESS_FILE).controllers
+    revocations.note_wish(authority, name, revoking=False)
     access.write(out, controllers, authority.issue(role, name).read_bytes())
 
 
@@ -63,15 +64,11 @@ def revoke_user(state: Path, name: str) -> None:
         )
     if read_identity(state / ACCESS_FILE) in current:
         raise LockstepError(f"{name} is the operator, without whom nobody could revoke anyone")
-    serials = {*(each.serial for each in current), authority.next_serial(name)}
-    authority.revoke(serials)
+    revocations.note_wish(authority, name, revoking=True)
+    authority.revoke([each.serial for each in current])
     try:
         leader = Leader(access.find(state / ACCESS_FILE))
-        known = leader.survey().revoked
-        if not serials.isdisjoint(known):
-            authority.revoke(known)  # The folder was behind, and so may lack a later credential.
-            authority.revoke([authority.next_serial(name)])
-        revocations.exchange(authority, leader, known)
+        revocations.exchange(authority, leader, leader.survey().revoked)
     except Unreachable as trouble:
         raise LockstepError(
             f"{name} is revoked only at the next `cluster start` or `user revoke`, as {trouble}"

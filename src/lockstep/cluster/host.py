@@ -81,6 +81,11 @@ def runs(share: Share) -> bool:
 def stop(share: Share) -> None:
     if _is_own(share):
         daemon.stop(folder_of(share))
+    elif daemon.holder(folder := folder_of(share)) is not None:
+        raise LockstepError(
+            f"{folder} is another cluster's, or has earlier keys. To stop it all the same, "
+            f"run `lockstep cluster host stop {folder}/share.json` there"
+        )
 
 
 def erase(share: Share) -> None:

@@ -11,6 +11,7 @@ Two rules protect those steps. Copies are deleted only once the output folder ha
 them. And while a host that was not searched may have them, no published result is replaced.
 """
 
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -49,6 +50,7 @@ _DUTY = 0.01
 _LOOK_EVERY_S = 0.5
 _INQUIRE_AFTER_S = 5.0
 _ASK_SLURM_EVERY_S = 60.0
+_MEND_AFTER_S = 600.0  # A change of the program may be the cure for a task that hangs.
 _STUCK_S = 600.0
 """Slurm gives a job no new hosts, so a run that waits this long for one only wastes the others."""
 
@@ -163,6 +165,9 @@ class Job:
         packed = pack(self.file, continuing.manifest_of(self.out))
         jobs, has_lines = path.parent, self._has_all_lines(packed)
         unfinished = takeover.unfinished_run(self.out, packed)
+        saved = max(map(origins.step_of, checkpoint.saved_in(self.checkpoints)), default=-1)
+        if unfinished and folder.last_step(self.out) > saved:
+            starts.note_old_release(jobs, unfinished, only_if_killed=has_lines)
         earlier = starts.of_run(jobs, unfinished)
         if has_lines and not (earlier and earlier.note.holders):
             self.say(f"{self.out} has {self._whole(packed)}.")
@@ -293,10 +298,7 @@ class Job:
 
         def mend(run: Run) -> None:
             if (before := continuing.manifest_of(self.out)) and not self.accept_changed_inputs:
-                try:
-                    continuing.require_same_inputs(before, packed.manifest)
-                except LockstepError as error:
-                    raise RunFailed(str(error)) from None
+                continuing.require_same_inputs(before, packed.manifest)
             if packed.manifest.steps > run.status().record.reach:
                 run.restart(packed, packed.spec())
 
@@ -306,11 +308,20 @@ class Job:
             try:
                 access_file, check = state / ACCESS_FILE, _progress_check()
                 gone = _absence_check(set(cluster.hosts).difference(step.failed))
-                run = takeover.bring_to_rest(access_file, id, self.out, gone, mend, check)
+                before = folder.read_provenance(self.out)
+                last = before.versions[-1:] if before else ()
+                same = all(packed.is_same_program(each.bundle, each.manifest) for each in last)
+                after_s = math.inf if same else _MEND_AFTER_S
+                run = takeover.bring_to_rest(access_file, id, self.out, gone, mend, check, after_s)
                 self.say(f"Wrote {self._checkpoint(run)}")
-            except (Unreachable, RunFailed, OSError):
+            except (Unreachable, OSError):
                 raise  # That says nothing about the copies.
             except LockstepError as error:
+                if isinstance(error, RunFailed) and not self.give_up_copies:
+                    raise RunFailed(
+                        f"{error}\nThe saved steps stay on their hosts. If they are the cause, "
+                        "add --give-up-copies to go back to the newest checkpoint"
+                    ) from None
                 is_lost = isinstance(error, takeover.Lacking) or takeover.LOST in str(error)
                 # With a holder missing, what follows replaces no result either.
                 if not (is_lost or holders - hosts.searched or self.give_up_copies):

@@ -273,7 +273,9 @@ def _answers(state: Path) -> bool:
 def _keep_control(cluster: ClusterFile, state: Path, warn: Warn) -> ClusterFile:
     """By default a third host is a control host, which the two that run know nothing of."""
     before = len(_controllers(state))
-    if cluster.control or not 0 < before < len(cluster.hosts[:3]) or not _answers(state):
+    if cluster.control or not 0 < before < len(cluster.hosts[:3]):
+        return cluster
+    if not (_answers(state) or ((last := recall(state)) and last.running(last.shares))):
         return cluster
     warn(f"{few(cluster.hosts[before:3])} will be a control host only after the next stop.")
     return structs.replace(cluster, control=cluster.hosts[:before])

@@ -4,15 +4,30 @@ from collections.abc import Collection
 from pathlib import Path
 
 from lockstep.client.leader import Leader
+from lockstep.durable import write_private
 from lockstep.file_system import LOCAL
 from lockstep.net.authority import Authority
 from lockstep.protocol.client import Revoke
 from lockstep.vault.util.files import Register
 
+_WISH = "revoking-"
+
+
+def note_wish(authority: Authority, name: str, revoking: bool) -> None:
+    """The folder may have forgotten a later serial, which only the cluster's list shows."""
+    path = authority.folder / f"{_WISH}{name}"
+    if revoking:
+        write_private(path, b"")
+    else:
+        path.unlink(missing_ok=True)
+
 
 def exchange(authority: Authority, leader: Leader, known: Collection[str]) -> None:
     """`known` is the leader's list. Either side may have been restored from a backup."""
     authority.revoke(known)
+    for wish in authority.folder.glob(f"{_WISH}*"):
+        authority.revoke([authority.next_serial(wish.name.removeprefix(_WISH))])
+        wish.unlink(missing_ok=True)
     for serial in sorted(authority.revoked().difference(known)):
         leader.call(Revoke(serial))
 

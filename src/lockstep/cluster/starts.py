@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from lockstep import durable
+from lockstep.cluster import launch_record
 from lockstep.cluster.hosts import read_share
 from lockstep.cluster.left_data import LeftData
 from lockstep.errors import LockstepError, check_format
@@ -57,6 +58,17 @@ def earlier(jobs: Path) -> list[State]:
 
 def of_run(jobs: Path, run: str) -> State | None:
     return next((state for state in earlier(jobs) if run and state.note.run == run), None)
+
+
+def note_old_release(jobs: Path, run: str, only_if_killed: bool) -> None:
+    """Releases before 0.4.0 wrote no notes. Their last start is taken to have the run."""
+    old = [each for each in earlier(jobs) if not (each.path / _NOTE).exists()]
+    old = [each for each in old if (each.path / "hosts").is_dir()]
+    if old and not of_run(jobs, run):
+        last = max(old, key=lambda each: (each.path / "hosts").stat().st_mtime)
+        if not only_if_killed or (last.path / launch_record.FILE).exists():
+            holders = sorted(path.stem for path in last.path.glob("hosts/*.json"))
+            last.change(run=run, holders=tuple(holders))
 
 
 def chose_hosts(jobs: Path, job: str) -> bool:

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from lockstep.client import access, continuing, folder
+from lockstep.client import access, folder
 from lockstep.client.collect import Incomplete
 from lockstep.client.feed import Feed
 from lockstep.client.gaps import Missing
@@ -42,14 +42,8 @@ def unfinished_run(out: Path, packed: Packed) -> str:
     if before is None or before.local:
         return ""
     if folder.last_step(out) < 0:  # A folder without results may go to another program.
-        spec, last = packed.spec(), before.versions[-1:]
-        same = all(packed.is_same_program(each.bundle, each.manifest) for each in last)
-        mended = folder.read_summary(out).get("phase") == Phase.FAILED and not any(
-            each.manifest and continuing.changed_inputs(each.manifest, packed.manifest)
-            for each in last
-        )
-        fits = before.partitions == spec.partitions
-        if not (fits and (same or mended)) or changed_names(before.identity, spec.identity):
+        same = all(packed.is_same_program(v.bundle, v.manifest) for v in before.versions[-1:])
+        if not same or changed_names(before.identity, packed.spec().identity):
             return ""
     return before.run
 
@@ -61,10 +55,12 @@ def bring_to_rest(
     gone: Callable[[set[str]], set[str]],
     mend: Callable[[Run], None],
     check: Check,
+    mend_after_s: float,
 ) -> Run:
     """Returns the run once its saved steps are published, and in the folder.
 
-    `gone` picks the silent hosts that no wait brings back. `mend` resumes a run that has failed.
+    `gone` picks the silent hosts that no wait brings back. `mend` resumes a run with the job's
+    own program: once it has failed, or has computed for `mend_after_s` without saving a step.
     """
     operator = access.find(access_file)
     cluster, given_up, mended = Cluster(Leader(operator)), set[str](), False
@@ -75,15 +71,19 @@ def bring_to_rest(
         if not str(error).startswith("there is no run"):
             raise
         raise Lacking("they have no record of the run") from None
+    place, moved_at = None, time.monotonic()
     while True:
         record = (status := run.status()).record
         present = {node.member.name for node in cluster.status().nodes if node.state != "silent"}
         for name in sorted(gone({*record.plan.member, *record.plan.away} - present - given_up)):
             admin.give_up(operator, name)
             given_up.add(name)
-        if record.phase.active:
+        if place != (place := (record.phase, record.saved, record.published)):
+            moved_at = time.monotonic()
+        hangs = record.phase is Phase.RUNNING and time.monotonic() - moved_at > mend_after_s
+        if record.phase.active and (mended or not hangs):
             run.pause(wait=False)  # Each time, as a node may since have brought a later record.
-        elif record.phase is Phase.FAILED and not (mended or _is_forked(record)):
+        elif hangs or (record.phase is Phase.FAILED and not (mended or _is_forked(record))):
             # Also without a mistake in the program: an earlier takeover may have had other hosts.
             mend(run)
             mended = True
