@@ -144,3 +144,12 @@ def test_a_file_loads_inline_with_a_workers_one_thread(tmp_path):
     code = "import json, lockstep; print(json.dumps(*lockstep.run_inline('main.py')))"
     many = os.environ | {"OPENBLAS_NUM_THREADS": "2", "PYTHONHASHSEED": "0"}
     assert json.loads(python(tmp_path, "-c", code, env=many))["threads"] == [1]
+
+
+def test_a_record_array_names_numpys_class(tmp_path):
+    code = (
+        "import numpy as np; from lockstep.worker import encoding; "
+        "_, parts = encoding.parts_of(np.zeros(1, [('x', 'f8')]).view(np.recarray)); "
+        "print(b'cloudpickle' in bytes(parts[0]))"
+    )
+    assert python(tmp_path, "-c", code) == "False\n"

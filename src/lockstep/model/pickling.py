@@ -1,5 +1,6 @@
 """cloudpickle, except that functions keep their file's name, which a traceback needs."""
 
+import importlib
 import io
 from collections import ChainMap
 from collections.abc import Callable, Container
@@ -23,7 +24,15 @@ def _make_code(make: Callable[..., CodeType], arguments: tuple[Any, ...], file: 
 _REDUCERS = ChainMap(_OWN | {CodeType: _reduce_code}, *_OTHERS)
 
 
-class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+class NamingPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, value: Any) -> Any:
+        # NumPy imports some classes' modules late, and cloudpickle would copy such a class whole.
+        if isinstance(value, type) and str(value.__module__).startswith("numpy."):
+            importlib.import_module(value.__module__)
+        return super().reducer_override(value)
+
+
+class Pickler(NamingPickler):
     dispatch_table = _REDUCERS
 
 

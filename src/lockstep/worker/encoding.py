@@ -8,13 +8,12 @@ import warnings
 from collections.abc import Callable
 from typing import Any
 
-import cloudpickle
 import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import NDArray
 
 from lockstep.errors import ProgramError
-from lockstep.model import own_classes
+from lockstep.model import own_classes, pickling
 from lockstep.protocol.arena import aligned
 from lockstep.protocol.graph import FORM_BYTES, FORM_INTEGER, FORM_LITERAL, FORM_NONE
 from lockstep.worker import padding
@@ -80,7 +79,7 @@ def _split(whole: Any, index: int, count: int) -> NDArray[Any]:
     return whole[len(whole) * index // count : len(whole) * (index + 1) // count]
 
 
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+class _Pickler(pickling.NamingPickler):
     def reducer_override(self, value: Any) -> tuple[Callable[..., Any], tuple[Any, ...]] | Any:
         numeric = isinstance(value, np.ndarray | np.generic)
         if not numeric or padding.unused_bytes(value.dtype) is None:
