@@ -31,6 +31,7 @@ from lockstep.cluster.run import Options, run_local
 from lockstep.errors import ProgramError
 from lockstep.model import tracebacks
 from lockstep.node.cpus import usable_cpus
+from lockstep.protocol.environment import OF_TASKS
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase
 from lockstep.words import count
@@ -169,10 +170,10 @@ def _opening(progress: Progress, out: Path, options: Options) -> str:
 
 
 def _run_inline(file: Path, out: Path | None) -> None:
-    if os.environ.get("PYTHONHASHSEED") != "0" and "--inline" in sys.orig_argv:
-        # A set of strings must iterate as it does in a worker, and that is settled at the start.
+    if not OF_TASKS.items() <= os.environ.items() and "--inline" in sys.orig_argv:
+        # Hashes and threads must be as in a worker, and both are settled at the start.
         command = [sys.executable, *sys.orig_argv[1:]]
-        os.execve(sys.executable, command, os.environ | {"PYTHONHASHSEED": "0"})
+        os.execve(sys.executable, command, os.environ | OF_TASKS)
     click.echo(f"Loading {file}", err=True)
     from lockstep.client import inline  # It imports NumPy.
 

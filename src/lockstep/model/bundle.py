@@ -22,7 +22,7 @@ from lockstep import __version__
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model import loading, parallel, pickling, tracebacks
 from lockstep.model.fingerprint import fingerprint
-from lockstep.model.imports import APP_PACKAGES, Imports, installed_version
+from lockstep.model.imports import APP_PACKAGES, Imports, import_from, installed_version, top_of
 from lockstep.model.manifest import (
     BUNDLE_FORMAT,
     MANIFEST_NAME,
@@ -67,25 +67,33 @@ def load(folder: Path) -> Program:
                 "after an upgrade, resume with the program's file"
             )
     parallel.processes_max = 1
+    homes = dict.fromkeys(map(top_of, manifest.modules), str(Path(manifest.entry).parent))
+    import_from(
+        {top: folder.resolve() / at for top, at in (homes | manifest.module_folders).items()}
+    )
     with users_errors():
         inputs = {name: (folder / each.path).resolve() for name, each in manifest.inputs.items()}
         program = loading.load(folder / manifest.entry, inputs, manifest)
-    if is_older:
-        _require_same_meaning(program, manifest)
+    _require_same_meaning(program, manifest, is_older)
     return program
 
 
-def _require_same_meaning(program: Program, manifest: Manifest) -> None:
+def _require_same_meaning(program: Program, manifest: Manifest, is_older: bool) -> None:
     changed = changed_names(manifest.identity, _identity(program))
     changed += [
         name
         for name in ("partitions", "steps")
         if getattr(program, name) != getattr(manifest, name)
     ]
-    if changed:
+    if changed and is_older:
         raise ProgramError(
             f"the program was submitted with Lockstep {manifest.lockstep}, and has other "
             f"{few(changed)} under {__version__}: resume with the program's file"
+        )
+    if changed:
+        raise ProgramError(
+            f"the program has other {few(changed)} here than where it was submitted. Environment "
+            "variables and the time do not travel: read such values from an input_file"
         )
 
 
@@ -99,7 +107,7 @@ def pack_file(path: Path, output: IO[bytes], earlier: Manifest | None) -> None:
     with users_errors():
         program = loading.load(path, earlier=earlier)
         program.check()
-    path = path.resolve()
+    path = loading.place_of(path)
     imports = Imports()
     imports.add_file(path.name, path)
     for name in sorted(set(sys.modules) - before - {loading.MODULE_NAME}):
@@ -193,15 +201,25 @@ def _pack(
     """`meaning` stands for `content` when versions of the program are compared."""
     if both := inputs.keys() & prepared.keys():
         raise ProgramError(f"{both.pop()} cannot be both an input_file and a prepared_input")
-    places = {
-        name: Path(os.path.normpath(entry.parent / Path(name).expanduser())) for name in inputs
+    places = {name: _place(entry.parent, name, path) for name, path in inputs.items()}
+    # A module names the files beside it by absolute paths. It must then keep its place too.
+    is_tied = any(Path(name).is_absolute() for name in inputs)
+    homes = {
+        top_of(name): Path(os.path.abspath(path)).parents[name.count("/")]  # noqa: PTH100
+        for name, path in imports.files.items()
+        if is_tied and name != entry.name
     }
-    root = os.path.commonpath([entry.parent, *(place.parent for place in places.values())])
+    folders = [entry.parent, *homes.values(), *(place.parent for place in places.values())]
+    root = os.path.commonpath(folders)
 
     def inside(place: Path) -> str:
         return str("files" / place.relative_to(root))
 
-    files = {inside(entry.parent / name): path for name, path in imports.files.items()}
+    files = {
+        inside(homes.get(top_of(name), entry.parent) / name): path
+        for name, path in imports.files.items()
+        if name != entry.name
+    }
     files |= {inside(places[name]): path for name, path in inputs.items()}
     files.pop(inside(entry), None)
     if (size := sum(path.stat().st_size for path in files.values())) > BUNDLE_BYTES_MAX:
@@ -228,6 +246,7 @@ def _pack(
         sleeping=bool(program.sleeping),
         keep_every=program.keep_every,
         remedies=dict(program.remedies),
+        module_folders={top: inside(at) for top, at in sorted(homes.items()) if at != entry.parent},
         keep_last=bool(program.keep_last),
         readout={str(name): str(unit) for name, unit in program.readout.items()},
         other_files=_other_files(meaning or content, digests),
@@ -246,6 +265,12 @@ def _pack(
                 while chunk := source.read(1 << 20):
                     parallel.show_progress("Packing the program's files", done / total)
                     done += target.write(chunk)
+
+
+def _place(folder: Path, name: str, path: Path) -> Path:
+    """Where its name puts an input, unless a `..` behind a link leads elsewhere."""
+    place = Path(os.path.normpath(folder / Path(name).expanduser()))
+    return path if ".." in Path(name).parts and place.resolve() != path else place
 
 
 def _describe(path: Path, inside: str, digests: Mapping[str, str], may_change: bool) -> Input:

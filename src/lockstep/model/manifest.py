@@ -47,6 +47,7 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     keep_last: bool = False
     readout: dict[str, str] = {}
     remedies: dict[str, str] = {}
+    module_folders: dict[str, str] = {}  # By top-level module, unless it lies beside the entry.
     # A digest of all files but the prepared inputs, which tells versions of a program apart.
     other_files: str = ""
 
