@@ -334,6 +334,15 @@ def test_a_request_that_cannot_be_sent_is_not_blamed_on_the_cluster(cluster, tmp
             cluster.submit(path, **wrong)
 
 
+def test_a_leader_that_puts_a_request_off_is_not_called_absent(cluster, monkeypatch):
+    monkeypatch.setattr(leader.Channel, "receive", lambda _: ask.NotNow("no node", leads=True))
+    race = leader._Race(cluster._leader.access, ask.Survey())
+    race._try_once(cluster._leader.access.controllers[0])
+    monkeypatch.undo()
+    with pytest.raises(Unreachable, match="the leader cannot take the request: no node"):
+        race.run(0, lambda: None)
+
+
 def test_a_place_that_cannot_be_written_gives_an_error_of_lockstep(cluster, tmp_path):
     run = finished(cluster, model(tmp_path, 1, 2))
     shutil.copy(tmp_path / "model.py", tmp_path / "file")

@@ -132,6 +132,7 @@ class _Race:
         self._winner: queue.SimpleQueue[tuple[Channel[Reply], RunStatus | ClusterStatus | Refused]]
         self._winner = queue.SimpleQueue()
         self._troubles = dict.fromkeys(access.controllers, "no answer")
+        self._put_off = ""  # Why the leader itself has asked to wait.
         self._strangers: set[tls.Address] = set()
 
     def run(
@@ -158,6 +159,8 @@ class _Race:
                 return channel, reply
         finally:
             self._over.set()
+        if why := self._put_off:
+            raise Unreachable(f"the leader cannot take the request: {why}")
         troubles = (f"{tls.format_address(*at)}: {why}" for at, why in self._troubles.items())
         raise Unreachable(f"no controller leads the cluster ({'; '.join(troubles)})")
 
@@ -183,6 +186,7 @@ class _Race:
                 reply = channel.receive()
                 if isinstance(reply, NotNow):
                     self._troubles[address] = reply.reason
+                    self._put_off = reply.reason if reply.leads else self._put_off
                 elif won := self._deciding.acquire(blocking=False):
                     self._over.set()
                     self._winner.put((channel, reply))

@@ -184,6 +184,7 @@ class NotNow(Message, frozen=True):
     """This controller does not lead, or has only just begun to. Try the next one."""
 
     reason: str
+    leads: bool = False  # It is the leader, and the request itself must wait.
 
 
 Reply = RunStatus | ClusterStatus | Refused | NotNow

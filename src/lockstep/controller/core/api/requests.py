@@ -69,7 +69,8 @@ class ClientApi:
         elif self._docket.may_be_behind(now):
             self._reply(link, NotNow("the nodes have yet to say which runs they know"))
         elif not self._roster.nodes and not isinstance(request, _HARMLESS):
-            self._reply(link, NotNow("no node is up to say whether the ledger is out of date"))
+            reason = "no node is up to say whether the ledger is out of date"
+            self._reply(link, NotNow(reason, leads=True))
         elif isinstance(request, client.Survey):
             self._reply(link, self._cluster_status(now))
         elif isinstance(request, client.Administration):
@@ -130,8 +131,9 @@ class ClientApi:
     def _edit(self, link: LinkId, run: Coordinator, edit: Edit) -> None:
         def done(refusal: str, now: float) -> None:
             self._survey = None
-            declined = NotNow if isinstance(refusal, edits.NotYet) else Refused
-            self._reply(link, declined(refusal) if refusal else self._status(run, now))
+            waits = isinstance(refusal, edits.NotYet)
+            declined = NotNow(refusal, leads=True) if waits else Refused(refusal)
+            self._reply(link, declined if refusal else self._status(run, now))
 
         run.edit(edit, done)
         self._docket.touch(run)
