@@ -134,6 +134,22 @@ def test_two_members_serve_without_the_third_whatever_their_disks(etcd, disk):
     using(etcd, scenario)
 
 
+def test_a_member_that_was_left_out_returns_when_one_of_the_other_two_has_gone(etcd):
+    async def scenario(ledger):
+        await statuses(ledger)
+        etcd.stop(0, 2)
+        shutil.rmtree(etcd.data(2))
+        etcd.start(2)
+        assert await patiently(ledger.swap, {}, {"after": b"1"})
+        ledger.gateway.endpoint = etcd.endpoints[1]
+        await patiently(ledger.read, "")  # That member has then applied the write.
+        etcd.stop(2)
+        etcd.start(0)
+        assert await patiently(ledger.read, "") == {"kept": b"1", "after": b"1"}
+
+    using(etcd, scenario)
+
+
 def test_a_member_that_is_slow_to_start_is_left_to_it(etcd):
     slow = etcd.folder / "slow-etcd"
     slow.write_text(

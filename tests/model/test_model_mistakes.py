@@ -100,6 +100,7 @@ IN_A_STEP = [
     (lambda s: s.publish_all({"a": total(s), "b": same(1)}), "publish_all() is given a block of"),
     (lambda s: s.publish("m", add(s.counter, s.partition)), "publish('m') is given a block of one"),
     (lambda s: s.publish("n", [add(s.allsum([1]), s.partition)]), "publish('n') is given a block"),
+    (lambda s: s.publish("o", s.allsum([np.arange(3)]).split(3)[s.partition]), "publish('o') is"),
     (lambda s: s.allsum([same(None), 1.0]), "allsum() is given None"),
 ]
 

@@ -79,6 +79,21 @@ def test_a_resumed_program_object_gives_its_state_the_mended_class(tmp_path):
     assert python(tmp_path, "-c", read) == "302\n"
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="such a block holds only its old class")
+def test_a_block_of_an_earlier_release_gets_the_mended_class(tmp_path):
+    write_walk(tmp_path, "1", "1")
+    define = "exec(open('walk.py').read().partition('if __name__')[0]); import cloudpickle; "
+    python(tmp_path, "-c", define + "open('block', 'wb').write(cloudpickle.dumps(State(0)))")
+    write_walk(tmp_path, "100", "1")
+    python(tmp_path, "-c", define + "open('program', 'wb').write(cloudpickle.dumps(program))")
+    read = (
+        "from lockstep.model import own_classes as c; c.load_program(open('program', 'rb').read());"
+        "print(c.loads(open('block', 'rb').read()).advanced().x)"
+    )
+    if (x := python(tmp_path, "-c", read)) != "100\n":
+        raise ValueError(f"the old method gave {x}")
+
+
 def test_a_class_that_a_task_makes_is_not_taken_for_the_scripts_of_that_name(tmp_path):
     write_walk(tmp_path, "1", "1")
     text = (tmp_path / "walk.py").read_text()

@@ -193,7 +193,9 @@ class EtcdMember:
             process = await self._start(self._flags("existing"))
         if process.returncode in (None, -signal.SIGKILL, -signal.SIGTERM):
             return
-        if any(other.sound for other in self._fellows(await self._hear())):
+        # A newer etcd that was made of the same data tells this member that it has been removed.
+        heard = (await self._hear()).values()
+        if any(other.sound and other.token >= self._standing.token for other in heard):
             log.warning("etcd cannot go on with this member's data, which is set aside")
             self._begin_empty("")
         if process.returncode:

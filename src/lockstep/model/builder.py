@@ -241,7 +241,9 @@ class Builder:
         if self.own(parent).slot == ELSEWHERE:
             return parent
         [block] = self.blocks(1, parent.reduced)
-        block.depth, block.recipe = parent.depth, parent.recipe
+        block.depth = parent.depth
+        if block.reduced:
+            block.recipe = xxhash.xxh3_128_digest(b"%b %d %d" % (parent.recipe, index, count))
         self.graph.views.append(View(block.slot, parent.slot, index, count))
         return block
 
