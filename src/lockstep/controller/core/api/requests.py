@@ -132,7 +132,7 @@ class ClientApi:
         def done(refusal: str, now: float) -> None:
             self._survey = None
             waits = isinstance(refusal, edits.NotYet)
-            declined = NotNow(refusal, leads=True) if waits else Refused(refusal)
+            declined = NotNow(str(refusal), leads=True) if waits else Refused(refusal)
             self._reply(link, declined if refusal else self._status(run, now))
 
         run.edit(edit, done)
