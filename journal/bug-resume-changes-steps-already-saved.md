@@ -6,6 +6,6 @@
 
 **Cause.** The identity and the number of steps were compared with the ledger's last saved step, before the disks had been searched.
 
-**Fix.** A resume that changes either waits for that search, which takes a few seconds. If the search waits for a silent node, the resume is refused and names it. An unchanged resume does not wait.
+**Fix.** A resume that changes either waits for that search, which takes a few seconds. If the search waits for a silent node, the resume is refused and names it. An unchanged resume does not wait. The first version ended the leader, whose answer could not be encoded; the simulation encodes no message, and only the real case showed it.
 
 **Test.** `test_a_resume_cannot_change_a_step_that_only_the_disks_know`.

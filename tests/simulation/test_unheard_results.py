@@ -94,3 +94,23 @@ def test_results_that_left_no_trace_are_replaced_only_when_the_user_resumes(powe
     [failed] = story.audit.failures[RUN]
     assert failed.published == heard and f"result {heard + 1} may have been seen" in failed.error
     story.run_until(lambda: story.audit.records[RUN].phase is Phase.FINISHED)
+
+
+def test_so_are_those_of_an_attempt_that_only_the_lost_keepers_knew_of():
+    world = World(0, cores=[0, 0])
+    world.submit(RUN, Program(1, 999, lambda *_: 0.1, deterministic=False), "static:1")
+    world.clock.run_for(5)
+    keepers, third = list(world.hosts), world.add_node("machine-2", 2)
+    world.run_until(lambda: world.audit.published[RUN] >= 3)
+    world.spawn(faults.cut_from_all(world, 20, third, "both"))
+    world.clock.run_for(1)
+    heard = third.disk.records[RUN].published
+    stand_in = world.add_node("machine-3", 2)
+    world.run_until(lambda: world.audit.published[RUN] > heard + 8, limit_s=15)
+    stand_in.stop()
+    world.spawn(faults.kill_controllers(world, 1))
+    world.spawn(faults.lose_ledger(world, 0.5))
+    for host in keepers:
+        world.spawn(faults.empty_disk(world, 1, host))
+    world.run_until(lambda: world.audit.failures[RUN], limit_s=60)
+    assert f"result {heard + 1} may have been seen" in world.audit.failures[RUN][0].error

@@ -2,11 +2,14 @@
 
 from functools import partial
 
+import msgspec
 import pytest
 from msgspec import structs
 
 from lockstep.controller.core.runs import edits
+from lockstep.controller.core.sharing import queue
 from lockstep.protocol import client
+from lockstep.protocol.control import Disk
 from lockstep.protocol.record import Kind, Phase, RunSpec
 from tests.promises.checkers import saved_snapshots
 from tests.simulation import faults, resting
@@ -158,6 +161,35 @@ def test_a_silent_node_whose_results_were_copied_again_puts_nothing_at_risk():
 
 @pytest.mark.parametrize("step", [2**64 - 1, -(2**63), -7, 5])
 def test_a_checkpoint_of_no_step_of_the_run_is_refused(step):
+    world, replies = World(0, cores=[2] * 2), []
     spec = RunSpec(name=RUN, bundle=BUNDLE_DIGEST, partitions=2, steps=5)
-    assert "one of the run's steps" in edits.check(spec, client.Origin(step, bytes(16), bytes(16)))
-    assert edits.check(spec, client.Origin(4, bytes(16), bytes(16))) == ""
+
+    def submit():
+        origin = client.Origin(step, bytes(16), bytes(16))
+        replies.append((yield from world.request(client.Submit(RUN, spec, origin))))
+
+    world.spawn(submit())
+    world.run_until(lambda: replies)
+    assert "one of the run's steps" in replies[0].reason
+
+
+def test_new_voters_do_not_spare_a_run_the_check_of_free_disk():
+    world = queued(4, nodes_min=5)
+    world.host(world.audit.records[RUN].plan.arbiter).stop()
+    world.run_until(lambda: world.audit.records[RUN].plan.layouts)
+    nodes = list(world.leader.core.leader.roster.up.values())
+    for node in nodes:
+        node.report = structs.replace(node.report, disk=Disk(free_bytes=1))
+    assert "free disk" in queue.refusal(world.audit.records[RUN], nodes)
+
+
+def test_a_resume_that_comes_too_early_is_told_to_try_again():
+    story = Story(nodes=2, costs_s=(0.4, 0.1)).reach(3)
+    step = cancel_as_it_saves(story)
+    spec = structs.replace(story.record.spec, identity={f"rate from step {step + 9}": "100"})
+    leader, user = story.leader.core.leader, story.owners[RUN].user
+    leader.desk._reply = lambda link, reply: replies.append(msgspec.msgpack.encode(reply))
+    replies = []
+    leader.desk.on_request(0, user, client.Resume(RUN, spec), story.leader.now)
+    story.run_until(lambda: replies, every_s=0.0001)
+    assert isinstance(msgspec.msgpack.decode(replies[0], type=client.Reply), client.NotNow)

@@ -48,6 +48,15 @@ def may_know_more(
     return sorted(held.silent(voters.union(() if inherited else chosen)))
 
 
+def may_have_gone_on(record: RunRecord, held: Inventories) -> bool:
+    """Whether a later attempt may have begun, of which all who knew have lost their disks."""
+
+    def vouches(name: str) -> bool:
+        return held.has_lasted(name, record.attempt) or (record.at_rest and held.is_intact(name))
+
+    return not _has_whole_pair(record, held, vouches)
+
+
 def lacking_for_quorum(record: RunRecord, held: Inventories, draining: Set[str]) -> list[str]:
     """The silent voters, if a later leader could overlook an attempt that began without them."""
     if record.plan.layouts:

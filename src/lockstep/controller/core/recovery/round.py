@@ -153,9 +153,13 @@ class InventoryRound:
     def _untraced(self, record: RunRecord, held: Inventories, found: Found) -> int | None:
         """The first result that a lost ledger may have published, and of which nothing is left."""
         step = record.published + max(len(found.results), len(found.pledged)) + 1
-        if record.at_rest or not record.attempt or step > record.last_step:
+        if step >= record.spec.steps or step in record.pledged:
             return None
-        if step in record.pledged or any(map(held.has_kept_results, record.archives)):
+        if any(map(held.has_kept_results, record.archives)):
+            return None
+        if freshness.may_have_gone_on(record, held):
+            return step
+        if record.at_rest:
             return None
         return step if orphaned_results.may_have_been_made(record, held, step) else None
 
