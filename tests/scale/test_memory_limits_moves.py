@@ -4,6 +4,9 @@ from collections import Counter
 
 from msgspec import structs
 
+from lockstep.controller.core.placement.costs import Costs
+from lockstep.protocol.control import Work
+from lockstep.protocol.graph import Side
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN
 from tests.simulation.world import World
@@ -24,3 +27,23 @@ def test_a_hot_spot_does_not_push_all_other_partitions_onto_one_node():
         layout = world.audit.records[RUN].plan.layouts[-1]
         most = max(most, *Counter(map(layout.owner, range(32))).values())
     assert most <= 6 and len({layout.owner(each) for each in range(7)}) > 2
+
+
+def test_other_runs_do_not_take_nodes_whose_memory_a_run_has_turned_out_to_need():
+    world, program = World(0, cores=[1] * 4), Program(16, 999, lambda *_: 0.05, tasks=1)
+    world.clock.run_for(5)
+    for node in world.leader.core.leader.roster.nodes.values():
+        node.hello = structs.replace(node.hello, memory_bytes=26 * program.piece_bytes)
+    world.submit(RUN, program, size=1)
+    world.run_until(lambda: world.audit.published[RUN] >= 3)
+    for index in range(3):
+        world.submit(f"tiny-{index}", Program(4, 999, lambda *_: 0.2, tasks=1), size=1)
+    world.clock.run_for(20)
+    assert len(world.audit.records[RUN].plan.owners) == 4
+
+
+def test_carried_state_counts_too():
+    costs = Costs(2)
+    for side, nbytes in zip(Side, (10, 1000), strict=True):
+        costs.learn(side, "node", Work(0, b"", 0, 0, [1], [0.1], [nbytes]))
+    assert (costs.carried_bytes, costs.total_bytes) == ([0, 1000], 1010)

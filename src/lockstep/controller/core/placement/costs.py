@@ -10,6 +10,8 @@ from lockstep.protocol.graph import Side
 class Costs:
     def __init__(self, partitions: int) -> None:
         self.nbytes = [0] * partitions
+        self.carried_bytes = [0] * partitions
+        self.total_bytes = 0  # Of both.
         self.steps_seen = 0
         self._cpu_s = [[0.0] * partitions for _ in Side]
         self._ran_on = [[""] * partitions for _ in Side]
@@ -37,10 +39,11 @@ class Costs:
 
     def learn(self, side: Side, node: str, work: Work) -> None:
         cpu_s, ran_on = self._cpu_s[side], self._ran_on[side]
+        sizes = self.nbytes if side is Side.SIMULATION else self.carried_bytes
         for partition, new, nbytes in zip(work.partitions, work.costs_s, work.nbytes, strict=True):
             cpu_s[partition], ran_on[partition] = new, node
-            if side is Side.SIMULATION:
-                self.nbytes[partition] = nbytes
+            self.total_bytes += nbytes - sizes[partition]
+            sizes[partition] = nbytes
 
     def on_reference(self, clocks: Mapping[str, float]) -> list[float]:
         """Seconds of the reference CPU. Even a free partition has some.

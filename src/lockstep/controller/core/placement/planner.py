@@ -1,6 +1,7 @@
 """Writes a run's plan: who works, who owns which partition from which step, and who keeps what."""
 
 import itertools
+import operator
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -215,7 +216,8 @@ class Planner:
             for name, node in nodes
         }
         stated = [record.spec.snapshot_bytes // len(costs)] * len(costs)
-        nbytes = self.costs.nbytes if self.costs.steps_seen else stated
+        pieces = self.costs.nbytes if self.costs.steps_seen else stated
+        nbytes = list(map(operator.add, pieces, self.costs.carried_bytes))
         return memory.within(owners, before, costs, nbytes, rooms)
 
     def _is_new(self, record: RunRecord, step: int) -> bool:

@@ -56,6 +56,7 @@ class Candidate:
     record: RunRecord
     accounts: Accounts
     crew: Sequence[str]
+    step_bytes: int = 0  # Of its snapshot and carried state, as last measured.
 
 
 class Queue:
@@ -93,6 +94,10 @@ class Queue:
         held = {each.record.id: [n for n in each.crew if n in nodes] for each in entrants}
         healed = self._welcome_back(entrants, held, nodes, now)
         sizes = {r.id: _size(r, fair[r.id], len(held[r.id]), room) for r in admitted}
+        for each in (each for each in entrants if each.record.id in sizes):
+            # However little it stated, it gives up no node whose memory it needs.
+            run, needed = each.record.id, room.nodes_for(each.step_bytes * SNAPSHOTS_IN_MEMORY)
+            sizes[run] = max(sizes[run], min(needed, len(held[run])))
         for record in (each for each in admitted if healed[each.id]):
             crew = len(held[record.id])
             sizes[record.id] = max(sizes[record.id], min(crew, record.spec.nodes_max or crew))
@@ -216,7 +221,10 @@ class _Room:
 
     def floor(self, record: RunRecord) -> int:
         """The fewest nodes whose memory holds the run."""
-        return min(self.nodes, max(1, math.ceil(_memory(record) / self._node_memory)))
+        return self.nodes_for(_memory(record))
+
+    def nodes_for(self, nbytes: int) -> int:
+        return min(self.nodes, max(1, math.ceil(nbytes / self._node_memory)))
 
     def ceiling(self, record: RunRecord) -> int:
         spec = record.spec
