@@ -191,6 +191,7 @@ class EtcdMember:
             number = min(number for number, other in others.items() if not other.token)
             await self._keep_with(number, others[number].life)
             process = await self._start(self._flags("existing"))
+        self._standing.sound = False
         if process.returncode in (None, -signal.SIGKILL, -signal.SIGTERM):
             return
         # A newer etcd that was made of the same data tells this member that it has been removed.
