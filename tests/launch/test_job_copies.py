@@ -30,7 +30,7 @@ from tests.waiting import eventually
 __all__ = ["pytestmark", "site"]
 
 CHAIN = """
-import os
+import os, pathlib, time
 import lockstep
 
 @lockstep.task
@@ -39,7 +39,12 @@ def draw(before):
 
 @lockstep.task
 def report(number, heads):
-    assert number != {fails_at}, "a typo"
+    if number == {fails_at}:
+        files = pathlib.Path({site!r}).glob("*.jobs/[0-9]*/**/access.pem")
+        [run] = lockstep.connect(max(files, key=os.path.getmtime)).runs()
+        while run.status().record.saved < number:  # So that there is a saved step to lose.
+            time.sleep(0.05)
+        raise ValueError("a typo")
     return [head.hex() for head in heads]
 
 def start(step):
@@ -60,7 +65,7 @@ program = lockstep.Program(
 def run_chain(batch, *options, fails_at=None, steps=12):
     """Always under one job id, as in an allocation of `salloc`."""
     (program := batch.out.with_name("chain.py")).write_text(
-        CHAIN.format(fails_at=fails_at, steps=steps)
+        CHAIN.format(fails_at=fails_at, steps=steps, site=str(batch.out.parent))
     )
     command = ["cluster", "job", program, batch.out, "--data", batch.data, "--stand-in"]
     return lockstep(*command, *options, check=False)
@@ -90,8 +95,8 @@ def test_saved_steps_are_dropped_for_another_program_or_by_an_order(site):
 def test_a_takeover_that_hangs_in_the_earlier_program_goes_on_with_the_mended_one(
     site, monkeypatch
 ):
-    batch, hang = Batch(site), "(number == 3 and __import__('time').sleep(1e6) or None)"
-    (program := site / "chain.py").write_text(CHAIN.format(fails_at=hang, steps=12))
+    batch, hang = Batch(site), "(number == 3 and time.sleep(1e6) or None)"
+    (program := site / "chain.py").write_text(CHAIN.format(fails_at=hang, steps=12, site=str(site)))
     command = ["cluster", "job", program, batch.out, "--data", batch.data, "--stand-in"]
     with subprocess.Popen([*lockstep_command(), *command]) as process:
         eventually(lambda: len(batch.lines()) == 3 or process.poll() is not None, 240)

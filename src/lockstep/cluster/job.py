@@ -50,7 +50,7 @@ _DUTY = 0.01
 _LOOK_EVERY_S = 0.5
 _INQUIRE_AFTER_S = 5.0
 _ASK_SLURM_EVERY_S = 60.0
-_MEND_AFTER_S = 600.0  # A change of the program may be the cure for a task that hangs.
+_MEND_AFTER_S = 60.0  # A change of the program may be the cure for a task that hangs.
 _STUCK_S = 600.0
 """Slurm gives a job no new hosts, so a run that waits this long for one only wastes the others."""
 
