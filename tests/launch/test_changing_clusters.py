@@ -180,6 +180,7 @@ def test_a_restored_state_folder_revokes_the_credentials_that_it_has_forgotten(t
     lockstep("cluster", "stop", "--state", "state")
     restore()
     assert "only at the next" in refusal("user", "revoke", "ada")
+    assert "start it first" in refusal("user", "add", "ada", "--out=ada-4.pem")
     lockstep(*local)
     assert "revoked" in refusal("list", "--cluster=ada-3.pem")
 

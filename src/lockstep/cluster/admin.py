@@ -46,10 +46,11 @@ def add_user(state: Path, name: str, out: Path, admin: bool = False) -> None:
     role, other = (Role.ADMIN, Role.USER) if admin else (Role.USER, Role.ADMIN)
     if authority.path(other, name).exists():
         raise LockstepError(f"{name} has a credential as {other} already: revoke that first")
+    if revocations.is_pending(authority, name):
+        raise LockstepError(f"the cluster has yet to hear that {name} is revoked: start it first")
     if out.exists():
         raise LockstepError(f"{out} exists already")
     controllers = access.find(state / ACCESS_FILE).controllers
-    revocations.note_wish(authority, name, revoking=False)
     access.write(out, controllers, authority.issue(role, name).read_bytes())
 
 
@@ -64,7 +65,7 @@ def revoke_user(state: Path, name: str) -> None:
         )
     if read_identity(state / ACCESS_FILE) in current:
         raise LockstepError(f"{name} is the operator, without whom nobody could revoke anyone")
-    revocations.note_wish(authority, name, revoking=True)
+    revocations.note_wish(authority, name)
     authority.revoke([each.serial for each in current])
     try:
         leader = Leader(access.find(state / ACCESS_FILE))

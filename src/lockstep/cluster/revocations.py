@@ -13,13 +13,13 @@ from lockstep.vault.util.files import Register
 _WISH = "revoking-"
 
 
-def note_wish(authority: Authority, name: str, revoking: bool) -> None:
+def note_wish(authority: Authority, name: str) -> None:
     """The folder may have forgotten a later serial, which only the cluster's list shows."""
-    path = authority.folder / f"{_WISH}{name}"
-    if revoking:
-        write_private(path, b"")
-    else:
-        path.unlink(missing_ok=True)
+    write_private(authority.folder / f"{_WISH}{name}", b"")
+
+
+def is_pending(authority: Authority, name: str) -> bool:
+    return (authority.folder / f"{_WISH}{name}").exists()
 
 
 def exchange(authority: Authority, leader: Leader, known: Collection[str]) -> None:
