@@ -221,3 +221,21 @@ def test_a_restored_ledger_takes_no_order_before_it_has_heard_a_node():
     story.wait(30)
     record = story.leader.core.leader.docket.runs[RUN].record
     assert record.phase is Phase.CANCELLED and record.published >= 8
+
+
+@pytest.mark.parametrize(
+    ("order", "phase"), [(client.Cancel, Phase.CANCELLED), (client.Pause, Phase.PAUSED)]
+)
+def test_an_order_to_stop_outlasts_the_later_record_that_the_nodes_bring(order, phase):
+    story = Story(nodes=2, steps=999).reach(3)
+    backup, story.owners[RUN].holds = dict(story.ledger.keys), 1
+    story.reach(12)
+    for host in story.hosts:
+        story.begin(faults.lose_power, 15, host)
+    story.begin(faults.kill_controllers, 1)
+    story.begin(faults.restore_ledger, 0.5, backup)
+    story.add_node("stranger", 2)
+    story.spawn(story.request(order(RUN)), 8)
+    story.wait(30)
+    record = story.leader.core.leader.docket.runs[RUN].record
+    assert record.phase is phase and record.published >= 12

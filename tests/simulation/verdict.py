@@ -113,7 +113,7 @@ def _is_excused(world, record, program):
     ):
         return record.published == program.flawed_step - 1
     if "lost with the ledger and both keepers' disks" in record.error:
-        return world.audit.ledgers > 0 and world.destructions > 0
+        return world.audit.ledgers > 0 and len(world.replaced_disks & {*record.archives}) >= 2
     if redone := _DIFFERS.match(record.error):
         published_alone = (key for key in world.audit.lost if key.run == record.id)
         return not program.deterministic and any(k.step >= int(redone[1]) for k in published_alone)

@@ -34,6 +34,7 @@ class World:
         self.gone = []  # Machines that were destroyed for good.
         self.given_up = []  # Those of their hosts that the operator has drained.
         self.destructions = 0
+        self.replaced_disks = set()  # The names of the nodes whose disks were emptied or put back.
         self.restarted = set()  # The names of the nodes that have.
         self.victim = None  # The last host that a fault struck.
         self.retired = None  # A host that was drained for good.

@@ -10,6 +10,7 @@ from tests.simulation.faults.script import changed, fault, victim_of
 def replace_disk(world, host, disk):
     old = host.disk
     host.mount(disk)
+    world.replaced_disks.add(host.name)
     kept = disk.files | disk.results
     world.audit.destroyed(host, [key for key in old.files | old.results if key not in kept])
 

@@ -30,7 +30,7 @@ from lockstep.controller.core.runs.setbacks import Setbacks
 from lockstep.controller.core.runs.stalls import StallWatch
 from lockstep.controller.core.runs.stored import RecordEntry
 from lockstep.controller.core.sharing import queue
-from lockstep.protocol import lineage
+from lockstep.protocol import client, lineage
 from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
@@ -78,6 +78,7 @@ class Coordinator:
         self._roster = roster
         self._entry = RecordEntry(office, record.id, stored)
         self._edits: deque[tuple[Edit, Callable[[str, float], None]]] = deque()
+        self._stop: client.Cancel | client.Pause | None = None  # If it was the last order.
         self._stalls = StallWatch()
         self._checked = -1  # The roster's changes, when the run's members were last found well.
         self._generation = self._new_generation(now)
@@ -224,8 +225,10 @@ class Coordinator:
         record, self.mender = split_brain.recalled(theirs, ours), None
         self.accounts = Accounts(record.totals, self._office.unix_offset_s, record.open_core_s)
         if record.phase.active:
-            return search.with_restarts(theirs, self._recovering(record))
-        return record
+            record = search.with_restarts(theirs, self._recovering(record))
+        # The node cannot have heard of an order that this leader has confirmed.
+        stopped = edits.steer(self._stop, record) if self._stop else record
+        return record if isinstance(stopped, str) else stopped
 
     def _new_generation(self, now: float) -> _Generation:
         return _Generation(InventoryRound(self._roster, self._office.term, now))
@@ -465,6 +468,8 @@ class Coordinator:
 
         def landed(now: float) -> None:
             old, self.record = self.record, record
+            if record.orders > old.orders and record.revision == old.revision + 1:
+                self._stop = edits.stop_of(record)
             if record.generation != old.generation:
                 self.accounts.new_generation()
                 self._generation, self.waiting = self._new_generation(now), ""

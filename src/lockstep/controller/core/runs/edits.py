@@ -104,6 +104,14 @@ def _steer(request: client.Request, record: RunRecord) -> RunRecord | str:
     return record
 
 
+def stop_of(record: RunRecord) -> client.Cancel | client.Pause | None:
+    """Of a record that an order has just changed: that order, if it was to stop the run."""
+    if record.phase is Phase.CANCELLED:
+        return client.Cancel(record.id)
+    pausing = record.phase.active and record.stop_after is not None
+    return client.Pause(record.id) if pausing or record.phase is Phase.PAUSED else None
+
+
 def fail(fatal: Fatal, record: RunRecord) -> RunRecord:
     """Stops the run after the last step that can still be published."""
     stop_after = fatal.step - 1
