@@ -269,3 +269,15 @@ def test_centrosymmetry_at_a_face_under_tension_is_that_of_serial_lammps(tmp_pat
 def test_the_log_has_the_warnings_of_a_run(tmp_path):
     [result] = lockstep.run_inline(comparing.load(tmp_path, BULK + RUN))
     assert b"WARNING: No fixes with time integration" in result["log.lammps"]
+
+
+@pytest.mark.xfail(strict=True, reason="No rule keeps `reset_timestep` under `fix move` from md.")
+def test_moved_atoms_follow_a_reset_to_the_clock_of_the_trial(tmp_path):
+    script = f"{BULK}; fix 1 top nve; fix 2 low move linear 1 0 0{RUN}; reset_timestep 5{RUN}"
+    assert comparing.differences(tmp_path, comparing.load(tmp_path, script)) == []
+
+
+@pytest.mark.xfail(strict=True, reason="A new LAMMPS has the atoms in the order of their ids.")
+def test_draws_in_the_order_of_the_atoms_are_those_of_serial_lammps(tmp_path):
+    script = f"{NVE}{RUN}; velocity all create 300 5 loop local{RUN}"
+    assert comparing.differences(tmp_path, comparing.load(tmp_path, script)) == []
