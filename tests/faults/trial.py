@@ -173,6 +173,7 @@ class Trial:
         """For a node that is down. Afterwards it is in service again."""
         operator = access.find(self.lab.access)
         self.until(f"the silence of {node}", lambda: self._state_of(node) == "silent")
+        self.note(h.GivenUp(now(), node))
         admin.give_up(operator, node)
         yield
         admin.drain(operator, node, draining=False)

@@ -18,6 +18,7 @@ from tests.promises.history import (
     Elected,
     Ended,
     Frontier,
+    GivenUp,
     Granted,
     Healed,
     Joined,
@@ -193,8 +194,13 @@ def p2_ordered(history):
 
 
 def _may_have_stepped_back(history, denial):
-    """After the ledger was replaced, until the run has got beyond where it then was."""
-    losses = [each.at for each in of(history, LedgerReplaced) if each.at < denial.at]
+    """After the ledger was replaced, until the run has got beyond where it then was.
+
+    So too after the loss of a disk, but only if a machine had been given up before it.
+    """
+    given_up_at = min((each.at for each in of(history, GivenUp)), default=math.inf)
+    events = (each for each in of(history, Destroyed, LedgerReplaced) if each.at < denial.at)
+    losses = [e.at for e in events if isinstance(e, LedgerReplaced) or given_up_at < e.at]
     if not losses:
         return False
     frontiers = [each for each in of(history, Frontier) if each.run == denial.run]

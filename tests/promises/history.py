@@ -95,6 +95,12 @@ class Denied(Event, frozen=True):
     step: int
 
 
+class GivenUp(Event, frozen=True):
+    """An operator gave a machine up, so the last one may publish results that have one copy."""
+
+    node: str
+
+
 class Retracted(Event, frozen=True):
     """A run stopped and said that it cannot repeat its results from `step` on. Its user resumed it.
 
@@ -183,6 +189,7 @@ AnyEvent = (
     | Joined
     | LedgerReplaced
     | Denied
+    | GivenUp
     | Retracted
     | ResultDestroyed
     | Rewound

@@ -49,6 +49,10 @@ GOOD = {
     "the user let a result be replaced": [*saved(1, 0), SEEN, h.Retracted(40, "r", 0), REDONE],
     "a reader begins later": [h.Joined(1, "ann", "r", 1), h.Seen(2, "ann", "r", line(1))],
     "a result is denied while the ledger is rebuilt": [*REBUILT, h.Denied(60, "bob", "r", 0)],
+    "a result is denied that only the last machine had": [
+        *(SEEN, h.GivenUp(38, "n8"), h.Destroyed(40, "n9")),
+        h.Denied(60, "bob", "r", 0),
+    ],
     "a reader asked too early": [h.Denied(33, "bob", "r", 0), SEEN],
     "a node that is cut off uses up its credit": [*CUT, h.Worked(9, "n0", "r", 0, 14)],
     "it works for another run": [*SHARED, h.Worked(7, "n0", "q", 1), ended()],
@@ -79,6 +83,10 @@ BAD = {
     "it is denied after the loss of a disk": (
         "P2",
         [SEEN, h.Destroyed(40, "n9"), h.Denied(60, "bob", "r", 0)],
+    ),
+    "it is denied after a machine was given up and no disk was lost": (
+        "P2",
+        [SEEN, h.GivenUp(38, "n8"), h.Denied(60, "bob", "r", 0)],
     ),
     "a reader is denied a result": ("P2", [SEEN, h.Denied(35, "bob", "r", 0)]),
     "it is denied after the run has got over a loss": (
