@@ -271,7 +271,12 @@ def test_the_log_has_the_warnings_of_a_run(tmp_path):
     assert b"WARNING: No fixes with time integration" in result["log.lammps"]
 
 
-@pytest.mark.xfail(strict=True, reason="No rule keeps `reset_timestep` under `fix move` from md.")
+def test_image_flags_that_are_set_after_a_run_are_those_of_lammps(tmp_path):
+    last = "write_dump all custom a.dump id xu yu zu modify sort id"
+    script = f"{NVE}{RUN}; set group all image 0 0 0{RUN}; {last}"
+    assert comparing.differences(tmp_path, comparing.load(tmp_path, script)) == []
+
+
 def test_moved_atoms_follow_a_reset_to_the_clock_of_the_trial(tmp_path):
     script = f"{BULK}; fix 1 top nve; fix 2 low move linear 1 0 0{RUN}; reset_timestep 5{RUN}"
     assert comparing.differences(tmp_path, comparing.load(tmp_path, script)) == []

@@ -178,7 +178,9 @@ class Definitions:
         is_placing = words[0] in _PLACING or (words[0] == "set" and {*"xyz"} & {*words[3:]})
         for fix in self.fixes.values():
             changes_group = words[:2] == ["group", fix.group]
-            if fix.style == "move" and (is_placing or changes_group):
+            if fix.style == "move" and (
+                is_placing or changes_group or words[0] == "reset_timestep"
+            ):
                 raise Unfit("`fix move` would put its atoms back, and md does not")
             is_waiting = fix.style == "nph" and fix.is_set_up and fix.began is None
             if is_waiting and (words[0] in _WARMING or changes_group):

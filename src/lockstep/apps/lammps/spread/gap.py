@@ -230,6 +230,11 @@ class Gap:
             raise Unfit(f"md has no equivalent of `group {plain[2]}` after a run")
         if command == "set" and (other := [w for w in rest[1:] if not _SETTABLE.fullmatch(w)]):
             raise Unfit(f"md has no equivalent of the keyword {other[0]} after a run")
+        if command == "set" and "image" in rest[1:]:
+            flags = zip(("ix", "iy", "iz"), rest[rest.index("image", 1) + 1 :], strict=False)
+            defined.vocabulary.faces.check_columns(flag for flag, to in flags if to != "NULL")
+        if command == "set":  # An atom keeps its flag, wherever it is put.
+            defined.vocabulary.faces.check_columns({*"xyz"} & {*rest[1:]})
         used = str(definitions.needed(defined.listed(False), plain))
         is_timed = not defined.vocabulary.knows_time and re.search(r"\b(time|dt)\b", used)
         if reports.MARK[:-3] in used or is_timed:
