@@ -205,7 +205,7 @@ class Latecomer:
         # An error says that it cannot answer now, which is not to deny the result.
         with contextlib.suppress(LockstepError), contextlib.closing(results):
             if step >= 0 and next(results, None) is None:
-                self._note(h.Denied(asked_at, "latecomer", self._run.id, step))
+                self._note(h.Denied(asked_at, "latecomer", self._run.id, step, now()))
 
 
 class FolderWatch:

@@ -196,11 +196,16 @@ def p2_ordered(history):
 def _may_have_stepped_back(history, denial):
     """After the ledger was replaced, until the run has got beyond where it then was.
 
-    So too after the loss of a disk, but only if a machine had been given up before it.
+    So too after the loss of a disk, but only if another machine had been given up before it.
     """
-    given_up_at = min((each.at for each in of(history, GivenUp)), default=math.inf)
-    events = (each for each in of(history, Destroyed, LedgerReplaced) if each.at < denial.at)
-    losses = [e.at for e in events if isinstance(e, LedgerReplaced) or given_up_at < e.at]
+
+    def counts(loss):
+        orders = (each for each in of(history, GivenUp) if each.at < loss.at)
+        return isinstance(loss, LedgerReplaced) or any(each.node != loss.node for each in orders)
+
+    answered_at = max(denial.at, denial.answered_at)
+    events = of(history, Destroyed, LedgerReplaced)
+    losses = [each.at for each in events if each.at < answered_at and counts(each)]
     if not losses:
         return False
     frontiers = [each for each in of(history, Frontier) if each.run == denial.run]

@@ -93,6 +93,7 @@ class Denied(Event, frozen=True):
     reader: str
     run: str
     step: int
+    answered_at: float = 0.0  # A question may wait through a fault.
 
 
 class GivenUp(Event, frozen=True):
