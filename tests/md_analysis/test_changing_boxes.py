@@ -5,6 +5,7 @@ import pytest
 
 import lockstep
 from lockstep.apps.md import rendering
+from lockstep.apps.md.analysis import surroundings
 from tests.md.harness import INSTANT, NO_ANALYSIS, jostled, run, run_file, write_data
 
 RDF = NO_ANALYSIS | {"rdf_bins": 20, "rdf_distance": 2.5}
@@ -41,3 +42,30 @@ def test_render_takes_its_default_distances_from_the_first_box(tmp_path):
     stored = lockstep.read_snapshot(max((out / "snapshots").iterdir()))
     again = rendering.render(stored, {"analysis": table})
     assert again["frame"] == max(out.glob("frames/*.png")).read_bytes()
+
+
+def test_a_default_distance_follows_a_side_that_gets_shorter_than_it(tmp_path):
+    pytest.importorskip("lammps")
+    (path := tmp_path / "in.scan").write_text(
+        "".join(
+            f"clear\nunits metal\nlattice fcc 3.615\nregion all block 0 {n} 0 {n} 0 {n}\n"
+            "create_box 1 all\ncreate_atoms 1 box\npair_style eam\npair_coeff * * Cu_u3.eam\n"
+            "fix 1 all nve\nrun 100\n"
+            for n in (3, 1)
+        )
+    )
+    (tmp_path / "run.toml").write_text(
+        f'app = "lammps"\ninput = "{path.name}"\ntimesteps_per_step = 100\n'
+    )
+    *_, last = lockstep.run_inline(tmp_path / "run.toml")
+    assert last["atoms"] == 4 and last["mean_coordination"] == 12
+    assert max(last["rdf_r"]) < 3.615 / 2
+
+
+def test_a_maximum_over_the_last_atoms_is_no_sum():
+    def fastest(types, speeds):
+        return speeds[types == 2].max(initial=0)
+
+    arrays = {"types": np.repeat([1, 2], [90, 10]), "speeds": np.arange(100.0)}
+    with pytest.raises(lockstep.ProgramError, match="no sum over single atoms"):
+        surroundings.total_alone(fastest, "fastest", arrays, np.arange(100), {})

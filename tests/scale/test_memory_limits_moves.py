@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import pytest
 from msgspec import structs
 
 from lockstep.controller.core.placement.costs import Costs
@@ -47,3 +48,28 @@ def test_carried_state_counts_too():
     for side, nbytes in zip(Side, (10, 1000), strict=True):
         costs.learn(side, "node", Work(0, b"", 0, 0, [1], [0.1], [nbytes]))
     assert (costs.carried_bytes, costs.total_bytes) == ([0, 1000], 1010)
+
+
+def test_a_slow_node_keeps_the_partitions_that_no_other_has_room_for():
+    world, program = World(0, cores=[2] * 2), Program(4, 999, lambda *_: 0.2, tasks=1)
+    world.clock.run_for(5)
+    for node in world.leader.core.leader.roster.nodes.values():
+        node.hello = structs.replace(node.hello, memory_bytes=13 * program.piece_bytes)
+    world.submit(RUN, program, nodes_min=2, size=1)
+    world.run_until(lambda: world.audit.published[RUN] >= 3)
+    world.hosts[1].speed = 0.1
+    for step in range(4, 16):
+        world.run_until(lambda step=step: world.audit.published[RUN] >= step)
+        assert len(world.audit.records[RUN].plan.layouts[-1].partitions_of) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its size is not yet known")
+def test_a_run_of_unstated_size_starts_on_a_slow_node_too():
+    world, program = World(0, cores=[2] * 2), Program(4, 999, lambda *_: 0.2, tasks=1)
+    world.hosts[1].speed = 0.1
+    world.clock.run_for(10)
+    for node in world.leader.core.leader.roster.nodes.values():
+        node.hello = structs.replace(node.hello, memory_bytes=13 * program.piece_bytes)
+    world.submit(RUN, program, nodes_min=2, size=1)
+    world.run_until(lambda: RUN in world.audit.records and world.audit.records[RUN].plan.layouts)
+    assert len(world.audit.records[RUN].plan.layouts[0].partitions_of) == 2

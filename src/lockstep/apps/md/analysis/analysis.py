@@ -25,10 +25,10 @@ from lockstep.apps.md.analysis.quantities import Values
 from lockstep.apps.md.analysis.settings import (
     AnalysisSettings,
     Distances,
-    check_images,
     check_still_sees,
     in_view,
     settings_of_views,
+    within_images,
 )
 from lockstep.apps.md.analysis.surroundings import Region
 from lockstep.apps.md.analysis.view import Moment, View
@@ -132,19 +132,22 @@ class Analysis:
         opposite = min(self._distances.centrosymmetry, *system.lengths)
         depth = max(self._depth, shells, opposite * ("centrosymmetry" in self.needs))
         check_still_sees(system, max(depth, self._furthest))
-        check_images(system, periodic, self._distances.of_pairs)
+        shorter: dict[str, Any] = within_images(
+            system, periodic, self._distances.of_pairs, settings
+        )
+        rule, near_rule = self._rule._replace(**shorter), self._near._replace(**shorter)
         border, rows = halo.find_border(positions, values[snapshot.TYPES], bounds, depth)
         per_atom = not self.needs.isdisjoint(_CLUSTER_ARRAYS)
         to_label = (ids, rows) if settings.clusters or per_atom else None
         examine = find_neighbours.options(outputs=5 if to_label else 3)
         where = (system.grid, step.partition, periodic)
         ghosts, counts, values["coordination"], *labelled = examine(
-            positions, halo.swap(step, border), where, system.lengths, self._near, to_label
+            positions, halo.swap(step, border), where, system.lengths, near_rule, to_label
         )
         counts, far = step.reduce(np.add, counts), None
         if self._distances.rdf_is_far:
-            far = far_pairs.declare_histogram(step, system, periodic, self._rule)
-        step.publish_all(pairs.summarise_pairs(counts, volume or system.volume, self._rule, far))
+            far = far_pairs.declare_histogram(step, system, periodic, rule)
+        step.publish_all(pairs.summarise_pairs(counts, volume or system.volume, rule, far))
         if labelled:
             arrays = clusters.declare_clusters(step, system.grid, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))

@@ -211,15 +211,19 @@ def check_still_sees(system: System, distance: float) -> None:
             )
 
 
-def check_images(system: System, periodic: Sequence[bool], distances: dict[str, float]) -> None:
-    """An axis that is not divided has one periodic image on each side."""
+def within_images(
+    system: System, periodic: Sequence[bool], distances: dict[str, float], given: AnalysisSettings
+) -> dict[str, float]:
+    """An axis that is not divided has one periodic image on each side. Defaults follow it."""
     side = min(itertools.compress(system.lengths, periodic), default=math.inf)
-    for key, distance in distances.items():
-        if distance > side * (1 + 1e-9):
+    too_long = {key: each for key, each in distances.items() if each > side * (1 + 1e-9)}
+    for key, distance in too_long.items():
+        if getattr(given, key):
             raise ProgramError(
                 f"the box has shrunk until a side is {side:.6g} long, but analysis.{key} is "
                 f"{distance:g}; lower it, and resume"
             )
+    return dict.fromkeys(too_long, side / 2)
 
 
 def _check(key: str, value: float, limit: float) -> None:

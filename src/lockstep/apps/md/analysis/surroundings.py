@@ -179,7 +179,8 @@ def _sums(
 
 def _halves(arrays: Arrays) -> list[Array]:
     count = max(map(len, arrays.values()), default=0)
-    first = np.arange(count) < count // 2
+    # By the golden ratio, since types come in blocks of rows, or take turns.
+    first = np.arange(count) * (5**0.5 - 1) / 2 % 1 < 0.5
     return [first, ~first] if count > 1 else []
 
 

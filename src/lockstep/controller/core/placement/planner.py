@@ -247,7 +247,10 @@ class Planner:
         self._clocks |= balance.denoised({name: node.report.clock for name, node in nodes.items()})
         speeds = {name: node.report.speed * self._clocks[name] for name, node in nodes.items()}
         if record.spec.policy.moves:
-            self._benched = balance.too_slow(speeds, self._benched)
+            slow = balance.too_slow(speeds, self._benched)
+            room = sum(node.hello.memory_bytes for name, node in nodes.items() if name not in slow)
+            nbytes = max(self.costs.total_bytes, record.spec.snapshot_bytes)
+            self._benched = slow if nbytes * SNAPSHOTS_IN_MEMORY <= room else frozenset()
         cores = {name: node.cores for name, node in nodes.items() if name not in self._benched}
         if not self._steers(record):  # An idle CPU says too little of its speed under load.
             return [1.0] * record.spec.partitions, cores
