@@ -67,6 +67,7 @@ def test_a_slow_node_keeps_the_partitions_that_no_other_has_room_for():
 def test_a_run_of_unstated_size_starts_on_a_slow_node_too():
     world, program = World(0, cores=[2] * 2), Program(4, 999, lambda *_: 0.2, tasks=1)
     world.hosts[1].speed = 0.1
+    world.submit("other", program, nodes_min=2, size=1)  # A node measures its speed at work.
     world.clock.run_for(10)
     for node in world.leader.core.leader.roster.nodes.values():
         node.hello = structs.replace(node.hello, memory_bytes=13 * program.piece_bytes)
