@@ -91,6 +91,7 @@ class Meter(Struct, frozen=True, array_like=True):
     revision: int  # Of the record that it acts on.
     processor: str = ""  # The type that computes for the run here.
     spent: Spent | None = None  # None without an attempt.
+    held: int = 0  # While it is stuck: `Board.held`.
 
 
 class Search(Struct, frozen=True, array_like=True):
@@ -315,6 +316,14 @@ class Duplicate(Command, frozen=True):
     copies: list[tuple[Key, str]]
 
 
+class Widen(Command, frozen=True):
+    """The whole run stands still, so it waits for something that flow control holds back."""
+
+    run: str
+    generation: int
+    held: int  # The highest that any of its nodes has reported.
+
+
 class Probe(Command, frozen=True):
     peer: Member
 
@@ -333,4 +342,4 @@ class Forget(Command, frozen=True):
     deletions: Deletions
 
 
-ToNode = Leading | Grant | Order | Recall | Duplicate | Probe | Revoked | Drained | Forget
+ToNode = Leading | Grant | Order | Recall | Duplicate | Widen | Probe | Revoked | Drained | Forget

@@ -31,7 +31,7 @@ from lockstep.controller.core.runs.stalls import StallWatch
 from lockstep.controller.core.runs.stored import RecordEntry
 from lockstep.controller.core.sharing import queue
 from lockstep.protocol import client, lineage
-from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
+from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress, Widen
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
 from lockstep.words import few
@@ -183,7 +183,7 @@ class Coordinator:
         self._entry.tick(now)
         working = self.record.phase is Phase.RUNNING and not self.record.quiescent
         if working and not self._generation.trouble:
-            story = self._stalls.check(self.record, self.accounts.meters, now)
+            story = self._stalls.check(self.record, self.accounts.meters, now, self._widen)
             if story:
                 self._suspect(f"the program cannot go on:\n{story}")
 
@@ -446,6 +446,13 @@ class Coordinator:
         finished = record.published >= record.spec.steps - 1
         phase = Phase.FAILED if record.error else Phase.FINISHED if finished else Phase.PAUSED
         return structs.replace(record, phase=phase)
+
+    def _widen(self, held: int) -> None:
+        record = self.record
+        for name in sorted(record.plan.holders):
+            self._roster.tell(
+                name, Widen(self._office.term.epoch, record.id, record.generation, held)
+            )
 
     def _suspect(self, error: str) -> None:
         """A recovery mends what the system got wrong. If that fails, the program is wrong."""

@@ -1,11 +1,15 @@
-"""Notices a run in which every node waits and nothing is on its way: a missing block or a cycle."""
+"""Notices a run in which every node waits and nothing is on its way.
 
-from collections.abc import Mapping
+It waits for what flow control holds back, or else for a missing block, or in a cycle.
+"""
 
-from lockstep.protocol.control import Meter
+from collections.abc import Callable, Mapping
+
+from lockstep.protocol.control import REPORT_EVERY_S, Meter
 from lockstep.protocol.record import RunRecord
 
 STALL_S = 2.0
+_HELD_S = 1.2 * REPORT_EVERY_S  # Every node has then said it twice.
 _CHECK_EVERY_S = 0.25
 _STORY_LINES = 12
 
@@ -16,13 +20,19 @@ class StallWatch:
         self._since: tuple[object, float] | None = None
         self._suspected: tuple[int, int] | None = None
 
-    def check(self, record: RunRecord, meters: Mapping[str, Meter], now: float) -> str:
-        """What waits for what, once nothing has changed for `STALL_S`."""
+    def check(
+        self,
+        record: RunRecord,
+        meters: Mapping[str, Meter],
+        now: float,
+        widen: Callable[[int], None],
+    ) -> str:
+        """What waits for what, once nothing has changed for `STALL_S` and nothing is held back."""
         # The analysis of a step that is not saved may wait for a second machine, which is no stall.
         if now < self._check_at or (record.degraded and record.published >= record.saved):
             return ""
         self._check_at = now + _CHECK_EVERY_S
-        stories, in_flight, busy_s = [], 0, 0.0
+        stories, in_flight, busy_s, held = [], 0, 0.0, 0
         for name in sorted(record.plan.holders):
             meter = meters.get(name)
             if meter is None or meter.stuck is None or meter.revision != record.revision:
@@ -31,12 +41,16 @@ class StallWatch:
             stories += meter.stuck.splitlines()
             in_flight += meter.in_flight
             busy_s += meter.counters.busy_s
-        state = (record.revision, in_flight, busy_s)
+            held = max(held, meter.held)
+        state = (record.revision, in_flight, busy_s, held)
         if self._since is None or self._since[0] != state or in_flight:
             self._since = (state, now)
-        if now - self._since[1] < STALL_S:
+        if now - self._since[1] < (_HELD_S if held else STALL_S):
             return ""
         self._since = None
+        if held:
+            widen(held)
+            return ""
         # The simulation's waits come first: the analysis usually waits because of them.
         return "\n".join(
             sorted(stories, key=lambda line: line.startswith("analysis"))[:_STORY_LINES]
