@@ -149,6 +149,8 @@ class RunStatus(Message, frozen=True):
     unsettled: str = ""  # Why a stopped run's disks cannot be searched, if so.
     diagnosis: str = ""  # The last verdict on its speed, whatever it does now.
     incomplete: str = ""  # Why readers may have seen results beyond `record.published`, if so.
+    lost: bool = False  # It has failed because some piece has no copy left.
+    alone: bool = False  # Its last machine has every saved step, and waits only for a second one.
 
 
 class NodeStatus(Struct, frozen=True):

@@ -7,6 +7,7 @@ from msgspec import structs
 from lockstep.controller.core.diagnosis import summary
 from lockstep.controller.core.membership.known_nodes import Known
 from lockstep.controller.core.membership.nodes import Membership
+from lockstep.controller.core.recovery.round import failed_of_a_loss
 from lockstep.controller.core.repair import retention, shortage, stopped_runs
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.protocol.client import NodeStatus, RunStatus
@@ -31,6 +32,7 @@ def of_run(run: Coordinator, roster: Membership, now: float) -> RunStatus:
         unsettled=run.unsettled,
         incomplete=run.incomplete,
         diagnosis=accounts.breakdown.verdict.line,
+        lost=failed_of_a_loss(record),
     )
 
 

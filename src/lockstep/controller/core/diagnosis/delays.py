@@ -66,12 +66,20 @@ def no_result(record: RunRecord, accounts: Accounts, cause: str, now: float) -> 
         stage = (
             "analysis" if record.saved >= step else "saving" if simulated >= step else "simulation"
         )
-        gauges = [gauge for meter in accounts.meters.values() for gauge in meter.gauges]
-        busy = f"{sum(each.running for each in gauges)} of {count(sum(accounts.cores()), 'core')}"
-        cause = f"it waits for the {stage} of step {step}, with {busy} busy"
+        cause = f"it waits for the {stage} of step {step}, with {_busy(accounts)} busy"
     step_s = accounts.step_s()
     usual = f", where a step took {_duration(step_s)}" if step_s else ""
     return f"no result for {_duration(accounts.waited_s(now))}{usual}: {cause}"
+
+
+def _busy(accounts: Accounts) -> str:
+    """A task keeps a core that was taken back, and a node that has left keeps its last meter."""
+    busy = held = 0
+    for name, split in accounts.splits.items():
+        meter = accounts.meters.get(name)
+        running = sum(gauge.running for gauge in meter.gauges) if meter else 0
+        busy, held = busy + running, held + max(running, split.cores)
+    return f"{busy} of {count(held, 'core')}"
 
 
 def _owners(record: RunRecord, accounts: Accounts) -> frozenset[str]:

@@ -19,6 +19,7 @@ INVENTORY_WAIT_S = 2.0
 """After this, a node that is up and has not answered is treated like a silent one."""
 
 _ONE_TURN_PARTITIONS = 8192  # With more, the search and the new layout each take a turn.
+_LOST = "every copy of "
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,6 +29,7 @@ class Wait:
     nodes: tuple[str, ...]
     why: str
     steps: str  # What giving them up may cost.
+    for_second_copies: bool = False  # Every saved step is found, so any other machine would do.
 
     def __str__(self) -> str:
         remedy = "start them, or `lockstep drain --give-up` those that are gone for good"
@@ -55,6 +57,10 @@ class InventoryRound:
     @property
     def awaited(self) -> tuple[str, ...]:
         return self._searched.nodes if isinstance(self._searched, Wait) else ()
+
+    @property
+    def lacks_only_a_machine(self) -> bool:
+        return isinstance(self._searched, Wait) and self._searched.for_second_copies
 
     def holdings(self) -> set[tuple[str, Key]]:
         return {
@@ -133,7 +139,7 @@ class InventoryRound:
             return Wait(tuple(awaited), why, _open_steps(record))
         if awaited := self._needed_for_second_copies(record, held, outcome):
             why = f"waiting for {_where(record, awaited)} or another, as a result needs two copies"
-            return Wait(tuple(awaited), why, _open_steps(record))
+            return Wait(tuple(awaited), why, _open_steps(record), for_second_copies=True)
         if stale and (step := self._untraced(record, held, outcome)) is not None:
             if awaited := held.silent(record.archives):
                 why = f"the ledger was lost, and {few(awaited)} may know a later state of the run"
@@ -210,4 +216,9 @@ def describe(record: RunRecord, gap: Missing) -> str:
         piece = f"the result of step {gap.step}"
     if gap.silent:
         return f"waiting for {where}, which may hold {piece}"
-    return f"every copy of {piece} is lost: it was on {where}"
+    return f"{_LOST}{piece} is lost: it was on {where}"
+
+
+def failed_of_a_loss(record: RunRecord) -> bool:
+    """A record stores only the words of `describe`."""
+    return record.phase is Phase.FAILED and record.error.startswith(_LOST)

@@ -1,0 +1,43 @@
+"""What a status says to programs that act on it, and that its figures fit together."""
+
+from msgspec import structs
+
+from lockstep.controller.core.api import statuses
+from lockstep.controller.core.diagnosis import delays
+from lockstep.protocol import client
+from lockstep.protocol.control import Gauge
+from lockstep.protocol.record import Phase
+from tests.simulation.stories import RUN, Story
+
+
+def run_of(story):
+    return story.leader.core.leader.docket.runs[RUN]
+
+
+def status_of(story):
+    return statuses.of_run(run := run_of(story), run._roster, story.clock.now)
+
+
+def test_a_run_that_fails_for_a_lost_piece_says_so():
+    story = Story().reach(5)
+    assert not status_of(story).lost
+    holders = story.holders()
+    for host in holders:
+        host.stop()
+    story.wait(10)
+    for host in holders:
+        story.spawn(story.request(client.Drain(host.name, give_up=True)))
+    story.run_until(lambda: story.record.phase is Phase.FAILED)
+    assert status_of(story).lost
+
+
+def test_no_more_cores_are_busy_than_a_run_holds():
+    story = Story(nodes=2).reach(5)
+    accounts = run_of(story).accounts
+    (first, second), meter = accounts.splits, next(iter(accounts.meters.values()))
+    accounts.splits[first].cores, accounts.splits[second].cores = 1, 2
+    for name, running in {first: 3, second: 1, "one that has left": 4}.items():
+        accounts.meters[name] = structs.replace(meter, gauges=(Gauge(running=running), Gauge()))
+    assert delays.no_result(story.record, accounts, "", story.clock.now).endswith(
+        "4 of 5 cores busy"
+    )
