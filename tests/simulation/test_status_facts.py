@@ -8,6 +8,7 @@ from lockstep.protocol import client
 from lockstep.protocol.control import Gauge
 from lockstep.protocol.record import Phase
 from tests.simulation.stories import RUN, Story
+from tests.simulation.test_last_machine import left_alone
 
 
 def run_of(story):
@@ -29,6 +30,14 @@ def test_a_run_that_fails_for_a_lost_piece_says_so():
         story.spawn(story.request(client.Drain(host.name, give_up=True)))
     story.run_until(lambda: story.record.phase is Phase.FAILED)
     assert status_of(story).lost
+
+
+def test_the_last_machine_says_whether_it_waits_for_a_second_one():
+    story, _, other = left_alone()
+    assert status_of(story).alone
+    other.restart()
+    story.run_until(lambda: story.record.phase is Phase.RUNNING)
+    assert not status_of(story).alone
 
 
 def test_no_more_cores_are_busy_than_a_run_holds():

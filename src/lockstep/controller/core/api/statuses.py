@@ -33,6 +33,7 @@ def of_run(run: Coordinator, roster: Membership, now: float) -> RunStatus:
         incomplete=run.incomplete,
         diagnosis=accounts.breakdown.verdict.line,
         lost=failed_of_a_loss(record),
+        alone=run.alone,
     )
 
 

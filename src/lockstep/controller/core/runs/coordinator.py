@@ -98,6 +98,12 @@ class Coordinator:
         return self.mender.waiting if self.mender else ""
 
     @property
+    def alone(self) -> bool:
+        """Whether its recovery waits only for a second machine."""
+        recovering = self.record.phase is Phase.RECOVERING
+        return recovering and self._generation.inquiry.lacks_only_a_machine
+
+    @property
     def incomplete(self) -> str:
         """Why readers may have seen results that the record does not call published, if so."""
         record = self.record
