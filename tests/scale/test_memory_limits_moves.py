@@ -2,12 +2,12 @@
 
 from collections import Counter
 
-import pytest
 from msgspec import structs
 
 from lockstep.controller.core.placement.costs import Costs
 from lockstep.protocol.control import Work
 from lockstep.protocol.graph import Side
+from tests.simulation import agent, faults
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN
 from tests.simulation.world import World
@@ -43,6 +43,21 @@ def test_other_runs_do_not_take_nodes_whose_memory_a_run_has_turned_out_to_need(
     assert len(world.audit.records[RUN].plan.owners) == 4
 
 
+def test_nor_do_they_take_them_from_a_new_leader_that_has_yet_to_measure_it(monkeypatch):
+    program = Program(16, 999, lambda *_: 0.5, tasks=1)
+    monkeypatch.setattr(agent, "_MEMORY_BYTES", 26 * program.piece_bytes)
+    world = World(0, cores=[1] * 4)
+    world.submit(RUN, program, size=1)
+    world.run_until(lambda: world.audit.published[RUN] >= 3)
+    for index in range(3):
+        world.submit(f"tiny-{index}", Program(4, 999, lambda *_: 0.2, tasks=1), size=1)
+    world.clock.run_for(20)
+    world.spawn(faults.kill_leader(world, 1))
+    for _ in range(20):
+        world.clock.run_for(1)
+        assert len(world.audit.records[RUN].plan.crew) == 4
+
+
 def test_carried_state_counts_too():
     costs = Costs(2)
     for side, nbytes in zip(Side, (10, 1000), strict=True):
@@ -63,12 +78,12 @@ def test_a_slow_node_keeps_the_partitions_that_no_other_has_room_for():
         assert len(world.audit.records[RUN].plan.layouts[-1].partitions_of) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its size is not yet known")
 def test_a_run_of_unstated_size_starts_on_a_slow_node_too():
     world, program = World(0, cores=[2] * 2), Program(4, 999, lambda *_: 0.2, tasks=1)
     world.hosts[1].speed = 0.1
-    world.submit("other", program, nodes_min=2, size=1)  # A node measures its speed at work.
-    world.clock.run_for(10)
+    world.submit("other", Program(4, 3, lambda *_: 0.2, tasks=1), nodes_min=2)
+    world.run_until(lambda: world.audit.published["other"] >= 2)  # A node measures itself at work.
+    world.clock.run_for(1)
     for node in world.leader.core.leader.roster.nodes.values():
         node.hello = structs.replace(node.hello, memory_bytes=13 * program.piece_bytes)
     world.submit(RUN, program, nodes_min=2, size=1)

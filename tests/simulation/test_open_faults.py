@@ -6,40 +6,13 @@ from pathlib import Path
 
 import pytest
 
-from lockstep.controller.core.sharing.fair_share import Demand
-from lockstep.protocol.record import Phase
 from tests.promises.history import Elected, Granted, of
 from tests.simulation import faults, resting
 from tests.simulation.disk import ROOT
-from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.users import BUNDLE_DIGEST
-from tests.simulation.world import World
 
 open_fault = functools.partial(pytest.mark.xfail, strict=True, raises=AssertionError)
-
-
-@open_fault(reason="a task that hangs is never killed, and keeps its core")
-def test_a_hung_task_does_not_stop_another_user_s_run():
-    world = World(0, cores=[1, 1])
-    hog = Program(2, 9, lambda side, step, partition: 1e6 if step == 2 else 0.2, tasks=1)
-    world.submit("hog", hog, nodes_min=2)
-    world.clock.run_for(15)
-    world.submit(RUN, Program(2, 3, lambda *_: 0.2))
-    world.clock.run_for(300)
-    assert world.audit.records[RUN].phase is Phase.FINISHED
-
-
-@open_fault(reason="a node's speed is compared only with that of its crew")
-def test_a_run_on_one_slow_node_moves_to_an_idle_one():
-    world = World(0, cores=[1] * 3)
-    world.submit(RUN, Program(1, 9999, lambda *_: 0.1, tasks=1, all_wide=True))
-    world.run_until(lambda: world.audit.published[RUN] >= 3)
-    world.clock.run_for(30)
-    slow = world.audit.records[RUN].plan.layouts[-1].owner(0)
-    world.host(slow).speed = 0.08
-    world.clock.run_for(60)
-    assert world.audit.records[RUN].plan.layouts[-1].owner(0) != slow
 
 
 @open_fault(reason="a leader cannot know at once that its ledger was replaced")
@@ -52,15 +25,6 @@ def test_no_grant_of_a_replaced_ledger_s_leader_is_accepted():
     story.wait(5)
     new = of(story.history, Elected)[-1]
     assert all(each.ledger == new.ledger for each in of(story.history, Granted) if each.at > new.at)
-
-
-@open_fault(reason="a run's demand is averaged over only about one step")
-def test_the_demand_of_a_run_with_constant_costs_stands_still():
-    demand, planned = Demand(16, 16, 16, 0.0), set()
-    for tick in range(1, 400):  # Each step has 3 s of parallel tasks, and 3 s of a serial one.
-        demand.sample(32 if tick % 12 < 6 else 1, 6.0, tick / 2)
-        planned |= {round(demand.cores)} if tick > 200 else set()
-    assert len(planned) == 1
 
 
 @open_fault(reason="a backup looks current until a node that knows more is up")

@@ -26,6 +26,10 @@ class Costs:
         return max(times[-1] - times[-2], (times[-1] - times[0]) / (len(times) - 1))
 
     @property
+    def measured_bytes(self) -> int | None:
+        return self.total_bytes if self.steps_seen else None
+
+    @property
     def cpu_s(self) -> float:
         """Of a whole step."""
         return sum(map(sum, self._cpu_s))

@@ -247,16 +247,23 @@ class Planner:
         self._clocks |= balance.denoised({name: node.report.clock for name, node in nodes.items()})
         speeds = {name: node.report.speed * self._clocks[name] for name, node in nodes.items()}
         if record.spec.policy.moves:
-            slow = balance.too_slow(speeds, self._benched)
-            room = sum(node.hello.memory_bytes for name, node in nodes.items() if name not in slow)
-            nbytes = max(self.costs.total_bytes, record.spec.snapshot_bytes)
-            self._benched = slow if nbytes * SNAPSHOTS_IN_MEMORY <= room else frozenset()
+            self._benched = self._spared(record, balance.too_slow(speeds, self._benched), crew)
         cores = {name: node.cores for name, node in nodes.items() if name not in self._benched}
         if not self._steers(record):  # An idle CPU says too little of its speed under load.
             return [1.0] * record.spec.partitions, cores
         runs = max(1.0, sum(len(node.report.meters) for node in nodes.values()) / len(nodes))
         rates = {name: count * speeds[name] / runs for name, count in cores.items()}
         return self.costs.on_reference(self._clocks), rates
+
+    def _spared(
+        self, record: RunRecord, slow: frozenset[str], crew: Sequence[str]
+    ) -> frozenset[str]:
+        """The slow nodes, if the others are known to hold the run without them."""
+        if (measured := self.costs.measured_bytes) is None:
+            return slow - record.plan.owners if record.phase is Phase.RUNNING else frozenset()
+        room = sum(self._roster.up[name].hello.memory_bytes for name in crew if name not in slow)
+        nbytes = max(measured, record.spec.snapshot_bytes)
+        return slow if nbytes * SNAPSHOTS_IN_MEMORY <= room else frozenset()
 
     def _layout(
         self,

@@ -127,7 +127,7 @@ class RunRegistry:
         willing = {name: node for name, node in usable.items() if name not in roster.draining}
         too_large = self._too_large_for_now()
         entrants = [
-            queue.Candidate(run.record, run.accounts, run.crew, run.planner.costs.total_bytes)
+            queue.Candidate(run.record, run.accounts, run.crew, run.planner.costs.measured_bytes)
             for run_id, run in runs.items()
             if run_id not in too_large
         ]

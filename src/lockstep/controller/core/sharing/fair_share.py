@@ -1,9 +1,8 @@
 """How many cores each run can fill, and its fair part of those that there are."""
 
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
 
 from lockstep.protocol.record import LAG_STEPS_MAX
 
@@ -15,24 +14,33 @@ _DEAD_BAND = 1.25
 _HEADROOM = 1.5  # A wide task takes what it is given, so its run never shows a backlog.
 
 
-@dataclass
 class Demand:
     """A run's load average: its tasks that are running or ready.
 
-    Unlike its busy cores, that shows both a run with too many cores and one with too few.
+    Unlike its busy cores, that shows both a run with too many cores and one with too few. It is
+    the mean over whole steps, so the phases within a step leave no ripple in it.
     """
 
-    cores: float  # What it is planned for. It follows the load only in steps.
-    reach: float  # The most that it may have a use for, when nobody else has.
-    load: float
-    sampled_at: float
+    def __init__(self, guess: float, now: float) -> None:
+        self.cores = guess  # What it is planned for. It follows the load only in steps.
+        self.reach = guess  # The most that it may have a use for, when nobody else has.
+        self.load = guess
+        self.sampled_at = now
+        # The run's seconds so far, the task-seconds until then, and the tasks just before.
+        self._samples = deque([(0.0, 0.0, guess)])
 
     def sample(self, tasks: float, step_s: float | None, now: float) -> None:
         """Without a `step_s`, the run is still filling up, and a low count proves nothing."""
-        weight = 1 - math.exp((self.sampled_at - now) / max(_MEMORY_S, step_s or 0.0))
-        self.sampled_at = now
-        if step_s is not None or tasks > self.load:
-            self.load += weight * (max(tasks, 1) - self.load)
+        elapsed_s, self.sampled_at = now - self.sampled_at, now
+        counted = max(tasks, self.load if step_s is None else 1)
+        at, area, _ = self._samples[-1]
+        at, area = at + elapsed_s, area + counted * elapsed_s
+        self._samples.append((at, area, counted))
+        span_s = step_s * math.ceil(_MEMORY_S / step_s) if step_s else _MEMORY_S
+        while self._samples[0][0] < at - span_s:
+            self._samples.popleft()
+        first_at, first_area, before = self._samples[0]
+        self.load = (area - first_area + before * (span_s - (at - first_at))) / span_s
         if not 1 / _DEAD_BAND < self.load / self.cores < _DEAD_BAND:
             self.cores = self.load
         self.reach = max(self.reach, _HEADROOM * min(tasks, self.load))

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from lockstep.controller.core.membership.nodes import NodeState
+from lockstep.controller.core.placement.balance import too_slow
 
 _WORTH_A_MOVE = 0.15  # Of a node's cores.
 
@@ -16,6 +17,7 @@ class PackingRequest:
     memory_bytes: float  # On each of them.
     crew: Sequence[str]  # Its nodes so far.
     kept: Set[str] = frozenset()  # Those of them that it must not leave.
+    moves: bool = False  # Its policy takes its work off a slow node.
 
 
 def seat(
@@ -33,6 +35,8 @@ class _Seating:
         self._order = {name: at for at, name in enumerate(nodes)}
         self._crews: dict[str, set[str]] = {run: set() for run in parties}
         self._tenants: dict[str, list[str]] = {name: [] for name in nodes}
+        speeds = {name: node.report.speed * node.report.clock for name, node in nodes.items()}
+        self._slow = too_slow(speeds, ())
 
     def run(self) -> dict[str, list[str]]:
         parties, crews = self._parties, self._crews
@@ -49,7 +53,17 @@ class _Seating:
         shared = [name for name, tenants in self._tenants.items() if len(tenants) > 1]
         for name in sorted(shared, key=self._rank, reverse=True):
             self._relieve(name)
+        for run, party in parties.items():
+            for name in sorted((crews[run] & self._slow) - party.kept) if party.moves else ():
+                self._replace(run, name)
         return {run: sorted(crew, key=self._order.__getitem__) for run, crew in crews.items()}
+
+    def _replace(self, run: str, slow: str) -> None:
+        """A run's planner compares only the run's own nodes, which may all be slow."""
+        idle = (n for n in self._nodes if not self._tenants[n] and n not in self._slow)
+        if target := next((name for name in idle if self._fits(run, name)), None):
+            self._leave(run, slow)
+            self._enter(run, target)
 
     def _relieve(self, source: str) -> None:
         """A move starts the program on another node, so only a plain gain is worth it."""
@@ -62,7 +76,8 @@ class _Seating:
             added = self._parties[run].claim / self._nodes[target].cores
             pressure = self._pressure(source)
             evens = pressure > 1 and pressure - self._pressure(target) > added + _WORTH_A_MOVE
-            if self._fits(run, target) and (evens or not self._tenants[target]):
+            alone = not self._tenants[target] and target not in self._slow
+            if self._fits(run, target) and (evens or alone):
                 self._leave(run, source)
                 self._enter(run, target)
 

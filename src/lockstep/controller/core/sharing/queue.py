@@ -56,7 +56,7 @@ class Candidate:
     record: RunRecord
     accounts: Accounts
     crew: Sequence[str]
-    step_bytes: int = 0  # Of its snapshot and carried state, as last measured.
+    step_bytes: int | None = 0  # Of its snapshot and carried state, once this leader has seen one.
 
 
 class Queue:
@@ -96,7 +96,10 @@ class Queue:
         sizes = {r.id: _size(r, fair[r.id], len(held[r.id]), room) for r in admitted}
         for each in (each for each in entrants if each.record.id in sizes):
             # However little it stated, it gives up no node whose memory it needs.
-            run, needed = each.record.id, room.nodes_for(each.step_bytes * SNAPSHOTS_IN_MEMORY)
+            run, nbytes = each.record.id, each.step_bytes
+            needed = room.nodes_for((nbytes or 0) * SNAPSHOTS_IN_MEMORY)
+            if nbytes is None and each.record.saved >= 0:  # Only the last leader knew.
+                needed = each.record.spec.nodes_max or room.nodes
             sizes[run] = max(sizes[run], min(needed, len(held[run])))
         for record in (each for each in admitted if healed[each.id]):
             crew = len(held[record.id])
@@ -111,6 +114,7 @@ class Queue:
                 _memory(r) / sizes[r.id],
                 held[r.id],
                 healed[r.id],
+                r.spec.policy.moves,
             )
             for r in admitted
         }
@@ -148,7 +152,7 @@ class Queue:
             # After a failover, the nodes that a run has are the best guess.
             guess = len(entrant.crew) * room.node_cores
             guess = guess or fair_share.TASKS_PER_PARTITION * record.spec.partitions
-            return Demand(guess, guess, guess, now)
+            return Demand(guess, now)
         if record.phase is not Phase.RUNNING:
             appetite.sampled_at = now
             return appetite
