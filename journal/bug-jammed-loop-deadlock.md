@@ -3,5 +3,5 @@
 - **Found by** a model tester of the data path.
 - **It showed** as "the program cannot go on" in a sweep, where each partition starts from the end of the one before.
 - **Cause.** With a quarter of the memory in use, nine unread blocks of any size held their giver, and nothing released it.
-- **Fix.** **In part.** Unread blocks hold a loop only above 1 MiB, as between nodes. Above that the deadlock remains: the leader would have to release held loops when the whole run stands still.
-- **Test.** `test_a_few_unread_bytes_hold_no_loop_back` in `tests/board/test_flow_control.py`. The one after it shows what is open.
+- **Fix.** When the whole run stands still, the leader has the nodes give more memory to what they hold back. Each such stall costs about a second, and later steps keep the room. A threshold of 1 MiB alone only moved the deadlock.
+- **Test.** `test_unread_blocks_that_fit_hold_no_loop_back_for_good` in `tests/board/test_flow_control.py`, and `tests/workers/test_flow_control_on_a_cluster.py`.

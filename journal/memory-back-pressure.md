@@ -28,4 +28,21 @@ and allows itself fewer steps. It tries one more after 128 steps, and waits twic
 | Start every task as late as its depth allows | One long task that only the chain's end needs would no longer overlap with the chain. Not built. |
 | **Each feeding task waits for the link that took the feed some rounds earlier** | Chosen. It needs nothing of the board, and adds about 13% to the unfolding of a long unrolled loop. |
 
-**Not solved:** a `for` loop that sends its blocks to a slower partition, and a `for` loop of many short `repeat`s, still run ahead. They fail with an error that names the memory.
+## Flow control on the board
+
+That left feeders with two readers, loops whose state comes late, and blocks for slower partitions. No bound that one node applies by itself is safe:
+keys pair up in any order, so any task may be the one that all wait for.
+
+| Design | Verdict |
+|---|---|
+| A fixed window of tasks for every partition | It takes the parallel tasks from programs that have memory enough. Not built. |
+| A node releases a held task when it is idle | A node that waits for a slow neighbour is idle too, so it would release them all. Not built. |
+| Release a name's held tasks as its blocks are freed | A later loop's blocks then hold the tasks of an earlier one. Not built. |
+| A receiver tells its sender to pause | The link for that may have yet to open, and blocks arrive meanwhile. Not built. |
+| **Only names whose blocks pile up get a window, and the leader widens it in a stall** | Chosen. `board/flow.pxi` has it. |
+
+A partition's tasks in their declared order need what the same code needs under MPI, so a window in that order delays tasks and rarely stalls a run.
+A stall takes a task that is declared after its reader, or blocks that are given out long before they can be read, as in a sweep or a transposition.
+The leader has the second kind widened first, so that feeders elsewhere do not grow with it. Each widening hands out a quarter of the free memory, and lasts for the attempt.
+
+**Limit.** The leader knows which kind of pile a stall waits for, but not which pile. Piles of that kind that nobody waits for grow as much as the one that matters.

@@ -246,7 +246,7 @@ def test_blocks_for_and_from_another_node_pass_through_its_link():
     board = Board(1)
     flow = post(board, [ring(0, 2, 1)], owner=lambda p: "there" if p else "here")
     assert board.collect()[1] == ["there"]
-    label = {"side": Side.SIMULATION, "step": 0, "address": 0, "turn": 0}
+    label = {"side": Side.SIMULATION, "step": 0, "address": 0, "turn": 0, "pile": 0}
     assert board.take("there") == [(label, number(0))]
     assert list(flow.waits()) == [
         "simulation step 0, partition 0: task mix waits for the halo from partition 1"

@@ -84,13 +84,18 @@ def test_blocks_of_any_size_arrive_whole_and_are_let_go(tmp_path, monkeypatch, p
     give(giver, 0, contents)
     with linked(tmp_path, giver, taker) as nudges:
         take(taker, 0, len(contents))
-        assert os.read(nudges, 1)
-        [job], _, _ = taker.collect()
+        jobs = []
+        while not jobs:  # An acknowledgement's link takes a nudge too.
+            assert os.read(nudges, 1)
+            jobs, _, _ = taker.collect()
+        [job] = jobs
         inputs = job.call().inputs
         assert [bytes(bytes_of(blob)) for blob in inputs] == contents
         assert [(b.form, b.rows) for b in inputs] == [(b"form %d" % n, n) for n in SIZES]
         eventually(lambda: giver.used == 0)
-        assert giver.in_flight() == -taker.in_flight() == len(SIZES)
+        giver.deliver(acknowledged := taker.take("giver"), "taker", 0)
+        assert len(acknowledged) == 1
+        assert giver.in_flight() == -taker.in_flight() == len(SIZES) - 1
 
 
 def test_several_links_to_one_node_share_its_blocks(tmp_path):
@@ -106,6 +111,7 @@ def test_several_links_to_one_node_share_its_blocks(tmp_path):
             take(taker, step, len(contents))
             [job] = eventually(lambda: (taker.collect() or [[]])[0])
             assert [bytes(bytes_of(blob)) for blob in job.call().inputs] == contents
+            giver.deliver(taker.take("giver"), "taker", 0)
         eventually(lambda: giver.used == 0 and all(senders.values()))
 
 

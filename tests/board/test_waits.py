@@ -37,7 +37,7 @@ class Bench:
 
     def halo(self, after_s, transit_s):
         self.now += after_s
-        label = {"side": 0, "step": 0, "address": 1, "turn": 0}
+        label = {"side": 0, "step": 0, "address": 1, "turn": 0, "pile": 0}
         self.board.deliver([(label, number(1))], "there", transit_s)
 
 

@@ -6,8 +6,8 @@ run them.
 
 It is Cython. `native.pyi` says what each call does, and `native.pyx` joins these files:
 
-    In shared memory  layout, memory, arena, ready, futures, sums, mailboxes, graph_reader,
-                      idle_time
+    In shared memory  layout, memory, arena, ready, futures, sums, mailboxes, flow,
+                      graph_reader, idle_time
     For the agent     board, posting, queue
     For a worker      packing, prefetch, spinning, worker, values, calls
     Between nodes     links

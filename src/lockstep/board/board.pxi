@@ -27,6 +27,7 @@ cdef class Board:
     cdef list dropped  # Extents whose `Claim` has gone. That can happen at any time.
     cdef dict origins  # By node.
     cdef readonly object source
+    cdef readonly bint recalls
     cdef object clock
     cdef object __weakref__
 
@@ -38,6 +39,7 @@ cdef class Board:
             flags = MAP_PRIVATE | MAP_ANONYMOUS
             state = <State *>map_memory(0, self.size, PROT_READ | PROT_WRITE, flags, -1)
             self.clock, state.clock = clock, <void *>clock if clock else NULL
+            state.arena.limit = INT64_MAX
         else:
             self.fd, self.arena_fd, self.pid = source.board_fd, source.arena_fd, getpid()
             self.window, self.size = Window(source.arena, True), size_of(self.fd)
@@ -96,9 +98,11 @@ cdef class Board:
 
     def collect(self):
         cdef State *state = self.state
+        if state.is_short:  # A link's sender frees blocks, and the limit changes.
+            self.widen(NOTHING_HELD)
         # A worker that adds news after this look nudges the agent, or leaves that to the next.
         cdef bint quiet = not (state.handed.first or state.outboxes.first or state.done.first)
-        if (quiet and not state.nudged and not self.dropped) or not self.lock():
+        if (quiet and not (state.nudged or state.recalls or self.dropped)) or not self.lock():
             return None
         ready, peers, done = [], [], []
         try:
@@ -108,7 +112,7 @@ cdef class Board:
                 peers.append(self.nodes[<size_t>shift(&state.outboxes)])
             while state.done.first:
                 done.append((<PostedGraph>self.postings[<size_t>shift(&state.done)]).owner)
-            state.nudged = False
+            self.recalls, state.recalls, state.nudged = state.recalls, False, False
         finally:
             unlock(state)
         return ready, peers, done
@@ -193,6 +197,27 @@ cdef class Board:
                 total, mail = total + mail.in_flight, mail.next
             unlock(self.state)
         return total
+
+    def held(self):
+        if not self.lock():
+            return NOTHING_HELD
+        try:
+            if hindered(self.state, UNREAD, 0):
+                return UNREAD
+            return RUNNING_AHEAD if hindered(self.state, RUNNING_AHEAD, 0) else NOTHING_HELD
+        finally:
+            unlock(self.state)
+
+    def widen(self, int held):
+        if self.lock():
+            try:
+                if held in (RUNNING_AHEAD, UNREAD):
+                    widen_piles(self.state, <Hindered>held)
+                follow_up(self.state)
+            except Broken:
+                pass
+            finally:
+                unlock(self.state)
 
     def make_room(self, blobs):
         cdef Extent *extent
@@ -385,6 +410,20 @@ cdef class Job:
             if whole:
                 unlock(self.board.state)
 
+    def hold(self):
+        cdef Task *task = self.unfinished()
+        if not (task.kind.is_limited and self.board.lock()):
+            return False
+        try:
+            if holds(task):
+                self.held = NULL
+                regulate(self.board.state)
+        except Broken:
+            pass
+        finally:
+            unlock(self.board.state)
+        return self.held == NULL
+
     def finish(self, list outputs):
         cdef Task *task = self.unfinished()
         cdef int index
@@ -393,7 +432,7 @@ cdef class Job:
             self.held = NULL
             try:
                 for index in range(task.output_count):
-                    self.board.fill(task.outputs[index], outputs[index])
+                    fill_output(self.board.state, task, index, self.board.block(outputs[index]))
                 retire(self.board.state, task)
             except Broken:
                 pass

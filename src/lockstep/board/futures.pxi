@@ -27,7 +27,9 @@ cdef Block *block_from(State *state, Block *like, char *form, char *digest) exce
 
 cdef Block *block_of(State *state, blob, Extent *extent) except NULL:
     cdef bytes form = blob.form, digest = blob.digest
-    cdef Block like = Block(extent, 0, blob.rows, blob.offset, blob.nbytes, len(form), len(digest), NULL)
+    cdef Block like
+    like.extent, like.rows, like.offset, like.nbytes = extent, blob.rows, blob.offset, blob.nbytes
+    like.form_bytes, like.digest_bytes, like.maker = len(form), len(digest), NULL
     return block_from(state, &like, form, digest)
 
 
@@ -49,6 +51,8 @@ cdef Block *view_of(State *state, Block *whole, int64_t index, int64_t count) ex
     memcpy(form_of(view), prefix, extra)
     memcpy(form_of(view) + extra, form_of(whole), whole.form_bytes)
     view.offset, view.nbytes = whole.offset, whole.nbytes
+    view.whole = whole.whole if whole.whole else whole
+    view.whole.users += 1
     cdef int64_t first, row_bytes
     if whole.rows >= 0:
         first = share(whole.rows, index, count)
@@ -68,6 +72,10 @@ cdef void drop_block(State *state, Block *block) noexcept nogil:
     if not block.users:
         if block.extent:
             drop_extent(state, block.extent)
+        if block.whole:
+            drop_block(state, block.whole)
+        if block.pile:
+            take_off_pile(state, block)
         free(state, block)
 
 
@@ -113,6 +121,8 @@ cdef int fill_one(State *state, Cell *cell, Block *block, List *due) except -1 n
         drop_block(state, block)
         return 0
     cell.block = block
+    if cell.key:
+        give_out(block)
     cdef Edge *edge
     cdef Task *task
     cdef Link *link
@@ -130,7 +140,7 @@ cdef int fill_one(State *state, Cell *cell, Block *block, List *due) except -1 n
         if link.target:
             append(due, link)
         else:
-            enqueue(state, link)
+            send(state, link)
     return 0
 
 
@@ -171,7 +181,7 @@ cdef int send_off(State *state, Cell *cell, Outbox *outbox, Label label) except 
     link.outbox, link.label = outbox, label
     if cell.block:
         link.block = passed_on(state, cell.block, 0, 0)
-        enqueue(state, link)
+        send(state, link)
     else:
         append(&cell.links, link)
     return 0
@@ -181,9 +191,15 @@ cdef int retire(State *state, Task *task) except -1 nogil:
     """Ends a task whose outputs are filled."""
     cdef Kind *kind = task.kind
     remove_task(state, task)
-    add_sums(state)
+    follow_up(state)
     kind.awaited_s += explained(state)
     return 0
+
+
+cdef inline int follow_up(State *state) except -1 nogil:
+    """Ends every change that may have readied a task, or freed a block."""
+    add_sums(state)
+    return regulate(state)
 
 
 cdef int remove_task(State *state, Task *task) except -1 nogil:
@@ -191,6 +207,8 @@ cdef int remove_task(State *state, Task *task) except -1 nogil:
     cdef int index
     if task.loop:
         count_turn_down(state, part, task.loop, task.turn)
+        if task.loop.newest == task:
+            task.loop.newest = task.older
     for index in range(task.output_count):
         drop_cell(state, task.outputs[index])
     for index in range(task.input_count):

@@ -94,7 +94,7 @@ cdef int post_import(Reader *reader) except -1 nogil:
 cdef int post_export(Reader *reader) except -1 nogil:
     cdef Part *part = reader.part
     cdef Cell *cell = next_cell(reader)
-    cdef Label label = Label(part.side, part.step, word(reader, ADDRESSES), reader.turn)
+    cdef Label label = Label(part.side, part.step, word(reader, ADDRESSES), reader.turn, 0)
     cdef Route *route = &part.routes[word(reader, part.route_count)]
     cdef Cell *shared
     cdef Address *address
@@ -106,8 +106,6 @@ cdef int post_export(Reader *reader) except -1 nogil:
         shared = open_box(reader.state, reader.mail, address, label.turn, False)
         forward(reader.state, cell, shared, 0, 0)
         drop_cell(reader.state, shared)
-    if reader.loop and is_jammed(reader.state, reader.mail, label.address, route):
-        reader.loop.jammed, reader.loop.jammed_address = route, label.address
     return 0
 
 
@@ -125,7 +123,9 @@ cdef int post_task(Reader *reader) except -1 nogil:
     cdef Loop *loop = reader.loop
     cdef Task head
     memset(&head, 0, sizeof(Task))
-    head.part, head.loop, head.turn, head.older = part, loop, reader.turn, part.newest
+    head.part, head.loop, head.turn = part, loop, reader.turn
+    head.older = loop.newest if loop and loop.newest else part.newest
+    head.newer = head.older.newer if head.older else NULL
     head.kind = &part.kinds[word(reader, part.kind_count)]
     head.name = text(reader, &head.name_bytes)
     head.call = text(reader, &head.call_bytes)
@@ -144,8 +144,10 @@ cdef int post_task(Reader *reader) except -1 nogil:
     task.edges = <Edge *>(task + 1)
     task.outputs = <Cell **>(task.edges + task.edge_count)
     (&task.older.newer if task.older else &part.oldest)[0] = task
-    part.newest, part.left = task, part.left + 1
+    (&task.newer.older if task.newer else &part.newest)[0] = task
+    part.left += 1
     if loop:
+        loop.newest = task
         loop.unfinished[task.turn % TURNS_POSTED] += 1
     for at in range(task.output_count):
         task.outputs[at] = use(cell_at(reader, output + at))
@@ -193,33 +195,10 @@ cdef int count_turn_down(State *state, Part *part, Loop *loop, int64_t turn) exc
     # What the loop starts from may in turn wait for the loop's end, which must then be free to come.
     cdef bint is_free = awaits(state, loop)
     loop.unfinished[turn % TURNS_POSTED] -= 1
-    loop.due |= turn + 1 == loop.turn and not loop.is_held
+    loop.due |= turn + 1 == loop.turn
     if loop.due and (is_free or not loop.unfinished[loop.turn % TURNS_POSTED]):
         loop.due = False
-        if loop.jammed and loop.turn < loop.times and not is_free:
-            loop.next_held, state.held, loop.is_held = state.held, loop, True
-            part.left += 1
-        else:
-            post_turn(state, part, loop)
-    return release_loops(state)
-
-
-cdef int release_loops(State *state) except -1 nogil:
-    """Lets those go on whose readers have caught up."""
-    cdef Loop **at = &state.held
-    cdef Loop *loop
-    cdef Part *part
-    while at[0]:
-        loop, part = at[0], at[0].part
-        if is_open(state, part.side, part.step) and is_jammed(
-            state, mail_of(state, part.side, part.step), loop.jammed_address, loop.jammed
-        ):
-            at = &loop.next_held
-            continue
-        at[0], loop.jammed, loop.is_held = loop.next_held, NULL, False
         post_turn(state, part, loop)
-        count_down(state, part)
-        at = &state.held  # That turn may have read what an earlier one waits for.
     return 0
 
 

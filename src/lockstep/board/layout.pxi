@@ -12,7 +12,8 @@ cdef enum:
     TURNS_POSTED = 4  # Of one loop. Tasks that need nothing would else fill the memory ahead of it.
     KEY_DEPTH_MAX = 10_000  # Links in a row, well within a thread's stack.
     BATCH_BYTES = 48 << 10  # For one sender. It takes about as long as waking another does.
-    ACKNOWLEDGED_BYTES = 1 << 20  # Of one address. Less than this is not worth a message.
+
+cdef int64_t ADDRESSES = <int64_t>1 << 62
 
 cdef enum Fault:  # Why a board is broken, where a recovery would not help.
     NO_FAULT, BOARD_FULL, ARENA_FULL, MALFORMED
@@ -57,11 +58,28 @@ cdef struct Arena:
     Zone small, large  # A small block in the gap of a large one would keep that from being reused.
 
 
+cdef struct Allowance:
+    int64_t nbytes, given_bytes
+
+
+cdef struct Pile:  # The live blocks that one kind has made, or one stream has brought, in one step.
+    int64_t users, nbytes
+    int64_t given_bytes  # Of those for other partitions.
+    int64_t largest  # What one task or message has added.
+    int64_t excess  # Its part of the state's.
+    int64_t key  # The same in each step.
+    int64_t visit
+    Allowance allowed
+
+
 cdef struct Block:  # A `Blob`. The bytes of its form and of its digest follow it.
     Extent *extent
     int64_t users, rows, offset, nbytes
     int form_bytes, digest_bytes
     Place *maker  # Its core has the bytes in its cache. NULL if no row has made it.
+    Block *whole  # Of which it is a view, and a user.
+    Pile *pile
+    bint given  # To another partition.
 
 
 cdef struct Cell:  # Where a block will be. It goes with its last user, and takes the block along.
@@ -79,7 +97,8 @@ cdef struct Edge:  # A task waits for a cell.
 
 cdef struct Label:  # Names a block between partitions.
     int64_t side, step, address
-    int64_t turn  # Below 0, it acknowledges so many bytes as used up.
+    int64_t turn  # Below 0, it acknowledges so many bytes as received.
+    int64_t pile  # Its key at the sender.
 
 
 cdef struct Link:  # A cell's block goes on to another cell, or else to another node.
@@ -101,7 +120,7 @@ cdef struct Sleeper:  # A link's thread, while it has nothing to do.
 cdef struct Outbox:  # The blocks for one other node.
     Node node
     List links
-    int64_t nbytes
+    int64_t nbytes, unacknowledged
     Sleeper *sleepers  # The latest first.
     int called  # How many senders have been woken, and have yet to take their batch.
     bint announced  # The agent has been told of it, and has a link opened.
@@ -109,8 +128,19 @@ cdef struct Outbox:  # The blocks for one other node.
 
 cdef struct Box:  # One address in one turn of a loop. Without a cell it is free.
     Cell *cell
-    int64_t turn, opened, nbytes
+    int64_t turn, opened
     bint supplied
+
+
+cdef struct Stream:  # One pile's blocks between this node and another, in one step.
+    Mail *mail
+    Outbox *outbox
+    int64_t key  # The pile's, at the sender.
+    int64_t unacknowledged  # These two are the sender's, and the rest is the receiver's.
+    List waiting
+    int64_t owed
+    Pile *pile
+    Stream *next_owing
 
 
 cdef struct Address:
@@ -118,23 +148,22 @@ cdef struct Address:
     int64_t readers  # How many imports of this node's graphs open it in each turn.
     Box *boxes  # By their turn modulo `room`, which doubles until no two collide.
     int64_t room, count
-    int64_t unacknowledged  # Bytes sent to other nodes.
-    int64_t used_up  # Bytes from `origin` that are still to be acknowledged.
-    Outbox *origin
+    Stream *stream  # This and the next are under keys from `key_of`.
+    Allowance allowed
 
 
 cdef struct Mail:  # The blocks that the graphs of one step pass to each other.
     Mail *next
     int64_t side, step
     int64_t in_flight  # Blocks sent to other nodes, less those received.
-    int64_t unacknowledged
     Address *table  # Open addressing, and at most half full.
     size_t count, room
     bint sealed
 
 
 cdef struct Kind:  # One partition's tasks of one name.
-    bint short
+    bint short, is_limited
+    Pile *pile
     double predicted_s
     int64_t shippable_bytes  # Inputs up to this size are worth shipping.
     int64_t count, output_bytes  # Of those that workers took, since the agent last asked.
@@ -158,9 +187,11 @@ cdef struct Part:  # One partition's graph.
     Route *routes
     int64_t *words  # See `packing.pxi`.
     char *text
-    Task *oldest  # Those that are posted and have not ended.
+    Task *oldest  # Those that are posted and have not ended, as they were declared.
     Task *newest
     List loops
+    bint is_limited
+    Part *next_limited
 
 
 cdef struct Loop:  # Each turn is posted when a task of the turn before ends.
@@ -171,10 +202,7 @@ cdef struct Loop:  # Each turn is posted when a task of the turn before ends.
     int64_t unfinished[TURNS_POSTED]  # Tasks, by their turn modulo that.
     bint due  # A task of the newest turn has ended.
     Part *part
-    Route *jammed  # Where it gives out blocks faster than they are read, or NULL.
-    int64_t jammed_address
-    Loop *next_held
-    bint is_held
+    Task *newest  # Its next turn follows this one in the part's list.
     int64_t *ends
     Cell **cells  # The body's slots, of which the first `carried` are set between turns.
     Cell **handed  # Those, on their way from one turn to the next.
@@ -192,9 +220,10 @@ cdef struct Task:  # Its edges and outputs follow it.
     Part *part
     Kind *kind
     Loop *loop
-    int64_t order, turn
+    int64_t order, turn, output_bytes
     int missing, edge_count, input_count, output_count, hashed_count, call_bytes, name_bytes
     bint builtin, wide, agents_only, sums
+    bint is_held, is_let_go  # By flow control.
     Edge *edges  # Its inputs, then its control-only dependences.
     Cell **outputs
     int64_t *hashed
@@ -261,7 +290,13 @@ cdef struct State:  # Its places follow it.
     List sums  # Ready tasks for `add_sums`.
     Ready ready[SIDES]
     Mail *mail
-    Loop *held  # Those whose next turn waits for their readers.
+    int64_t excess  # Bytes by which piles exceed what they may always take.
+    bint is_short  # Of memory, for that excess.
+    bint recalls  # The agent may have tasks that are now to be held.
+    Part *limited
+    int64_t limited_count, visit
+    Stream *owing  # Those whose acknowledgement is held back.
+    Mail widened  # Only its table, of allowances.
     int64_t closed[SIDES]  # Steps up to here take no more mail.
     void *clock  # A Python function, in a simulation.
     double now  # When the lock was last taken.

@@ -52,7 +52,7 @@ cdef Box *box_of(State *state, Address *address, int64_t turn) except NULL nogil
         widen(state, address)
         box = &address.boxes[turn & (address.room - 1)]
     if not box.cell:
-        box[0] = Box(new_cell(state), turn, 0, 0, False)
+        box[0] = Box(new_cell(state), turn, 0, False)
         address.count += 1
         box.cell.key = address.key
     return box
@@ -76,40 +76,6 @@ cdef inline void discard(State *state, Address *address, Box *box) noexcept nogi
     box.cell, address.count = NULL, address.count - 1
 
 
-cdef int use_up(State *state, Mail *mail, Address *address, Box *box) except -1 nogil:
-    """Discards a box that all its readers have opened, and lets its sender know."""
-    cdef Link *link
-    address.used_up += box.nbytes
-    discard(state, address, box)
-    if address.used_up >= ACKNOWLEDGED_BYTES:
-        link = <Link *>allocate(state, sizeof(Link))
-        link.outbox, link.block = address.origin, new_block(state, NULL, 0, 0)
-        link.label = Label(mail.side, mail.step, address.key - 1, -address.used_up)
-        address.used_up = 0
-        enqueue(state, link)
-    return 0
-
-
-cdef bint is_jammed(State *state, Mail *mail, int64_t number, Route *route) except -1 nogil:
-    """Whether blocks of this address pile up unread, here or elsewhere, while memory is short."""
-    cdef Arena *arena = &state.arena
-    if arena.used <= arena.limit // 4 and mail.unacknowledged <= arena.limit // 8:
-        return False
-    cdef Address *address = address_of(state, mail, number)
-    return address.unacknowledged > ACKNOWLEDGED_BYTES * route.count or has_pile(address)
-
-
-cdef bint has_pile(Address *address) noexcept nogil:
-    """Boxes that readers have opened ahead of the giver are empty, and only it can fill them."""
-    cdef int64_t at, count = 0, nbytes = 0
-    cdef Cell *cell
-    for at in range(address.room if address.count > 2 * TURNS_POSTED else 0):
-        cell = address.boxes[at].cell
-        if cell and cell.block:
-            count, nbytes = count + 1, nbytes + cell.block.nbytes
-    return count > 2 * TURNS_POSTED and nbytes > ACKNOWLEDGED_BYTES
-
-
 cdef inline bint is_spent(Address *address, Box *box) noexcept nogil:
     return box.supplied and box.opened >= address.readers
 
@@ -124,7 +90,7 @@ cdef Cell *open_box(
     box.opened += reading
     box.supplied |= not reading
     if mail.sealed and is_spent(address, box):
-        use_up(state, mail, address, box)
+        discard(state, address, box)
     return cell
 
 
@@ -137,9 +103,8 @@ cdef int seal_mail(State *state, Mail *mail) except -1 nogil:
         address = &mail.table[index]
         for at in range(address.room):
             if address.boxes[at].cell and is_spent(address, &address.boxes[at]):
-                use_up(state, mail, address, &address.boxes[at])
-    release_loops(state)
-    return add_sums(state)
+                discard(state, address, &address.boxes[at])
+    return follow_up(state)
 
 
 cdef void free_mail(State *state, Mail *mail) noexcept nogil:
@@ -153,6 +118,8 @@ cdef void free_mail(State *state, Mail *mail) noexcept nogil:
                 discard(state, address, &address.boxes[at])
         if address.boxes:
             free(state, address.boxes)
+        if address.stream:
+            drop_stream(state, address.stream)
     if mail.table:
         free(state, mail.table)
     free(state, mail)
@@ -173,15 +140,9 @@ cdef void close_mail(State *state, int64_t side, int64_t step) noexcept nogil:
 
 
 cdef int enqueue(State *state, Link *link) except -1 nogil:
-    """For a link to another node that has its block."""
     cdef Outbox *outbox = link.outbox
-    cdef Mail *mail
     if is_open(state, link.label.side, link.label.step):
-        mail = mail_of(state, link.label.side, link.label.step)
-        mail.in_flight += 1
-        if link.label.turn > 0:  # Only a loop can wait for its readers.
-            mail.unacknowledged += link.block.nbytes
-            address_of(state, mail, link.label.address).unacknowledged += link.block.nbytes
+        mail_of(state, link.label.side, link.label.step).in_flight += 1
     link.since = state.now
     append(&outbox.links, link)
     announce(state, outbox)
@@ -229,17 +190,15 @@ cdef int deliver(State *state, Label label, Block *block, Outbox *origin) except
         drop_block(state, block)
         return 0
     cdef Mail *mail = mail_of(state, label.side != 0, label.step)
-    cdef Address *address = address_of(state, mail, label.address)
+    cdef Stream *stream = stream_of(state, mail, label.pile, origin)
     mail.in_flight -= 1
     if label.turn < 0:
-        address.unacknowledged += label.turn
-        mail.unacknowledged += label.turn
         drop_block(state, block)
-        release_loops(state)
-        return add_sums(state)
-    if label.turn:
-        address.origin, box_of(state, address, label.turn).nbytes = origin, block.nbytes
+        on_acknowledged(state, stream, -label.turn)
+        return follow_up(state)
+    count_arrival(state, stream, block)
+    cdef Address *address = address_of(state, mail, label.address)
     cdef Cell *cell = open_box(state, mail, address, label.turn, reading=False)
     fill(state, cell, block)
     drop_cell(state, cell)
-    return add_sums(state)
+    return follow_up(state)

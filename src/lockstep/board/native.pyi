@@ -8,7 +8,7 @@ from lockstep.protocol.result import Receipt
 from lockstep.protocol.work import Call, Span, Usage
 
 _Block = tuple[dict[str, int], Blob]
-"""After its label: its program, step, address and turn."""
+"""After its label: its program, step, address, turn and pile."""
 
 BOARD_BYTES_MAX: int
 
@@ -31,6 +31,8 @@ class Board:
     nbytes: int
     used: int
     """Bytes of the arena."""
+    recalls: bool
+    """As of the last `collect`: flow control may want some jobs back. See `Job.hold`."""
     def __init__(
         self, rows: int = 0, source: Source | None = None, clock: Callable[[], float] | None = None
     ) -> None:
@@ -68,6 +70,12 @@ class Board:
 
     def in_flight(self) -> int:
         """Blocks of open steps that were sent to other nodes, less those received."""
+
+    def held(self) -> int:
+        """0 unless flow control holds something back. A stall likelier waits for a higher one."""
+
+    def widen(self, held: int) -> None:
+        """Gives more memory, also in later steps, to what is held back in this way."""
 
     def make_room(self, blobs: Iterable[Blob]) -> bool:
         """Sets each one's offset and hold to fresh bytes. False if the board is broken."""
@@ -109,6 +117,9 @@ class Job:
     builtin: bool
     input_bytes: int
     def call(self) -> Call: ...
+    def hold(self) -> bool:
+        """Whether flow control has taken it back. The task then becomes ready again later."""
+
     def finish(self, outputs: list[Blob]) -> None: ...
 
 class PostedGraph:

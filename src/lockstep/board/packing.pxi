@@ -64,18 +64,26 @@ cdef class Packer:
             words += (EXPORT, each.slot, each.address, targets)
         for each in graph.views:
             words += (VIEW, each.slot, each.parent, each.index, each.count)
-        for each in graph.tasks:
-            self.add_task(words, each, graph.result, times)
         if graph.tasks:
             self.rounds += len({each.rank for each in graph.tasks}) + (times - 1) * ranks
         self.words.fromlist(words)
-        for loop in graph.loops:
+        position = 0
+        for loop in graph.loops:  # Flow control needs the order in which all was declared.
+            self.add_tasks(graph.tasks[position : loop.position], graph.result, times)
+            position = loop.position
             sizes = [loop.body.slots, len(loop.initial), loop.finals, 0]
             self.words.fromlist([LOOP, loop.times, loop.ranks << RANK_SHIFT, *sizes])
             at = len(self.words)
             self.words.fromlist(loop.initial + loop.ends)
             self.add(loop.body, loop.times, loop.ranks)
             self.words[at - 1] = len(self.words) - at - 2 * len(loop.initial)
+        return self.add_tasks(graph.tasks[position:], graph.result, times)
+
+    cdef int add_tasks(self, list tasks, result, int64_t times) except -1:
+        cdef list words = []
+        for each in tasks:
+            self.add_task(words, each, result, times)
+        self.words.fromlist(words)
         return 0
 
     cdef int add_task(self, list words, task, result, int64_t times) except -1:

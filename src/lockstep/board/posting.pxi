@@ -1,8 +1,5 @@
 # The agent's handle on one partition's graph, from its posting to its end.
 
-cdef int64_t ADDRESSES = <int64_t>1 << 62
-
-
 @cython.final
 cdef class PostedGraph:
     cdef Board board
@@ -38,7 +35,7 @@ cdef class PostedGraph:
                 return 0, True
             reader.mail = mail_of(reader.state, self.part.side, self.part.step)
             post_words(reader, min(reader.end, began + words))
-            add_sums(reader.state)
+            follow_up(reader.state)
             if reader.at < reader.end:
                 return reader.at - began, False
             # The piece comes last. So next to nothing runs while every cell is still being kept.
@@ -46,7 +43,7 @@ cdef class PostedGraph:
                 self.board.fill(cell_at(reader, slot), blob)
             drop_cells(reader)
             free(reader.state, reader.cells)
-            add_sums(reader.state)
+            follow_up(reader.state)
             count_down(reader.state, self.part)
             self.given = None
         except Broken:
@@ -60,7 +57,7 @@ cdef class PostedGraph:
             try:
                 for slot, blob in blobs.items():
                     self.board.fill(<Cell *><size_t>self.named[slot], blob)
-                add_sums(self.board.state)
+                follow_up(self.board.state)
                 count_down(self.board.state, self.part)
             except Broken:
                 pass
@@ -132,6 +129,7 @@ cdef class PostedGraph:
             del self.board.postings[<size_t>self.part]
             while self.part.loops.first:
                 free(state, shift(&self.part.loops))
+            drop_piles(state, self.part)
             free(state, self.part)
             self.part, self.owner = NULL, None
         except Broken:

@@ -39,7 +39,7 @@ cdef void prefetch_end(State *state, char *end, Task *task) noexcept nogil:
     if loop and task.turn + 1 == loop.turn < loop.times:  # It will post the next turn.
         for address in loop.addresses[: loop.address_count]:
             fetch(&queue, address, ADDRESS)
-            fetch(&queue, &address.origin, NOTHING_MORE)
+            fetch(&queue, &address.count, NOTHING_MORE)
     at = 0
     while at < queue.count:
         line = queue.lines[at]

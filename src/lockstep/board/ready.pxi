@@ -190,6 +190,8 @@ cdef int make_ready(State *state, Task *task) except -1 nogil:
     if task.sums:
         append(&state.sums, task)
         return 0
+    if holds(task):
+        return 0
     cdef Ready *ready = &state.ready[task.part.side]
     cdef Kind *kind = task.kind
     cdef int64_t step = task.part.step

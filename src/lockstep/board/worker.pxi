@@ -137,6 +137,7 @@ cdef class WorkerHandle:
         state.cache = &place.cache
         cdef Kind *kind = task.kind
         cdef Output *output
+        cdef Block *block
         cdef int index
         try:
             if place.task != task:  # The agent has taken the row back.
@@ -151,11 +152,8 @@ cdef class WorkerHandle:
                 output = &outputs.items[index]
                 output.block.maker = place
                 kind.output_bytes += output.block.nbytes
-                fill(
-                    state,
-                    task.outputs[index],
-                    block_from(state, &output.block, output.form, output.digest),
-                )
+                block = block_from(state, &output.block, output.form, output.digest)
+                fill_output(state, task, index, block)
             clear_place(place)
             retire(state, task)
             while self.wanted_count:

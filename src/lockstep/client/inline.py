@@ -21,6 +21,7 @@ from lockstep.model.pairing import check_pairing
 from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
 from lockstep.node.core.scheduling.partition_graph import Flow, Part
+from lockstep.node.cpus import memory_bytes
 from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side
 from lockstep.protocol.record import Key, Kind
@@ -86,6 +87,7 @@ class _Runner(context.Context):
     def __init__(self, program: Program) -> None:
         self._program = program
         self._board = shared_board(1)
+        self._board.limit(memory_bytes())
         self._seat = WorkerHandle(self._board.seat(0))
         self._heap = Heap(self._board.source)
         self._tasks = execute.Runner(self._heap)
@@ -135,10 +137,13 @@ class _Runner(context.Context):
             for part in ended:
                 kept[part.partition], result = part.close() or ({}, None)
                 self._result = result or self._result
-            if not ready:
+            if ready:
+                if not (job := ready.pop()).hold():
+                    job.finish(self._run(job))
+            elif held := self._board.held():
+                self._board.widen(held)
+            else:
                 break
-            job = ready.pop()
-            job.finish(self._run(job))
         if self._board.broken:
             raise ProgramError(f"the program cannot go on: {self._board.fault}")
         if flow.parts:

@@ -88,6 +88,10 @@ class OwnTask(Item):
         self.taken_back = False  # Only at home can it fail its run.
         self.ship_s = self.price(job.input_bytes)
 
+    @property
+    def is_untried(self) -> bool:
+        return not (self.crashes or self.taken_back)
+
     def price(self, input_bytes: int) -> float:
         """Of shipping it, if so many bytes have to travel with it."""
         if self.wide or self.job.builtin or self.taken_back:
@@ -232,6 +236,12 @@ class ReadyQueue:
             self.push(OwnTask(self, job))
         return self.heap[0][2] if self.heap else None
 
+    def give_back_held(self) -> None:
+        """Flow control takes back those of `heap` that it now holds, unless they were tried."""
+        for item in [self.pop() for _ in range(len(self.heap))]:
+            if not (isinstance(item, OwnTask) and item.is_untried and item.job.hold()):
+                self.push(item)
+
     def _short_first(self) -> bool:
         short = self.short
         return short.count > 0 and (not self.heap or short.priority < self.heap[0][0])
@@ -247,3 +257,6 @@ def queue_ready(lanes: Sequence[ReadyQueue], jobs: Sequence[Job]) -> None:
         item.ship_s = item.price(sum(size // readers[block] for block, size in sizes.items()))
     for item in items:
         item.lane.push(item)
+    for lane in lanes:
+        if lane.board.recalls:
+            lane.give_back_held()
