@@ -9,6 +9,10 @@ class ProgramError(LockstepError):
     """A program or its run file is wrong."""
 
 
+class Ended(LockstepError):
+    """Raised in the simulation of a step: the run is finished with the step before."""
+
+
 class RunFailed(LockstepError):
     """A run stopped before its last step. What it had saved is kept."""
 

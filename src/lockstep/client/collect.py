@@ -292,7 +292,7 @@ def _hash_at(leader: Leader, status: RunStatus, step: int) -> bytes:
 
 
 def _programs(record: RunRecord) -> object:
-    return record.programs, record.spec.bundle
+    return record.programs, record.spec.bundle, record.spec.steps
 
 
 def describe(

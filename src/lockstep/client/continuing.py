@@ -20,6 +20,15 @@ def manifest_of(out: Path) -> Manifest | None:
     return before.versions[-1].manifest if before and before.versions else None
 
 
+def steps_of(out: Path, packed: Packed) -> int:
+    """The program's, or fewer if the folder has seen it raise `Ended`."""
+    before, steps = folder.read_provenance(out), packed.manifest.steps
+    newest = before.versions[-1] if before and before.versions else None
+    if before and newest and newest.manifest and before.steps < newest.manifest.steps:
+        return min(before.steps, steps) if _is_same(out, newest, packed) else steps
+    return steps
+
+
 def require_same_run(
     out: Path, before: Provenance, packed: Packed, any_name: bool = False, published: int = -1
 ) -> None:

@@ -165,7 +165,7 @@ def _changed_inputs(output: Output, packed: Packed) -> list[str]:
 
 def _finished_summary(output: Output, packed: Packed) -> dict[str, Any] | None:
     summary = folder.read_summary(output.path)
-    whole = output.next_step == packed.manifest.steps == summary.get("steps")
+    whole = output.next_step == continuing.steps_of(output.path, packed) == summary.get("steps")
     whole = whole and not (output.gaps or snapshots.losses(output.path) or output.holes())
     return summary if whole and summary.get("phase") == Phase.FINISHED else None
 

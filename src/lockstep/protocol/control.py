@@ -229,6 +229,7 @@ class Fatal(Message, frozen=True):
     generation: int
     step: int
     error: str
+    is_end: bool = False  # No failure: the program says that it has only those steps.
 
 
 class Broken(Message, frozen=True):

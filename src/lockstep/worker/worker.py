@@ -10,6 +10,7 @@ from typing import Any
 from numpy.typing import DTypeLike, NDArray
 
 from lockstep.board import Attachment, WorkerHandle, pack
+from lockstep.errors import Ended
 from lockstep.model import context, tracebacks
 from lockstep.model.program import Program
 from lockstep.protocol import work
@@ -52,7 +53,8 @@ class Worker(context.Context):
             try:
                 reply = self._handle(request)
             except BaseException as error:  # sys.exit() in a task is its failure, too.
-                reply = work.Raised(_describe(error), isinstance(error, MemoryError))
+                kinds = isinstance(error, MemoryError), isinstance(error, Ended)
+                reply = work.Raised(_describe(error), *kinds)
             prints.flush()
             if has_threads:
                 threads.wait_for_others()  # The reply gives up the core.

@@ -49,6 +49,7 @@ class _Generation:
     inherited: Mark | None = None  # How the ledger had it, if another leader began it.
     trouble: str = ""  # Why it must end.
     own_trouble: bool = False  # No fault of a node or a link explains it.
+    ends_before: int | None = None  # The step in which the program said that it had ended.
     followed: Sequence[str] | None = None  # The crew that the plan has caught up with.
 
 
@@ -172,6 +173,9 @@ class Coordinator:
                 self.accounts.caught_up(node, message.unrecorded_s)
                 self.accounts.spend(node, message.spent)
                 self._generation.steps.add(record, node, message, now)
+            case Fatal(is_end=True):
+                known = self._generation.ends_before or message.step
+                self._generation.ends_before = min(known, message.step)
             case Fatal() if record.phase.active:
                 self.edit(functools.partial(edits.fail, message))
             case Broken() if record.phase.active:
@@ -382,6 +386,7 @@ class Coordinator:
             record = self._advance(record, now)
         except Mismatch as mismatch:
             self._suspect(str(mismatch))
+        record = edits.end(self._generation.ends_before, record)
         return self._end_if_done(record) or record
 
     def _let_finish(self, record: RunRecord) -> RunRecord:

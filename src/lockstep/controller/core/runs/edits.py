@@ -120,6 +120,15 @@ def fail(fatal: Fatal, record: RunRecord) -> RunRecord:
     return structs.replace(record, error=fatal.error, stop_after=stop_after)
 
 
+def end(steps: int | None, record: RunRecord) -> RunRecord:
+    """The program has only so many steps, once the last is saved: a repeat of it might go on."""
+    if steps != record.saved + 1 or steps != record.reach + 1 or steps >= record.spec.steps:
+        return record
+    stop_after = None if record.stop_after is None else min(record.stop_after, steps - 1)
+    spec = structs.replace(record.spec, steps=steps)
+    return structs.replace(record, spec=spec, stop_after=stop_after)
+
+
 def give_up(error: str, record: RunRecord) -> RunRecord:
     """An earlier error is the likelier cause, unless results that it let through are lost."""
     first = record.error if record.published + 1 not in record.pledged else ""
