@@ -6,6 +6,7 @@ import pytest
 
 from benchmarks.sharing.lab import Job, running_lab
 from tests.sharing.waiting import until
+from tests.waiting import eventually
 
 PROGRAM = """
 import time
@@ -24,6 +25,26 @@ def analyse(step):
     step.publish("x", step.reduce(lambda a, b: a, stubborn(x) if {side!r} == "analysis" else x))
 
 program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=4, steps=1000)
+"""
+
+PATIENT = """
+import tempfile, time
+from pathlib import Path
+import lockstep
+
+@lockstep.task
+def wait(partition):
+    tempfile.mkdtemp(prefix="began-", dir={folder!r})
+    while not Path({folder!r}, "end").exists():
+        time.sleep(0.05)
+    return 1
+
+program = lockstep.Program(
+    simulate=lambda step: step.save("x", wait(step.partition)),
+    analyse=lambda step: step.publish("x", step.reduce(lambda a, b: a + b, step.snapshot("x"))),
+    partitions=2,
+    steps=1,
+)
 """
 
 pytestmark = pytest.mark.xdist_group("hung tasks")
@@ -68,6 +89,19 @@ def test_those_who_wait_are_told_too_and_go_on_once_it_is_cancelled(lab):
     assert "task stubborn (step 3, partition " in text
     hog.cancel()
     lab.check(waiting, job)
+
+
+def test_they_go_on_without_a_cancel_and_a_long_task_then_ends_as_it_would_have(tmp_path):
+    with running_lab(2, 1) as lab:
+        (path := tmp_path / "patient.py").write_text(PATIENT.format(folder=str(tmp_path)))
+        patient = lab.user("ada").submit(path, nodes_min=2)
+        until(lambda: len([*tmp_path.glob("began-*")]) == 2)
+        waiting = lab.submit("bob", job := Job(2, 3, task_s=0.01))
+        eventually(lambda: waiting.status().record.published == 2, 300, every_s=0.5)
+        lab.check(waiting, job)
+        (tmp_path / "end").touch()
+        assert [result["x"] for result in patient.results()] == [2]
+        assert len([*tmp_path.glob("began-*")]) == 2
 
 
 def test_near_empty_steps_blame_no_node_that_is_slow():

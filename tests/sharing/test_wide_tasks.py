@@ -43,7 +43,7 @@ def play(analysis_s, borrows=True):
             widths += [len(row.rows)] * item.wide
         table.validate()
         now = ends.pop(index := min(ends, key=ends.get))
-        if table.release(index, now)[0].wide:
+        if table.release(table.rows[index].item.lane.tenant[0], index, now)[0].wide:
             simulation.add(12)
             chain += 4
         if chain and not analysis.waiting and not table.running[analysis.tenant]:

@@ -88,6 +88,9 @@ class Agent(Shell):
                 case effects.StopProgram(run):
                     if pool := self.pools.pop(run, None):
                         pool.stop()
+                case effects.SuspendProgram(run, suspended):
+                    if pool := self.pools.get(run):
+                        pool.suspend(suspended)
                 case effects.Log(text):
                     self.log.append(text)
                 case effects.SettleAgain():

@@ -15,6 +15,7 @@ class Worker:
         self.effect = None  # The `Execute` that it is busy with.
         self.seat = None
         self.stalled_until = 0.0
+        self.due = 0.0  # When its task ends, unless it is suspended again.
 
 
 class Pool:
@@ -25,6 +26,7 @@ class Pool:
         self._program = program
         self._random = agent.clock.random
         self._stopped = False
+        self._suspended_at = None
         agent.after(self._agent.host.load_s * self._random.uniform(0.1, 1), self._on_loaded)
 
     def execute(self, effect):
@@ -44,6 +46,14 @@ class Pool:
         self._stopped = True
         self._agent.after(self._random.uniform(0.001, 0.05), self._bury_all)
 
+    def suspend(self, suspended):
+        now, since = self._agent.clock.now, self._suspended_at
+        self._suspended_at = now if suspended else None
+        for worker in self.workers.values():
+            if worker.effect and (suspended or since is not None):
+                self._agent.host.occupy(len(worker.effect.rows) * (-1 if suspended else 1))
+                worker.due += 0.0 if suspended else now - since
+
     def kill_server(self):
         if not self._stopped:
             self._stopped = True
@@ -53,7 +63,7 @@ class Pool:
     def kill(self, worker, blame="was killed"):
         if worker.effect:
             self._agent.host.interrupted += 1
-            self._agent.tell(events.WorkerDied(self._release(worker), blame))
+            self._agent.tell(events.WorkerDied(self._run, self._release(worker), blame))
 
     def _on_loaded(self):
         if not self._stopped:
@@ -69,13 +79,17 @@ class Pool:
         cost_s = _UNFOLD_S if isinstance(message, Unfold) else code_of(message).cost_s
         cost_s *= self._random.uniform(0.9, 1.1) / self._agent.host.clock
         usage = Usage(cost_s / self._agent.host.speed, cost_s, cost_s)
+        worker.due = self._agent.clock.now + usage.wall_s
         self._agent.after(usage.wall_s, self._end, worker, effect, message, usage)
 
     def _end(self, worker, effect, message, usage):
         agent = self._agent
         if worker.effect is not effect:
             return
-        if worker.stalled_until > agent.clock.now:
+        if self._suspended_at is not None or worker.due > agent.clock.now + 1.0:
+            wait_s = max(1.0, worker.due - agent.clock.now)
+            agent.after(wait_s, self._end, worker, effect, message, usage)
+        elif worker.stalled_until > agent.clock.now:
             wait_s = worker.stalled_until - agent.clock.now + 0.001
             agent.after(wait_s, self._end, worker, effect, message, usage)
         elif isinstance(message, Unfold):
@@ -110,10 +124,11 @@ class Pool:
             self._reply(worker, Served([]))
 
     def _reply(self, worker, reply):
-        self._agent.tell(events.WorkerReplied(self._release(worker), reply))
+        self._agent.tell(events.WorkerReplied(self._run, self._release(worker), reply))
         self._agent.wake()
 
     def _release(self, worker):
         rows, worker.effect = worker.effect.rows, None
-        self._agent.host.occupy(-len(rows))
+        if self._suspended_at is None:
+            self._agent.host.occupy(-len(rows))
         return rows[0]

@@ -60,8 +60,7 @@ def test_the_status_says_why_the_simulation_waits(tmp_path, monkeypatch):
     monkeypatch.setattr(local, "block_memory_bytes", lambda: 200 * MB)
     (tmp_path / "grow.py").write_text(PROGRAM.format(40, 0).replace("steps=8", "steps=10_000"))
     with running(tmp_path / "state", 2):
-        # With moves, a node that other tests slow down would lose its partition.
-        run = lockstep.connect().submit(tmp_path / "grow.py", nodes_min=2, policy="lend")
+        run = lockstep.connect().submit(tmp_path / "grow.py", nodes_min=2)
         eventually(lambda: run.status().reason, holds=lambda said: "memory-bound" in said)
 
 

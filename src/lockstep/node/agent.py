@@ -148,6 +148,9 @@ class Agent:
             case effects.StopProgram():
                 if pool := self._pools.pop(effect.run, None):
                     pool.stop()
+            case effects.SuspendProgram():
+                if pool := self._pools.get(effect.run):
+                    pool.suspend(effect.suspended)
             case effects.Log():
                 log.warning("%s", effect.text)
             case effects.SettleAgain():

@@ -23,6 +23,7 @@ from lockstep.node.config import NodeConfig
 from lockstep.node.core import events
 from lockstep.node.core.effects import Execute, StartProgram
 from lockstep.node.core.node import Node
+from lockstep.node.core.scheduling.core_table import Row
 from lockstep.node.core.scheduling.ready_queue import (
     Item,
     OwnTask,
@@ -101,7 +102,7 @@ class Pool:
         self._outbox: defaultdict[Worker, list[work.ToWorker]] = defaultdict(list)
         self._unasked: deque[tuple[work.Fork, socket.socket]] = deque()
         self._forks_asked = 0
-        self._loaded = self._stopping = False
+        self._loaded = self._stopping = self._suspended = False
         self._last_words = ""
         self._server_fate: str | None = None
         self._arrivals = select.epoll()
@@ -141,13 +142,20 @@ class Pool:
         self._stopping = True
         self._link.close()
 
+    def suspend(self, suspended: bool) -> None:
+        self._suspended = suspended
+        if not self._link.closed:  # Or else they are all being killed.
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self._server.pid, signal.SIGSTOP if suspended else signal.SIGCONT)
+
     def watched(self, now: float) -> Iterator[int]:
         """The processes that hold up a task if they are stopped."""
-        rows = self._host.node.table.rows
+        if self._suspended:
+            return
         if not self._link.closed:
             yield self._server.pid
         for worker in self._workers.values():
-            if worker.pid and worker.rows and now - rows[worker.rows[0]].started_at > 1:
+            if worker.pid and worker.rows and now - self._row(worker.rows[0]).started_at > 1:
                 yield worker.pid
 
     def _place_of(self, effect: Execute) -> int:
@@ -235,14 +243,14 @@ class Pool:
             while worker.rows:
                 row = worker.rows.popleft()
                 self._item(row).lane.board.claim(row, [])
-                self._tell(events.WorkerDied(row, worker.fate))
+                self._tell(events.WorkerDied(self._run, row, worker.fate))
             self._host.wake()
 
     def _on_worker(self, worker: Worker, message: work.FromWorker) -> None:
         if isinstance(message, work.Nudge):
             self._host.wake()
         elif isinstance(message, work.Marked) and worker.rows:
-            self._tell(events.TaskMarked(worker.rows[0], message))
+            self._tell(events.TaskMarked(self._run, worker.rows[0], message))
         elif isinstance(message, work.Reply) and worker.rows and self._accepts(worker, message):
             self._on_reply(worker, worker.rows.popleft(), message)
         else:
@@ -264,14 +272,17 @@ class Pool:
             asyncio.get_running_loop().call_later(TIMER_STEP_S, self._on_reply, worker, row, reply)
 
     def _finish(self, row: int, reply: work.Reply) -> None:
-        self._tell(events.WorkerReplied(row, reply))
+        self._tell(events.WorkerReplied(self._run, row, reply))
         self._host.wake()
 
     def _tell(self, event: events.Event) -> None:
         self._host.node.handle(event, time.monotonic())
 
+    def _row(self, row: int) -> Row:
+        return self._host.node.table.row(self._run, row)
+
     def _item(self, row: int) -> Item:
-        item = self._host.node.table.rows[row].item
+        item = self._row(row).item
         assert item is not None
         return item
 

@@ -45,5 +45,5 @@ class TimerPool(UnpinnedPool):
             return
         reply.usage.wall_s += reply.usage.owed_s * (self._host.config.slowdown - 1)
         # From when it got its row: a real core would not have queued for a shared worker.
-        due = self._host.node.table.rows[row].started_at + reply.usage.wall_s
+        due = self._row(row).started_at + reply.usage.wall_s
         asyncio.get_running_loop().call_at(due + TIMER_STEP_S, self._finish, row, reply)

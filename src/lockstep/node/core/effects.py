@@ -71,6 +71,14 @@ class StopProgram:
 
 
 @dataclass(slots=True)
+class SuspendProgram:
+    """Stops all of the run's processes where they are, or lets them go on."""
+
+    run: str
+    suspended: bool
+
+
+@dataclass(slots=True)
 class SettleAgain:
     """Long work is done in slices, so that other events get their turn in between."""
 
@@ -100,6 +108,7 @@ Effect = (
     | AskVault
     | StartProgram
     | StopProgram
+    | SuspendProgram
     | SettleAgain
     | Log
     | Execute

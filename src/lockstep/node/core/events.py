@@ -89,18 +89,21 @@ class ProgramDied:
 class WorkerReplied:
     """It has finished what `Execute` gave it, and its row is free."""
 
+    run: str
     row: int
     reply: work.Reply
 
 
 @dataclass(slots=True)
 class WorkerDied:
+    run: str
     row: int
     cause: str | None  # None if its task is not to blame.
 
 
 @dataclass(slots=True)
 class TaskMarked:
+    run: str
     row: int
     mark: work.Marked
 

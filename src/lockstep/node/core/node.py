@@ -26,6 +26,7 @@ from lockstep.node.core.run import Run
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.ready_queue import OwnTask, ReadyQueue, WorkerLease
 from lockstep.node.core.scheduling.speed import IDLE_PROBE_S, Speedometer
+from lockstep.node.core.scheduling.turns import Turns
 from lockstep.protocol import control, drains, lineage, vault
 from lockstep.protocol.control import REPORT_EVERY_S, Counters, Gauge, Meter
 from lockstep.protocol.deletions import Deletions
@@ -55,6 +56,7 @@ class Node:
         self._out: list[Effect] = []
         self._live: list[Run] = []
         self._long_tasks = LongTaskWatch()
+        self._turns = Turns(self.table)
         self._retries = Retries()
         self._disk_watch = DiskWatch()
         self._unclaimed: defaultdict[str, list[tuple[str, PeerMessage]]] = defaultdict(list)
@@ -67,7 +69,7 @@ class Node:
     def handle(self, event: events.Event, now: float) -> None:
         match event:
             case events.WorkerReplied():  # The most frequent come first.
-                self._on_finished(event.row, event.reply, now)
+                self._on_finished(self.runs[event.run], event.row, event.reply, now)
             case events.VaultAnswered():
                 self._note(event, now)
                 self._on_answer(event.request, event.reply, now)
@@ -88,7 +90,7 @@ class Node:
                 self._measured = event
                 self._on_tick(now)
             case events.TaskMarked():
-                self._on_marked(event.row, event.mark)
+                self._on_marked(self.runs[event.run], event.row, event.mark)
             case events.SpeedProbed():
                 self.speedometer.on_probed(event.seconds, event.share, event.clock)
             case events.ControllerLost():
@@ -109,13 +111,16 @@ class Node:
                 self.runs[name].story.mishap(f"the program's process {cause}", now)
                 self.runs[name].on_program_died(cause)
             case events.WorkerDied():
-                self._on_crashed(event.row, event.cause, now)
+                self._on_crashed(self.runs[event.run], event.row, event.cause, now)
 
     def settle(self, now: float) -> list[Effect]:
         """Gives out free cores, and returns everything that the shell should now do."""
         for run in self._live:
             run.collect(now)
         lanes = self._open_lanes()
+        if self._turns.suspended:
+            self._out += self._turns.resume()
+            lanes = [lane for lane in lanes if self._turns.may_work(lane.tenant[0])]
         for run in self._live:
             if run.attempt:
                 run.attempt.shipping.push(now)
@@ -127,7 +132,8 @@ class Node:
         for run in self._live:
             if attempt := run.attempt:
                 if run.program == "loaded":
-                    attempt.trade(self.table.idle(lanes), now)
+                    works = self._turns.may_work(run.record.id)
+                    attempt.trade(self.table.idle(lanes) if works else 0, now)
                 attempt.note_waste(len(self.table.free), now)
                 limit = attempt.limit() if run.program == "loaded" else Use.RECOVERY
                 attempt.waits.observe(self.table, limit)
@@ -159,7 +165,7 @@ class Node:
     def validate(self) -> None:
         self.table.validate()
         assert {*self._live} == {run for run in self.runs.values() if run.active}
-        running = [row.item for row in self.table.rows if row.item]
+        running = [row.item for row in self.table.taken() if row.item]
         assert all(item.lane.tenant[0] in self.runs for item in running), "a run left too early"
         for run in self.runs.values():
             run.validate(running)
@@ -191,6 +197,12 @@ class Node:
                 elif attempt.simulation.computed_through() < run.record.last_step:
                     expecting.add(run.record.id)
         self.table.expect(expecting)
+        if len(self._live) > 1 or self._turns.suspended:
+            long_tasks, unix_s = (
+                self._long_tasks.look(self.table, now),
+                now + self._hardware.unix_offset_s,
+            )
+            self._out += self._turns.tick(self._open_lanes(), long_tasks, unix_s)
 
     def _on_control(self, controller: str, message: control.ToNode, now: float) -> None:
         if isinstance(message, control.Leading):
@@ -222,9 +234,8 @@ class Node:
                 if isinstance(reply, vault.Done) and self.follower.kept(term):
                     self._greet(now)
 
-    def _on_finished(self, row: int, reply: Reply, now: float) -> None:
-        item, held_s = self.table.release(row, now)
-        run = self.runs[item.lane.tenant[0]]
+    def _on_finished(self, run: Run, row: int, reply: Reply, now: float) -> None:
+        item, held_s = self.table.release(run.record.id, row, now)
         run.count(busy_s=held_s)
         if isinstance(reply, Called):
             self.speedometer.add(reply.usage)
@@ -243,18 +254,16 @@ class Node:
             assert not isinstance(reply, Served)
             run.attempt.on_done(ended, reply)
 
-    def _on_crashed(self, row: int, cause: str | None, now: float) -> None:
-        item, _ = self.table.release(row, now)
-        run = self.runs[item.lane.tenant[0]]
+    def _on_crashed(self, run: Run, row: int, cause: str | None, now: float) -> None:
+        item, _ = self.table.release(run.record.id, row, now)
         ended = item.end(row) if isinstance(item, WorkerLease) else item
         if ended is not None and run.is_current(ended):
             run.story.note(ended.step, f"the worker of {ended.name} {cause or 'ended'}", now)
             run.on_crashed(ended, cause)
 
-    def _on_marked(self, index: int, mark: Marked) -> None:
-        item = self.table.rows[index].item
+    def _on_marked(self, run: Run, index: int, mark: Marked) -> None:
+        item = self.table.row(run.record.id, index).item
         assert item is not None
-        run = self.runs[item.lane.tenant[0]]
         own = isinstance(item, OwnTask) and (item.lane.side, item.step, item.part.partition)
         at = own or mark.at
         if at and run.attempt and run.is_current(item):
@@ -397,7 +406,7 @@ class Node:
             attempt.shipping.tasks_shipped,
             sum(each.bytes_moved for each in (attempt.shipping, attempt.copies, attempt.handovers)),
         )
-        stuck = None if any(running) else run.stuck()
+        stuck = None if any(running) or record.id in self._turns.suspended else run.stuck()
         simulated = attempt.simulation.computed_through()
         in_flight = attempt.board.in_flight() + attempt.handovers.in_flight
         tail = (record.revision, processor, self._spent(run, now))

@@ -20,7 +20,7 @@ class LongTaskWatch:
         before, self._seen_at = self._seen_at, {}
         by_run: defaultdict[str, list[LongTask]] = defaultdict(list)
         partition: int | None
-        for row in table.rows:
+        for row in table.taken():
             if isinstance(item := row.item, WorkerLease):
                 if (running := item.lane.board.running(row.index)) is None:
                     continue
@@ -39,9 +39,8 @@ class LongTaskWatch:
             if now - began >= LONG_TASK_S:
                 run, side = item.lane.tenant
                 times = (now - began, _usual_s(item, row, name, partition))
-                by_run[run].append(
-                    LongTask(run, side, name, step, partition, *times, len(row.rows))
-                )
+                cores = 0 if table.has_suspended(run) else len(row.rows)
+                by_run[run].append(LongTask(run, side, name, step, partition, *times, cores))
         return [
             structs.replace(max(tasks, key=LongTask.rank), cores=sum(each.cores for each in tasks))
             for tasks in by_run.values()

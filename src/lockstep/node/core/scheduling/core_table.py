@@ -56,6 +56,7 @@ class CoreTable:
     def __init__(self, cores: int) -> None:
         self.rows = [Row(index) for index in range(cores)]
         self.free = self.rows[::-1]
+        self._suspended: dict[tuple[str, int], Row] = {}  # Their cores have other rows meanwhile.
         self.owned: Counter[Tenant] = Counter()
         self.running: Counter[Tenant] = Counter()
         self._expecting: set[str] = set()
@@ -110,25 +111,63 @@ class CoreTable:
     def shifts(self, lane: ReadyQueue) -> int:
         return self._shifts[lane]
 
-    def release(self, index: int, now: float) -> tuple[Item, float]:
+    def row(self, run: str, index: int) -> Row:
+        return self._suspended.get((run, index)) or self.rows[index]
+
+    def taken(self) -> list[Row]:
+        """The rows that have a task, with the suspended ones."""
+        return [*(row for row in self.rows if row.item), *self._suspended.values()]
+
+    def held_by(self, run: str) -> int:
+        return sum(self.running[run, side] for side in Side)
+
+    def needed_by(self, lane: ReadyQueue) -> int:
+        """The rows without which a program's first task cannot start."""
+        return self._width(lane) if lane.head().wide else 1
+
+    def has_suspended(self, run: str) -> bool:
+        return any(name == run for name, _ in self._suspended)
+
+    def suspend(self, run: str) -> None:
+        """Frees the cores of a run whose processes are being stopped."""
+        for row in self.rows[:]:
+            if row.item and row.item.lane.tenant[0] == run:
+                self._suspended[run, row.index] = row
+                self.rows[row.index] = Row(row.index)
+                self._vacate(row, row.item)
+
+    def resume(self, run: str) -> bool:
+        """Gives suspended tasks their cores back, if all of those are free."""
+        rows = [row for (name, _), row in self._suspended.items() if name == run]
+        needed = {index for row in rows for index in row.rows}
+        if not needed <= {row.index for row in self.free}:
+            return False
+        self.free = [row for row in self.free if row.index not in needed]
+        for row in rows:
+            assert row.item is not None
+            self.rows[row.index] = self._suspended.pop((run, row.index))
+            self.running[row.item.lane.tenant] += len(row.rows)
+        return True
+
+    def release(self, run: str, index: int, now: float) -> tuple[Item, float]:
         """Frees a row. Returns what ran on it, with the core-seconds that it held."""
-        row = self.rows[index]
+        row = self.row(run, index)
         item, row.item = row.item, None
         assert item is not None
         held_s = (now - row.started_at) * len(row.rows)
         if type(item) is WorkerLease:
             self._shifts -= Counter([item.lane])
             held_s = max(0.0, held_s + item.idle_before_s - item.lane.board.idle_s([index]))
-        self.running[item.lane.tenant] -= len(row.rows)
         if item.lane.side is Side.ANALYSIS and (spent := self._analysis_s.get(item.lane.tenant[0])):
             spent[1] += held_s
-        self.free += [self.rows[each] for each in reversed(row.rows)]
+        if not self._suspended.pop((run, index), None):
+            self._vacate(row, item)
         row.rows = (index,)
         return item, held_s
 
     def forget(self, run: str) -> bool:
         """Drops a run's counts, unless it still holds a row."""
-        if any(self.running[run, side] for side in Side):
+        if self.held_by(run) or self.has_suspended(run):
             return False
         for side in Side:
             del self.running[run, side]
@@ -141,13 +180,19 @@ class CoreTable:
         assert sum(self.running.values()) == len(held)
         assert sum(self.owned.values()) <= len(self.rows)
 
+    def _vacate(self, row: Row, item: Item) -> None:
+        self.running[item.lane.tenant] -= len(row.rows)
+        self.free += [self.rows[each] for each in reversed(row.rows)]
+
     def _follow_shifts(self) -> None:
         """Counts the rows that have gone over to their run's other program."""
         for lane in [each for seated in self._shifts for each in seated.siblings]:
             for index in lane.short.arrivals():
-                if isinstance(item := self.rows[index].item, WorkerLease) and item.lane is not lane:
+                row = self.row(lane.tenant[0], index)
+                if isinstance(item := row.item, WorkerLease) and item.lane is not lane:
                     self._shifts += Counter({lane: 1, item.lane: -1})
-                    self.running.update({lane.tenant: 1, item.lane.tenant: -1})
+                    if row is self.rows[index]:
+                        self.running.update({lane.tenant: 1, item.lane.tenant: -1})
                     item.follow(lane)
 
     def _terms(

@@ -1,0 +1,56 @@
+"""Makes runs take turns on a node whose cores are held by tasks that do not end.
+
+A hung task looks just like a valid one that lasts for hours, so neither is killed. Its run's
+processes are suspended while another run has its turn. Turns follow the time of day, because a
+run on many nodes gets nowhere unless it has its turn on all of them at once.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from lockstep.node.core.effects import SuspendProgram
+from lockstep.node.core.scheduling.core_table import CoreTable
+from lockstep.node.core.scheduling.ready_queue import ReadyQueue
+from lockstep.protocol.control import LongTask
+
+TURN_S = 30.0
+"""Also the age from which a task can be suspended."""
+
+
+class Turns:
+    def __init__(self, table: CoreTable) -> None:
+        self.suspended: set[str] = set()
+        self._table = table
+        self._turn: str | None = None
+
+    def may_work(self, run: str) -> bool:
+        """While a suspended run has its turn, its cores must come free."""
+        return run not in self.suspended and self._turn not in self.suspended
+
+    def tick(
+        self, lanes: Sequence[ReadyQueue], long_tasks: Sequence[LongTask], unix_s: float
+    ) -> Iterator[SuspendProgram]:
+        """`lanes` are those of every run that has its program here."""
+        table, runs = self._table, sorted({lane.tenant[0] for lane in lanes} | self.suspended)
+        self._turn = turn = runs[int(unix_s / TURN_S) % len(runs)] if runs else None
+        if turn is None:
+            return
+        # A worker between tasks may hold the board's lock, so all of a run's must be in long ones.
+        stuck = [t for t in long_tasks if t.run != turn and 0 < t.cores == table.held_by(t.run)]
+        if turn not in self.suspended:
+            stuck = [task for task in stuck if task.age_s >= TURN_S]
+            ready = (each for each in lanes if each.tenant[0] == turn and each.waiting)
+            needed = max((table.needed_by(each) for each in ready if each.open), default=0)
+            if needed <= len(table.rows) - sum(task.cores for task in stuck):
+                return
+        for task in stuck:
+            self.suspended.add(task.run)
+            table.suspend(task.run)
+            yield SuspendProgram(task.run, True)
+
+    def resume(self) -> Iterator[SuspendProgram]:
+        """Lets a run go on in its turn, and at once if it has no task left to suspend."""
+        for run in sorted(self.suspended):
+            due = run == self._turn or not self._table.has_suspended(run)
+            if due and self._table.resume(run):
+                self.suspended.remove(run)
+                yield SuspendProgram(run, False)
