@@ -249,7 +249,7 @@ class Node:
         if ended is item:
             run.attempt.waits.finished(item, reply, held_s)
         if isinstance(reply, Raised):
-            run.on_raised(ended, reply.error, reply.out_of_memory)
+            run.on_raised(ended, reply.error, reply.out_of_memory, reply.is_end)
         else:
             assert not isinstance(reply, Served)
             run.attempt.on_done(ended, reply)
@@ -306,6 +306,10 @@ class Node:
                 self._tell_leader(control.Recalled(self.runs[run].record))
             case control.Duplicate(run=run) if run in self.runs:
                 self.runs[run].duplicate(command)
+            case control.Widen(run=run) if run in self.runs:
+                board, record = self.runs[run].board, self.runs[run].record
+                if board and command.generation == record.generation:
+                    board.widen(command.held)
             case control.Probe(peer=peer):
                 self._out.append(ProbePeer(peer))
             case control.Forget():
@@ -409,8 +413,9 @@ class Node:
         stuck = None if any(running) or record.id in self._turns.suspended else run.stuck()
         simulated = attempt.simulation.computed_through()
         in_flight = attempt.board.in_flight() + attempt.handovers.in_flight
+        held = 0 if stuck is None else attempt.board.held()
         tail = (record.revision, processor, self._spent(run, now))
-        return Meter(*head, simulated, gauges, counters, in_flight, stuck, *tail)
+        return Meter(*head, simulated, gauges, counters, in_flight, stuck, *tail, held=held)
 
     def _spent(self, run: Run, now: float) -> Spent:
         """The node's runs count equal parts of its services' time."""

@@ -281,7 +281,9 @@ class Run:
         else:
             item.lane.push(item)
 
-    def on_raised(self, item: Item, error: str, out_of_memory: bool = False) -> None:
+    def on_raised(
+        self, item: Item, error: str, out_of_memory: bool = False, is_end: bool = False
+    ) -> None:
         assert self.attempt is not None
         if isinstance(item, StolenTask):
             self.attempt.shipping.give_back(item, [], None)
@@ -305,15 +307,17 @@ class Run:
             what, partition = f"{item.lane.side} task {item.name}", item.part.partition
         when = "at the start" if item.step == START else f"in step {item.step}"
         where = f"{when}, partition {partition}, on {self._me.name}"
-        self.fail(item.step, f"{what} failed {where}:\n{error}")
+        is_end = is_end and item.lane.side is Side.SIMULATION and item.step > 0
+        self.fail(item.step, f"{what} failed {where}:\n{error}", is_end)
 
-    def fail(self, step: int, error: str) -> None:
+    def fail(self, step: int, error: str, is_end: bool = False) -> None:
         """A program reads its files from this disk, so the disk is heard before it is blamed."""
         if len(error) > 2 * _ERROR_END_CHARS:  # It goes into the ledger.
             error = f"{error[:_ERROR_END_CHARS]}\n[...]\n{error[-_ERROR_END_CHARS:]}"
         known = (each for each in (*self._news, *self._failures) if isinstance(each, Fatal))
         if all(step < each.step for each in known):
-            self._failures.append(Fatal(self.record.id, self.record.generation, step, error))
+            record = self.record
+            self._failures.append(Fatal(record.id, record.generation, step, error, is_end))
             self._out.append(AskVault(vault.Check(self._failures[-1])))
 
     def on_checked(self, failure: Fatal, reply: vault.Reply) -> None:
