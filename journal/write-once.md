@@ -51,9 +51,9 @@ That leaves out the second set of page tables, which each worker fills once. A t
 ## Writes past the end
 
 A Numba loop that was off by one changed the next block in the arena after its checksum. The partner refused that copy, the leader blamed the sender's disk,
-and after three refusals another user's run lost the node for 30 s. A page without access behind each array would stop the write, but costs two system calls
-and a whole page for each. So each `empty` array has a row of known bytes behind it, which is compared when its task ends. A longer jump can still reach
-another block. The vault now tells a block that changed in memory from a bad copy on disk: the first time in a run it costs a recovery, and the second time fails the run.
+and after three refusals another user's run lost the node for 30 s. A row of known bytes behind each `empty` array caught that, but a longer jump
+still reached another block. So each array is now mapped by itself, in a stretch of addresses that holds nothing else, and the signal handler notes a write beside it.
+A small array is private and is copied, which is quicker than mapping it and needs no whole pages. The vault now tells a block that changed in memory from a bad copy on disk: the first time in a run it costs a recovery, and the second time fails the run.
 
 ## The same bytes
 

@@ -196,17 +196,40 @@ def test_a_task_that_writes_past_the_end_of_its_array_is_named(shape, beyond, re
     assert caught.value.__notes__ == ["in task careless of analysis step 0, partition 0"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only one row behind an array is watched"
-)
-def test_a_task_that_writes_far_past_the_end_of_its_array_is_named():
+@pytest.mark.parametrize("size", [1024, 100_000])
+@pytest.mark.parametrize("index", [lambda n: n + 600, lambda n: 4 * n, lambda n: 2**31 - 1])
+def test_a_task_that_writes_far_past_the_end_of_its_array_is_named(size, index):
     @lockstep.task
     def overrun():
-        out = lockstep.empty(1024)
-        ctypes.c_double.from_address(out.ctypes.data + 4 * out.nbytes).value = 1.0
+        out, *others = (lockstep.empty(each) for each in (size, 7, 200_000))
+        ctypes.c_double.from_address(out.ctypes.data + 8 * index(size)).value = 0.0
+        return others
+
+    with refused(f"past the end of an array of shape {(size,)}"):
+        results(lambda step: overrun(), partitions=1)
+
+
+@pytest.mark.parametrize("size", [1024, 100_000])
+def test_no_write_beside_an_array_changes_another_block(size, capsys):
+    @lockstep.task
+    def scribble(*given):
+        out = lockstep.empty(size)
+        for at in (*range(-300_000, 0, 500), *range(size + 600, size + 300_000, 500)):
+            ctypes.c_double.from_address(out.ctypes.data + 8 * at).value = 1.0
+        print(any(each.any() for each in given))
 
     with refused("past the end of an array"):
-        results(lambda step: overrun(), partitions=1)
+        results(lambda step: scribble(same(np.zeros(size)), same(np.zeros(size))), partitions=1)
+    assert capsys.readouterr().out == "False\n"
+
+
+def test_a_task_may_read_past_the_end_of_its_array_as_a_vector_does():
+    @lockstep.task
+    def peek():
+        out = lockstep.empty(1024)
+        return len(ctypes.string_at(out.ctypes.data + out.nbytes, 64))
+
+    assert results(lambda step: step.publish("n", peek()), partitions=1)[0]["n"] == 64
 
 
 def test_the_limits_are_named(monkeypatch):

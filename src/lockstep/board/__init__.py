@@ -9,7 +9,7 @@ It is Cython. `native.pyi` says what each call does, and `native.pyx` joins thes
     In shared memory  layout, memory, arena, ready, futures, sums, mailboxes, flow,
                       graph_reader, idle_time
     For the agent     board, posting, queue
-    For a worker      packing, prefetch, spinning, worker, values, calls
+    For a worker      packing, prefetch, spinning, worker, apart, values, calls
     Between nodes     links
     For all           window
 """

@@ -7,8 +7,10 @@ cdef size_t far_count = 0
 BOARD_BYTES_MAX = 1 << 34
 
 
-cdef char *map_memory(size_t address, size_t nbytes, int rights, int flags, int fd) except NULL:
-    cdef void *memory = mmap(<void *>address, nbytes, rights, flags | MAP_NORESERVE, fd, 0)
+cdef char *map_memory(
+    size_t address, size_t nbytes, int rights, int flags, int fd, int64_t offset=0
+) except NULL:
+    cdef void *memory = mmap(<void *>address, nbytes, rights, flags | MAP_NORESERVE, fd, offset)
     if memory == MAP_FAILED:
         raise MemoryError(
             f"{nbytes / 1e9:.2f} GB of shared memory do not fit in this process's address space: "

@@ -235,12 +235,25 @@ class Outputs:
     def blob(self, at: int) -> Blob: ...
     def set_digest(self, at: int, digest: bytes) -> None: ...
 
+class Arrays:
+    """A task's arrays from `lockstep.empty`. Only the large ones lie in the arena."""
+
+    lent: bool
+    """Something still refers to one."""
+    def overrun(self) -> tuple[int, ...] | None:
+        """The shape of one beside which the task has written."""
+
+    def take_back(self) -> None:
+        """Ends the task. Those that are still lent become private copies."""
+
+    def forbid_writing(self) -> None: ...
+
 class Values:
     """Reads and writes blocks. A subclass has the `decode`, `parse` and `encode` that it calls for
     what is not a plain array of a recent form."""
 
     inputs: Window
-    outputs: Window
+    arrays: Arrays
     seat: WorkerHandle | None
     """Of the running task."""
     copied_below: int
@@ -248,10 +261,7 @@ class Values:
     def __init__(self, path: bytes, numpy_capsule: object) -> None: ...
     def read(self, blob: Blob) -> Any: ...
     def shared_array(self, sizes: tuple[int, ...], dtype: Any) -> Any:
-        """An unfilled array in the arena, or None if it belongs elsewhere."""
-
-    def overrun(self) -> tuple[int, ...] | None:
-        """The shape of a shared array since the last call whose end has been written past."""
+        """An unfilled one of `arrays`, or None if it belongs elsewhere."""
 
     def write(self, values: Iterable[Any]) -> Outputs:
         """Arrays that lie in the task's own memory, or in its inputs, mostly stay there."""
@@ -308,5 +318,3 @@ class Window:
     def take_back(self) -> bool:
         """Turns every span that is still lent into a private copy, at the same address. Returns
         whether a window that is not writable has been written to."""
-
-    def forbid_writing(self) -> None: ...

@@ -39,6 +39,7 @@ from posix.stat cimport fstat, struct_stat
 from posix.unistd cimport _SC_PAGESIZE, close, getpid, sysconf, write
 
 from array import array
+from heapq import heappop, heappush
 
 from xxhash import xxh3_128_digest
 
@@ -98,6 +99,10 @@ cdef extern from "guard.h" nogil:
         int fd
         bint written
 
+    size_t DESERT_START
+    char *stray_write
+    void forget_strays()
+    void guard_install()
     void guard_add(Guard *)
     void guard_remove(Guard *)
 
@@ -118,6 +123,7 @@ include "layout.pxi"
 include "memory.pxi"
 include "arena.pxi"
 include "window.pxi"
+include "apart.pxi"
 include "idle_time.pxi"
 include "ready.pxi"
 include "futures.pxi"

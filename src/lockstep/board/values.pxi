@@ -4,13 +4,11 @@
 cdef enum:
     FORMS_KEPT = 16
     DIMENSIONS_MAX = 64
-    CANARY_BYTES_MAX = 4096
     # A block keeps its whole extent alive. So it shares one only if that is small, or not much larger.
     SHARED_BYTES = 64 << 10
     SHARED_FACTOR = 32
 
 cdef bytes NONE = FORM_NONE
-cdef bytes CANARY = xxh3_128_digest(b"canary") * (CANARY_BYTES_MAX // 16)
 
 
 cdef struct Output:
@@ -104,16 +102,17 @@ cdef object lay_out(Py_ssize_t *shape, tuple sizes, dtype):
 
 
 cdef class Values:
-    cdef readonly Window inputs, outputs
+    cdef readonly Window inputs
+    cdef Window outputs
     cdef public WorkerHandle seat
     cdef public int64_t copied_below
     cdef list forms  # The one that was used last comes first.
-    cdef list canaries  # Offset, length, and array's shape.
+    cdef readonly Arrays arrays
 
     def __init__(self, bytes path, numpy_capsule):
         use_numpy(numpy_capsule)
         self.inputs, self.outputs = Window(path, False), Window(path, True)
-        self.forms, self.canaries = [], []
+        self.forms, self.arrays = [], Arrays()
 
     cdef list read_given(self):
         # The task is this worker's alone and its inputs never change, so this needs no lock.
@@ -144,32 +143,22 @@ cdef class Values:
         nbytes = row_bytes * shape[0] if sizes else row_bytes
         if self.seat is None or nbytes < self.copied_below or not dtype.itemsize:
             return None
-        # Up to a row of known bytes lies behind it, where compiled code may write by mistake.
-        cdef int64_t guard = min(max(ALIGNMENT, row_bytes), len(CANARY))
-        cdef int64_t offset = self.seat.take(nbytes + guard).start
-        cdef Mapping mapping = self.outputs.reach(offset + nbytes + guard)
-        cdef char *start = mapping.guard.start + offset
-        memcpy(start + <int64_t>nbytes, <char *>CANARY, guard)
-        self.canaries.append((offset + nbytes, guard, sizes))
-        return array_over(start, self.outputs.fresh(offset, nbytes), dtype, len(sizes), shape, True)
+        cdef Span span
+        if nbytes <= PRIVATE_BYTES:
+            span = self.arrays.private(nbytes, sizes)
+        else:
+            extent = self.seat.take(nbytes + -nbytes % PAGE + PAGE)
+            span = self.arrays.shared(self.outputs.fd, extent, nbytes, sizes)
+        cdef char *start = span.mapping.guard.start + span.loan.offset
+        return array_over(start, span, dtype, len(sizes), shape, True)
 
     cdef bint end_plainly(self) except -1:
         """False if the task has kept or harmed an array, which the subclass's `end` deals with."""
         self.seat = None
-        if self.inputs.is_touched() or self.outputs.is_touched() or self.damaged() is not None:
+        if self.inputs.is_touched() or self.arrays.is_lent() or self.arrays.overrun() is not None:
             return False
-        self.canaries.clear()
+        self.arrays.take_back()
         return True
-
-    def overrun(self):
-        sizes, self.canaries = self.damaged(), []
-        return sizes
-
-    cdef object damaged(self):
-        cdef size_t offset, nbytes
-        for offset, nbytes, sizes in self.canaries:
-            if memcmp(self.outputs.reach(offset + nbytes).guard.start + offset, <char *>CANARY, nbytes):
-                return sizes
 
     def write(self, values):
         cdef list contents = list(values), copies = []
@@ -182,7 +171,7 @@ cdef class Values:
         cdef int64_t offset
         for at in range(outputs.count):
             output = &outputs.items[at]
-            if (offset := self.outputs.offset_of(output.source)) >= 0:
+            if (offset := self.arrays.offset_of(output.source)) >= 0:
                 shares(&output.block, own, offset)
             elif (offset := self.inputs.offset_of(output.source)) >= 0 and self.seat.task:
                 given = given or extents_given(self.seat.task)
@@ -289,6 +278,6 @@ cdef void shares(Block *block, Extents extents, int64_t offset) noexcept:
     cdef Extent *extent = extents.find(offset, block.nbytes)
     if not extent or offset % ALIGNMENT:
         return
-    cdef bint is_cut_to_size = extents.own and offset == extent.start
+    cdef bint is_cut_to_size = extents.own and <size_t>offset == whole_pages(extent.start)
     if is_cut_to_size or extent.nbytes <= max(SHARED_BYTES, SHARED_FACTOR * block.nbytes):
         block.extent, block.offset = extents.returned(offset, block.nbytes), offset

@@ -19,11 +19,14 @@ cdef class Mapping:
     cdef bint writable
     cdef Loan loans  # The head of a ring.
     cdef list pages  # The ranges that it has mapped.
+    cdef Site site
 
-    def __cinit__(self, int fd, size_t nbytes, bint writable):
+    def __cinit__(self, int fd, size_t nbytes, bint writable, Site site=None, int64_t offset=0):
+        cdef int flags = MAP_SHARED if fd >= 0 else MAP_PRIVATE | MAP_ANONYMOUS
         cdef int rights = PROT_READ | PROT_WRITE * writable
         self.loans.older = self.loans.newer = &self.loans
-        self.guard.start = map_memory(0, nbytes, rights, MAP_SHARED, fd)
+        self.site = site
+        self.guard.start = map_memory(site.address if site else 0, nbytes, rights, flags, fd, offset)
         self.guard.nbytes, self.guard.fd, self.writable = nbytes, fd, writable
         self.pages = [(0, nbytes)]
         if not writable:
@@ -36,6 +39,14 @@ cdef class Mapping:
 
     cdef inline bint is_lent(self) noexcept:
         return self.loans.older != &self.loans
+
+    cdef Span span(self, size_t offset, size_t nbytes):
+        cdef Loan *head = &self.loans
+        cdef Span span = Span.__new__(Span)
+        span.mapping, span.loan = self, Loan(head.older, head, offset, nbytes)
+        head.older.newer = &span.loan
+        head.older = &span.loan
+        return span
 
     cdef int disown(self) except -1:
         """Puts private copies in place of the pages that are lent, and unmaps all others."""
@@ -112,13 +123,7 @@ cdef class Window:
         return bool(self.outgrown)
 
     cpdef Span span(self, size_t offset, size_t nbytes):
-        cdef Mapping mapping = self.reach(offset + nbytes)
-        cdef Loan *head = &mapping.loans
-        cdef Span span = Span.__new__(Span)
-        span.mapping, span.loan = mapping, Loan(head.older, head, offset, nbytes)
-        head.older.newer = &span.loan
-        head.older = &span.loan
-        return span
+        return self.reach(offset + nbytes).span(offset, nbytes)
 
     cpdef Span fresh(self, size_t offset, size_t nbytes):
         span = self.span(offset, nbytes)
@@ -136,11 +141,6 @@ cdef class Window:
             written = written or mapping.guard.written
             mapping.disown()
         return written
-
-    def forbid_writing(self):
-        cdef Mapping mapping
-        for mapping in filter(None, [self.mapping, *self.outgrown]):
-            mprotect(mapping.guard.start, mapping.guard.nbytes, PROT_READ)
 
     cdef inline int64_t offset_of(self, char *address) noexcept:
         """Below 0 for an address outside the present mapping."""

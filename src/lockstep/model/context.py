@@ -26,7 +26,7 @@ current = OUTSIDE = Context()
 
 
 def empty(shape: int | Sequence[int], dtype: DTypeLike = float) -> NDArray[Any]:
-    """An unfilled array in shared memory. Return it, or its first rows, and nothing is copied."""
+    """An unfilled array. Return a large one, or its first rows, and nothing is copied."""
     return current.empty(shape, dtype)
 
 

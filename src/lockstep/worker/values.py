@@ -46,7 +46,7 @@ class Heap(Values):
     def end(self) -> None:
         """Must come before anyone else gets the task's outputs, or the memory of its inputs."""
         self.seat = None  # A task's threads may call `empty`, even after its end.
-        overrun, inputs, outputs = self.overrun(), self.inputs, self.outputs
+        overrun, inputs, outputs = self.arrays.overrun(), self.inputs, self.arrays
         if inputs.lent or outputs.lent:
             gc.collect(1)  # Mostly it is only garbage that still refers to them.
             self._keeps += inputs.lent or outputs.lent
@@ -59,8 +59,8 @@ class Heap(Values):
             )
         if overrun is not None:
             raise ProgramError(
-                f"it wrote past the end of an array of shape {overrun} from "
-                "lockstep.empty, as compiled code can. Check its indices: Numba does so "
+                f"it wrote past the end of an array of shape {overrun} from lockstep.empty, "
+                "or before its start, as compiled code can. Check its indices: Numba does so "
                 "with NUMBA_BOUNDSCHECK=1."
             )
 
@@ -98,7 +98,7 @@ def _leave_to_parent() -> None:
     """A process that a task forks may outlive that task, so it writes to no block."""
     for heap in _heaps:
         heap.seat = None
-        heap.outputs.forbid_writing()
+        heap.arrays.forbid_writing()
 
 
 os.register_at_fork(after_in_child=_leave_to_parent)

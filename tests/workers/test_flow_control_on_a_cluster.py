@@ -1,0 +1,62 @@
+"""Programs that fit a node's memory end, however far their tasks could run ahead."""
+
+import pytest
+
+import lockstep
+from lockstep.cluster import local
+
+PROGRAM = """
+import time
+import numpy as np, lockstep
+
+@lockstep.task
+def make(value):
+    return np.full(250_000, float(value))
+
+@lockstep.task
+def use(x, *blocks, seconds=0.004):
+    time.sleep(seconds)
+    return x + sum(float(each[-1]) for each in blocks)
+
+def stream(step):
+    x = use(0.0, seconds=0.5)
+    for turn in range(150):
+        if step.partition == 0:
+            step.send(turn, make(turn), 1)
+        else:
+            x = use(x, step.receive(turn, 0))
+    return x
+
+def short_repeats(step):
+    x = use(0.0, seconds=0.5)
+    for _ in range(50):
+        x = step.repeat(3, lambda x, turn: use(x, noise := make(turn), noise), x)
+    return x
+
+def sweep(step):
+    first = step.receive("end", 0) if step.partition else 0.0
+    last = step.repeat(25, lambda x, turn: use(x, step.broadcast(make(turn))), first)
+    if step.partition == 0:
+        step.send("end", last, 1)
+    return last
+
+program = lockstep.Program(
+    simulate=lambda step: step.save("x", {}(step)),
+    analyse=lambda step: step.publish("x", step.gather(step.snapshot("x"))),
+    partitions=2,
+    steps=2,
+)
+"""
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [("stream", [0, 11175]), ("short_repeats", [300, 300]), ("sweep", [300, 600])],
+)
+def test_it_ends_without_a_recovery(tmp_path, monkeypatch, name, expected):
+    monkeypatch.setattr(local, "block_memory_bytes", lambda: 200_000_000)
+    (tmp_path / "main.py").write_text(PROGRAM.format(name))
+    options = {"nodes": 2, "cores": 2, "virtual_cores": True}
+    run = lockstep.run(tmp_path / "main.py", out=tmp_path / "out", **options)
+    assert [each["x"] for each in run] == [expected] * 2
+    assert run.wait()["recoveries"] == 0
