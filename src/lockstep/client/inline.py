@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import threadpoolctl
+from msgspec import structs
 
 from lockstep.board import Job, WorkerHandle
 from lockstep.board import pack as pack_graph
@@ -15,7 +16,7 @@ from lockstep.client import seeded, snapshots
 from lockstep.client.folder import Provenance, values_of
 from lockstep.client.output import Output
 from lockstep.client.packing import run_name
-from lockstep.errors import LockstepError, ProgramError
+from lockstep.errors import Ended, LockstepError, ProgramError
 from lockstep.model import context, loading
 from lockstep.model.pairing import check_pairing
 from lockstep.model.program import Program
@@ -65,14 +66,22 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
         )
         program.check()
         runner = _Runner(program)
+
+        def keep(result: Result) -> None:
+            with snapshots.writing(out, result.step) as writer:
+                runner.write_pieces(result.step, writer)
+                writer.finish(result.step, result.snapshot, run_name(path), identity)
+
         for result in runner.results():
             is_last = program.keep_last and result.step == program.steps - 1
             if is_last or (program.keep_every and result.step % program.keep_every == 0):
-                with snapshots.writing(out, result.step) as writer:
-                    runner.write_pieces(result.step, writer)
-                    writer.finish(result.step, result.snapshot, run_name(path), identity)
+                keep(result)
             output.append([(result, hash_of(pack(result)))])
             yield result
+        if output.provenance and output.next_step < program.steps:
+            if program.keep_last:
+                keep(result)
+            output.claim(structs.replace(output.provenance, steps=output.next_step))
 
 
 def inline_results(program: Program | str | os.PathLike[str]) -> Generator[Result, None, None]:
@@ -104,7 +113,12 @@ class _Runner(context.Context):
         libraries = threadpoolctl.ThreadpoolController()
         for step in range(self._program.steps):
             with libraries.limit(limits=1):
-                pieces = self._pieces = self._step(Side.SIMULATION, step, pieces, {})
+                try:
+                    pieces = self._pieces = self._step(Side.SIMULATION, step, pieces, {})
+                except Ended:
+                    if step == 0:
+                        raise
+                    return
                 carries = self._step(Side.ANALYSIS, step, pieces, carries)
             assert self._result is not None
             yield unpack(self._heap.read(self._result))
