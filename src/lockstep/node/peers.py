@@ -1,5 +1,6 @@
 """Links between agents, for all but halos. Each carries one direction, and opens on first use."""
 
+import asyncio
 import functools
 import socket
 import time
@@ -20,6 +21,7 @@ from lockstep.protocol.record import Member
 
 _CODEC: Codec[Parcel] = Codec(Parcel)
 _PROBE_S = 1.0
+_PROBE_BYTES = 1 << 17  # A path may lose only packets of full size, and a handshake has none.
 _IDLE_S = 30.0
 
 
@@ -72,13 +74,18 @@ class Peers:
             link.close()
 
     async def probe(self, peer: Member) -> None:
-        for port in (peer.port, peer.vault_port):
-            link = Link(_CODEC)
+        ended = asyncio.Event()
+        to_vault, to_agent = Link(_CODEC), Link(_CODEC, on_close=ended.set)
+        for link, port in ((to_vault, peer.vault_port), (to_agent, peer.port)):
             if not await dial.dial(link, self._credential, peer.host, port, Role.NODE, _PROBE_S):
                 return
-            link.close()
-        self.node.handle(events.PeerReached(peer), time.monotonic())
-        self._wake()
+            to_vault.close()
+        to_agent.send(Parcel(peer.incarnation, [], bytes(_PROBE_BYTES)))
+        to_agent.finish()
+        await ended.wait()
+        if to_agent.finished:
+            self.node.handle(events.PeerReached(peer), time.monotonic())
+            self._wake()
 
     def _open(self, peer: Member) -> Link[Parcel]:
         link = self._new_link(peer)

@@ -105,3 +105,4 @@ class Parcel(Struct, array_like=True):
 
     incarnation: int  # The receiver's: a port may have passed to another process.
     messages: list[PeerMessage]
+    padding: bytes = b""  # Of a probe.
