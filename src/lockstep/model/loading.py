@@ -8,12 +8,11 @@ import sys
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import ModuleType
 
 from lockstep.errors import ProgramError
-from lockstep.model import builder, context
+from lockstep.model import afresh, builder, context
 from lockstep.model.imports import Imports
 from lockstep.model.manifest import Input, Manifest
 from lockstep.model.own_classes import MODULE_NAME as MODULE_NAME
@@ -136,7 +135,9 @@ def load(
         raise ProgramError(f"{path} does not exist")
     origin = _Origin(place_of(path).parent, dict(inputs or {}), earlier=earlier)
     origin.has_travelled = inputs is not None
-    if str(origin.folder) not in sys.path:
+    if inputs is None:
+        afresh.begin(path, origin.folder)
+    elif str(origin.folder) not in sys.path:
         sys.path.insert(0, str(origin.folder))
     with _loading(), registering():
         program = _load(path)
@@ -175,12 +176,11 @@ def _loading() -> Iterator[None]:
 
 
 def _import_file(path: Path) -> ModuleType:
-    loader = SourceFileLoader(MODULE_NAME, str(path.resolve()))
+    loader = afresh.SourceLoader(MODULE_NAME, str(path.resolve()))
     spec = importlib.util.spec_from_file_location(MODULE_NAME, loader.path, loader=loader)
     assert spec is not None
     sys.modules[MODULE_NAME] = module = importlib.util.module_from_spec(spec)
-    # Not from cached bytecode, which misses an edit of equal length within the same second.
-    exec(loader.source_to_code(path.read_bytes(), loader.path), vars(module))
+    exec(loader.get_code(MODULE_NAME), vars(module))
     return module
 
 
