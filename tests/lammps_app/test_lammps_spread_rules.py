@@ -259,13 +259,25 @@ def has_ended(process):
         return True
 
 
-@pytest.mark.xfail(strict=True, reason="Which atoms LAMMPS has not yet wrapped is not known.")
-def test_centrosymmetry_at_a_face_under_tension_is_that_of_serial_lammps(tmp_path):
-    script = f"{NVE}; {ORDER}; fix 2 all deform 1 x erate 0.1; dump d all custom 10 a.dump id c_c"
-    assert comparing.differences(tmp_path, comparing.load(tmp_path, script + RUN)) == []
+@pytest.mark.parametrize(
+    "script",
+    [
+        "fix 1 all nve; fix 2 all deform 1 x erate 0.1; run 10",
+        "neighbor 0.5 bin; fix 1 all npt temp 900 900 0.1 y 0 0 1 z 0 0 1; "
+        "fix 2 all deform 1 x erate 0.4; run 61; fix 3 all balance 11 1 shift x 5 1; run 24",
+        "neigh_modify every 2 delay 8; neighbor 0.6 bin; fix 1 all nve; restart 25 a.restart "
+        "b.restart; fix 2 all deform 1 x vel -2 z trate 0.3 units box; run 60; variable c atom "
+        "2*c_c; write_dump all custom end.dump id c_c; set group all vx v_c; run 7",
+    ],
+    ids=["without a rebuild", "with several", "with delayed and forced ones"],
+)
+def test_centrosymmetry_at_a_face_under_tension_is_that_of_serial_lammps(script, tmp_path):
+    dump = "dump d all custom 7 a.dump id c_c fx"
+    program = comparing.load(tmp_path, f"{BULK}; {ORDER}; {dump}; {script}")
+    assert "runs across nodes" in program.description
+    assert comparing.differences(tmp_path, program) == []
 
 
-@pytest.mark.xfail(strict=True, reason="md writes only the thermo lines of a run.")
 def test_the_log_has_the_warnings_of_a_run(tmp_path):
     [result] = lockstep.run_inline(comparing.load(tmp_path, BULK + RUN))
     assert b"WARNING: No fixes with time integration" in result["log.lammps"]
@@ -282,7 +294,15 @@ def test_moved_atoms_follow_a_reset_to_the_clock_of_the_trial(tmp_path):
     assert comparing.differences(tmp_path, comparing.load(tmp_path, script)) == []
 
 
-@pytest.mark.xfail(strict=True, reason="A new LAMMPS has the atoms in the order of their ids.")
-def test_draws_in_the_order_of_the_atoms_are_those_of_serial_lammps(tmp_path):
-    script = f"{NVE}{RUN}; velocity all create 300 5 loop local{RUN}"
+@pytest.mark.parametrize(
+    "command",
+    [
+        "velocity all create 300 5 loop local",
+        "set group all type/ratio 2 0.3 5",
+        "set type 1 type/subset 2 90 5",
+    ],
+)
+def test_draws_in_the_order_of_the_atoms_are_those_of_serial_lammps(command, tmp_path):
+    script = f"{NVE.replace('create_box 1', 'create_box 2')}{RUN}; {command}{RUN}"
+    script += "; write_dump all custom a.dump id type"
     assert comparing.differences(tmp_path, comparing.load(tmp_path, script)) == []

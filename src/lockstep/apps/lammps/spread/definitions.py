@@ -12,7 +12,7 @@ from lockstep.apps.lammps.spread import atom_files, fixes, recall, reports
 from lockstep.apps.lammps.spread.checks import Witness
 from lockstep.apps.lammps.spread.fixes import Fix, Unfit, keywords, options
 from lockstep.apps.lammps.spread.membership import Groups, Regions
-from lockstep.apps.lammps.spread.plan import Handover, Obstacle
+from lockstep.apps.lammps.spread.plan import Handover, Obstacle, Run
 from lockstep.apps.lammps.spread.potential import Potential
 from lockstep.apps.lammps.spread.reports import Dump, Marks, Thermo
 from lockstep.apps.lammps.spread.vocabulary import Defined, Vocabulary
@@ -213,6 +213,13 @@ class Definitions:
         witness = self.witness(line, words)
         made.row_bytes, made.witnesses = row_bytes(words), [(0, witness.command)]
         return made, witness
+
+    def stretch(self, made: Handover, run: Run) -> None:
+        """For a new LAMMPS within a run or after it, which `fix deform` may have stretched."""
+        made.stretches = run.stage.get("deform", {})
+        used = [*made.definitions, *made.commands]
+        if made.stretches and run.stray and recall.looks_at_neighbours(used):
+            run.rebuilds = self.vocabulary.faces.rebuilds
 
     def check_writing(self, words: list[str], is_in_run: bool) -> None:
         if words[0] == "write_restart":

@@ -13,6 +13,7 @@ import numpy as np
 
 from lockstep.apps.lammps.atoms import Box
 from lockstep.apps.lammps.spread.fixes import YES, Spacing, Stage, Unfit, region_of
+from lockstep.apps.lammps.spread.plan import Rebuilds
 from lockstep.apps.md.conditions import Stretch
 from lockstep.apps.md.units import UNITS
 
@@ -31,15 +32,17 @@ class Faces:
         self._filled = atoms * UNITS[units].spacing ** 3 / math.prod(box.lengths)
         self._centre = np.add(box.origin, np.divide(box.lengths, 2))
         self._stretched, self._squeezed = [*box.lengths], [1.0] * 3
+        self.rebuilds = Rebuilds(1, 0, True, self._skin, [])  # In the latest run.
         self.stray = 0.0
         """How far beyond a face LAMMPS may now have an atom."""
 
-    def begin_run(self, stage: Stage, lists: Mapping[str, str]) -> None:
-        skin = float(lists.get("skin", self._skin))
+    def begin_run(self, stage: Stage, lists: Mapping[str, str], forced: list[int]) -> None:
+        skin, checks = float(lists.get("skin", self._skin)), lists.get("check", "yes") in YES
+        self.rebuilds = Rebuilds(int(lists["every"]), int(lists["delay"]), checks, skin, forced)
         if lists["every"] != "1" or lists["delay"] not in ("0", "1"):
             self.stray = skin
         else:
-            self.stray = skin / 2 if lists.get("check", "yes") in YES else 0.0
+            self.stray = skin / 2 if checks else 0.0
         count, axes = stage["timesteps"], stage.get("barostat", {}).get("pressure", ())
         for at, axis in enumerate("xyz"):
             if keys := stage.get("deform", {}).get(axis):

@@ -28,6 +28,7 @@ WRITING = ("write_data", "write_dump", "write_restart", "write_coeff", "run")
 _WRAPPING = ("run", "minimize", "displace_atoms", "write_data", "write_restart")
 _SETTABLE = re.compile(r"type(/\w+)?|v?[xyz]|image|NULL|v_\w+|[-+.\d].*")
 """The words of a `set` that changes only what md keeps."""
+_IN_ORDER = re.compile(r"^velocity create .*\bloop local\b|^set .*\btype/(ratio|subset)\b")
 
 
 class Gap:
@@ -235,6 +236,8 @@ class Gap:
             defined.vocabulary.faces.check_columns(flag for flag, to in flags if to != "NULL")
         if command == "set":  # An atom keeps its flag, wherever it is put.
             defined.vocabulary.faces.check_columns({*"xyz"} & {*rest[1:]})
+        if _IN_ORDER.search(" ".join([command, *rest])):
+            raise Unfit("it draws numbers in the order in which LAMMPS happens to keep the atoms")
         used = str(definitions.needed(defined.listed(False), plain))
         is_timed = not defined.vocabulary.knows_time and re.search(r"\b(time|dt)\b", used)
         if reports.MARK[:-3] in used or is_timed:
@@ -312,7 +315,7 @@ class Gap:
             made := self._defined.handover(self.handed_over, self.groups, used + thermo, commands)
         )
         made.row_bytes, made.witnesses = self.row_bytes, self._witnesses
-        made.stretches = self._runs[-1].stage.get("deform", {})
+        self._defined.stretch(made, self._runs[-1])
         return made if self.changes_atoms else None
 
     def _take_pieces(self) -> None:

@@ -15,18 +15,18 @@ from lockstep import ProgramError
 from lockstep.apps.lammps import atoms, image, interpreter
 from lockstep.apps.lammps.image import Instance, Piece
 from lockstep.apps.lammps.script import Line
-from lockstep.apps.lammps.spread import timings
+from lockstep.apps.lammps.spread import rebuilds, timings
 from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.per_atom import Blocks, Constants
 from lockstep.apps.lammps.spread.plan import Handover
 from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
 from lockstep.apps.md import snapshot
-from lockstep.apps.md.conditions import Stretch
 from lockstep.apps.md.simulation import STATE
 from lockstep.apps.md.snapshot import System
 
 ATOMS_MAX = 4_000_000
 _CLEARANCE = 1e-4  # LAMMPS keeps an `s` face off the atoms by so much of the box's first length.
+_INSIDE = 1e-9  # Of the box's length.
 _MOVING = re.compile(r"fix \S+ \S+ (?!setforce|addforce|print)")
 
 Fill = Callable[[str], str]
@@ -44,10 +44,11 @@ def write(
     fill: Fill,
     given: Constants,
     files: Mapping[str, Path],
+    held: rebuilds.Held | None,
 ) -> list[Piece]:
     """What the commands write."""
     with image.session(files, cores=1) as instance:
-        _perform(instance, handover, pieces, values, fill, given)
+        _perform(instance, handover, pieces, values, fill, given, held)
         written = timings.zeroed(instance.files.take_pieces())
     if handover.appends and values["timestep"] != handover.opens_at:
         return [Piece(each.name, each.data, True) for each in written]
@@ -61,10 +62,11 @@ def change(
     given: Constants,
     files: Mapping[str, Path],
     frame: System,
+    held: rebuilds.Held | None,
 ) -> list[list[Any]]:
     """Each partition's blocks after the commands. Those that change atoms use no results."""
     with image.session(files, cores=1) as instance:
-        _perform(instance, handover, pieces, values, _without_results, given)
+        _perform(instance, handover, pieces, values, _without_results, given, held)
         lammps = instance.lammps
         *blocks, _ = atoms.read_atoms(lammps, atoms.read_box(lammps))
         masks, known = atoms.read(lammps, "mask"), [EVERY_ATOM, *lammps.available_ids("group")[1:]]
@@ -110,17 +112,22 @@ def _perform(
     values: Values,
     fill: Fill,
     given: Constants,
+    held: rebuilds.Held | None,
 ) -> None:
     interpreter.start(instance, {}, 1, has_omp=False)
     lammps, player = instance.lammps, interpreter.Interpreter(instance, interpreter.Cursor([]), ())
-    whole, stretched = _joined(pieces), _before_stretching(handover, values)
+    whole, stretched = _joined(pieces), [*handover.stretches] if values["elapsed"] else []
     sides, behind = _sides(values), int(bool(stretched))
-    for axis, share in stretched.items():
+    shares = rebuilds.before_stretching(
+        handover.stretches, values["elapsed"], values["dt"], [values["lengths"][a] for a in "xyz"]
+    ).tolist()
+    for axis in stretched:
         at, centre = "xyz".index(axis), sum(sides[axis]) / 2
-        sides[axis] = [centre + (each - centre) * share for each in sides[axis]]
+        sides[axis] = [centre + (each - centre) * shares[at] for each in sides[axis]]
         whole[snapshot.POSITIONS][:, at] = (
-            centre + (whole[snapshot.POSITIONS][:, at] - centre) * share
+            centre + (whole[snapshot.POSITIONS][:, at] - centre) * shares[at]
         )
+    places = _as_held(whole, sides, held) if held and stretched else whole[snapshot.POSITIONS]
     for at, axis in enumerate("xyz"):
         if given.boundary[at] == "s" and given.clearance:
             sides[axis][1] = sides[axis][0] + given.clearance[at] / _CLEARANCE
@@ -139,7 +146,8 @@ def _perform(
         lammps.commands_list([f"mass {kind} {m!r}" for kind, m in enumerate(given.masses, 1)])
         definitions = [*map(fill, handover.definitions)]
         if stretched:
-            _stretch(lammps, definitions, {axis: _sides(values)[axis] for axis in stretched})
+            ends = {axis: _sides(values)[axis] for axis in stretched}
+            _stretch(lammps, definitions, ends, whole[snapshot.IDS], places)
         else:
             lammps.commands_list(definitions)
             player.execute(["run", "0", "post", "no"])  # Computes need the forces and the tallies.
@@ -161,25 +169,35 @@ def _sides(values: Values) -> dict[str, list[float]]:
     return {axis: [origin[axis], origin[axis] + lengths[axis]] for axis in "xyz"}
 
 
-def _before_stretching(handover: Handover, values: Values) -> dict[str, float]:
-    """For each axis of `fix deform`, the share of its length that it had a timestep ago."""
-    done, dt, shares = values["elapsed"], values["dt"], {}
-    for axis, keys in handover.stretches.items() if done else ():
-        stretch, length = Stretch(**keys), values["lengths"][axis]
-        first = length - (stretch.velocity or 0) * done * dt  # The other kinds are proportional.
-        was, now = (stretch.length_after(first, at, done, dt) for at in (done - 1, done))
-        shares[axis] = was / now
-    return shares
+def _as_held(whole: dict[str, Any], sides: dict[str, list[float]], held: rebuilds.Held) -> Any:
+    """Where LAMMPS has the atoms. In `whole`, those beyond a face are put just inside it."""
+    (low, high), images = np.array([*sides.values()]).T, held[-1]
+    laps, positions = whole[snapshot.IMAGES] - images, whole[snapshot.POSITIONS]
+    places, margin = positions + laps * (high - low), _INSIDE * (high - low)
+    whole[snapshot.POSITIONS] = np.where(laps, places.clip(low + margin, high - margin), positions)
+    whole[snapshot.IMAGES] = images
+    return places
 
 
-def _stretch(lammps: Any, definitions: list[str], sides: dict[str, list[float]]) -> None:
+def _stretch(
+    lammps: Any, definitions: list[str], sides: dict[str, list[float]], ids: Any, places: Any
+) -> None:
     """Does the end of the last timestep again, since `fix deform` acts after the forces."""
     moving = [each for each in definitions if _MOVING.match(each)]
     lammps.commands_list([each for each in definitions if each not in moving])
     ends = " ".join(f"{axis} final {low!r} {high!r}" for axis, (low, high) in sides.items())
     lammps.command(f"fix lockstep_stretch all deform 1 {ends} units box")
-    atoms.ask_for_energies(lammps, lammps.extract_global("ntimestep") + 1)
-    lammps.commands_list(["run 1 post no", "unfix lockstep_stretch", *moving])
+    now = lammps.extract_global("ntimestep")
+    atoms.ask_for_energies(lammps, now + 1)
+    span = f"start {now} stop {now + 1} post no"
+    lammps.commands_list(["neigh_modify once yes", f"run 0 {span}"])
+    rows = np.searchsorted(ids, atoms.read(lammps, "id"))
+    positions = lammps.numpy.extract_atom("x")[: len(rows)]
+    lengths = np.array(atoms.read_box(lammps).lengths)
+    # By rounding, the set-up may have wrapped an atom that lies on a face.
+    positions[:] = places[rows] + np.rint((positions - places[rows]) / lengths) * lengths
+    lammps.commands_list([f"run 1 pre no {span}", "neigh_modify once no"])
+    lammps.commands_list(["unfix lockstep_stretch", *moving])
 
 
 def _joined(pieces: list[Blocks]) -> dict[str, Any]:

@@ -7,8 +7,8 @@ from msgspec import Struct, field
 
 from lockstep.apps.md.analysis import AnalysisSettings
 
-FORMAT = 2
-"""It only adds fields to format 1."""
+FORMAT = 3
+"""It only adds fields to formats 1 and 2."""
 
 Formula = Any
 """A number, the name of one of md's values, or a list of an operator and its operands.
@@ -127,6 +127,16 @@ class Periodic(Struct):
             yield from range(begin + (phase - begin) % self.every, end, self.every)
 
 
+class Rebuilds(Struct):
+    """When LAMMPS rebuilds its neighbour lists."""
+
+    every: int
+    delay: int
+    checks: bool
+    skin: float
+    forced: list[int]  # The periods of `restart` and `fix balance`, which force a rebuild.
+
+
 class Run(Struct, kw_only=True):
     line: str
     first: int
@@ -144,6 +154,7 @@ class Run(Struct, kw_only=True):
     periodic: list[Periodic] = []
     after: list[Output] = []  # What the script writes up to its next run.
     stray: float | None = None  # LAMMPS has lost an atom that is further beyond an `f` face.
+    rebuilds: Rebuilds | None = None  # If a `Handover` depends on them.
 
     @property
     def duration(self) -> float:

@@ -12,12 +12,16 @@ from lockstep.apps.lammps.spread.fixes import FORCING, Fix, Unfit
 from lockstep.apps.lammps.spread.membership import Regions
 from lockstep.apps.lammps.spread.vocabulary import Defined
 
+_OF_NEIGHBOURS = {
+    "rdf",
+    *(f"{name}/atom" for name in ("cna", "centro", "ptm", "ackland", "cnp", "orientorder")),
+    *(f"{name}/atom" for name in ("cluster", "entropy", "voronoi", "basal", "ave/sphere", "coord")),
+}
 _STATELESS = {
     *("temp", "temp/partial", "temp/com", "pe", "ke", "pressure", "com", "gyration", "reduce"),
-    *("reduce/region", "rdf", "momentum"),
-    *(f"{name}/atom" for name in ("pe", "ke", "stress", "centroid/stress", "property", "coord")),
-    *(f"{name}/atom" for name in ("cna", "centro", "ptm", "ackland", "cnp", "orientorder")),
-    *(f"{name}/atom" for name in ("cluster", "entropy", "voronoi", "basal", "ave/sphere")),
+    *("reduce/region", "momentum"),
+    *(f"{name}/atom" for name in ("pe", "ke", "stress", "centroid/stress", "property")),
+    *_OF_NEIGHBOURS,
 }
 _IN_RESTARTS = ("nvt", "npt", "nph", "temp/berendsen", "temp/rescale", "temp/csvr")
 _OF_THE_PAST = re.compile(r"\b(ecouple|econserve|nbuild|ndanger)\b")
@@ -29,6 +33,13 @@ _DIRECTION = re.compile(r"\b([xvf]cm|angmom|torque|omega)\(\w+,\s*[xyz]")
 def is_stateless(compute: Defined) -> bool:
     """Whether it depends only on the atoms as they are."""
     return compute.style in _STATELESS and "occupation" not in compute.arguments
+
+
+def looks_at_neighbours(commands: Iterable[str]) -> bool:
+    """Whether they define a compute that does."""
+    return any(
+        words[:1] == ["compute"] and words[3] in _OF_NEIGHBOURS for words in map(words_of, commands)
+    )
 
 
 def check_restart(fixes: Iterable[Fix], computes: Iterable[Defined]) -> None:

@@ -53,7 +53,7 @@ def build(job: Job) -> lockstep.Program:
     identity = {**made.identity, **digests, "input": summary["digest"], _MARK: str(found)}
     identity["variables"] = json.dumps(job.variables, sort_keys=True)
     opening = f"{job.script} runs across nodes. LAMMPS has set it up, and md does its timesteps"
-    notes = plan.notes + [_OUTDATED] * (found < FORMAT)
+    notes = plan.notes + [_OUTDATED] * (found == 1)
     return dataclasses.replace(
         made,
         identity=identity,

@@ -45,6 +45,10 @@ _SET_UP = {
 }
 _ATOM_STYLES = ("atomic", "charge", "bond", "angle", "molecular", "full")
 _PLAIN_QUOTES = str.maketrans("\u2018\u2019\u201c\u201d", "''\"\"")  # As LAMMPS reads them.
+_FOLLOWING = (
+    "{}: a compute looks across a face that `fix deform` moves, so md follows when LAMMPS would "
+    "rebuild its lists. With `neigh_modify every 1 delay 0 check no` the run is much faster"
+)
 _LABELS = "lockstep.labels"
 _COUNTING = [{"variable", style} for style in ("index", "loop")]
 
@@ -86,6 +90,9 @@ class Translator(Interpreter):
         if line := self._gap.changed_by:
             raise Obstacle.at(line, "md's last step would not show what this does")
         self._gap.close()
+        for line in (each.line for each in self.runs if each.rebuilds):
+            self.notes[_FOLLOWING.format(line)] = None
+            break
 
     def interpret(self, line: Line) -> None:
         self._line = self._gap.line = line
@@ -151,7 +158,9 @@ class Translator(Interpreter):
         stage = fixes.stage_of(active, timesteps * dt)
         interplay.check(active, stage, self.defined.groups, self.defined.boundary)
         stage |= ({} if opening else before.opening) | {"timesteps": timesteps, "dt": dt}
-        vocabulary.faces.begin_run(stage, self.defined.lists)
+        forced = [each.every for each in self.defined.restarts.values()]
+        forced += [int(fix.arguments[0]) for fix in active if fix.style == "balance"]
+        vocabulary.faces.begin_run(stage, self.defined.lists, [*filter(None, forced)])
         if "adaptive_dt" in stage:
             vocabulary.knows_time = vocabulary.knows_dt = False
         elif not vocabulary.knows_dt:
@@ -249,7 +258,7 @@ class Translator(Interpreter):
 
     def _writing(self, watched: Watched, line: Line, words: list[str]) -> Handover:
         made, witness = self.defined.writing(line, words)
-        made.stretches = watched.run.stage.get("deform", {})
+        self.defined.stretch(made, watched.run)
         watched.witnesses.append(witness)
         return made
 

@@ -42,6 +42,7 @@ _ENERGY, _ROWS, _LOG = "lockstep_energy", "lockstep.rows.", "lockstep.log"
 _RANDOM = re.compile(r"\b(create|random|type/(fraction|ratio|subset))\b")
 _EVERY_DIGIT = "thermo_modify format none format float %.17g"
 _THERMO = re.compile(r"^Per MPI rank memory.*?\n(.*?)^Loop time", re.DOTALL | re.MULTILINE)
+_WARNING = re.compile(r"^WARNING: (?:.*\n)*?.*\(\S+:\d+\)\n", re.MULTILINE)
 _HEAD = re.compile(r"([^\n]*?), timestep = .*? zlo zhi\n(.*?)Atoms # atomic\n", re.DOTALL)
 _TABLE = "Per MPI rank memory allocation (min/avg/max) = 0 | 0 | 0 Mbytes\n"
 
@@ -174,13 +175,14 @@ def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     changes |= {"periodic": [Periodic(1, True, each) for each in averages]}
     after: list[Output] = [each for each in run.after if isinstance(each, Kept)]
     after += [_tried(each) for each in run.outputs if isinstance(each, Handover)]
-    changes |= {"after": after, "stray": None}
+    changes |= {"after": after, "stray": None, "rebuilds": None}
     changes |= {"opening": run.opening and _tried(run.opening)}
     short = msgspec.structs.replace(run, columns={}, fresh=[*watched.sampled], **changes)
     positions, velocities = (atoms.read(lammps, name)[order] for name in "xv")
     witnessed = [_witnessed(lammps, each) for each in watched.witnesses]
     outcome = Outcome(short, [], positions, velocities, witnessed)
-    table = _THERMO.findall(Path(_LOG).read_text(errors="replace"))[0].splitlines()
+    log = Path(_LOG).read_text(errors="replace")
+    table = _THERMO.findall(log)[0].splitlines()
     rows = np.loadtxt([row for row in table if "WARNING" not in row][1:], ndmin=2)
     if rows.shape[1] != len(watched.words):
         raise Obstacle.at(run.line, "md does not know LAMMPS's thermo columns")
@@ -190,7 +192,7 @@ def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     for name, probe in printed.items():
         outcome.expected.append(Expected(probe, np.loadtxt(f"{_ROWS}{name}", ndmin=2), True))
     outcome.expected.extend(_dumped(player, each) for each in watched.dumps)
-    _name_columns(player, run, watched.words)
+    _name_columns(player, run, watched.words, _WARNING.findall(log.partition("Per MPI rank")[0]))
     return outcome
 
 
@@ -217,7 +219,7 @@ def _dumped(player: Interpreter, shot: Shot) -> Expected:
     return Expected(Shot(shot.line, frame), numbers.reshape(-1, len(columns)), False)
 
 
-def _name_columns(player: Interpreter, run: Run, words: list[str]) -> None:
+def _name_columns(player: Interpreter, run: Run, words: list[str], warnings: list[str]) -> None:
     found, formulas = player.lammps.last_thermo(), [*run.columns.values()]
     if len(found) != len(formulas):
         raise Obstacle.at(run.line, "md does not know LAMMPS's thermo columns")
@@ -228,7 +230,7 @@ def _name_columns(player: Interpreter, run: Run, words: list[str]) -> None:
         heading = "".join(f"{titles[w]:^{11 if w in WHOLE_NUMBERS else 14}} " for w in words)
         output = run.periodic[run.heading].output
         assert isinstance(output, Text)
-        output.text = f"run {run.last - run.first}\n{_TABLE}{heading}\n".encode()
+        output.text = f"run {run.last - run.first}\n{''.join(warnings)}{_TABLE}{heading}\n".encode()
     run.columns = {name: formulas[at] for name, at in places.items()}
 
 

@@ -11,7 +11,15 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import image, outputs
 from lockstep.apps.lammps.image import Piece
-from lockstep.apps.lammps.spread import atom_files, averages, formulas, handover, per_atom, reports
+from lockstep.apps.lammps.spread import (
+    atom_files,
+    averages,
+    formulas,
+    handover,
+    per_atom,
+    rebuilds,
+    reports,
+)
 from lockstep.apps.lammps.spread.atom_files import DATA_ROW_BYTES, Section
 from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.per_atom import Constants
@@ -39,6 +47,7 @@ WRITTEN = "written by the set-up"
 _ENDS, _AVERAGES = "ends of runs", "averages"
 _CHANGED = "atoms from LAMMPS"
 _PAUSES_MAX = 100
+_FOLLOWED_BYTES_MAX = 2 << 30
 _ROWS_PER_TASK = 20_000
 _MARK = re.compile(reports.MARK.format(r"(\d+)").encode())
 
@@ -85,20 +94,27 @@ class Writer(Observer):
         values = {**values, "atoms": system.atoms, "time": earlier.time + earlier.duration}
         names = handover.blocks_of(stage.groups)
         pieces = step.gather({name: step.previous(name) for name in names if name in step.names})
+        held = self._held_before(step, system, earlier, earlier.last)
         if step.partition == 0:
             changed = self._changed.options(outputs=step.partitions)
-            shares = changed(number, pieces, values, found.frame(system), stage.groups)
+            shares = changed(number, pieces, values, found.frame(system), stage.groups, held)
             for partition, share in enumerate(shares if step.partitions > 1 else [shares]):
                 step.send(_CHANGED, share, partition)
         own = step.receive(_CHANGED, 0)
         return {name: handover.unpack(own, at) for at, name in enumerate(names)}
 
     def changed(
-        self, number: int, pieces: list[Any], values: Values, frame: System, groups: tuple[str, ...]
+        self,
+        number: int,
+        pieces: list[Any],
+        values: Values,
+        frame: System,
+        groups: tuple[str, ...],
+        held: Any,
     ) -> Any:
         opening, given = self._plan.runs[number].opening, _constants(frame, groups)
         assert opening is not None
-        shares = handover.change(opening, pieces, values, given, self._files, frame)
+        shares = handover.change(opening, pieces, values, given, self._files, frame, held)
         return shares if len(shares) > 1 else shares[0]
 
     def hand_over(
@@ -109,11 +125,12 @@ class Writer(Observer):
         values: Values,
         ends: dict[int, Values] | None,
         given: Constants,
+        held: Any,
     ) -> list[Piece]:
         def fill(command: str) -> str:
             return self._filled(command.encode(), values, (ends or {}) | {number: values}).decode()
 
-        return handover.write(output, pieces, values, fill, given, self._files)
+        return handover.write(output, pieces, values, fill, given, self._files, held)
 
     def _filled(self, text: bytes, values: Values, ends: Mapping[int, Values]) -> bytes:
         def value(mark: re.Match[bytes]) -> bytes:
@@ -157,8 +174,33 @@ class Writer(Observer):
             self._counted[number] + at - run.first: {
                 name for each in run.due(at) for name in self._blocks_for(each)
             }
-            for at in run.pauses(begin, end)
+            for at in (
+                range(begin + (begin > run.first), end) if run.rebuilds else run.pauses(begin, end)
+            )
         }
+
+    def save(
+        self, step: lockstep.SimulationStep, system: System, stage: Stage, seen: dict[int, Any]
+    ) -> None:
+        super().save(step, system, stage, seen)
+        if not step.when(lambda each: self._place(each)[1].rebuilds is not None):
+            return
+        number, run, begin, _ = self._place(step.number)
+        held = self._held_before(step, system, run, begin) if begin > run.first else None
+        for counted, piece in seen.items():
+            at = run.first + counted - self._counted[number]
+            held = rebuilds.declare(step, system, run, at, piece, held)
+            if step.partition == 0 and any(isinstance(each, Handover) for each in run.due(at)):
+                step.save(f"{rebuilds.HELD} at {counted}", held)
+        if step.partition == 0:
+            step.save(rebuilds.HELD, held)
+
+    def _held_before(self, step: lockstep.SimulationStep, system: System, run: Run, at: int) -> Any:
+        """LAMMPS's last rebuild, as of the end of the step before."""
+        if run.rebuilds is None:
+            return None
+        piece = {name: step.previous(name) for name in step.names}
+        return rebuilds.declare(step, system, run, at, piece, piece.get(rebuilds.HELD))
 
     def _blocks_for(self, output: Output) -> Collection[str]:
         if isinstance(output, Handover):
@@ -184,13 +226,24 @@ class Writer(Observer):
             due: list[Any] = [*run.due(run.first + counted - self._counted[number])]
             if step.number >= self.steps:
                 due = [self.late[step.number - self.steps]]
-            entries.append((now, [*self._declare_files(step, due, piece, now, given)]))
+            held = None
+            if run.rebuilds and any(isinstance(each, Handover) for each in due):
+                held = self._held_at(step, system, counted, piece)
+            entries.append((now, [*self._declare_files(step, due, piece, now, given, held)]))
         written: Any = step.snapshot(WRITTEN) if WRITTEN in step.names else []
         carried = (step.carried(_ENDS), step.carried(_AVERAGES))
         result, ends, sums = self._compose(number, written, entries, *carried)
         step.publish_all(result)
         step.carry(_ENDS, ends)
         step.carry(_AVERAGES, sums)
+
+    def _held_at(
+        self, step: lockstep.AnalysisStep, system: System, counted: int, piece: Any
+    ) -> Any:
+        number, run, _, end = self._place(step.number)
+        if run.first + counted - self._counted[number] == end:
+            return rebuilds.declare(step, system, run, end, piece, piece.get(rebuilds.HELD))
+        return step.snapshot(f"{rebuilds.HELD} at {counted}") if step.partition == 0 else None
 
     def _declare_files(
         self,
@@ -199,6 +252,7 @@ class Writer(Observer):
         piece: dict[str, Any],
         values: Any,
         given: Constants,
+        held: Any,
     ) -> Iterator[Any]:
         def slices(names: Any) -> list[dict[str, Any]]:
             count = len(piece[snapshot.IDS].value) // _ROWS_PER_TASK + 1
@@ -212,7 +266,7 @@ class Writer(Observer):
                 pieces = step.gather({name: piece[name] for name in self._blocks_for(output)})
                 ends = step.carried(_ENDS) if _MARK.search(str(output).encode()) else None
                 yield self._hand_over(
-                    self._place(step.number)[0], output, pieces, values, ends, given
+                    self._place(step.number)[0], output, pieces, values, ends, given, held
                 )
             elif isinstance(output, Frame):
                 names, now = sorted(atom_files.blocks_for(output)), step.broadcast(values)
@@ -297,6 +351,15 @@ class Writer(Observer):
                 raise Obstacle.at(
                     run.line,
                     f"md writes at most {_PAUSES_MAX} times in a step: lower timesteps_per_step",
+                )
+            if run.rebuilds and (
+                timesteps > _PAUSES_MAX
+                or timesteps * atoms * rebuilds.ATOM_BYTES > _FOLLOWED_BYTES_MAX
+            ):
+                raise Obstacle.at(
+                    run.line,
+                    "md would have to follow LAMMPS's neighbour lists through too large a step: "
+                    "add `neigh_modify every 1 delay 0 check no`, or lower timesteps_per_step",
                 )
             frames = [(each, 1) for each in run.after]
             frames += [
