@@ -90,9 +90,8 @@ class Translator(Interpreter):
         if line := self._gap.changed_by:
             raise Obstacle.at(line, "md's last step would not show what this does")
         self._gap.close()
-        for line in (each.line for each in self.runs if each.rebuilds):
-            self.notes[_FOLLOWING.format(line)] = None
-            break
+        if followed := [each.line for each in self.runs if each.rebuilds]:
+            self.notes[_FOLLOWING.format(followed[0])] = None
 
     def interpret(self, line: Line) -> None:
         self._line = self._gap.line = line
