@@ -64,10 +64,16 @@ def compare(name, cells, repeats):
 
     def near():
         border, _ = halo.find_border(positions, types, system.bounds(0).tolist(), reach)
-        return positions, halo.collect_halo([border], system.grid, 0, (True,) * 3), system.lengths
+        return positions, halo.collect_halo([border], halo.Around(system.grid, 0)), system.lengths
+
+    def identify():
+        _, ghosts, lengths = near()
+        rows = halo.find_border(positions, types, system.bounds(0).tolist(), reach)[1]
+        *found, arms = structure.identify(positions, ghosts, lengths, rows, reach)
+        return structure.add_diamond(*found, ghosts, [arms])[0]
 
     for compute, distance, ours in [
-        (f"cna/atom {cutoff}", cutoff, lambda: structure.identify(*near(), reach)[0]),
+        (f"cna/atom {cutoff}", cutoff, identify),
         ("centro/atom 12", reach, lambda: centrosymmetry_of(*near(), reach, 12)),
     ]:
         found, our_s = timed(ours, repeats)

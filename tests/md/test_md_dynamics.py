@@ -101,7 +101,7 @@ def test_a_domain_takes_one_task_for_a_timestep(tmp_path):
     piece = dict.fromkeys([*simulation.STATE, "forces"])
     counts = pack(unfold(program, Side.SIMULATION, 1, 1, piece)).counts
     assert counts["begin"] + counts["advance"] + counts["tally"] == 4 * 50
-    assert sum(counts.values()) < 4 * 50 + 12
+    assert sum(counts.values()) < 4 * 50 + 12 + 5  # Five find out whether a second try is due.
 
 
 @pytest.mark.parametrize(("gap", "words"), [(0.0, "not finite"), (0.3, "would move by")])

@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from lockstep.apps.md import anchors, charts
-from lockstep.apps.md.integrator import BlowUp
+from lockstep.apps.md import charts
 from lockstep.apps.md.neighbour_lists import Lists
 from tests.md.harness import brute_force, error, jostled, potential_file, run, write_data
 
@@ -61,15 +60,9 @@ def test_a_warm_crystal_keeps_its_lists_for_many_timesteps(tmp_path, builds):
     assert len(builds) <= 2 * (2 + 128 // 16)
 
 
-def test_hot_atoms_with_a_long_timestep_get_a_skin_that_holds_them(tmp_path):
+def test_hot_atoms_with_a_long_timestep_get_a_skin_that_holds_them(tmp_path, capsys):
     keys = {"lattice": {"cells": 8, "density": 0.3}, "thermostat": {"temperature": 6, "damping": 1}}
     keys["potential"] = {"name": "stillinger_weber", "a": 2.4, "A": 3.15, "three_body": 0.5}
     *_, last = run(tmp_path, **keys, dt=0.018, steps=4, timesteps_per_step=50)
     assert last.temperature == pytest.approx(6, rel=0.2)
-
-
-def test_an_atom_that_outruns_its_skin_stops_the_run(tmp_path, monkeypatch):
-    monkeypatch.setattr(anchors, "renew", lambda *_: None)
-    keys = {"lattice": {"cells": 5, "density": 0.8}, "initial_temperature": 3.0}
-    with pytest.raises(BlowUp, match="is thrown off its course in one timestep"):
-        run(tmp_path, **keys, timesteps_per_step=50)
+    assert "again, with new lists" not in capsys.readouterr().out

@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md.integrator import BlowUp
 from lockstep.client.inline import inline_results
 from tests.md.harness import (
     brute_force,
@@ -106,22 +105,19 @@ def test_planned_domains_follow_a_box_that_changes(tmp_path, scale):
     assert error(parts.velocities, whole.velocities) < 1e-9
 
 
-def test_a_gas_may_shrink_by_much_and_says_when_it_is_too_fast(tmp_path):
+def test_a_gas_may_shrink_by_much(tmp_path):
     keys = {"lattice": {"cells": 5, "density": 0.2}, "thermostat": NVT, "grid": [1, 1, 1]}
     keys |= {"barostat": {"pressure": 1.5, "damping": 2.0}, "domains": 8}
     *_, last = run(tmp_path, **keys, steps=20, timesteps_per_step=25)
     assert last.strain["x"] < -0.25
     assert error(last.energies, brute_force(last.positions, lengths_of(last), 2.5)[1]) < 1e-10
-    keys["barostat"]["pressure"] = 15
-    with pytest.raises(BlowUp, match=r"shrunk by .* fewer timesteps_per_step"):
-        run(tmp_path, **keys, timesteps_per_step=500)
 
 
 @pytest.mark.parametrize(
     "squeeze",
     [{"deform": {"x": {"scale": 0.25}}}, {"barostat": {"pressure": 1.0, "damping": 0.5}}],
 )
-def test_the_default_grid_leaves_room_for_a_box_that_shrinks(tmp_path, squeeze):
+def test_a_box_may_shrink_under_the_default_grid(tmp_path, squeeze):
     keys = {"lattice": {"cells": 8, "density": 0.05}, "thermostat": NVT} | squeeze
     *_, last = run(tmp_path, **keys, steps=60, timesteps_per_step=10)
     assert last.strain["x"] < -0.5
@@ -236,7 +232,7 @@ def test_an_xyz_file_with_an_open_axis_keeps_the_atoms_beyond_its_faces(tmp_path
         (NPT | {"deform": {"y": {"rate": 1}}}, "both a barostat and deform"),
         ({"deform": {"y": {"rate": 1, "scale": 2}}}, "exactly one of rate"),
         ({"deform": {"y": {"rate": -300}}}, "leaves the box no length"),
-        ({"deform": {"x": {"scale": 0.4}}, "steps": 40, "dt": 1e-30}, "narrower than the cutoff"),
+        ({"deform": {"x": {"scale": 0.001}}, "dt": 1e-30}, "the box has collapsed"),
         ({"barostat": {"pressure": {"x": 1}, "damping": 1, "couple": "xy"}}, "coupled axes"),
         ({"barostat": {"pressure": {"x": 1}, "damping": {"y": 1}}}, "the same axes"),
         ({"thermostat": NVT | {"temperature": 0}}, "above zero"),

@@ -7,7 +7,18 @@ import lockstep
 from lockstep.apps.md import rendering
 from lockstep.apps.md.analysis import surroundings
 from tests.md.harness import INSTANT, NO_ANALYSIS, jostled, run, run_file, write_data
+from tests.md_analysis.scenes import analyse, droplets, system_of
 
+BONDS = """
+import numpy as np
+
+def bonds(positions, lengths):
+    gaps = (positions[:, None] - positions + lengths / 2) % lengths - lengths / 2
+    return (np.square(gaps).sum(axis=2) < 2.4**2).sum(axis=1)
+
+def total(positions, lengths):
+    return bonds(positions, lengths).sum()
+"""
 RDF = NO_ANALYSIS | {"rdf_bins": 20, "rdf_distance": 2.5}
 SQUEEZED = {
     "lattice": {"cells": [2, 5, 5], "density": 0.8},
@@ -29,9 +40,32 @@ def test_rdf_is_normalised_by_the_published_volume(tmp_path, boundary):
     assert step.rdf == pytest.approx(np.histogram(r[r > 0], edges)[0] / ideal)
 
 
-def test_a_side_that_gets_shorter_than_rdf_distance_stops_the_run(tmp_path):
-    with pytest.raises(lockstep.ProgramError, match=r"a side is 3\.2.* analysis\.rdf_distance"):
-        run(tmp_path, **SQUEEZED, analysis=RDF | {"rdf_distance": 3.3})
+@pytest.mark.parametrize("distance", [None, 3.3])
+def test_a_side_may_get_shorter_than_rdf_distance(tmp_path, distance):
+    table = NO_ANALYSIS | {"rdf_bins": 20} | ({"rdf_distance": distance} if distance else {})
+    squeeze = {"deform": {"x": {"scale": 0.4}}, "steps": 2, "dt": 1e-7}
+    first, last = run(tmp_path, **SQUEEZED | squeeze, analysis=table)
+    assert last.rdf_r == first.rdf_r and last.lengths["x"] < max(last.rdf_r)
+    lengths = np.array([*last.lengths.values()])
+    laps = np.indices((7, 3, 3)).reshape(3, -1).T - [3, 1, 1]
+    gaps = last.positions[:, None, None] - last.positions[:, None] + laps * lengths
+    r, edges = np.linalg.norm(gaps, axis=3), np.linspace(0, 40 * last.rdf_r[0], 21)
+    ideal = 4 / 3 * np.pi * np.diff(edges**3) * last.atoms * (last.atoms - 1) / last.volume
+    assert last.rdf == pytest.approx(np.histogram(r[r > 0], edges)[0] / ideal)
+
+
+@pytest.mark.parametrize("grid", [(12, 1, 1), (7, 5, 2)])
+@pytest.mark.parametrize("rdf_distance", [2.5, 5.0])
+def test_partitions_narrower_than_any_distance_change_no_result(tmp_path, grid, rdf_distance):
+    (code := tmp_path / "bonds.py").write_text(BONDS)
+    table = {"width": 160, "height": 120, "colour": f"{code}:bonds", "total": f"{code}:total"}
+    table |= {"rdf_distance": rdf_distance, "structures": True, "hide": {"z": [6, 9]}}
+    table |= {"dump_every": 1, "dump_columns": ["id", "cluster", "centrosymmetry", "structure"]}
+    positions, found = droplets(12, count=3), []
+    for each in ((1, 1, 1), grid):
+        found.append(analyse(system_of(12, each, len(positions)), positions, **table))
+        found[-1]["dump"] = sorted(found[-1]["dump"].splitlines())
+    assert found[0] == found[1]
 
 
 def test_render_takes_its_default_distances_from_the_first_box(tmp_path):
@@ -44,7 +78,7 @@ def test_render_takes_its_default_distances_from_the_first_box(tmp_path):
     assert again["frame"] == max(out.glob("frames/*.png")).read_bytes()
 
 
-def test_a_default_distance_follows_a_side_that_gets_shorter_than_it(tmp_path):
+def test_a_default_distance_stays_in_a_later_box_that_is_shorter_than_it(tmp_path):
     pytest.importorskip("lammps")
     (path := tmp_path / "in.scan").write_text(
         "".join(
@@ -57,9 +91,10 @@ def test_a_default_distance_follows_a_side_that_gets_shorter_than_it(tmp_path):
     (tmp_path / "run.toml").write_text(
         f'app = "lammps"\ninput = "{path.name}"\ntimesteps_per_step = 100\n'
     )
-    *_, last = lockstep.run_inline(tmp_path / "run.toml")
+    first, *_, last = lockstep.run_inline(tmp_path / "run.toml")
     assert last["atoms"] == 4 and last["mean_coordination"] == 12
-    assert max(last["rdf_r"]) < 3.615 / 2
+    assert last["rdf_r"] == first["rdf_r"]
+    assert np.multiply(last["rdf"], 3 / 4) == pytest.approx(np.multiply(first["rdf"], 107 / 108))
 
 
 def test_a_maximum_over_the_last_atoms_is_no_sum():

@@ -128,19 +128,34 @@ def test_a_lone_atom_is_not_taken_for_a_symmetric_one():
     ).all()
 
 
-@pytest.mark.parametrize(
-    "atoms",
-    [
-        (1, 178),  # One of its nearest four is among those of another.
-        pytest.param(
-            (162, 416),
-            marks=pytest.mark.xfail(
-                strict=True, reason="a neighbour's neighbour is not among the atom's nearest 32"
-            ),
-        ),
-    ],
-)
-def test_shaken_atoms_that_ovito_does_not_take_for_diamond(atoms):
+@pytest.mark.parametrize("grid", [*GRIDS, (6, 1, 5)])
+def test_shaken_diamond_is_judged_as_by_ovito(grid):
+    """The atoms that `IdentifyDiamondModifier` of OVITO 3.17 does not call diamond."""
+    others = [1, 30, 59, 69, 89, 115, 136, 160, 162, 170, 176, 177, 178, 208, 218, 236, 296, 301]
+    others += [326, 335, 340, 354, 357, 358, 365, 366, 378, 397, 416, 417, 423, 433, 442, 444]
+    others += [448, 457, 493, 509]
     positions, lengths = crystal("cubic_diamond", shake=0.088)
-    found = per_atom("structure", positions % lengths, lengths, (1, 1, 1))
-    assert (found[[*atoms]] == structure.OTHER).all() and np.count_nonzero(found) >= 474
+    found = per_atom("structure", positions % lengths, lengths, grid)
+    assert np.flatnonzero(found != structure.CUBIC_DIAMOND).tolist() == others
+
+
+@pytest.mark.parametrize("name", ["bcc", "diamond"])
+def test_a_box_of_one_unit_cell_has_its_structure(name):
+    atoms = bulk("Fe", name, a=NEAREST * (2 if name == "bcc" else 4) / 3**0.5, cubic=True) * (
+        1,
+        4,
+        4,
+    )
+    found = per_atom(
+        "structure", atoms.positions, atoms.cell.lengths(), GRIDS[0], neighbour_distance=1.2
+    )
+    assert set(found) == {structure.BCC if name == "bcc" else structure.CUBIC_DIAMOND}
+
+
+def test_shaken_bcc_around_a_void_has_the_count_of_ovito():
+    atoms = bulk("Fe", "bcc", a=NEAREST * 2 / 3**0.5, cubic=True) * 36
+    lengths = atoms.cell.lengths()
+    positions = atoms.positions + np.random.default_rng(0).normal(0, 0.08, (len(atoms), 3))
+    positions = positions[np.linalg.norm(positions - lengths / 2, axis=1) > 8]
+    system = system_of(lengths, (2, 2, 2), atoms=len(positions))
+    assert analyse(system, positions, structures=True, frame_every=0)["structures"]["bcc"] == 63_967

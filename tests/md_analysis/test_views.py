@@ -155,10 +155,10 @@ def test_views_compile_nothing_after_warm_up():
         ({"show": {"slice": {"normal": [0, 0, 0]}}}, "no direction"),
         ({"views": {"a/b": {}}}, "a view's name"),
         ({"views": {"a": {"color": "x"}}}, r"views.a\].*did you mean 'colour'"),
-        ({"views": {"a": {"radius": 5}}}, r"views.a\].*radius is 5"),
+        ({"views": {"a": {"radius": 9}}}, r"views.a\].*radius is 9"),
         ({"dump_every": 1, "dump_columns": ["q"]}, "dump_columns has 'q'"),
         ({"centrosymmetry_neighbours": 7}, "multiple of 2"),
-        ({"structure_distance": 7}, "allows 4"),
+        ({"structure_distance": 13}, "allows 12"),
     ],
 )
 def test_bad_views_are_refused_at_the_start(settings, message):

@@ -1,9 +1,9 @@
 """Decides when neighbour lists go stale, for each atom by itself.
 
 Which domains hold an atom, which one owns it, and whose lists it is in all follow from its anchor,
-and not from its position. An atom never strays half a skin from its anchor, so lists that reach a
-skin beyond the cutoff miss no pair. All copies of an atom renew its anchor in the same timestep,
-without a message, since they are equal.
+and not from its position. While no atom strays half a skin from its anchor, lists that reach a
+skin beyond the cutoff miss no pair; otherwise see `second_try`. All copies of an atom renew its
+anchor in the same timestep, without a message, since they are equal.
 
 A renewal makes the domains that hold the atom build their lists again, so renewals should come
 together. At a timestep that 2^k divides, an atom renews if it would stray too far within the next
@@ -15,9 +15,9 @@ import math
 import numpy as np
 
 from lockstep.apps.md.charts import HIGH, LENGTHS, ORIGIN, owns
-from lockstep.apps.md.integrator import SWERVE_GROWTH, BlowUp
+from lockstep.apps.md.integrator import SWERVE_GROWTH
 from lockstep.apps.md.kernel import In1, In2, Kernel, Out2, Reals, inlined, load_all
-from lockstep.apps.md.layout import ANCHOR, ID, IMAGE, VELOCITY
+from lockstep.apps.md.layout import ANCHOR, IMAGE, VELOCITY
 
 # How far an atom may be about to stray, in half skins, for each horizon in timesteps. The rest is
 # for its acceleration. These and the lead are from a scan: see journal/md-neighbour-lists.md.
@@ -34,23 +34,17 @@ def renew(
     `swerves` are from `Integrator.advance`, or empty.
     """
     horizon = math.gcd(timestep, max(_LIMITS))
-    renewed, count, stray = _renew(atoms, swerves, chart, dt, horizon, _LIMITS[horizon], skin / 2)
-    _check(atoms, stray, timestep)
+    renewed, count = _renew(atoms, swerves, chart, dt, horizon, _LIMITS[horizon], skin / 2)
     return renewed if count else None
 
 
-def drop(atoms: Reals, chart: Reals, skin: float = math.inf, timestep: int = 0) -> None:
-    """Wraps all atoms into the box, and anchors them where they are."""
-    _check(atoms, _drop(atoms, chart, skin / 2), timestep)
+def has_strayed(atoms: Reals, skin: float) -> bool:
+    """Whether lists with that skin may miss a pair."""
+    return not skin >= 0 or _has_strayed(atoms, skin / 2)
 
 
 def load() -> None:
-    load_all(_renew, _drop)
-
-
-def _check(atoms: Reals, stray: int, timestep: int) -> None:
-    if stray >= 0:
-        raise BlowUp.at(timestep - 1, atoms[stray, ID], "is thrown off its course in one timestep")
+    load_all(_renew, drop, _has_strayed)
 
 
 @inlined
@@ -83,12 +77,9 @@ def _anchor(atoms: Reals, i: int, lead: float, chart: Reals) -> None:
 @Kernel
 def _renew(
     atoms: Out2, swerves: In1, chart: In2, dt: float, horizon: int, limit: float, half: float
-) -> tuple[Reals, int, int]:
-    """The last result is the first atom that has strayed too far already, or -1."""
+) -> tuple[Reals, int]:
     renewed, owned, count = np.empty((len(atoms) + 1, 4)), 0, 0
     for i in range(len(atoms)):
-        if _square_off(atoms, i, 0.0) > half * half:
-            return renewed[:0], count, i
         room = half - SWERVE_GROWTH * swerves[i] if len(swerves) else half
         soon, later = _square_off(atoms, i, dt), _square_off(atoms, i, dt * horizon)
         if (max(soon, later) <= (limit * half) ** 2) & (soon <= room * abs(room)):
@@ -101,13 +92,19 @@ def _renew(
         owned, count = owned + owns(chart, atoms, i, ANCHOR), count + 1
         ahead = min(_LEAD_MAX * half, max(room, 0.0)) / math.sqrt(speed) if speed else 0.0
         _anchor(atoms, i, dt + min(_LEAD_TIMESTEPS * dt, ahead), chart)
-    return renewed[:owned], count, -1
+    return renewed[:owned], count
 
 
 @Kernel
-def _drop(atoms: Out2, chart: In2, half: float) -> int:
+def drop(atoms: Out2, chart: In2) -> None:
+    """Wraps all atoms into the box, and anchors them where they are."""
     for i in range(len(atoms)):
-        if _square_off(atoms, i, 0.0) > half * half:
-            return i
         _anchor(atoms, i, 0.0, chart)
-    return -1
+
+
+@Kernel
+def _has_strayed(atoms: In2, half: float) -> bool:
+    found = False
+    for i in range(len(atoms)):
+        found |= _square_off(atoms, i, 0.0) > half * half
+    return found

@@ -29,6 +29,11 @@ class Margins(NamedTuple):
     below: float = 0.0
     above: float = 0.0
 
+    @classmethod
+    def of(cls, reach: float, is_pairwise: bool) -> "Margins":
+        reach *= 1 + 1e-9  # Rounding must never hide a pair.
+        return cls(0.0 if is_pairwise else reach, reach)
+
 
 class Routes(NamedTuple):
     """Box `n` of a chart's partners gets the rows `rows[starts[n] : starts[n + 1]]`."""

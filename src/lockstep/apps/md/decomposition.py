@@ -20,9 +20,8 @@ from lockstep.apps.md.snapshot import System, Vector
 from lockstep.apps.md.units import UNITS
 
 WIDTH_MIN = 1.5
-"""The least width of a cell, in cutoffs, along an axis that is divided."""
+"""The least width of a cell, in cutoffs, along an axis that is divided, in the first box."""
 
-_SHRUNK_WIDTH_MIN = 1.2  # The same, in the smallest box that the stages can lead to.
 _IMAGES_MAX = 8
 _SKIN, _SKIN_RANGE = 0.4, (0.1, 0.35)  # In spacings, and in cutoffs.
 _SKIN_MOVES = 25  # Half of it holds an atom of six times the thermal speed that turns right round.
@@ -44,6 +43,7 @@ _DOMAINS_A_PARTITION_MAX = 128
 def choose_grid(
     source: Source, potential: Potential, units: str, settings: Settings
 ) -> lockstep.Grid:
+    """No stage has a say, since one may be added or extended when the grid is long fixed."""
     atoms, lengths, cutoff = source.count, source.lengths, potential.cutoff
     if min(lengths) * _IMAGES_MAX < cutoff:
         raise lockstep.ProgramError(
@@ -59,9 +59,6 @@ def choose_grid(
         return lockstep.Grid(given)
     if earlier := lockstep.earlier_identity().get("grid"):  # Perhaps by another release's rule.
         return lockstep.Grid(tuple(json.loads(earlier)))
-    at_first = most.copy()
-    for axis, least in enumerate(_least_lengths(source, units, settings)):
-        most[axis] = min(most[axis], max(int(least / (_SHRUNK_WIDTH_MIN * cutoff)), 1))
     job = _Job(atoms, lengths, potential, units, settings.timesteps_per_step, settings.domains)
     tiny, large = (atoms / each for each in _PARTITION_ATOMS)
     step_s = job.timestep_s * settings.timesteps_per_step
@@ -70,28 +67,7 @@ def choose_grid(
     )
     wanted = min(max(min(tiny, _FEW_PARTITIONS), by_cost, large), _PARTITIONS_MAX)
     finest = shapes.best(job.borders, lengths, (1, 1, 1), max(job.domains, _power_of_two(wanted)))
-    shape = _halve(lengths, finest, most, wanted)
-    if math.prod(shape) == 1 and most != at_first:  # The best axes are those that will shrink.
-        shape = _halve(lengths, (_power_of_two(wanted),) * 3, most, wanted)
-    return lockstep.Grid(shape)
-
-
-def _least_lengths(source: Source, units: str, settings: Settings) -> list[float]:
-    """A barostat is taken to squeeze the atoms into a solid, which flows under a load."""
-    lengths, least, spacing = list(source.lengths), list(source.lengths), UNITS[units].spacing
-    for keys in settings.all_stages:
-        each = keys.timesteps_per_step or settings.timesteps_per_step
-        count, dt = keys.timesteps or each * (keys.steps or 0), keys.dt or settings.dt
-        for axis, stretch in keys.stretches.items():
-            lengths[axis] = stretch.length_after(lengths[axis], count, count, dt or UNITS[units].dt)
-        axes = keys.barostat.terms if keys.barostat else {}
-        filled = source.count * spacing * spacing * spacing / math.prod(lengths)
-        for axis, (first, last, _) in axes.items():
-            is_loaded = any(first > other[0] or last > other[1] for other in axes.values())
-            lengths[axis] *= 0 if is_loaded else min(filled, 1) ** (1 / len(axes))
-            lengths[axis] = max(lengths[axis], spacing)
-        least = [max(min(pair), spacing) for pair in zip(least, lengths, strict=True)]
-    return least
+    return lockstep.Grid(_halve(lengths, finest, most, wanted))
 
 
 def divide(
@@ -119,15 +95,10 @@ def for_cores(division: Division, potential: Potential, cores: int) -> Division:
 
 
 def force_max(division: Division, dt: float) -> float:
-    """A greater force would throw any atom out of the lists' skin, and so stop the run."""
+    """A greater force would throw any atom out of the lists' skin, and so need a second try."""
     system = division.system
     inertia = max(system.masses) * UNITS[system.units].kinetic
     return division.skin * inertia / dt / dt if division.skin else math.inf
-
-
-def margins_for(potential: Potential, reach: float) -> Margins:
-    reach *= 1 + 1e-9  # Rounding must never hide a pair.
-    return Margins(0.0 if potential.is_pairwise else reach, reach)
 
 
 @dataclass(frozen=True)
@@ -159,7 +130,7 @@ class _Job:
 
     @property
     def margins(self) -> Margins:
-        return margins_for(self.potential, self.potential.cutoff + self.skin)
+        return Margins.of(self.potential.cutoff + self.skin, self.potential.is_pairwise)
 
     @property
     def borders(self) -> shapes.Borders:

@@ -18,10 +18,12 @@ from numpy.typing import NDArray
 
 from lockstep.apps.md import charts, shapes
 from lockstep.apps.md.charts import HIGH, NUMBER, Margins
-from lockstep.apps.md.integrator import MOVE_MAX
+from lockstep.apps.md.integrator import MOVE_MAX, BlowUp
 from lockstep.apps.md.kernel import Reals
 from lockstep.apps.md.shapes import Shape
 from lockstep.apps.md.snapshot import System
+
+_LAPS_MAX = 64  # Of the periodic images within reach, along one axis.
 
 Cuts = Sequence[Reals]
 """For each axis, a row of edges for each part that the earlier axes have made."""
@@ -58,6 +60,14 @@ class Division:
     is_given: bool
     """The run file has set the count."""
 
+    def widened(self, frame: System, extra: float) -> "Division":
+        """For another box, and with so much more skin."""
+        skin = self.skin + extra
+        if not frame.cutoff + skin < _LAPS_MAX * min(frame.periods):
+            raise BlowUp("the box has collapsed; check the barostat, or deform")
+        margins = Margins.of(frame.cutoff + skin, is_pairwise=not self.margins.below)
+        return replace(self, system=frame, skin=skin, margins=margins)
+
     def shape(self, extents: Sequence[float]) -> Shape:
         """The grid of domains for atoms that fill these lengths."""
         return shapes.best(self.borders, tuple(extents), self.system.grid.shape, self.count)
@@ -87,9 +97,7 @@ class Division:
     def links(self, table: Reals, partition: int) -> Links:
         """From an `excerpt`."""
         system, numbers = self.system, table[:, NUMBER].astype(int)
-        frame = np.array([[*system.origin, *np.add(system.origin, system.lengths), self.skin]])
-        head = charts.head_of(system.opened(frame)[0], system.periods, frame[0])
-        chart_of = functools.partial(charts.chart_of, head)
+        chart_of = functools.partial(charts.chart_of, self._head)
         own = table[numbers // self.count == partition]
         around = [*own[:, :HIGH].min(axis=0), *own[:, HIGH:NUMBER].max(axis=0)]
         regular, cells = self.regular_cuts(system.grid.shape), replace(self, count=1)
@@ -113,6 +121,20 @@ class Division:
         ]
         chart = chart_of(self.margins, cell[0], table[nearby])
         return Links(domains, numbers[nearby].tolist(), chart)
+
+    def undivided(self) -> tuple[bytes, bytes]:
+        """The chart of one domain that is the whole box, and its chart of all cells."""
+        grid, whole = self.system.grid, np.append(self._head[charts.ORIGIN, :NUMBER], 0)
+        cells = replace(self, count=1)._boxes(self.regular_cuts(grid.shape), np.arange(grid.size))
+        chart_of = functools.partial(charts.chart_of, self._head)
+        cells = self.system.opened(cells)
+        return chart_of(self.margins, whole, cells[:0]), chart_of(Margins(), whole, cells)
+
+    @property
+    def _head(self) -> Reals:
+        system = self.system
+        frame = np.array([[*system.origin, *np.add(system.origin, system.lengths), self.skin]])
+        return charts.head_of(system.opened(frame)[0], system.periods, frame[0])
 
     @property
     def span(self) -> float:

@@ -30,9 +30,7 @@ from lockstep.apps.md.groups import (
 )
 from lockstep.apps.md.integrator import (
     SWERVE_GROWTH,
-    BlowUp,
     Integrator,
-    View,
     jolt_for,
     jolt_max,
     jolted,
@@ -54,8 +52,6 @@ from lockstep.apps.md.layout import ANCHOR, GROUPS, ID, TYPE, VELOCITY
 from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.stages import Stage
 
-_SKIN_MIN = 0.03  # In cutoffs.
-
 
 class Dynamics(Integrator):
     """What all domains share is the variables of `couplings`."""
@@ -69,7 +65,7 @@ class Dynamics(Integrator):
             self._pacing = pacing.Pacing(stage.keys.adaptive_dt, self._roles, self._inertia)
             self.combine = pacing.combine
         self._paces_first = stage.keys.adaptive_dt and stage.keys.adaptive_dt.before_rescaling
-        self._changes_box = bool(stage.keys.changing_axes)
+        self.changes_box = bool(stage.keys.changing_axes)
         self.measures = couplings.needs_sums
         self.needs_virial = stage.keys.barostat is not None
 
@@ -123,25 +119,18 @@ class Dynamics(Integrator):
             return self._pacing.with_pacers(exact_sums.total(sums), atoms, forces, chart, kick)
         return sums
 
-    def view(self, points: Reals, chart: Reals, timestep: int, shared: Any) -> View:
-        if not self._changes_box:
-            return chart[charts.FRAME, charts.SKIN], shared[DT]
-        scales, cutoff = shared[SEEN] / shared[FRAME], self._system.cutoff
-        least = min(*scales.tolist(), 1.0)
-        # The lists reach a fixed distance in the frame, so a box that shrinks uses up their skin.
-        skin = chart[charts.FRAME, charts.SKIN] - cutoff * (1 / least - 1)
-        if not skin >= _SKIN_MIN * cutoff * (self._stage.timesteps_per_step > 1):
-            raise BlowUp(
-                f"the box has shrunk by {1 - least:.1%} within one step, at timestep {timestep}; "
-                "go on with the last snapshot as a new run's input, and give the barostat a longer "
-                "damping, or the stage fewer timesteps_per_step"
-            )
-        _scale(points[:-1], chart, scales)
-        return skin, shared[DT] / least
+    def skin_lost(self, shared: Any) -> float:
+        return self._system.cutoff * (1 / _least_scale(shared) - 1) if self.changes_box else 0.0
+
+    def view(self, points: Reals, chart: Reals, shared: Any) -> float:
+        if not self.changes_box:
+            return float(shared[DT])
+        _scale(points[:-1], chart, shared[SEEN] / shared[FRAME])
+        return float(shared[DT] / _least_scale(shared))
 
     def box(self, chart: Reals, shared: Any) -> Reals:
         corners = super().box(chart, shared)
-        if self._changes_box:
+        if self.changes_box:
             _scale(corners := corners.copy(), chart, shared[SEEN] / shared[FRAME])
         return corners
 
@@ -190,6 +179,10 @@ class Dynamics(Integrator):
         swerves, runaway = _move(atoms, forces, *rules, self._longest / dt)
         self._check(atoms, runaway, timestep, dt)
         return swerves
+
+
+def _least_scale(shared: Reals) -> float:
+    return float(min(*(shared[SEEN] / shared[FRAME]).tolist(), 1.0))
 
 
 @Kernel

@@ -53,10 +53,6 @@ class BlowUp(lockstep.LockstepError):
         )
 
 
-View = tuple[float, float]
-"""The skin, and the time in which a velocity covers a timestep's move, both in the frame."""
-
-
 def freedoms(atoms: float) -> float:
     return max(3 * atoms - 3, 1)
 
@@ -81,7 +77,7 @@ def stochastic_scale(
 class Integrator:
     """Its methods take and give what domains have `shared`, and some the `sums` of `measure`."""
 
-    measures = needs_virial = False
+    measures = needs_virial = changes_box = False
     combine: Callable[[Any, Any], Any] | None = None
     """How two results of `measure` become one, unless by their sum."""
 
@@ -131,9 +127,16 @@ class Integrator:
         """
         raise NotImplementedError
 
-    def view(self, points: Reals, chart: Reals, timestep: int, shared: Any) -> View:
-        """Takes the points from the step's frame to the box that the potential is to see."""
-        return chart[charts.FRAME, charts.SKIN], self.dt
+    def skin_lost(self, shared: Any) -> float:
+        """Lists reach a fixed distance in the frame, so a box that shrinks uses up their skin."""
+        return 0.0
+
+    def view(self, points: Reals, chart: Reals, shared: Any) -> float:
+        """Takes the points from the step's frame to the box that the potential is to see.
+
+        The result is the time in which a velocity covers a timestep's move in the frame.
+        """
+        return self.dt
 
     def box(self, chart: Reals, shared: Any) -> Reals:
         """The corners of that box."""

@@ -10,11 +10,10 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md import charts
 from lockstep.apps.md.box import Box
 from lockstep.apps.md.charts import owns
 from lockstep.apps.md.groups import Roles, felt, role_of
-from lockstep.apps.md.integrator import SWERVE_GROWTH, Integrator, View
+from lockstep.apps.md.integrator import SWERVE_GROWTH, Integrator
 from lockstep.apps.md.kernel import In1, In2, IndicesIn, Kernel, Out2, Reals, load_all
 from lockstep.apps.md.layout import ANCHOR, GROUPS, TYPE, VELOCITY
 from lockstep.apps.md.snapshot import System
@@ -91,9 +90,9 @@ class Minimizer(Integrator):
     ) -> Reals:
         return _measure(atoms, forces, chart, *self._rules)
 
-    def view(self, points: Reals, chart: Reals, timestep: int, shared: Any) -> View:
+    def view(self, points: Reals, chart: Reals, shared: Any) -> float:
         """A velocity says little of the next move, so anchors go by the longest one."""
-        return chart[charts.FRAME, charts.SKIN], 0.0
+        return 0.0
 
 
 @Kernel

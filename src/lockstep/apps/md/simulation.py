@@ -22,11 +22,12 @@ from lockstep.apps.md import (
     neighbour_lists,
     snapshot,
 )
-from lockstep.apps.md.domains import Links
+from lockstep.apps.md.domains import Division, Links
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import Integrator
 from lockstep.apps.md.kernel import Reals
 from lockstep.apps.md.layout import ANCHOR, ATOM, ENERGY, FORCE, ID, TALLY, VIRIAL
+from lockstep.apps.md.second_try import Outcome, SecondTry
 from lockstep.apps.md.timestep import State, Timestep
 
 STATE = (snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.IMAGES)
@@ -49,6 +50,7 @@ class Simulation:
         self._measure = lockstep.task(outputs=3)(timestep.measure)
         self._deal, self._arrive = lockstep.task(self.deal), lockstep.task(outputs=3)(self.arrive)
         self._collect = lockstep.task(self.collect)
+        self._second_try = SecondTry(potential, integrator, timestep, _atoms_of)
 
     def warm_up(self) -> None:
         parts = (self._timestep, self._potential, self._integrator)
@@ -67,7 +69,8 @@ class Simulation:
             piece[snapshot.FORCES] if count else None,
         ]
         deal = self._deal.options(outputs=1 + len(links.nearby))
-        shared, *dealt = deal(links.cell, blocks, first, piece.get(snapshot.VARIABLES))
+        variables = piece.get(snapshot.VARIABLES)
+        shared, *dealt = deal(links.cell, blocks, first, variables)
         fresh = [State(shared=shared if snapshot.VARIABLES in piece else None)] * len(links.domains)
         state = self._declare_timestep(post, fresh, post.to_domains(dealt), first, 0, count <= 1)
 
@@ -89,7 +92,14 @@ class Simulation:
 
             state = by_domain(step.repeat(count - 2, body, _flat(state)))
             state = timestep(state, first, count - 1, True)
-        return self._declare_return(post, piece, state, last if count else None)
+        ends_in = [State(*each[:_STATE]) for each in state]
+        returned = post.to_cells([each[_STATE:] for each in state])
+        outcome = Outcome(returned, [each.sums for each in ends_in], ends_in[0].shared)
+        if count > 1 or (count and self._integrator.changes_box):  # Else no list is used twice.
+            outcome = self._second_try.declare(
+                step, post.next_hop(), post.division, (blocks, variables), (first, count), outcome
+            )
+        return self._declare_return(step, piece, outcome, last if count else None)
 
     def _declare_measuring(
         self, post: "Post", state: list[Blocks], inboxes: list[Blocks]
@@ -102,17 +112,15 @@ class Simulation:
         return [(atoms, forces, total) for atoms, forces, _ in measured]
 
     def _declare_return(
-        self, post: "Post", before: Piece, state: list[Blocks], timestep: Any
+        self, step: lockstep.Step, before: Piece, last: Outcome, timestep: Any
     ) -> Piece:
-        returned, last = post.to_cells([each[_STATE:] for each in state]), State(*state[0][:_STATE])
-        piece = {}
+        returned, piece = last.messages, {}
         if self._reports:  # It is rounded only as a whole, since a share depends on the domains.
-            virial = post.step.allsum([State(*each[:_STATE]).sums for each in state])
-            piece[snapshot.VIRIAL] = _share(virial, post.step.partition)
+            piece[snapshot.VIRIAL] = _share(step.allsum(last.virials), step.partition)
         if self._integrator.measures:
             shared = None if timestep is None else last.shared
             atoms, totals, own = self._arrive(returned, piece.get(snapshot.VIRIAL), shared)
-            returned = [atoms, totals, self._total(post.step, [own])]
+            returned = [atoms, totals, self._total(step, [own])]
         more = [name for name in (snapshot.GROUPS, snapshot.VARIABLES) if name in before]
         more += [snapshot.VIRIALS] * (self._potential.tally_width > TALLY)
         collect = self._collect.options(outputs=len(_PIECE) + len(more))
@@ -154,19 +162,7 @@ class Simulation:
 
     def deal(self, where: bytes, piece: list[Any], timestep: int, shared: Any) -> list[Any]:
         """What is `shared`, and the messages. Makes the first move, if the piece has forces."""
-        ids, types, positions, velocities, images, masks, forces = piece
-        atoms, chart = np.empty((len(ids), ATOM)), charts.read(where)
-        masks = np.zeros((len(ids), 1)) if masks is None else masks[:, None]
-        columns = [
-            positions,
-            types[:, None] - 1,
-            ids[:, None],
-            velocities,
-            images,
-            masks,
-            positions,
-        ]
-        np.concatenate(columns, axis=1, out=atoms)
+        atoms, forces, chart = _atoms_of(piece), piece[-1], charts.read(where)
         if forces is not None:
             shared = self._integrator.start(atoms, forces, timestep, shared)
         anchors.drop(atoms, chart)
@@ -215,8 +211,13 @@ class Simulation:
 class Post:
     """Carries messages along one partition's links. Each call is one hop."""
 
-    def __init__(self, step: lockstep.Step, links: Links) -> None:
-        self.step, self.links, self._hops = step, links, 0
+    def __init__(self, step: lockstep.Step, links: Links, division: Division) -> None:
+        """The `division` has the step's frame."""
+        self.step, self.links, self.division, self._hops = step, links, division, 0
+
+    def next_hop(self) -> str:
+        self._hops += 1
+        return f"hop {self._hops}"
 
     def to_domains(self, dealt: Blocks) -> list[Blocks]:
         cell, domains = self.step.partition, self.links.domains
@@ -242,11 +243,10 @@ class Post:
         receivers: int,
     ) -> list[Blocks]:
         """A partition has so many `senders` and `receivers`, numbered one after another."""
-        step, here, own = self.step, self.step.partition, {}
-        self._hops += 1
+        step, here, own, hop = self.step, self.step.partition, {}, self.next_hop()
 
         def key(source: int, target: int) -> str:
-            return f"hop {self._hops} from {source} to {target}"
+            return f"{hop} from {source} to {target}"
 
         for source, targets, blocks in sent:
             for target, block in zip(targets, blocks, strict=True):
@@ -263,6 +263,13 @@ class Post:
             ]
             for sources, target in wanted
         ]
+
+
+def _atoms_of(piece: list[Any]) -> Reals:
+    ids, types, positions, velocities, images, masks, _ = piece
+    masks = np.zeros((len(ids), 1)) if masks is None else masks[:, None]
+    columns = [positions, types[:, None] - 1, ids[:, None], velocities, images, masks, positions]
+    return np.concatenate(columns, axis=1, out=np.empty((len(ids), ATOM)))
 
 
 @lockstep.task(outputs=2)

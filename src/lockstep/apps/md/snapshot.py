@@ -26,8 +26,7 @@ also has `keep_every`, so that a branch can go on with them.
 Pieces of earlier releases have a block `plan` or `domain` instead of `domains`, and a fifth sum.
 Those are not read.
 
-Where a piece has a `box`, its `System` is `Box.enclosing`. Along an axis with more than one
-partition, a cell is wider than the cutoff. An axis with one partition may be shorter than that.
+Where a piece has a `box`, its `System` is `Box.enclosing`. A cell may be narrower than the cutoff.
 """
 
 from dataclasses import dataclass

@@ -11,7 +11,6 @@ import numpy as np
 
 from lockstep import LockstepError, ProgramError
 from lockstep.apps.md import charts, noise
-from lockstep.apps.md.decomposition import margins_for
 from lockstep.apps.md.forces import Forces, ManyBody
 from lockstep.apps.md.forces.atoms import Sample
 from lockstep.apps.md.layout import ANCHOR, ATOM, ENERGY, FORCE, ID, TYPE, VIRIAL
@@ -76,7 +75,7 @@ def _split(potential: ManyBody, sample: Sample, cutoffs: int, shape: tuple[int, 
     atoms = np.zeros((len(sample.types), ATOM))
     atoms[:, :3] = atoms[:, ANCHOR:] = sample.positions
     atoms[:, TYPE], atoms[:, ID] = sample.types - 1, np.arange(1, len(atoms) + 1)
-    margins, domains = margins_for(potential, cutoffs * potential.cutoff), []
+    margins, domains = charts.Margins.of(cutoffs * potential.cutoff, potential.is_pairwise), []
     box = np.array([[0.0] * 3, [sample.side] * 3])
     head = charts.head_of(frame := np.append(box, 0), box[1], frame)
     for place in itertools.product(*map(range, shape)):

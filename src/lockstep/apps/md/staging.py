@@ -14,11 +14,11 @@ from lockstep.apps.md.box import Box
 from lockstep.apps.md.charts import HIGH
 from lockstep.apps.md.conditions import ALL
 from lockstep.apps.md.couplings import Couplings
-from lockstep.apps.md.decomposition import for_cores, force_max, margins_for
+from lockstep.apps.md.decomposition import for_cores, force_max
 from lockstep.apps.md.domains import Division, Links, subdivided
 from lockstep.apps.md.dynamics import Dynamics
 from lockstep.apps.md.forces import Potential
-from lockstep.apps.md.integrator import BlowUp, Integrator
+from lockstep.apps.md.integrator import Integrator
 from lockstep.apps.md.minimizer import Minimizer
 from lockstep.apps.md.opening import Opening
 from lockstep.apps.md.simulation import STATE, Piece, Post, Simulation
@@ -65,7 +65,9 @@ class Staging:
         self._has_changed_box: bool = bool(stage.keys.changing_axes)
         self._has_changed_box |= earlier is not None and earlier._has_changed_box
         reach = system.cutoff + division.skin
-        self._planned = self._widened(system, reach * (_PLANNED_REACH - 1) * self._has_changed_box)
+        self._planned = division.widened(
+            system, reach * (_PLANNED_REACH - 1) * self._has_changed_box
+        )
         self.balancer = Balancer(self._planned, potential)
         self._reached = lockstep.task(self.reached)
 
@@ -85,7 +87,7 @@ class Staging:
         before = before._replace(first=before.lengths) if is_new else before
         frame = before.frame(system)
         shrink = step.when(lambda number: self._shrink(before, number))
-        post = Post(step, self._links(step, frame, shrink))
+        post = Post(step, self._links(step, frame, shrink), self._division.widened(frame, 0.0))
         self.plan(step, frame, *map(step.previous, (snapshot.POSITIONS, snapshot.TYPES)))
 
         names = (*STATE, snapshot.GROUPS, *(() if is_new else (snapshot.FORCES,)))
@@ -155,14 +157,7 @@ class Staging:
 
     def _links(self, step: lockstep.SimulationStep, frame: snapshot.System, shrink: float) -> Links:
         system, is_new = self._system, self._is_new(step)
-        for axis, count in enumerate(frame.grid.shape):
-            if count > 1 and frame.lengths[axis] < count * frame.cutoff:
-                raise BlowUp(
-                    f"the box has shrunk until its {count} partitions along {'xyz'[axis]} are "
-                    "narrower than the cutoff; go on with the last snapshot as a new run's input, "
-                    "and a coarser grid"
-                )
-        division = self._widened(frame, system.cutoff * shrink / (1 - shrink))
+        division = self._division.widened(frame, system.cutoff * shrink / (1 - shrink))
         planned = (self._earlier if is_new and self._earlier else self)._planned
         table = step.previous(snapshot.DOMAINS).value if snapshot.DOMAINS in step.names else ()
         wanted, is_exact = division, force_max(division, self.stage.dt) < self._exact_below
@@ -178,11 +173,6 @@ class Staging:
         parts = max(wanted.count // division.count, 1)
         division = dataclasses.replace(division, count=division.count * parts)
         return division.links(subdivided(table, parts), step.partition)
-
-    def _widened(self, frame: snapshot.System, extra: float) -> Division:
-        skin = self._division.skin + extra
-        margins = margins_for(self._potential, frame.cutoff + skin)
-        return dataclasses.replace(self._division, system=frame, skin=skin, margins=margins)
 
 
 def _is_bounded(stage: Stage) -> bool:

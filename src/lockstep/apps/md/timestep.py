@@ -4,15 +4,19 @@ One task adds up the last forces, moves the atoms, evaluates the potential and s
 A potential that first needs sums over each atom's neighbours, such as a density, takes one more
 task and hop for each round of them. An integrator that needs sums over all atoms at the new forces
 takes one more task, which `measure`s them.
+
+A domain whose lists have not held *gives up*: its parts and messages are None from then on, and its
+sums NaN. So do all that hear from it, and `second_try` takes over.
 """
 
+import math
 from typing import Any, NamedTuple
 
 import numpy as np
 
 import lockstep
 from lockstep.apps.md import anchors, charts, exact_sums, halo
-from lockstep.apps.md.charts import LENGTHS, PLACE, Routes
+from lockstep.apps.md.charts import FRAME, LENGTHS, PARTNERS, PLACE, SKIN, Routes
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import Integrator
 from lockstep.apps.md.kernel import In2, Indices, IndicesIn, Kernel, Out2, Reals, load_all, signed
@@ -20,7 +24,7 @@ from lockstep.apps.md.layout import ANCHOR, ATOM, FORCE, ID
 from lockstep.apps.md.neighbour_lists import Lists
 from lockstep.apps.md.rows import copy
 
-_NO_SUMS = np.empty((0, 0))
+NO_SUMS = np.empty((0, 0))
 
 
 class State(NamedTuple):
@@ -51,6 +55,9 @@ class Timestep:
         """The atoms, unless they are the same as before, their forces, and the domain's sums."""
         before, block, renewed, shared, _, virial, parts = given
         chart = charts.read(where)
+        if _any_is_none(parts, *messages):
+            nothing = (before[:0], np.empty((0, FORCE)), chart, None, shared)
+            return None, None, self._integrator.measure(*nothing) + np.nan
         merged, forces = _gather(chart, before, Lists.read(block), renewed, parts, messages)
         atoms = before if merged is None else merged
         return merged, forces, self._integrator.measure(atoms, forces, chart, virial, shared)
@@ -75,6 +82,8 @@ class Timestep:
         if before is None:
             atoms, lists = _shared_copy(halo.arrivals(halo.joined(messages))), None
             swerves = np.empty(0)
+        elif parts is None or self._hears_of_failure(messages):
+            return self._give_up(chart, cells, before, shared)
         else:
             lists, sums = Lists.read(block), None
             if integrator.measures:
@@ -85,15 +94,18 @@ class Timestep:
                 atoms = _shared_copy(before) if merged is None else merged
             lists = lists if merged is None else None
             swerves, shared = integrator.advance(atoms, forces, timestep, shared, sums)
+        skin = chart[FRAME, SKIN] - integrator.skin_lost(shared)
+        if anchors.has_strayed(atoms, skin):
+            return self._give_up(chart, cells, atoms, shared)
         if lists is None:
             lists = Lists.read(block := Lists.build(atoms, chart).block())
         points, renewed = lists.place(atoms, chart), None
-        skin, dt = integrator.view(points, chart, timestep + 1, shared)
+        dt = integrator.view(points, chart, shared)
         if cells is None:
             renewed = anchors.renew(atoms, swerves, chart, skin, timestep + 1, dt)
         else:
-            anchors.drop(atoms, chart, skin, timestep + 1)
-        rest = self._evaluate(chart, cells, 0, atoms, lists, renewed, shared, points, _NO_SUMS)
+            anchors.drop(atoms, chart)
+        rest = self.evaluate(chart, cells, 0, atoms, lists, renewed, shared, points, NO_SUMS)
         return atoms, block, renewed, shared, points if self._potential.rounds else None, *rest
 
     def go_on(
@@ -106,15 +118,33 @@ class Timestep:
     ) -> tuple[Any, ...]:
         """After `done` rounds. The result is the state's new `sums` and `parts`, and messages."""
         atoms, block, renewed, shared, points, sums, parts = given
-        chart, lists, packed = charts.read(where), Lists.read(block), halo.joined(messages)
+        chart = charts.read(where)
+        if _any_is_none(parts, *messages):
+            return None, None, *self._no_messages(chart, cells, done)
+        lists, packed = Lists.read(block), halo.joined(messages)
         totals = halo.add_up(packed, parts.shape[1], parts, _place_in(chart), atoms, *lists.routes)
         sums = totals if sums is None else np.hstack([sums, totals])
-        return self._evaluate(chart, cells, done, atoms, lists, renewed, shared, points, sums)
+        return self.evaluate(chart, cells, done, atoms, lists, renewed, shared, points, sums)
 
     def load(self) -> None:
         load_all(_merge, exact_sums.virial)
 
-    def _evaluate(
+    def _hears_of_failure(self, messages: Any) -> bool:
+        if self._integrator.measures:
+            return math.isnan(messages[-1].flat[0])
+        return _any_is_none(*messages)
+
+    def _give_up(
+        self, chart: Reals, cells: bytes | None, atoms: Reals, shared: Any
+    ) -> tuple[Any, ...]:
+        return *State(atoms[:0], shared=shared), *self._no_messages(chart, cells, 0)
+
+    def _no_messages(self, chart: Reals, cells: bytes | None, done: int) -> list[None]:
+        if cells is not None and done == self._potential.rounds:
+            chart = charts.read(cells)
+        return [None] * (len(chart) - PARTNERS)
+
+    def evaluate(
         self,
         chart: Reals,
         cells: bytes | None,
@@ -126,6 +156,7 @@ class Timestep:
         rows: Reals,
         sums: Reals,
     ) -> tuple[Any, ...]:
+        """One round. The result is as for `go_on`."""
         points = lists.points(rows, atoms, self._integrator.box(chart, shared))
         if done < self._potential.rounds:
             values = self._potential.partial_sums(points, sums)
@@ -158,6 +189,10 @@ def _gather(
         merged = atoms = lockstep.empty((len(kept) + len(arrived), ATOM))
         parts, rows = _merge(before, parts, rows, kept, arrived, atoms)
     return merged, halo.add_up(packed, FORCE, parts, _place_in(chart), atoms, starts, rows)
+
+
+def _any_is_none(*blocks: Any) -> bool:
+    return any(each is None for each in blocks)
 
 
 def _place_in(chart: Reals) -> int:

@@ -25,10 +25,8 @@ from lockstep.apps.md.analysis.quantities import Values
 from lockstep.apps.md.analysis.settings import (
     AnalysisSettings,
     Distances,
-    check_still_sees,
     in_view,
     settings_of_views,
-    within_images,
 )
 from lockstep.apps.md.analysis.surroundings import Region
 from lockstep.apps.md.analysis.view import Moment, View
@@ -81,10 +79,7 @@ class Analysis:
             *(each.needs for each in self._views), ["structure"] * settings.structures
         )
         self.needs.update(*(_MADE_OF[name][1] for name in self.needs & _MADE_OF.keys()))
-        self._depth = max(distances.halo, *(each.depth for each in self._views))
-        self._furthest = max(
-            distances.rdf * distances.rdf_is_far, distances.reach * bool(own.files)
-        )
+        self._picture_depth = max(each.depth for each in self._views)
 
         if self._measures and system.atoms > custom.GATHERED_ATOMS_MAX:
             raise ProgramError(
@@ -129,33 +124,29 @@ class Analysis:
         ids, positions = values[snapshot.IDS], values[snapshot.POSITIONS]
         bounds = system.bounds(step.partition).tolist()
         shells = self._distances.structure(system) if "structure" in self.needs else 0.0
-        opposite = min(self._distances.centrosymmetry, *system.lengths)
-        depth = max(self._depth, shells, opposite * ("centrosymmetry" in self.needs))
-        check_still_sees(system, max(depth, self._furthest))
-        shorter: dict[str, Any] = within_images(
-            system, periodic, self._distances.of_pairs, settings
-        )
-        rule, near_rule = self._rule._replace(**shorter), self._near._replace(**shorter)
+        opposite, rule = self._distances.centrosymmetry, self._rule
+        reach = max(self._distances.halo, shells, opposite * ("centrosymmetry" in self.needs))
+        around = halo.Around.within(system, step.partition, periodic, reach, self._picture_depth)
+        depth = max(reach, self._picture_depth)
         border, rows = halo.find_border(positions, values[snapshot.TYPES], bounds, depth)
         per_atom = not self.needs.isdisjoint(_CLUSTER_ARRAYS)
         to_label = (ids, rows) if settings.clusters or per_atom else None
         examine = find_neighbours.options(outputs=5 if to_label else 3)
-        where = (system.grid, step.partition, periodic)
         ghosts, counts, values["coordination"], *labelled = examine(
-            positions, halo.swap(step, border), where, system.lengths, near_rule, to_label
+            positions, around.swap(step, border), around, system.lengths, self._near, to_label
         )
         counts, far = step.reduce(np.add, counts), None
         if self._distances.rdf_is_far:
             far = far_pairs.declare_histogram(step, system, periodic, rule)
         step.publish_all(pairs.summarise_pairs(counts, volume or system.volume, rule, far))
         if labelled:
-            arrays = clusters.declare_clusters(step, system.grid, ids, labelled, ghosts, per_atom)
+            arrays = clusters.declare_clusters(step, around, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))
         if (moved := "displacement" in self.needs) or settings.msd:
             values["displacement"] = declare_displacement(step, system.lengths, moved)
         near = (positions, ghosts, system.lengths)
         if shells:
-            values["structure"], counts = structure.identify(*near, shells)
+            values["structure"], counts = structure.declare(step, around, near, rows, shells)
             values["structures"] = structure.name_counts(step.reduce(np.add, counts))
             step.publish("structures", values["structures"])
         values.makers["centrosymmetry"] = lambda: self._centrosymmetry(*near, opposite)
@@ -165,7 +156,7 @@ class Analysis:
         for function in self._totals:
             function.declare_total(step, values)
         for view in self._views:
-            view.declare(step, now, values, ghosts, rows)
+            view.declare(step, now, values, ghosts, (around, rows))
 
     def _centrosymmetry(self, *near: Any) -> Any:
         return centrosymmetry_of(*near, self._settings.centrosymmetry_neighbours)
@@ -175,16 +166,17 @@ class Analysis:
         ids, types = np.ones(1, np.int64), np.ones(1, np.int32)
         positions = self.system.bounds(0).mean(axis=0, keepdims=True)
         border, rows = halo.find_border(positions, types, self.system.bounds(0).tolist(), 0.0)
-        where = (lockstep.Grid((1, 1, 1)), 0, (True, True, True))
+        around = halo.Around(lockstep.Grid((1, 1, 1)), 0)
         ghosts, _, _, components, labels = find_neighbours(
-            positions, [border], where, self.system.lengths, self._rule, (ids, rows)
+            positions, [border], around, self.system.lengths, self._rule, (ids, rows)
         )
         clusters.merge_censuses([clusters.take_census(components, ghosts, [labels])], False)
         if self._distances.rdf_is_far:
-            found = far_pairs.gather(positions, [border], where, self.system.lengths, self._rule)
+            found = far_pairs.gather(positions, [border], around, self.system.lengths, self._rule)
             far_pairs.count_share(found, self._rule, 0, 1)
         if "structure" in self.needs:
-            structure.identify(positions, ghosts, self.system.lengths, 1.0)
+            *found, arms = structure.identify(positions, ghosts, self.system.lengths, rows, 1.0)
+            structure.add_diamond(*found, ghosts, [arms])
         if "centrosymmetry" in self.needs:
             self._centrosymmetry(positions, ghosts, self.system.lengths, 1.0)
         if self._has_own_code:
@@ -198,13 +190,13 @@ class Analysis:
 def find_neighbours(
     positions: Array,
     borders: list[Array],
-    where: tuple[lockstep.Grid, int, halo.Periodic],
+    around: halo.Around,
     lengths: Vector,
     rule: pairs.PairRule,
     to_label: tuple[Array, Array] | None,
 ) -> tuple[Any, ...]:
     """All that follows from the borders, as one task, because each part alone is too short."""
-    ghosts = halo.collect_halo(borders, *where)
+    ghosts = halo.collect_halo(borders, around)
     counts, coordination, roots = pairs.count_pairs(positions, ghosts, lengths, rule)
     labelled = clusters.label_components(roots, *to_label) if to_label else ()
     return ghosts, counts, coordination, *labelled

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.md.analysis.halo import Halo, swap
+from lockstep.apps.md.analysis.halo import Around, Halo
 from lockstep.apps.md.kernel import Array, Kernel, inlined
 
 
@@ -33,7 +33,7 @@ class Census(NamedTuple):
 
 def declare_clusters(
     step: lockstep.AnalysisStep,
-    grid: lockstep.Grid,
+    around: Around,
     ids: Any,
     labelled: list[Any],
     halo: Any,
@@ -44,8 +44,8 @@ def declare_clusters(
     `labelled` is what `label_components` returned.
     """
     components, border_labels = labelled
-    census = take_census(components, halo, swap(step, border_labels))
-    parent, families = _tree(grid, step.partition)
+    census = take_census(components, halo, around.swap(step, border_labels))
+    parent, families = _tree(around.grid, step.partition)
     merges = []
     for family in families:
         theirs = [step.receive("census", child) for child in family]

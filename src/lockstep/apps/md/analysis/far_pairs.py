@@ -35,8 +35,8 @@ def declare_histogram(
     positions, types = step.snapshot(snapshot.POSITIONS), step.snapshot(snapshot.TYPES)
     bounds = system.bounds(step.partition).tolist()
     border, _ = halo.find_border(positions, types, bounds, rule.rdf_distance)
-    where = (system.grid, step.partition, periodic)
-    points = gather(positions, halo.swap(step, border), where, system.lengths, rule)
+    around = halo.Around.within(system, step.partition, periodic, rule.rdf_distance)
+    points = gather(positions, around.swap(step, border), around, system.lengths, rule)
     cost_s = _estimate_pairs(positions.value, rule.rdf_distance) * _PAIR_S
     shares = min(max(round(cost_s / TASK_S), 1), _TASKS_MAX)
     parts = [count_share(points, rule, share, shares) for share in range(shares)]
@@ -55,12 +55,12 @@ def _estimate_pairs(positions: Array, distance: float) -> float:
 def gather(
     positions: Array,
     borders: list[Array],
-    where: tuple[lockstep.Grid, int, halo.Periodic],
+    around: halo.Around,
     lengths: Vector,
     rule: PairRule,
 ) -> Points:
     ghosts = halo.collect_halo(
-        borders if len(positions) else [b[:0] for b in borders], *where, True
+        borders if len(positions) else [b[:0] for b in borders], around, True
     )
     return Points(*sort_points(positions, ghosts, lengths, rule.rdf_distance), len(positions))
 

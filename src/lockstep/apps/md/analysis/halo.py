@@ -1,12 +1,15 @@
 """Gives each partition the atoms that lie just outside it."""
 
 import functools
+import math
 from typing import Any, NamedTuple
 
 import numpy as np
 
 import lockstep
+from lockstep.apps.md.analysis.settings import cell_widths
 from lockstep.apps.md.kernel import Array, Kernel, frozen
+from lockstep.apps.md.snapshot import System
 
 Periodic = tuple[bool, bool, bool]
 
@@ -22,8 +25,35 @@ class Halo(NamedTuple):
     rows: Array  # Their places in all neighbours' borders, joined.
 
 
+class Around(NamedTuple):
+    """The cells that a partition sees: so many `layers` of them along each axis."""
+
+    grid: lockstep.Grid
+    partition: int
+    periodic: Periodic = (True, True, True)
+    layers: tuple[int, ...] = (1, 1, 1)
+
+    @classmethod
+    def within(
+        cls, system: System, partition: int, periodic: Periodic, pairs: float, pictures: float = 0
+    ) -> "Around":
+        """For those two distances. Only that of `pairs` reaches into periodic images."""
+        layers = []
+        for width, count, wraps in zip(
+            cell_widths(system)[0], system.grid.shape, periodic, strict=True
+        ):
+            far, near = (math.ceil(each / width - 1e-9) for each in (pairs, max(pairs, pictures)))
+            layers.append(max(far * wraps, min(near, count - 1), 1))
+        return cls(system.grid, partition, periodic, tuple(layers))
+
+    def swap(self, step: lockstep.Step, block: Any) -> list[lockstep.Block]:
+        """Their partitions' blocks, each one once: a flat grid fills 26 places with 9."""
+        partners = _directions(self).partners
+        return step.exchange(block, to=partners, sources=partners)
+
+
 def swap(step: lockstep.Step, block: Any) -> list[lockstep.Block]:
-    """The neighbours' blocks, each one once: a flat grid fills 26 places with 9 partitions."""
+    """The neighbours' blocks, each one once."""
     around = sorted(set(step.neighbours))
     return step.exchange(block, to=around, sources=around)
 
@@ -44,17 +74,11 @@ def find_border(
     return border, rows
 
 
-def collect_halo(
-    borders: list[Array],
-    grid: lockstep.Grid,
-    partition: int,
-    periodic: Periodic,
-    half: bool = False,
-) -> Halo:
-    """`borders` are from `swap`. `half` takes one of each two opposite directions."""
-    sources, facing, wraps = _directions(grid, partition, periodic)
+def collect_halo(borders: list[Array], around: Around, half: bool = False) -> Halo:
+    """`borders` are from `around.swap`. `half` takes one of each two opposite directions."""
+    _, sources, facing, wraps = _directions(around)
     if half:
-        facing = np.where(np.dot(grid.offsets, [9, 3, 1]) > 0, facing, _NO_FACE)
+        facing = np.where(np.arange(len(facing)) >= len(facing) // 2, facing, _NO_FACE)
     joined, firsts = join_records(*borders), np.cumsum([0, *map(len, borders)])
     begins, ends = firsts[sources], firsts[sources + 1]
     rows, counts = np.empty((ends - begins).sum(), np.intp), np.empty(len(sources), np.intp)
@@ -64,15 +88,23 @@ def collect_halo(
     return Halo(atoms["position"].copy(), atoms["type"].copy(), wraps.repeat(counts, axis=0), rows)
 
 
+class _Directions(NamedTuple):
+    partners: list[int]
+    sources: Array  # For each direction: the partner that lies there,
+    facing: Array  # the bits that face us,
+    wraps: Array  # and the box lengths between.
+
+
 @functools.lru_cache(maxsize=4096)
-def _directions(grid: lockstep.Grid, partition: int, periodic: Periodic) -> tuple[Array, ...]:
-    """For each of the 26: which border lies there, the bits that face us, and the wraps."""
-    offsets = np.array(grid.offsets)
-    wraps = (offsets + grid.cell(partition)) // grid.shape
+def _directions(around: Around) -> _Directions:
+    grid, layers = around.grid, np.array(around.layers)
+    offsets = np.indices(2 * layers + 1).reshape(3, -1).T - layers
+    offsets = offsets[offsets.any(axis=1)]
+    wraps, cells = np.divmod(offsets + grid.cell(around.partition), grid.shape)
     facing = ((offsets > 0) + 2 * (offsets < 0)) @ [1, 4, 16]
-    facing[(wraps[:, np.logical_not(periodic)] != 0).any(axis=1)] = _NO_FACE
-    _, sources = np.unique(grid(partition, grid.size), return_inverse=True)
-    return sources, facing, wraps.astype(np.int8)
+    facing[(wraps[:, np.logical_not(around.periodic)] != 0).any(axis=1)] = _NO_FACE
+    partners, sources = np.unique(np.ravel_multi_index(cells.T, grid.shape), return_inverse=True)
+    return _Directions(partners.tolist(), sources, facing, wraps.astype(np.int16))
 
 
 @Kernel

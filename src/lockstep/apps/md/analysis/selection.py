@@ -9,9 +9,9 @@ import numpy as np
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis import halo, structure
+from lockstep.apps.md.analysis import structure
 from lockstep.apps.md.analysis.custom import Workshop
-from lockstep.apps.md.analysis.halo import Halo
+from lockstep.apps.md.analysis.halo import Around, Halo
 from lockstep.apps.md.analysis.quantities import Column, Quantity, Values
 from lockstep.apps.md.analysis.settings import Conditions, Slice, ViewSettings
 from lockstep.apps.md.kernel import Array
@@ -135,11 +135,16 @@ def select(ids: Array, show: Declared, hide: Declared, centre: Vector) -> tuple[
 
 
 def declare_shown(
-    step: lockstep.AnalysisStep, shown: Any, arrays: list[Any], ghosts: Any, border_rows: Any
+    step: lockstep.AnalysisStep,
+    shown: Any,
+    arrays: list[Any],
+    ghosts: Any,
+    around: Around,
+    border_rows: Any,
 ) -> list[Any]:
     """The arrays and then the halo, without the hidden atoms, which must cast no shade."""
-    around = halo.swap(step, shown_on_border(shown, border_rows))
-    kept: list[Any] = drop_hidden.options(outputs=len(arrays) + 1)(shown, arrays, ghosts, around)
+    theirs = around.swap(step, shown_on_border(shown, border_rows))
+    kept: list[Any] = drop_hidden.options(outputs=len(arrays) + 1)(shown, arrays, ghosts, theirs)
     return kept
 
 

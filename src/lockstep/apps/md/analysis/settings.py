@@ -4,7 +4,6 @@ import functools
 import itertools
 import math
 import re
-from collections.abc import Sequence
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
@@ -32,7 +31,7 @@ TOUCHING = 2.2
 """A partition must see every sphere that may touch its own: those within this many radii."""
 
 CUTOFFS_MAX = 1.5
-"""No default distance is longer, because no partition of `md` is narrower."""
+"""No default distance is longer, so that the next partitions of `md` usually hold all of it."""
 
 FAR = 2.5
 """A g(r) that ends beyond this many neighbour distances has its own halo and tasks."""
@@ -152,14 +151,15 @@ class Distances:
 
     def __init__(self, system: System, settings: AnalysisSettings) -> None:
         reduced = system.units == "lj"
-        axes = list(zip(system.lengths, system.grid.shape, strict=True))
-        widths = [length / count for length, count in axes]
-        divided = [length / count for length, count in axes if count > 1]
-        widest = min(system.cutoff, min(system.lengths) / 2)
+        shortest = min(system.lengths)
+        # Pictures and users' functions get no periodic images, so an undivided axis has all atoms.
+        is_divided = [count > 1 for count in system.grid.shape]
+        divided = min(itertools.compress(system.lengths, is_divided), default=math.inf)
+        widest = min(system.cutoff, shortest / 2)
 
-        self.centrosymmetry = min(settings.structure_distance or system.cutoff, *widths)
+        self.centrosymmetry = settings.structure_distance or system.cutoff
         self._structure = settings.structure_distance
-        _check("structure_distance", self._structure or 0, min(widths))
+        _check("structure_distance", self._structure or 0, shortest)
 
         self.rdf = settings.rdf_distance or widest
         self.neighbour = settings.neighbour_distance or min(1.5 if reduced else 3.2, widest)
@@ -171,28 +171,24 @@ class Distances:
             )
         self.occlusion = settings.occlusion_distance or system.cutoff
         self.reach = system.cutoff if settings.reach is None else settings.reach
-        _check("reach", settings.reach or 0, min(divided, default=math.inf))
-        self.reach = min([self.reach, *divided])
+        _check("reach", settings.reach or 0, divided)
 
         self.rdf_is_far = settings.rdf_bins > 0 and self.rdf > FAR * self.neighbour
         is_near = settings.rdf_bins and not self.rdf_is_far
         self.halo = max(self.rdf if is_near else 0, self.neighbour)
-        self.of_pairs = {"rdf_distance": self.rdf * bool(settings.rdf_bins)}
-        self.of_pairs["neighbour_distance"] = self.neighbour
-        for key, distance in self.of_pairs.items():
-            _check(key, distance, min(widths))
+        _check("rdf_distance", self.rdf * bool(settings.rdf_bins), shortest)
+        _check("neighbour_distance", self.neighbour, shortest)
         self.picture = max(self.occlusion, TOUCHING * max(self.radii))
         if settings.frame_every:
-            narrowest = min(divided, default=math.inf)  # Pictures show no periodic images.
-            _check("occlusion_distance", self.occlusion, narrowest)
-            _check("radius", max(self.radii), narrowest / TOUCHING)
+            _check("occlusion_distance", settings.occlusion_distance or 0, divided)
+            _check("radius", max(self.radii), divided / TOUCHING)
 
     def structure(self, system: System) -> float:
         """How far to look for an atom's nearest neighbours, in the box of one step."""
         spacing = round((system.volume / max(system.atoms, 1)) ** (1 / 3), 6)
         usual = min(_STRUCTURE_SPACINGS * spacing, _STRUCTURE_NEIGHBOURS * self.neighbour)
         usual = min(usual, CUTOFFS_MAX * system.cutoff)
-        return float(min(self._structure or usual, *cell_widths(system)[0]))
+        return float(self._structure or usual)
 
 
 @functools.lru_cache(maxsize=4)
@@ -202,33 +198,8 @@ def cell_widths(system: System) -> tuple[list[float], list[float]]:
     return [*map(min, widths)], [*map(max, widths)]
 
 
-def check_still_sees(system: System, distance: float) -> None:
-    for width, count in zip(cell_widths(system)[0], system.grid.shape, strict=True):
-        if count > 1 and distance > width * (1 + 1e-9):
-            raise ProgramError(
-                f"the box has shrunk until a partition is {width:.6g} wide, but the analysis must "
-                f"see {distance:g} into the next one; lower its longest distance, and resume"
-            )
-
-
-def within_images(
-    system: System, periodic: Sequence[bool], distances: dict[str, float], given: AnalysisSettings
-) -> dict[str, float]:
-    """An axis that is not divided has one periodic image on each side. Defaults follow it."""
-    side = min(itertools.compress(system.lengths, periodic), default=math.inf)
-    too_long = {key: each for key, each in distances.items() if each > side * (1 + 1e-9)}
-    for key, distance in too_long.items():
-        if getattr(given, key):
-            raise ProgramError(
-                f"the box has shrunk until a side is {side:.6g} long, but analysis.{key} is "
-                f"{distance:g}; lower it, and resume"
-            )
-    return dict.fromkeys(too_long, side / 2)
-
-
 def _check(key: str, value: float, limit: float) -> None:
     if value > limit:
         raise ProgramError(
-            f"analysis.{key} is {value:g}, but the analysis sees only as far as the next "
-            f"partition, which allows {limit:.6g}; lower it, or use larger partitions"
+            f"analysis.{key} is {value:g}, but the box's shortest side allows {limit:.6g}"
         )

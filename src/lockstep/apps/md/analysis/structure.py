@@ -5,7 +5,8 @@ atom's nearest neighbours are bonded if they are closer than a distance that fol
 atom's own shell. Each neighbour then has a signature: how many neighbours it shares with the atom,
 how many bonds join those, and the most of these bonds that hang together.
 
-In diamond, the twelve second neighbours lie as the first ones do in fcc or hcp.
+In diamond, the twelve second neighbours lie as the first ones do in fcc or hcp. They are the other
+three of each nearest four of the atom's own nearest four, which partitions tell each other.
 """
 
 import math
@@ -15,7 +16,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md import simd
-from lockstep.apps.md.analysis.halo import Halo
+from lockstep.apps.md.analysis.halo import Around, Halo
 from lockstep.apps.md.analysis.nearest import (
     SQUARED,
     Search,
@@ -23,7 +24,7 @@ from lockstep.apps.md.analysis.nearest import (
     prepare_search,
     rank_neighbours,
 )
-from lockstep.apps.md.kernel import Array, Kernel, inlined, signed, unsigned
+from lockstep.apps.md.kernel import Array, Kernel, frozen, inlined, signed, unsigned
 from lockstep.apps.md.snapshot import Vector
 
 NAMES = ("other", "fcc", "hcp", "bcc", "ico", "cubic_diamond", "hexagonal_diamond")
@@ -32,17 +33,45 @@ USUAL = (FCC, HCP, BCC, ICO, OTHER)
 
 F = np.float32
 _BOND = F((1 + math.sqrt(2)) / 2)  # Halfway from the first shell of fcc to the second.
+_BCC_BOND = F(1.207)  # OVITO rounds it so, which decides one shaken atom in 1,500.
 _FIRST_TO_SECOND = F(2 / math.sqrt(3))  # In bcc.
 _PLACES = np.arange(simd.FLOATS, dtype=F)
-_DIAMOND_GAP = F(0.8)  # Of the first four distances to the next four. It is 0.61 in diamond.
+
+
+def declare(
+    step: lockstep.AnalysisStep, around: Around, near: tuple[Any, ...], rows: Any, reach: float
+) -> tuple[Any, Any]:
+    """Each atom's structure, and how many atoms have each. Neighbours lie within `reach`.
+
+    `near` are the positions, the halo and the box's lengths. `rows` are those of the border.
+    """
+    structures, arms, ends, on_border = identify(*near, rows, reach)
+    structures, counts = add_diamond(structures, arms, ends, near[1], around.swap(step, on_border))
+    return structures, counts
+
+
+@lockstep.task(outputs=4)
+def identify(
+    positions: Array, halo: Halo, lengths: Vector, rows: Array, reach: float
+) -> tuple[Array, ...]:
+    """All structures but diamond, and each atom's *arms*: the vectors to its nearest four.
+
+    The atoms at their ends follow, counted on into the halo, and then the border's arms.
+    """
+    structures, count = np.empty(len(positions), np.int32), len(positions)
+    arms, ends = np.full((count, 4, 3), np.nan, F), np.zeros((count, 4), np.int32)
+    search = prepare_search(positions, halo, lengths, reach)
+    _identify(search, np.empty(simd.FLOATS, np.int64), structures, arms, ends)
+    return structures, arms, ends, arms.take(rows, axis=0)
 
 
 @lockstep.task(outputs=2)
-def identify(positions: Array, halo: Halo, lengths: Vector, reach: float) -> tuple[Array, Array]:
-    """Each atom's structure, and how many atoms have each. Neighbours lie within `reach`."""
-    structures = np.empty(len(positions), np.int32)
-    search = prepare_search(positions, halo, lengths, reach)
-    _identify(search, np.zeros((4, simd.FLOATS), F), np.empty(simd.FLOATS, np.int64), structures)
+def add_diamond(
+    structures: Array, arms: Array, ends: Array, halo: Halo, borders: list[Array]
+) -> tuple[Array, Array]:
+    arms = np.concatenate([arms, np.concatenate(borders).take(halo.rows, axis=0)])
+    structures, second = structures.copy(), np.zeros((4, simd.FLOATS), F)
+    _add_diamond(arms, frozen(ends, np.int32), second, np.empty(simd.FLOATS, np.int64), structures)
     return structures, np.bincount(structures, minlength=len(NAMES))
 
 
@@ -54,7 +83,7 @@ def name_counts(counts: Array) -> dict[str, int]:
 
 
 @Kernel
-def _identify(search: Search, second: Array, bonds: Array, structures: Array) -> None:
+def _identify(search: Search, bonds: Array, structures: Array, arms: Array, ends: Array) -> None:
     nearest = search.nearest
     for point in range(len(search.points)):
         atom = search.cells.order[point]
@@ -65,11 +94,20 @@ def _identify(search: Search, second: Array, bonds: Array, structures: Array) ->
             found = _close_packed(nearest, bonds)
         if found == OTHER and count >= 14 and _is_bcc(nearest, bonds):
             found = BCC
-        if found == OTHER and count >= 16 and _find_second(nearest, count, second):
+        structures[atom] = found
+        for each in range(4 if count >= 4 else 0):
+            ends[atom, each] = search.cells.order[search.which[each]]
+            for axis in range(3):
+                arms[atom, each, axis] = nearest[axis, each]
+
+
+@Kernel
+def _add_diamond(arms: Array, ends: Array, second: Array, bonds: Array, structures: Array) -> None:
+    for atom in range(len(structures)):
+        if structures[atom] == OTHER and _find_second(arms, ends, atom, second):
             stacking = _close_packed(second, bonds)
             if stacking in (FCC, HCP):
-                found = CUBIC_DIAMOND if stacking == FCC else HEXAGONAL_DIAMOND
-        structures[atom] = found
+                structures[atom] = CUBIC_DIAMOND if stacking == FCC else HEXAGONAL_DIAMOND
 
 
 @inlined
@@ -100,7 +138,7 @@ def _close_packed(shell: Array, bonds: Array) -> int:
 @inlined
 def _is_bcc(shell: Array, bonds: Array) -> bool:
     edges = _FIRST_TO_SECOND * _sum_of_lengths(shell, 0, 8) + _sum_of_lengths(shell, 8, 14)
-    if not _find_bonds(shell, 14, _BOND * edges / F(14), 1 << 4 | 1 << 6, bonds):
+    if not _find_bonds(shell, 14, _BCC_BOND * edges / F(14), 1 << 4 | 1 << 6, bonds):
         return False
     squares = 0  # The signature 444. The other eight must be 666.
     for neighbour in range(14):
@@ -114,32 +152,18 @@ def _is_bcc(shell: Array, bonds: Array) -> bool:
 
 
 @inlined
-def _find_second(nearest: Array, count: int, second: Array) -> bool:
-    """The three atoms that are nearest to each of the first four, if those are twelve.
-
-    Each of the four must in turn have the central atom among its own nearest four.
-    """
-    if _sum_of_lengths(nearest, 0, 4) > _DIAMOND_GAP * _sum_of_lengths(nearest, 4, 8):
-        return False
-    taken, low = signed(0b1111), simd.load(_PLACES, 0)
-    high, never = low + F(simd.FLOATS), simd.floats(np.inf)
+def _find_second(arms: Array, ends: Array, atom: int, second: Array) -> bool:
+    """Each of the nearest four must have exactly one arm that leads back."""
+    place = 0
     for first in range(4):
-        near = _apart(nearest, 0, first) + simd.where_less(
-            (low - F(first)) * (low - F(first)), F(1), never
-        )
-        far = _apart(nearest, simd.FLOATS, first) + simd.where_less(F(count - 1), high, never)
-        for place in range(3 * first, 3 * first + 3):
-            least = -simd.largest(F(0) - simd.minimum(near, far))
-            ties = simd.equal_bits(near, least) | simd.equal_bits(far, least) << simd.FLOATS
-            best = simd.lowest_bit(ties)
-            if taken >> best & 1:
-                return False
-            taken |= 1 << best
-            near = near + simd.where_less((low - F(best)) * (low - F(best)), F(1), never)
-            far = far + simd.where_less((high - F(best)) * (high - F(best)), F(1), never)
-            for row in range(4):
-                second[row, place] = nearest[row, best]
-        if -simd.largest(F(0) - simd.minimum(near, far)) < nearest[SQUARED, first]:
+        for onward in range(4):
+            square = F(0)
+            for axis in range(3):
+                gap = arms[atom, first, axis] + arms[ends[atom, first], onward, axis]
+                second[axis, place], square = gap, square + gap * gap
+            second[SQUARED, place] = square
+            place += square != 0
+        if place != 3 * (first + 1):
             return False
     return True
 

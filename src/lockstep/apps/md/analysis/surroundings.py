@@ -16,7 +16,7 @@ import numpy as np
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis.halo import swap
+from lockstep.apps.md.analysis.halo import Around
 from lockstep.apps.md.analysis.settings import cell_widths
 from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System, Vector
@@ -33,23 +33,26 @@ class Region(NamedTuple):
     bounds: list[list[float]]
     lengths: Vector
     reach: float
-    widest: list[float]  # Of all cells, along each axis.
+    narrowest: list[float]  # Of all cells, along each axis.
+    widest: list[float]
 
     @classmethod
     def of(cls, system: System, partition: int, reach: float) -> "Region":
-        bounds, widest = system.bounds(partition).tolist(), cell_widths(system)[1]
-        return cls(system.grid, partition, bounds, system.lengths, reach, widest)
+        bounds = system.bounds(partition).tolist()
+        return cls(system.grid, partition, bounds, system.lengths, reach, *cell_widths(system))
 
     @property
     def cut_axes(self) -> list[int]:
-        """Along the others a widened cell would meet its own periodic image, so it takes all.
+        """Along the others a widened cell takes all atoms.
 
-        Among four cells or more, one that it does not hear from lies between the two.
+        It would reach beyond the next cell there, or meet its own periodic image. Among four cells
+        or more, one that it does not hear from lies between the two.
         """
         return [
             axis
             for axis, count in enumerate(self.grid.shape)
-            if count > 3 or self.lengths[axis] - self.widest[axis] >= 3 * self.depth
+            if self.reach <= self.narrowest[axis] * (1 + 1e-9)
+            and (count > 3 or self.lengths[axis] - self.widest[axis] >= 3 * self.depth)
         ]
 
     @property
@@ -81,7 +84,10 @@ class Widened(NamedTuple):
 
 def declare(step: lockstep.AnalysisStep, region: Region, arrays: Mapping[str, Any]) -> Any:
     """The blocks that `per_atom` and `share_of_total` take."""
-    return dict(arrays), swap(step, find_surroundings(dict(arrays), region))
+    cut, shape = region.cut_axes, region.grid.shape
+    layers = tuple(1 if axis in cut else max(count // 2, 1) for axis, count in enumerate(shape))
+    around = Around(region.grid, region.partition, layers=layers)
+    return dict(arrays), around.swap(step, find_surroundings(dict(arrays), region))
 
 
 @lockstep.task

@@ -53,9 +53,9 @@ class View:
             self.needs.add("structure")  # For its counts, even without frames.
 
     def declare(
-        self, step: lockstep.AnalysisStep, now: Moment, values: Values, ghosts: Any, rows: Any
+        self, step: lockstep.AnalysisStep, now: Moment, values: Values, ghosts: Any, border: Any
     ) -> None:
-        """`rows` are those of the atoms on the partition's border."""
+        """`border` has the cells `Around` the partition, and the rows of the atoms they see."""
         has_frame = is_due(self.settings.frame_every, now.number)
         has_dump = is_due(self.settings.dump_every, now.number)
         if not (has_frame or has_dump):
@@ -67,7 +67,7 @@ class View:
             colours, key = self._colouring.declare(step, values, shown, self._prefix)
             atoms = [values[snapshot.POSITIONS], values[snapshot.TYPES], colours]
             if shown is not None:
-                *atoms, ghosts = selection.declare_shown(step, shown, atoms, ghosts, rows)
+                *atoms, ghosts = selection.declare_shown(step, shown, atoms, ghosts, *border)
             caption = legend.Caption(legend.name_time(now.time, now.system.units), key)
             renderer = self.renderer.at(now.number, now.system, now.periodic)
             frame = renderer.declare(step, now.system, atoms, ghosts, caption)
