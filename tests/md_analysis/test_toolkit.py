@@ -10,6 +10,7 @@ from ase.build import bulk
 
 import lockstep
 from lockstep.apps.md import toolkit
+from tests.md.harness import read_configuration
 
 MANUAL = Path(__file__).parents[2] / "docs" / "own-simulation.md"
 
@@ -129,3 +130,93 @@ def test_own_arrays_keep_their_type_as_atoms_move_and_are_analysed():
     [result] = lockstep.run_inline(program)
     assert result["seed"] == [[], [2**62 + 1, 2**62 + 2]] and result["spin"] == [[], [2, 3]]
     assert [*map(float, result["dump"].split()[-6:])] == [1, 1, 0.5, 2, 0, 2]
+
+
+def first_atoms(tmp_path, text, name="in.xyz", **keys):
+    (tmp_path / name).write_text(text)
+    system = toolkit.make_system(
+        lengths=(9, 9, 9), atoms=3, grid=(1, 1, 1), cutoff=2, units="metal", **keys
+    )
+    return toolkit.Input(read_configuration(tmp_path / name), None).atoms_of(system, 0)
+
+
+HEAD = '3\nLattice="9 0 0 0 9 0 0 0 9" Properties=species:S:1:pos:R:3'
+SILICA = HEAD + "\nSi 1 1 1\nO 2 2 2\nO 3 3 3\n"
+DATA = """LAMMPS data file via write_data, version 22 Jul 2025, timestep = 0, units = metal
+
+2 atoms
+2 atom types
+0 9 xlo xhi
+0 9 ylo yhi
+0 9 zlo zhi
+
+Masses
+
+1 15.999
+2 28.085
+
+Atoms # atomic
+
+1 1 1 1 1 0 0 0
+2 2 3 3 3 0 0 0
+"""
+
+
+@pytest.mark.parametrize(
+    ("keys", "types"),
+    [
+        ({"type_names": ["Si", "O"], "masses": [28, 16]}, [1, 2, 2]),
+        ({"masses": [28.085, 15.999]}, [1, 2, 2]),
+        ({"masses": [1, 2]}, [2, 1, 1]),
+        ({}, [2, 1, 1]),
+    ],
+)
+def test_named_types_get_the_numbers_of_the_system(tmp_path, keys, types):
+    assert first_atoms(tmp_path, SILICA, **keys).types.tolist() == types
+
+
+@pytest.mark.parametrize(
+    ("text", "keys"),
+    [
+        (SILICA, {"type_names": ["Si", "O"], "masses": [15.999, 28.085]}),
+        (DATA, {"type_names": ["Si", "O"], "masses": [28.085, 15.999]}),
+        (DATA, {"masses": [28.085, 15.999]}),
+    ],
+)
+def test_swapped_elements_are_refused(tmp_path, text, keys):
+    with pytest.raises(lockstep.ProgramError, match="gives it the mass of"):
+        first_atoms(tmp_path, text, "in.data" if text == DATA else "in.xyz", **keys)
+
+
+def test_velocities_that_a_file_does_not_settle_are_not_made_up(tmp_path):
+    assert np.isnan(first_atoms(tmp_path, DATA, "in.data").velocities).all()
+    with pytest.raises(lockstep.ProgramError, match="set velocity_units"):
+        first_atoms(tmp_path, HEAD + ":vel:R:3\n" + "Si 1 1 1 0.1 0.1 0.1\n" * 3)
+
+
+@pytest.mark.parametrize("way", ["onward", "wrapped", "unwrapped"])
+def test_types_and_images_need_not_be_handed_back(way):
+    system = toolkit.make_system(
+        lengths=(6, 6, 6), atoms=1, grid=(2, 1, 1), cutoff=2, masses=[1, 2]
+    )
+    analysis = toolkit.make_analysis(system, frame_every=0, dump_every=1, dump_columns=["type"])
+
+    @lockstep.task
+    def move(positions, number):
+        ways = {"onward": positions + 2, "wrapped": (positions + 2) % 6}
+        return ways.get(way, 0 * positions + 3 + 2 * number)
+
+    def start(step):
+        count = 1 - step.partition
+        atoms = {"ids": [7] * count, "types": [2] * count, "positions": np.ones((count, 3))}
+        toolkit.save_atoms(step, system, **atoms)
+
+    def simulate(step):
+        positions = move(step.previous("positions"), step.number)
+        toolkit.save_atoms(step, system, ids=step.previous("ids"), positions=positions)
+
+    parts = {"start": start, "simulate": simulate, "analyse": analysis.declare}
+    program = lockstep.Program(**parts, partitions=2, neighbours=system.grid, steps=8)
+    results = list(lockstep.run_inline(program))
+    assert [each["msd"] for each in results] == [12 * n * n for n in range(8)]
+    assert results[-1]["dump"].split()[-1] == b"2"

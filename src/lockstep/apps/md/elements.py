@@ -76,8 +76,8 @@ def settle(
     stated = given or (source.masses if source.is_snapshot else {})
     _check_names(settings, source, claims, stated)
     if not source.is_resumed:  # An earlier release may have let it begin.
-        _check_masses(str(settings.input), source.masses, elements)
-        _check_masses("the run file", given, elements)
+        check_masses(str(settings.input), source.masses, elements)
+        check_masses("the run file", given, elements)
 
     usual = {kind: MASSES[name] for kind, name in elements.items()}
     masses = dict.fromkeys(kinds, 1.0) if units == "lj" else usual
@@ -133,7 +133,7 @@ def _check_names(
         )
 
 
-def _check_masses(who: str, masses: Mapping[int, float], elements: Mapping[int, str]) -> None:
+def check_masses(who: str, masses: Mapping[int, float], elements: Mapping[int, str]) -> None:
     """A mass may be any isotope's or made up, but two types never have each other's by design."""
     weighed = _elements_of(masses) | _rounded(masses, elements)
     for kind, element in elements.items():

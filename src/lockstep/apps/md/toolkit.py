@@ -3,6 +3,7 @@
 docs/own-simulation.md describes these names, and later releases keep them.
 """
 
+import copy
 import itertools
 import math
 from collections.abc import Container, Mapping, Sequence
@@ -12,7 +13,7 @@ import numpy as np
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.md import snapshot
+from lockstep.apps.md import elements, snapshot
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.halo import swap
 from lockstep.apps.md.analysis.quantities import TAKEN_NAMES
@@ -20,7 +21,7 @@ from lockstep.apps.md.inputs import read_configuration
 from lockstep.apps.md.inputs.configuration import Configuration
 from lockstep.apps.md.inputs.source import Atoms
 from lockstep.apps.md.kernel import Array
-from lockstep.apps.md.periodic_table import MASSES, by_label
+from lockstep.apps.md.periodic_table import MASSES, by_label, by_mass
 from lockstep.apps.md.snapshot import System
 from lockstep.apps.md.units import UNITS
 
@@ -29,18 +30,17 @@ __all__ = ["make_analysis", "make_system", "read_atoms", "save_atoms"]
 Arrays = dict[str, Array]
 Value = TypeVar("Value")
 
+_RECALLED = {snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.IMAGES}
+
 
 class Input:
     """A file's atoms, for a periodic box."""
 
-    def __init__(self, source: Configuration) -> None:
-        self._source = source
+    def __init__(self, source: Configuration, velocity_units: str | None) -> None:
+        self._source, self._has_units = source, bool(velocity_units)
         self.origin, self.lengths = source.origin, source.lengths
         self.count, self.types, self.type_names = source.count, source.types, source.type_names
-        # ASE leaves out the masses by which it has multiplied, if they are the usual ones.
-        elements = {kind: by_label(name) for kind, name in source.type_names.items()}
-        usual = {kind: MASSES[name] for kind, name in elements.items() if name and source.momenta}
-        self.masses = usual | source.masses
+        self.masses = _masses_in(source)
 
     def atoms_of(self, system: System, partition: int) -> Atoms:
         """Along each axis, an atom of the cell lies in it, or is wrapped into it from outside."""
@@ -48,17 +48,44 @@ class Input:
             [(-np.inf, system.edges(axis)[0]), own, (system.edges(axis)[-1], np.inf)]
             for axis, own in enumerate(system.bounds(partition).T)
         ]
-        parts = [self._source.atoms_within(np.array(box).T) for box in itertools.product(*spans)]
+        source = self._as_in(system)
+        parts = [source.atoms_within(np.array(box).T) for box in itertools.product(*spans)]
         found = Atoms(*map(np.concatenate, zip(*parts, strict=True)))
         positions, laps, homes = _wrapped(found.positions, system)
-        velocities = found.velocities
-        if self._source.momenta:
-            masses = dict(enumerate(system.masses, 1)) | self.masses
+        velocities = found.velocities * (np.nan if source.lacks_velocities else 1)
+        if source.momenta:
+            masses = dict(enumerate(system.masses, 1)) | _masses_in(source)
             velocities = velocities / np.array([masses[kind] for kind in found.types])[:, None]
         rows = np.flatnonzero(homes == partition)
         rows = rows[np.argsort(found.ids[rows])]
         whole = (found.ids, found.types, positions, velocities, found.images + laps)
         return Atoms._make(each[rows] for each in whole)
+
+    def _as_in(self, system: System) -> Configuration:
+        """With the system's order of the types, as `md` would number them."""
+        source, masses = copy.deepcopy(self._source), dict(enumerate(system.masses, 1))
+        labels = {by_label(name): name for name in source.type_names.values()}
+        weighed = [labels.get(by_mass(mass) or "", "") for mass in system.masses]
+        if system.type_names != tuple(map(str, masses)):
+            if len(masses) > 1:
+                source.name_types(system.type_names)
+        elif not source.numbered and sorted(weighed) == sorted(source.type_names.values()):
+            source.name_types(weighed)
+        named = {kind: by_label(name) for kind, name in source.type_names.items()}
+        named = {kind: named.get(kind) or by_mass(mass) for kind, mass in masses.items()}
+        found = {kind: name for kind, name in named.items() if name}
+        elements.check_masses("the input", source.masses, found)
+        elements.check_masses("make_system()", masses, found)
+        if not self._has_units:
+            source.name_velocity_units(None, system.units)
+        return source
+
+
+def _masses_in(source: Configuration) -> dict[int, float]:
+    """ASE leaves out the masses by which it has multiplied, if they are the usual ones."""
+    named = {kind: by_label(name) for kind, name in source.type_names.items()}
+    usual = {kind: MASSES[name] for kind, name in named.items() if name and source.momenta}
+    return usual | source.masses
 
 
 def read_atoms(
@@ -68,7 +95,7 @@ def read_atoms(
     source = read_configuration(path, frame, atom_style)
     if velocity_units:
         source.name_velocity_units(velocity_units, "metal")
-    return Input(source)
+    return Input(source, velocity_units)
 
 
 def make_system(
@@ -134,16 +161,22 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
     if missing := {snapshot.IDS, snapshot.POSITIONS} - arrays.keys():
         raise ProgramError(f"save_atoms() needs {' and '.join(sorted(missing))}")
     names = sorted({*arrays, snapshot.TYPES, snapshot.IMAGES})
-    staying, leaving = sort_out(arrays, system, step.partition)
+    recalls = not {snapshot.TYPES, snapshot.IMAGES} <= arrays.keys() and {*step.names} >= _RECALLED
+    before = {name: step.previous(name) for name in sorted(_RECALLED)} if recalls else None
+    staying, leaving = sort_out(arrays, before, system, step.partition)
     blocks = take_in.options(outputs=len(names))(staying, swap(step, leaving), step.partition)
     for name, block in zip(names, blocks, strict=True):
         step.save(name, block)
 
 
 @lockstep.task(outputs=2)
-def sort_out(given: Arrays, system: System, partition: int) -> tuple[Arrays, tuple[Array, Arrays]]:
+def sort_out(
+    given: Arrays, before: Arrays | None, system: System, partition: int
+) -> tuple[Arrays, tuple[Array, Arrays]]:
     """The atoms that stay, and those that leave together with their new partitions."""
     arrays = _completed(given, system)
+    if before is not None:
+        _recall(arrays, given.keys(), before, system)
     arrays[snapshot.POSITIONS], laps, homes = _wrapped(arrays[snapshot.POSITIONS], system)
     arrays[snapshot.IMAGES] = arrays[snapshot.IMAGES] + laps
     is_far = ~np.isin(homes, [partition, *system.grid(partition, system.grid.size)])
@@ -155,6 +188,18 @@ def sort_out(given: Arrays, system: System, partition: int) -> tuple[Arrays, tup
     stays = homes == partition
     staying, leaving = ({name: each[m] for name, each in arrays.items()} for m in (stays, ~stays))
     return staying, (homes[~stays], leaving)
+
+
+def _recall(arrays: Arrays, given: Container[str], before: Arrays, system: System) -> None:
+    """Fills in what was not given from the step before. An atom has come the shortest way."""
+    _, rows, old = np.intersect1d(arrays[snapshot.IDS], before[snapshot.IDS], return_indices=True)
+    if snapshot.TYPES not in given:
+        arrays[snapshot.TYPES][rows] = before[snapshot.TYPES][old]
+    if snapshot.IMAGES not in given:
+        moves = arrays[snapshot.POSITIONS][rows] - before[snapshot.POSITIONS][old]
+        arrays[snapshot.IMAGES][rows] = before[snapshot.IMAGES][old] - np.round(
+            moves / system.lengths
+        )
 
 
 def _wrapped(positions: Array, system: System) -> tuple[Array, Array, Array]:

@@ -100,8 +100,8 @@ class Source:
             self.velocity_scale = VELOCITY_UNITS[name]
         elif units == "metal" and self.has_velocities and self.velocity_units_vary:
             raise ProgramError(
-                "an XYZ file does not state the units of its velocities, so set velocity_units in "
-                'the run file: "angstrom/fs" for GPUMD and QUIP, "angstrom/ps" for LAMMPS in metal '
+                "an XYZ file does not state the units of its velocities, so set velocity_units: "
+                '"angstrom/fs" for GPUMD and QUIP, "angstrom/ps" for LAMMPS in metal '
                 'units, or "ase"'
             )
 
