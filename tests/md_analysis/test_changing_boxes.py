@@ -43,7 +43,7 @@ def test_rdf_is_normalised_by_the_published_volume(tmp_path, boundary):
 @pytest.mark.parametrize("distance", [None, 3.3])
 def test_a_side_may_get_shorter_than_rdf_distance(tmp_path, distance):
     table = NO_ANALYSIS | {"rdf_bins": 20} | ({"rdf_distance": distance} if distance else {})
-    squeeze = {"deform": {"x": {"scale": 0.4}}, "steps": 2, "dt": 1e-7}
+    squeeze = {"deform": {"x": {"scale": 0.41}}, "steps": 2, "dt": 1e-4}
     first, last = run(tmp_path, **SQUEEZED | squeeze, analysis=table)
     assert last.rdf_r == first.rdf_r and last.lengths["x"] < max(last.rdf_r)
     lengths = np.array([*last.lengths.values()])

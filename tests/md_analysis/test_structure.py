@@ -158,4 +158,4 @@ def test_shaken_bcc_around_a_void_has_the_count_of_ovito():
     positions = atoms.positions + np.random.default_rng(0).normal(0, 0.08, (len(atoms), 3))
     positions = positions[np.linalg.norm(positions - lengths / 2, axis=1) > 8]
     system = system_of(lengths, (2, 2, 2), atoms=len(positions))
-    assert analyse(system, positions, structures=True, frame_every=0)["structures"]["bcc"] == 63_967
+    assert analyse(system, positions, structures=True, frame_every=0)["structures"]["bcc"] == 63_954

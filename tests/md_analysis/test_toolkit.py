@@ -55,9 +55,9 @@ def read_back(tmp_path, atoms, more=""):
     """By id, what the partitions get of an XYZ file."""
     atoms.write(tmp_path / "start.xyz")
     (tmp_path / "read.py").write_text(f"""
-import lockstep
+import lockstep, pathlib
 from lockstep.apps.md import toolkit
-source = toolkit.read_atoms("start.xyz")
+source = toolkit.read_atoms(pathlib.Path("start.xyz"))
 system = toolkit.make_system(
     lengths=source.lengths, atoms=source.count, grid=(4, 1, 2), cutoff=1, units="metal", {more}
 )
@@ -216,7 +216,25 @@ def test_types_and_images_need_not_be_handed_back(way):
         toolkit.save_atoms(step, system, ids=step.previous("ids"), positions=positions)
 
     parts = {"start": start, "simulate": simulate, "analyse": analysis.declare}
-    program = lockstep.Program(**parts, partitions=2, neighbours=system.grid, steps=8)
+    program = lockstep.Program(**parts, partitions=2, steps=8)  # It names no neighbours.
     results = list(lockstep.run_inline(program))
     assert [each["msd"] for each in results] == [12 * n * n for n in range(8)]
     assert results[-1]["dump"].split()[-1] == b"2"
+
+
+def test_atomic_numbers_name_the_elements(tmp_path):
+    text = SILICA.replace("species:S", "Z:I").replace("Si", "14").replace("\nO", "\n8")
+    keys = {"type_names": ["O", "Si"], "masses": [16, 28]}
+    assert first_atoms(tmp_path, text, **keys).types.tolist() == [2, 1, 1]
+
+
+def test_more_partitions_than_cells_are_refused():
+    system = toolkit.make_system(lengths=(6, 6, 6), atoms=1, grid=(2, 1, 1), cutoff=2)
+    program = lockstep.Program(
+        simulate=lambda step: toolkit.save_atoms(step, system, ids=[7], positions=[[1, 1, 1]]),
+        analyse=lambda step: None,
+        partitions=3,
+        steps=1,
+    )
+    with pytest.raises(lockstep.ProgramError, match="3 partitions, but the system's grid has 2"):
+        list(lockstep.run_inline(program))

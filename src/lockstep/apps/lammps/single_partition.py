@@ -10,7 +10,6 @@ class Solo:
     """An analysis step as it would be if there were no other partition."""
 
     partition, partitions = 0, 1
-    neighbours = (0,) * 26
 
     def __init__(self, step: lockstep.AnalysisStep) -> None:
         self._step = step

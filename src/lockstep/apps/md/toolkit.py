@@ -6,6 +6,7 @@ docs/own-simulation.md describes these names, and later releases keep them.
 import copy
 import itertools
 import math
+import os
 from collections.abc import Container, Mapping, Sequence
 from typing import Any, TypeVar
 
@@ -15,7 +16,7 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.md import elements, snapshot
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
-from lockstep.apps.md.analysis.halo import swap
+from lockstep.apps.md.analysis.halo import Around, check_partitions
 from lockstep.apps.md.analysis.quantities import TAKEN_NAMES
 from lockstep.apps.md.inputs import read_configuration
 from lockstep.apps.md.inputs.configuration import Configuration
@@ -89,10 +90,13 @@ def _masses_in(source: Configuration) -> dict[int, float]:
 
 
 def read_atoms(
-    path: str, frame: int = -1, atom_style: str | None = None, velocity_units: str | None = None
+    path: str | os.PathLike[str],
+    frame: int = -1,
+    atom_style: str | None = None,
+    velocity_units: str | None = None,
 ) -> Input:
     """Reads whatever `md` takes as its `input`. Call it while the program loads."""
-    source = read_configuration(path, frame, atom_style)
+    source = read_configuration(os.fspath(path), frame, atom_style)
     if velocity_units:
         source.name_velocity_units(velocity_units, "metal")
     return Input(source, velocity_units)
@@ -160,11 +164,13 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
     """Saves blocks with a row for each atom, each atom in the partition whose cell it lies in."""
     if missing := {snapshot.IDS, snapshot.POSITIONS} - arrays.keys():
         raise ProgramError(f"save_atoms() needs {' and '.join(sorted(missing))}")
+    check_partitions(step, system)
     names = sorted({*arrays, snapshot.TYPES, snapshot.IMAGES})
     recalls = not {snapshot.TYPES, snapshot.IMAGES} <= arrays.keys() and {*step.names} >= _RECALLED
     before = {name: step.previous(name) for name in sorted(_RECALLED)} if recalls else None
     staying, leaving = sort_out(arrays, before, system, step.partition)
-    blocks = take_in.options(outputs=len(names))(staying, swap(step, leaving), step.partition)
+    offers = Around(system.grid, step.partition).swap(step, leaving)
+    blocks = take_in.options(outputs=len(names))(staying, offers, step.partition)
     for name, block in zip(names, blocks, strict=True):
         step.save(name, block)
 

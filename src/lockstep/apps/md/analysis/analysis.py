@@ -109,6 +109,7 @@ class Analysis:
         `time` is for a timestep that varies, and `number` for the snapshot of another run's step.
         `volume` is for a box that has been widened to hold all atoms.
         """
+        halo.check_partitions(step, system)
         settings, values = self._settings, Values(step)
         time = timestep * system.dt if time is None else time
         now = Moment(step.number if number is None else number, timestep, time, system, periodic)
@@ -143,7 +144,7 @@ class Analysis:
             arrays = clusters.declare_clusters(step, around, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))
         if (moved := "displacement" in self.needs) or settings.msd:
-            values["displacement"] = declare_displacement(step, system.lengths, moved)
+            values["displacement"] = declare_displacement(step, around, system.lengths, moved)
         near = (positions, ghosts, system.lengths)
         if shells:
             values["structure"], counts = structure.declare(step, around, near, rows, shells)

@@ -15,7 +15,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis.halo import join_records, swap
+from lockstep.apps.md.analysis.halo import Around, join_records
 from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import Vector
 
@@ -36,13 +36,15 @@ def carried_origins(step: lockstep.AnalysisStep) -> Any:
     return np.empty(0, _ORIGIN) if step.number == 0 else carried
 
 
-def declare_displacement(step: lockstep.AnalysisStep, lengths: Vector, per_atom: bool) -> Any:
+def declare_displacement(
+    step: lockstep.AnalysisStep, around: Around, lengths: Vector, per_atom: bool
+) -> Any:
     """Publishes `msd`. With `per_atom`, returns a block of how far each atom has moved."""
     base, changes = step.carried(ORIGINS), step.carried(CHANGES)
     ids, carried = step.snapshot(snapshot.IDS), carried_origins(step)
     rows, newcomers, leavers = match_origins(carried, ids)
-    arrivals, claimed = claim_origins(swap(step, leavers), newcomers)
-    strays = step.allreduce(join_records, find_strays(leavers, swap(step, claimed)))
+    arrivals, claimed = claim_origins(around.swap(step, leavers), newcomers)
+    strays = step.allreduce(join_records, find_strays(leavers, around.swap(step, claimed)))
     origins, distances, sums = measure_displacement(
         carried,
         rows,

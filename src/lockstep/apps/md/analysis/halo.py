@@ -52,10 +52,12 @@ class Around(NamedTuple):
         return step.exchange(block, to=partners, sources=partners)
 
 
-def swap(step: lockstep.Step, block: Any) -> list[lockstep.Block]:
-    """The neighbours' blocks, each one once."""
-    around = sorted(set(step.neighbours))
-    return step.exchange(block, to=around, sources=around)
+def check_partitions(step: lockstep.Step, system: System) -> None:
+    if step.partitions != system.grid.size:
+        raise lockstep.ProgramError(
+            f"the program has {step.partitions} partitions, but the system's grid has "
+            f"{system.grid.size} cells; set partitions=system.grid.size"
+        )
 
 
 @lockstep.task(outputs=2)

@@ -10,6 +10,7 @@ import numpy as np
 from lockstep.apps.md.inputs.frame import Columns, Frame, Names, batches, refuse_tilt
 from lockstep.apps.md.inputs.table import Rows, Table, is_number
 from lockstep.apps.md.inputs.text import Text
+from lockstep.apps.md.periodic_table import by_number
 from lockstep.apps.md.units import UNITS
 
 _ENTRY = re.compile(
@@ -26,6 +27,7 @@ _MEANINGS = {
     "id": (1, "id"),
     "type": (1, "type"),
     "name": (1, "species", "element"),
+    "number": (1, "z", "numbers"),
 }
 
 
@@ -39,6 +41,9 @@ def read_xyz(text: Text, frame: int) -> Frame:
     places, width = _places(text, entries.get("properties", "species:S:1:pos:R:3"))
     text.line = last
 
+    numbers = places.pop("number", [])
+    if has_numbers := bool(numbers) and "name" not in places:
+        places["name"] = numbers
     used = {at for place in places.values() for at in place}
     if width - 1 in used:
         table.require_ending(always_ends_lines=False)
@@ -47,9 +52,8 @@ def read_xyz(text: Text, frame: int) -> Frame:
     def parse(rows: Rows) -> Columns:
         names = Names()
         readers: dict[int, Any] = {at: len for at in range(width) if at not in used}
-        values = rows.table(
-            width, readers | dict.fromkeys(places.get("name", ()), names.__getitem__)
-        )
+        code = (lambda word: names[_symbol(word)]) if has_numbers else names.__getitem__
+        values = rows.table(width, readers | dict.fromkeys(places.get("name", ()), code))
         columns = {key: values[:, at if len(at) > 1 else at[0]] for key, at in places.items()}
         if momenta:
             # ASE's unit of time makes an atomic mass unit times a squared velocity an electronvolt.
@@ -60,6 +64,11 @@ def read_xyz(text: Text, frame: int) -> Frame:
     known["boundary"] = boundary
     known |= {"units": "metal", "momenta": True} if momenta else {"velocity_units_vary": True}
     return Frame(text.name, box, batches(table, parse), known=known)
+
+
+def _symbol(number: str) -> str:
+    """Of an atomic number. One that no element has is a name by itself."""
+    return (number.isdecimal() and by_number(int(number))) or number
 
 
 def _frames(text: Text) -> Iterator[tuple[str, int, Table]]:
@@ -97,7 +106,7 @@ def _places(text: Text, properties: str) -> tuple[dict[str, list[int]], int]:
         raise text.error("Properties must consist of name:kind:columns entries")
     for name, kind, size in zip(parts[::3], parts[1::3], map(text.count, parts[2::3]), strict=True):
         for meaning, (columns, *spellings) in _MEANINGS.items():
-            if name.lower() in spellings:
+            if name.lower() in spellings and (meaning != "number" or (kind, size) == ("I", 1)):
                 if size != columns:
                     raise text.error(f"the property {name} needs {columns} columns, not {size}")
                 named = meaning == "type" and kind == "S"
