@@ -10,6 +10,7 @@ from lockstep.apps.md import snapshot
 from lockstep.apps.md.inputs.frame import Batch, Columns, Frame
 from lockstep.apps.md.inputs.kept import Kept, Slice
 from lockstep.apps.md.inputs.table import Places
+from lockstep.apps.md.kernel import Reals
 
 _INHERITED = ("units", "type_names", "pair_style", "pairs", "boundary", "timestep", "time")
 
@@ -17,9 +18,8 @@ _INHERITED = ("units", "type_names", "pair_style", "pairs", "boundary", "timeste
 def append_starts(path: Path, target: Path, boundary: str) -> int | None:
     """Adds the snapshot's `starts` in the order of ids, a column at a time, and returns where."""
     stored = lockstep.read_snapshot(path, trusted=False)
-    if snapshot.STARTS not in stored.piece(0):
+    if (starts := _starts_of(stored)) is None:
         return None
-    starts = np.concatenate([piece[snapshot.STARTS] for piece in stored])
     starts, lengths = starts[np.argsort(starts[:, 0])], Kept(stored, path.name).header.lengths
     # Along an open axis the atoms lose their image flags, and their starting points follow.
     if opened := [axis for axis, letter in enumerate(boundary) if letter != "p"]:
@@ -33,6 +33,31 @@ def append_starts(path: Path, target: Path, boundary: str) -> int | None:
         for column in starts.T:
             file.write(column.astype("<f8").data)
     return offset
+
+
+def _starts_of(stored: lockstep.Snapshot) -> Reals | None:
+    """Only step 0 is sure to have them. A run that 0.2.0 began counts from that step's atoms."""
+    if snapshot.STARTS not in stored.piece(0):
+        if not (first := _step_0_beside(stored)):
+            return None
+        stored = first
+    if snapshot.STARTS in stored.piece(0):
+        return np.concatenate([piece[snapshot.STARTS] for piece in stored])
+    header = Kept(stored, stored.path.name).header
+    if header.time is not None:  # The run has measured no displacements.
+        return None
+    names = (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES)
+    ids, positions, images = (np.concatenate([piece[n] for piece in stored]) for n in names)
+    return np.column_stack([ids, positions + images * header.lengths])
+
+
+def _step_0_beside(stored: lockstep.Snapshot) -> lockstep.Snapshot | None:
+    path = stored.path.with_name("step-000000.snapshot")
+    if not path.is_file():
+        return None
+    first = lockstep.read_snapshot(path, trusted=False)
+    is_same = all(stored.identity.get(key) == value for key, value in first.identity.items())
+    return first if is_same and (first.name, first.step) == (stored.name, 0) else None
 
 
 def read_kept(path: Path, name: str) -> Frame:
