@@ -3,5 +3,6 @@
 - **Found by** the project's own records, which admitted it.
 - **It showed** as one long last step, as padded steps, and as a `minimize` that is never cut.
 - **Cause.** A program's number of steps is fixed when it starts, and only `run` can pause.
-- **Fix.** None. It needs programs whose length is open, which would change the controller, the record and every client. Setting `steps` avoids the long last step.
-- **Test.** Three tests that are expected to fail, in `tests/lammps_app/test_lammps_on_one_node.py`.
+- **Fix.** A step with nothing left to do raises `lockstep.Ended`, and the controller lowers the run's steps once the step before is saved. A script that a result can lengthen starts with 1,000,000 steps, so its time left means nothing.
+  Where a script may end, the commands between two runs are done twice: once to see whether they are its last. A run that an earlier release began keeps its long last step. A `minimize` is still not cut.
+- **Test.** `tests/lammps_app/test_lammps_length.py` and `tests/simulation/test_ending.py`. `test_a_minimisation_is_saved_step_by_step` in `tests/lammps_app/test_lammps_on_one_node.py` is expected to fail.

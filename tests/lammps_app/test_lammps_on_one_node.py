@@ -137,14 +137,12 @@ def test_files_whose_names_would_be_equal_stay_apart_in_every_step(cells, tmp_pa
     assert comparing.differences(tmp_path, comparing.load(tmp_path, script)) == []
 
 
-@pytest.mark.xfail(strict=True, reason="A run's number of steps is fixed by its rehearsal.")
 def test_a_script_that_outlasts_its_rehearsal_is_still_saved_step_by_step(tmp_path):
     script = f'{LIQUID}; run 10; if "$(temp) < 0.99" then "run 50"'
     results = lockstep.run_inline(comparing.load(tmp_path, script))
     assert [each["timestep"] for each in results] == [10, 20, 30, 40, 50, 60]
 
 
-@pytest.mark.xfail(strict=True, reason="A run's number of steps is fixed by its rehearsal.")
 def test_a_script_that_ends_early_has_no_further_steps(tmp_path):
     script = f"{LIQUID}; variable t equal step; fix 2 all halt 1 v_t >= 20; run 50"
     results = lockstep.run_inline(comparing.load(tmp_path, script))

@@ -4,6 +4,7 @@ import dataclasses
 import hashlib
 import json
 import math
+import operator
 import os
 from collections.abc import Mapping
 from pathlib import Path, PurePath
@@ -41,6 +42,8 @@ _ATOMS_PER_THREAD = 500
 _SHORT_RANGE = {"lj": 2.5, "metal": 5.0, "real": 5.0}
 _SPACINGS = 2.3  # The same range in other units, in mean distances between atoms.
 _SHOWN_LAST = (*atoms.BLOCKS, "per_atom", "sample", "last report")
+_OPEN_STEPS = 1_000_000
+"""The most steps of a script whose length depends on its results. The run ends when it does."""
 _SPREAD = "change what the run's first line names, so that it runs across nodes"
 _MORE_REPLICAS = "run more replicas at once, in [variables]"
 
@@ -94,8 +97,16 @@ def _on_one_node(
     settings: Settings, variables: list[dict[str, str]], description: str
 ) -> lockstep.Program:
     lockstep.input_file(settings.input)
-    replicas = _replicas(settings, variables)
+    earlier = lockstep.earlier_identity()
+    is_open = "open length" in earlier or not earlier  # A run of 0.4.0 keeps its steps.
+    replicas = _replicas(settings, variables, is_open)
     surveys = [each.survey for each in replicas]
+    open_at = next(filter(None, (each.open_at for each in surveys if is_open)), None)
+    if open_at and description and settings.steps is None:
+        description += (
+            f"\nIts length may depend on a result, at {open_at}. So the run counts up to "
+            f"{replicas[0].steps:,} steps, and is finished when the script ends"
+        )
     analyses = [_analysis_of(survey, settings, len(surveys)) for survey in surveys]
     wanted = per_atom.among(analyses[0].needs)
     replicas = [msgspec.structs.replace(each, per_atom=wanted) for each in replicas]
@@ -116,11 +127,15 @@ def _on_one_node(
     def simulate(step: lockstep.SimulationStep) -> None:
         names = (*stepping.STATE, "report", *upgrade.BLOCKS)
         before = {name: step.previous(name) for name in names if name in step.names}
-        if "state" in before and before["state"].value is None:  # The script has ended.
+        has_ended = "state" in before and before["state"].value is None
+        has_work = not has_ended or bool(before["backlog"].value)
+        _end_unless(step.reduce(operator.or_, has_work))
+        if has_ended:
             last: Report = before["report"].value
             files = publish_files(step.partition, step.number, before["backlog"])
             blocks = dict(zip(("backlog", "outputs"), files, strict=True))
-            blocks |= {"state": None, "report": Report(None, last.timestep, last.values)}
+            report = Report(None, last.timestep, last.values) if has_work else last.idle()
+            blocks |= {"state": None, "report": report}
             # The last step is the one that is kept, so it has the last atoms.
             kept = [name for name in _SHOWN_LAST if name in step.names]
             blocks |= {"last report": last} | {name: step.previous(name) for name in kept}
@@ -156,6 +171,7 @@ def _on_one_node(
         warm_up=analyses[0].warm_up,
         identity={
             "lammps format": "1",  # Of the run. Each snapshot names its own.
+            **({"open length": "yes"} if open_at else {}),
             "input": replicas[0].script,
             "timesteps_per_step": str(settings.timesteps_per_step),
             "variables": json.dumps(variables, sort_keys=True),
@@ -164,6 +180,12 @@ def _on_one_node(
         },
         snapshot_bytes=sum(each.memory_bytes + each.atoms * _BYTES_PER_ATOM for each in surveys),
     )
+
+
+@lockstep.task
+def _end_unless(has_work: bool) -> None:
+    if not has_work:
+        raise lockstep.Ended
 
 
 def _analyse(step: lockstep.AnalysisStep, analysis: Analysis, follows_atoms: bool) -> None:
@@ -205,7 +227,7 @@ def as_reported(first: System, box: atoms.Box, kinds: atoms.Kinds | None) -> Sys
     return dataclasses.replace(system, masses=masses, units=kinds.units)
 
 
-def _replicas(settings: Settings, variables: list[dict[str, str]]) -> list[Replica]:
+def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool) -> list[Replica]:
     output_bytes = outputs.bytes_per_step(len(variables))
     request = Request(
         settings.input,
@@ -221,7 +243,10 @@ def _replicas(settings: Settings, variables: list[dict[str, str]]) -> list[Repli
         _check(survey, settings)
         names |= survey.files
     files = {name: lockstep.input_file(given) for name, given in sorted(names.items())}
-    running = settings.steps or max(1, *(each.steps for each in surveys))
+    lengths = [
+        settings.steps or max(each.steps, _OPEN_STEPS if is_open and each.open_at else 1)
+        for each in surveys
+    ]
     publishing = max(
         each.steps + math.ceil(max(0, each.unpublished_bytes) / output_bytes) for each in surveys
     )
@@ -237,12 +262,12 @@ def _replicas(settings: Settings, variables: list[dict[str, str]]) -> list[Repli
             timesteps_per_step=settings.timesteps_per_step,
             threads=settings.threads or _useful_threads(survey),
             has_set_threads=settings.threads is not None,
-            last_step=(settings.steps or max(1, survey.steps)) - 1,
+            last_step=length - 1,
             may_stop_early=settings.steps is not None,
-            steps=max(running, publishing * is_whole),
+            steps=max(*lengths, publishing * is_whole),
             output_bytes=output_bytes,
         )
-        for each, survey in zip(variables, surveys, strict=True)
+        for each, survey, length in zip(variables, surveys, lengths, strict=True)
     ]
 
 

@@ -63,6 +63,7 @@ class Sample(Struct, frozen=True):
 class Survey(Struct):
     steps: int = 0
     has_ended: bool = False  # Within them.
+    open_at: Line | None = None  # The first line at which a result may make it longer.
     unpublished_bytes: int = 0  # Of written files, after those steps.
     files: dict[str, str] = {}  # From the script's name for a file to the name for `input_file`.
     names: FileNames = field(default_factory=FileNames)
@@ -75,6 +76,10 @@ class Survey(Struct):
     keywords: dict[str, Line] = {}  # Likewise.
     names_omp: bool = False
     defined: set[str] = set()  # Computes, fixes and variables, as `c_ID`, `f_ID` and `v_name`.
+
+    @property
+    def may_be_shorter(self) -> bool:
+        return self.open_at is not None or "fix halt" in self.features
 
     @property
     def obstacle_to_threads(self) -> Line | None:
@@ -173,6 +178,8 @@ class _Rehearsal(Interpreter):
             return super().interpret(line)
         self._may_have_branched |= is_doubtful and words[0] in _FLOW
         depends |= words[0] == "run" and "upto" in words and self._is_clock_unsure()
+        if self._may_lengthen(words, depends or is_doubtful):
+            self._survey.open_at = self._survey.open_at or line
         if depends and words[0] in _FLOW:
             self._has_branched = True
             self._turns[line] += 1
@@ -182,6 +189,8 @@ class _Rehearsal(Interpreter):
         if not self._attempt(act, depends, undo=depends and changes):
             self._has_failed |= changes and words[0] != "run"
             self._survey.steps += words[0] == "run"
+            if changes or words[0] in _FLOW:
+                self._survey.open_at = self._survey.open_at or line
             if words[0] == "variable" and not self.lammps.has_id("variable", words[1]):
                 self.lammps.command(f"variable {words[1]} equal 1")
         return None
@@ -281,6 +290,17 @@ class _Rehearsal(Interpreter):
                 self.instance.load(saved)
             return False
         return True
+
+    def _may_lengthen(self, words: list[str], is_doubtful: bool) -> bool:
+        match words:
+            case ["next", *names]:  # A result may have set a loop's number of turns.
+                return self._foresight.depends_on_results(" ".join(f"v_{e}" for e in names))
+            case ["if", *_] if is_doubtful:
+                _, *branches = commands_in(" ".join(words))
+                return not all(re.match("print|write_", each[0]) for each in branches)
+            case ["run", *rest] if "upto" in rest and "minimize" in self._survey.features:
+                return True
+        return is_doubtful and words[0] in (*_FLOW, "run", "reset_timestep")
 
     def _is_clock_unsure(self) -> bool:
         return self._has_branched or self._has_failed or "fix halt" in self._survey.features

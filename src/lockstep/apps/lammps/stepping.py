@@ -63,6 +63,10 @@ class Report(Struct, frozen=True):
     time: float | None = None
     kinds: atoms.Kinds | None = None
 
+    def idle(self) -> "Report":
+        """For a later step in which the script computes nothing, and so has no thermo line."""
+        return Report(None, self.timestep, {"timestep": self.timestep})
+
 
 class _Head(Struct):
     format: int
@@ -74,13 +78,20 @@ class _State(_Head, kw_only=True):
     ahead: list[float] | None  # The fingerprint that the saving instance had, `_AHEAD` later.
 
 
+class _Busy(BaseException):
+    """The script has come to a minimisation."""
+
+
 class _Live(Interpreter):
     seen: list[Any]  # The blocks from `renumbered` on, as of the last run or minimisation.
     renumbered: renumbering.Pairs | None = None
     follows_atoms = False
     wanted: tuple[str, ...] = ()
+    may_minimise = True
 
     def execute(self, words: list[str]) -> None:
+        if words[0] == "minimize" and not (self.may_minimise or self.has_halted):
+            raise _Busy
         if self.follows_atoms and words[0] in renumbering.COMMANDS:
             before = renumbering.places_of(self.lammps)
             super().execute(words)
@@ -90,6 +101,11 @@ class _Live(Interpreter):
             super().execute(words)
         if words[0] in ("run", "minimize"):
             self.look()
+
+    @property
+    def has_halted(self) -> bool:
+        """By `fix halt`. LAMMPS then ignores runs."""
+        return bool(self.lammps.eval("is_timeout()"))
 
     def look(self) -> None:
         lammps, timestep = self.lammps, self.instance.timestep
@@ -121,7 +137,7 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
             remarks = replay.judge(replica.script, saved, before, replica.replay_may_differ)
         live, ahead = _resume(instance, replica, step, before)
         live.follows_atoms, live.wanted = step > 0, replica.per_atom
-        live.seen = _without_atoms(before.get("report") or Report(None, 0, {}), None)
+        live.seen = _without_atoms((before.get("report") or Report(None, 0, {})).idle(), None)
         starts = None
         if step == 0 and live.advance():
             starts, live.follows_atoms = atoms.read_starts(live.lammps), True
@@ -132,14 +148,40 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
         pieces = [*before.get("backlog", ()), *instance.files.take_pieces()]
         is_between_runs, seen, state = live.cursor.run is None, live.seen, [None, None]
         if not is_between_runs or any(live.cursor.pending):
+            may_end = replica.survey.may_be_shorter or step + 1 >= replica.survey.steps
+            may_end &= is_between_runs or live.has_halted
             state = _save(live, replica)
-            if is_last and is_between_runs and live.advance() is None:  # As after `write_data`.
+            if may_end and not is_between_runs:  # Saving has taken it further.
+                instance.load(Image(state[0], (kept := _decoded(state[1])).contents))
+                live.cursor = kept.cursor
+            if may_end and _finishes(live, is_last):  # As after `write_data`.
                 seen, state = live.seen, [None, None]
                 pieces += instance.files.take_pieces()
     seen[1].values.update(remarks)
     if starts is not None and seen[0] is not None:
         starts, seen[0] = renumbering.renumber_starts(starts, seen[0]), None
     return [*state, *publish(replica, step, pieces), starts, *seen]
+
+
+def _finishes(live: _Live, is_last: bool) -> bool:
+    """Does the rest of the script, unless that has timesteps or iterations for a further step."""
+    live.may_minimise = is_last
+    try:
+        while live.advance():
+            if not live.has_halted:
+                return False
+            live.run(1)
+    except _Busy:
+        return False
+    except ProgramError:
+        if is_last:
+            raise
+        return False  # The next step will report it.
+    return True
+
+
+def _decoded(state: bytes) -> _State:
+    return msgspec.msgpack.decode(state, type=_State)
 
 
 def can_load(state: bytes) -> bool:
@@ -167,7 +209,7 @@ def _resume(
     instance: Instance, replica: Replica, step: int, before: Mapping[str, Any]
 ) -> tuple[_Live, list[float] | None]:
     if "state" in before:
-        state = msgspec.msgpack.decode(before["state"], type=_State)
+        state = _decoded(before["state"])
         instance.load(Image(before["pages"], state.contents))
         return _Live(instance, state.cursor, replica.allowed), state.ahead
     if before:

@@ -1,0 +1,80 @@
+"""A script on one node has a step for each piece of its runs, whatever its rehearsal counted."""
+
+import json
+
+import pytest
+
+import lockstep
+from benchmarks.lammps import differential
+from lockstep.model import loading
+from tests.lammps_app import comparing
+from tests.lammps_app.test_lammps_on_one_node import CLUSTER, LIQUID, command
+
+pytest.importorskip("lammps")
+
+HALT = "variable t equal step; fix 2 all halt 1 v_t >="
+LONGER = 'run 10; if "$(temp) < 0.99" then "run 30"'
+TIMESTEPS = {
+    f"{HALT} 20; run 50; write_data end.data": [10, 20],
+    f"{HALT} 14; run 50; run 30; minimize 0 0 5 50; print done file a.txt": [10, 14],
+    f"{HALT} 20 error continue; run 50; unfix 2; run 5": [10, 20, 25],
+    f"{HALT} 20; run 50 every 25 NULL": [10, 20],
+    f"{LONGER}; write_data end.data": [10, 20, 30, 40],
+    f"{LONGER}; minimize 0 0 5 50": [10, 20, 30, 40, 45],
+    'run 10; if "$(temp) < 0.99" then "jump SELF end"; run 30; label end': [10],
+    "run 10; run $(10+20*(temp<0.99))": [10, 20, 30, 40],
+    "run 10; variable i loop $(1+2*(temp<0.99)); label a; run 5; next i; jump SELF a": [
+        *(10, 15, 20, 25)
+    ],
+    'label a; run 10; if "$(temp) > 0.99 || $(step) < 250" then "jump SELF a"': [
+        *range(10, 251, 10)
+    ],
+}
+
+
+@pytest.mark.parametrize("script", TIMESTEPS)
+def test_the_steps_are_those_of_the_script(script, tmp_path):
+    results = [*lockstep.run_inline(comparing.load(tmp_path, f"{LIQUID}; {script}"))]
+    assert [each["timestep"] for each in results] == TIMESTEPS[script]
+    theirs = differential.unbroken(tmp_path / "in.test")
+    assert differential.differences(theirs, differential.joined(results)) == []
+
+
+def test_more_steps_than_a_script_needs_add_none(tmp_path):
+    program = comparing.load(tmp_path, f"{LIQUID}; run 20; print done file a.txt", steps=9)
+    first, last = lockstep.run_inline(program)
+    assert (first["timestep"], last["timestep"], last["a.txt"]) == (10, 20, b"done\n")
+
+
+def test_a_result_that_is_only_printed_leaves_the_length_known(tmp_path):
+    script = f'{LIQUID}; run 20; if "$(temp) < 0.99" then "print cool"'
+    assert comparing.load(tmp_path, script).steps == 2
+
+
+def test_a_run_of_an_earlier_release_keeps_its_steps(tmp_path, monkeypatch):
+    identity = {**comparing.load(tmp_path, f"{LIQUID}; {LONGER}").identity}
+    del identity["open length"]
+    monkeypatch.setattr(lockstep, "earlier_identity", lambda: identity)
+    program = loading.load(tmp_path / "run.toml")
+    assert program.identity == identity
+    assert [each["timestep"] for each in lockstep.run_inline(program)] == [40]
+
+
+def test_replicas_end_one_by_one_on_a_cluster(tmp_path):
+    comparing.load(tmp_path, f"variable n index 9; {LIQUID}; {HALT} $n; {LONGER}")
+    path, out = tmp_path / "run.toml", tmp_path / "out"
+    path.write_text(f"{path.read_text()}\n[variables]\nn = [15, 30]\n")
+    summary = lockstep.run(path, out=out, **CLUSTER).wait()
+    assert (summary["phase"], summary["steps"]) == ("finished", 3)
+    rows = [*map(json.loads, (out / "results.jsonl").read_text().splitlines())]
+    assert [row.get("replica0.Step") is not None for row in rows] == [True, True, False]
+    assert [row["replica1.timestep"] for row in rows] == [10, 20, 30]
+    assert lockstep.kept_steps(out) == [2] and lockstep.verify(out).steps_planned == 3
+    command("export", out, tmp_path / "replica0.data")
+    assert lockstep.run(path, out=out, **CLUSTER).wait() == summary
+
+
+def test_an_inline_run_keeps_the_step_at_which_the_script_ends(tmp_path):
+    comparing.load(tmp_path, f"{LIQUID}; {HALT} 20; run 50")
+    command("run", tmp_path / "run.toml", "--inline", "--out", out := tmp_path / "out")
+    assert lockstep.kept_steps(out) == [1] and lockstep.verify(out).steps_planned == 2
