@@ -79,19 +79,29 @@ def test_a_resumed_program_object_gives_its_state_the_mended_class(tmp_path):
     assert python(tmp_path, "-c", read) == "302\n"
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="such a block holds only its old class")
-def test_a_block_of_an_earlier_release_gets_the_mended_class(tmp_path):
+@pytest.mark.parametrize(
+    ("state", "expected"),
+    [
+        ("State(0)", 100),
+        ("[State(5, Phase.SOLID)][0]", 105),
+        ("type('State', (), {'x': 7, 'y': 0})()", 7),
+        ("made()", 8),
+    ],
+)
+def test_a_block_of_an_earlier_release_gets_the_mended_class(tmp_path, state, expected):
     write_walk(tmp_path, "1", "1")
-    define = "exec(open('walk.py').read().partition('if __name__')[0]); import cloudpickle; "
-    python(tmp_path, "-c", define + "open('block', 'wb').write(cloudpickle.dumps(State(0)))")
+    define = "exec(open('walk.py').read().partition('if __name__')[0]); import cloudpickle\n"
+    made = (
+        "def made():\n class State:\n  x = 8\n  def advanced(self): return self\n return State()\n"
+    )
+    python(tmp_path, "-c", f"{define}{made}open('block', 'wb').write(cloudpickle.dumps({state}))")
     write_walk(tmp_path, "100", "1")
     python(tmp_path, "-c", define + "open('program', 'wb').write(cloudpickle.dumps(program))")
     read = (
         "from lockstep.model import own_classes as c; c.load_program(open('program', 'rb').read());"
-        "print(c.loads(open('block', 'rb').read()).advanced().x)"
+        "s = c.loads(open('block', 'rb').read()); print(getattr(s, 'advanced', lambda: s)().x)"
     )
-    if (x := python(tmp_path, "-c", read)) != "100\n":
-        raise ValueError(f"the old method gave {x}")
+    assert python(tmp_path, "-c", read) == f"{expected}\n"
 
 
 def test_a_class_that_a_task_makes_is_not_taken_for_the_scripts_of_that_name(tmp_path):

@@ -1,10 +1,12 @@
 """Gives a stored block the classes that its program has now.
 
 A block names the program's classes. Those of a script or notebook it also holds whole, for a
-reader that lacks the script.
+reader that lacks the script. Release 0.3.0 only held them whole.
 """
 
+import enum
 import functools
+import inspect
 import io
 import pickle
 import sys
@@ -35,22 +37,66 @@ def load_program(data: bytes) -> Program:
 
 
 def loads(data: Any, buffers: Sequence[memoryview] = ()) -> Any:
-    return _Unpickler(io.BytesIO(data), buffers=buffers).load()
+    unpickler = _Unpickler(data, buffers, {})
+    value = unpickler.load()
+    # Only a class that is complete shows whose it is, and by then its objects are made.
+    present = {at: new for at, old in enumerate(unpickler.copies) if (new := _successor(old))}
+    return _Unpickler(data, buffers, present).load() if present else value
 
 
 class _Unpickler(pickle.Unpickler):
+    def __init__(self, data: Any, buffers: Sequence[memoryview], present: dict[int, type]) -> None:
+        """`present` takes the place of some of `copies`, the classes that the block holds whole."""
+        super().__init__(io.BytesIO(data), buffers=buffers)
+        self.copies: list[type] = []
+        self._present = present
+
     def find_class(self, module: str, name: str) -> Any:
         if module == MODULE_NAME:
             outer, *inner = name.split(".")
             return functools.reduce(getattr, inner, _defined(outer))
-        return super().find_class(module, name)
+        found = super().find_class(module, name)
+        if module.startswith("cloudpickle") and name.startswith("_make_skeleton"):
+            return functools.partial(_begin_class, found, self.copies, self._present)
+        if module.startswith("cloudpickle") and name == "_class_setstate":
+            kept = [*self._present.values()]
+            return lambda kind, state: kind in kept or found(kind, state)
+        return found
+
+
+def _begin_class(make: Any, copies: list[type], present: dict[int, type], *parts: Any) -> type:
+    copies.append(present.get(len(copies)) or make(*parts))
+    return copies[-1]
+
+
+def _successor(old: type) -> type | None:
+    """The script's class of that name, unless the stored one is one that a task has made."""
+    new = _of_script.get(old.__name__)
+    if new is None or new is old or old.__module__ != "__main__":
+        return None
+    if homes := _homes(old):
+        return new if homes <= {old.__name__, *_homes(new)} else None
+    is_enum = issubclass(old, enum.Enum) and issubclass(new, enum.Enum)
+    return new if is_enum or all(hasattr(new, name) for name in vars(old)) else None
+
+
+def _homes(kind: type) -> set[str]:
+    """Where its methods say that their class was defined, such as `main.<locals>.State`."""
+    members = [*vars(kind).values()]
+    members += [getattr(each, part, None) for each in members for part in ("__func__", "fget")]
+    homes = (each.__qualname__.rpartition(".")[0] for each in members if inspect.isfunction(each))
+    return {home for home in homes if home.rpartition(".")[2] == kind.__name__}
 
 
 def reduce(value: object) -> tuple[Any, ...] | None:
-    """For a pickler of blocks. None unless the value is a class that came with the program."""
-    if isinstance(value, type) and _of_script.get(value.__name__) is value:
+    """For a pickler of blocks. None unless a class of the value's name came with the program."""
+    if not (
+        isinstance(value, type) and value.__module__ == "__main__" and value.__name__ in _of_script
+    ):
+        return None
+    if _of_script[value.__name__] is value:
         return _script_class, (value.__name__, _whole(value))
-    return None
+    return pickle.loads, (cloudpickle.dumps(value),)  # So that it is never taken for that one.
 
 
 @functools.cache
