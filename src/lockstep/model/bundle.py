@@ -20,7 +20,7 @@ import xxhash
 
 from lockstep import __version__
 from lockstep.errors import LockstepError, ProgramError
-from lockstep.model import loading, parallel, pickling, tracebacks
+from lockstep.model import loading, module_values, parallel, pickling, tracebacks, variables
 from lockstep.model.fingerprint import fingerprint
 from lockstep.model.imports import APP_PACKAGES, Imports, import_from, installed_version, top_of
 from lockstep.model.manifest import (
@@ -67,6 +67,7 @@ def load(folder: Path) -> Program:
                 "after an upgrade, resume with the program's file"
             )
     parallel.processes_max = 1
+    variables.adopt(manifest.variables)
     homes = dict.fromkeys(map(top_of, manifest.modules), str(Path(manifest.entry).parent))
     import_from(
         {top: folder.resolve() / at for top, at in (homes | manifest.module_folders).items()}
@@ -92,8 +93,8 @@ def _require_same_meaning(program: Program, manifest: Manifest, is_older: bool) 
         )
     if changed:
         raise ProgramError(
-            f"the program has other {few(changed)} here than where it was submitted. Environment "
-            "variables and the time do not travel: read such values from an input_file"
+            f"the program has other {few(changed)} here than where it was submitted. The time and "
+            "what describes a machine do not travel: read such values from an input_file"
         )
 
 
@@ -123,16 +124,26 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
     """What a script or notebook defines goes in by value, and its modules as files."""
     program.check()
     inputs = {name: path for name, path in loading.script_inputs.items() if path.is_file()}
-    pickled = io.BytesIO()
-    pickler = _Pickler(pickled, inputs)
-    try:
-        pickler.dump(program)
-    except Exception as error:
-        raise ProgramError(f"the program holds something that cannot travel: {error}") from error
+    whole: object = program
+    compared: set[str] = set()
+    while True:  # A changed value may refer to further modules.
+        pickler = _Pickler(pickled := io.BytesIO(), inputs)
+        try:
+            pickler.dump(whole)
+        except Exception as error:
+            raise ProgramError(
+                f"the program holds something that cannot travel: {error}"
+            ) from error
+        if pickler.imports.files.keys() <= compared:
+            break
+        compared.update(pickler.imports.files)
+        if not (values := module_values.changed(pickler.imports.files)):
+            break
+        whole = _WithValues(values, program)
     entry = Path.cwd() / _PICKLE_NAME
     content, fixed = pickled.getvalue(), loading.script_fixed
     try:
-        meaning = fingerprint(program, _Pickler(io.BytesIO(), inputs))
+        meaning = fingerprint(whole, _Pickler(io.BytesIO(), inputs))
     except RecursionError:
         meaning = content
     _pack(output, program, entry, content, pickler.imports, inputs, fixed, {}, meaning)
@@ -164,6 +175,16 @@ def users_errors() -> Iterator[None]:
     except (Exception, SystemExit) as error:
         text = tracebacks.describe(error)
         raise ProgramError(f"the program failed while it loaded:\n{text}") from None
+
+
+class _WithValues:
+    """Is unpickled as the program, once the user's modules have the values that they had here."""
+
+    def __init__(self, values: Mapping[module_values.Place, Any], program: Program) -> None:
+        self._parts = values, program
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return module_values.restored, self._parts
 
 
 class _Pickler(pickling.Pickler):
@@ -227,6 +248,8 @@ def _pack(
             f"a program and its input files have at most {BUNDLE_BYTES_MAX:,} bytes, not {size:,}"
         )
     digests = {name: digest_of(path) for name, path in sorted(files.items())}
+    named = variables.named_in(imports.codes)
+    set_here = {name: f"{name}={value!a}" for name, value in named.items() if value is not None}
     manifest = Manifest(
         format=BUNDLE_FORMAT,
         entry=inside(entry),
@@ -249,7 +272,8 @@ def _pack(
         module_folders={top: inside(at) for top, at in sorted(homes.items()) if at != entry.parent},
         keep_last=bool(program.keep_last),
         readout={str(name): str(unit) for name, unit in program.readout.items()},
-        other_files=_other_files(meaning or content, digests),
+        variables=named,
+        other_files=_other_files(meaning or content, digests | set_here),
     )
     files |= {each.path: Path(file) for each, file in prepared.values() if file}
     done, total = 0, sum(path.stat().st_size for path in files.values())

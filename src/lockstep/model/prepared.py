@@ -34,6 +34,8 @@ def prepared_input(
     name, origin, options = os.fspath(path), loading.origin, _through_json(options)
     if not loading.under_way or name in origin.prepared:
         raise ProgramError(f"call prepared_input({name!r}) once, while the program's file loads")
+    if origin.has_travelled and name not in origin.inputs:
+        name = _submitted_name(name, options)
     known = origin.earlier.inputs.get(name) if origin.earlier else None
     copy = origin.inputs.get(name)
     if known and known.prepared and known.prepared.options == options:
@@ -50,6 +52,17 @@ def prepared_input(
     described = Input(inside, size, digest.result(), prepared=Preparation(options, summary))
     origin.prepared[name] = described, scratch
     return Prepared(summary, scratch)
+
+
+def _submitted_name(name: str, options: Any) -> str:
+    """A path that is made from `__file__` begins otherwise on a node. Calls keep their order."""
+    origin = loading.origin
+    for other, known in origin.earlier.inputs.items() if origin.earlier else ():
+        is_alike = Path(other).is_absolute() and Path(other).name == Path(name).name
+        is_due = known.prepared and known.prepared.options == options
+        if is_alike and is_due and other not in origin.prepared:
+            return other
+    return name
 
 
 def _prepare(prepare: Callable[..., Any], source: Path, options: Any) -> tuple[Any, OpenFile]:

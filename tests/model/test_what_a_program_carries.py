@@ -1,0 +1,104 @@
+"""Nodes compute with the values that a program had where it was submitted."""
+
+import pytest
+
+from lockstep.client.packing import pack
+from tests.model.test_same_program_everywhere import on_a_node, python, unpack
+
+PARAMS = """
+import threading, types, lockstep
+RATE, TABLE, OBJECT = 1, {"rate": 0}, types.SimpleNamespace(rate=0)
+LOCK, HANDLE = threading.Lock(), None
+class Settings:
+    rate = 0
+@lockstep.task
+def rate(more=0):
+    return RATE + TABLE["rate"] + OBJECT.rate + Settings.rate + more
+program = lockstep.Program(
+    simulate=id, analyse=lambda step: step.publish("rate", rate()), partitions=1, steps=1
+)
+"""
+SCRIPT = """
+import pathlib, threading, params
+from tests.model.test_same_program_everywhere import unpack, pack
+file = pathlib.Path('params.py')
+edit = lambda old, new: file.write_text(file.read_text().replace(old, new))
+{}
+unpack(params.program, pathlib.Path("node"))
+print(pack(params.program).manifest.other_files)
+"""
+
+
+def submitted(folder, change):
+    (folder / "params.py").write_text(PARAMS)
+    root = __file__.rpartition("/tests/")[0]
+    return python(folder, "-c", f"import sys; sys.path.append({root!r})" + SCRIPT.format(change))
+
+
+@pytest.mark.parametrize(
+    ("change", "rate"),
+    [
+        ("params.RATE = 5", 5),
+        ("params.TABLE['rate'] = params.OBJECT.rate = 2; params.Settings.rate = 10", 15),
+        ("params.rate.function.__defaults__ = (3,); params.HANDLE = threading.Lock()", 4),
+        (
+            "edit('= 1,', '= 9,')",
+            1,
+        ),
+    ],
+)
+def test_what_a_script_sets_in_its_own_module_travels(tmp_path, change, rate):
+    submitted(tmp_path, change)
+    assert on_a_node(tmp_path / "node")["rate"] == rate
+
+
+def test_each_value_of_a_sweep_is_another_version(tmp_path):
+    first, same, other = (submitted(tmp_path, f"params.RATE = {rate}") for rate in (2, 2, 3))
+    assert first == same != other
+
+
+@pytest.mark.parametrize(
+    ("change", "error"),
+    [
+        ("params.RATE = threading.Lock()", "params.RATE was changed to a value that cannot travel"),
+        (
+            "edit('+ more', '- more')",
+            "has changed since it was imported",
+        ),
+    ],
+)
+def test_a_change_that_cannot_travel_is_refused(tmp_path, change, error):
+    with pytest.raises(AssertionError, match=error):
+        submitted(tmp_path, change)
+
+
+def test_the_variables_that_a_program_names_travel(tmp_path, monkeypatch):
+    (path := tmp_path / "main.py").write_text(
+        "import os, lockstep\n"
+        "found = [os.environ.get(each) for each in ('RATE', 'HEAT', 'TMPDIR', 'LAB_TOKEN')]\n"
+        "analyse = lambda step: step.publish('found', found)\n"
+        "program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)\n"
+    )
+    monkeypatch.setenv("RATE", "5"), monkeypatch.setenv("LAB_TOKEN", "mine")
+    unpack(path, tmp_path / "node")
+    version = pack(path).manifest.other_files
+    for name in ("RATE", "HEAT", "TMPDIR", "LAB_TOKEN"):
+        monkeypatch.setenv(name, there := str(tmp_path))
+    assert on_a_node(tmp_path / "node")["found"] == ["5", None, there, there]
+    assert pack(path).manifest.other_files != version
+
+
+def test_a_prepared_input_may_be_named_from_the_programs_file(tmp_path):
+    for name in ("z", "a"):
+        (tmp_path / "study" / name).mkdir(parents=True)
+        (tmp_path / "study" / name / "start.txt").write_text(name)
+    (path := tmp_path / "study/main.py").write_text(
+        "import pathlib, lockstep\n"
+        "paths = [pathlib.Path(__file__).parent / each / 'start.txt' for each in 'za']\n"
+        "read = lambda source, target: source.read_text()\n"
+        "found = [lockstep.prepared_input(each, read).summary for each in paths]\n"
+        "analyse = lambda step: step.publish('found', found)\n"
+        "program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)\n"
+    )
+    unpack(path, tmp_path / "node")
+    assert on_a_node(tmp_path / "node")["found"] == ["z", "a"]
