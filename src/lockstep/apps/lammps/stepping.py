@@ -146,7 +146,8 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
         while is_last and not replica.may_stop_early and live.advance():
             _run_one_step(live, replica, None)  # Its length depends on its results.
         pieces = [*before.get("backlog", ()), *instance.files.take_pieces()]
-        is_between_runs, seen, state = live.cursor.run is None, live.seen, [None, None]
+        is_between_runs, seen = live.cursor.run is None, live.seen
+        state: list[Any] = [None, None]
         if not is_between_runs or any(live.cursor.pending):
             may_end = replica.survey.may_be_shorter or step + 1 >= replica.survey.steps
             may_end &= is_between_runs or live.has_halted
