@@ -87,6 +87,10 @@ RIGHT = {
     "a threshold on a kept result": f"{NVE}; compute e all pe/atom; run 10; "
     "variable mean equal $(pe/atoms); variable up atom c_e-v_mean; "
     "dump d all custom 5 a.dump id; dump_modify d thresh v_up > 0; run 10",
+    "a temperature that a last frame makes LAMMPS compute again": f"{NVE}; variable a atom temp; "
+    "dump d all custom 10 a.dump id; dump e all custom 20 b.dump id v_a; variable i loop 4; "
+    'label a; run 5; velocity all scale ${i}00; print "$(temp)" append t.txt; next i; '
+    "jump SELF a; run 5",
     "a running mean": f"{NVE}; variable mean equal 0; variable i loop 30; label again; run 1; "
     "variable mean equal ${mean}+($(temp)-${mean})/$i; next i; jump SELF again; "
     'print "${mean}" file mean.txt',

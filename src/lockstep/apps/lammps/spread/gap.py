@@ -51,7 +51,11 @@ class Gap:
         self._minimised: tuple[int, float] | None = None  # The least and the last timestep then.
         self._witnesses: list[tuple[int, str]] = []
         self._dumps, reopening = [*defined.dumps.values()], []
+        self._last_frame: str | None = None
         for name, dump in defined.dumps.items():
+            if dump.written_at == player.instance.timestep and dump.words[4:]:
+                computed = [word for word in dump.words[4:] if word[:2] in ("c_", "v_")]
+                self._last_frame = " ".join([dump.words[0], *computed])
             more = ["append", "yes"]
             if dump.written_at is not None:
                 more += ["first", "no", "delay", str(player.instance.timestep + 1)]
@@ -315,6 +319,7 @@ class Gap:
             made := self._defined.handover(self.handed_over, self.groups, used + thermo, commands)
         )
         made.row_bytes, made.witnesses = self.row_bytes, self._witnesses
+        made.last_frame = self._last_frame if self.changed_by else None
         self._defined.stretch(made, self._runs[-1])
         return made if self.changes_atoms else None
 

@@ -27,6 +27,7 @@ from lockstep.apps.md.snapshot import System
 ATOMS_MAX = 4_000_000
 _CLEARANCE = 1e-4  # LAMMPS keeps an `s` face off the atoms by so much of the box's first length.
 _INSIDE = 1e-9  # Of the box's length.
+_SCRATCH = "lockstep.frame"
 _MOVING = re.compile(r"fix \S+ \S+ (?!setforce|addforce|print)")
 
 Fill = Callable[[str], str]
@@ -153,6 +154,8 @@ def _perform(
             player.execute(["run", "0", "post", "no"])  # Computes need the forces and the tallies.
         if lammps.extract_global("dt") != values["dt"]:  # `fix dt/reset` was not due.
             lammps.command(f"timestep {values['dt']!r}")
+        if handover.last_frame:
+            _after_frame(instance, *handover.last_frame.split())
         for command in handover.commands:
             player.interpret(Line("", 0, fill(command)))
     except Exception as error:
@@ -162,6 +165,14 @@ def _perform(
         raise ProgramError(f"{handover.line}: at timestep {values['timestep']}: {gist}") from None
     if (count := lammps.get_natoms()) != values["atoms"]:
         raise ProgramError(f"{handover.line}: LAMMPS has lost {values['atoms'] - count} atoms")
+
+
+def _after_frame(instance: Instance, group: str, *columns: str) -> None:
+    """A compute keeps its value between runs, unless a dump that came later has not used it."""
+    instance.lammps.clearstep_compute()
+    if columns:
+        instance.lammps.command(f"write_dump {group} custom {_SCRATCH} {' '.join(columns)}")
+        instance.files.remove(_SCRATCH)
 
 
 def _sides(values: Values) -> dict[str, list[float]]:

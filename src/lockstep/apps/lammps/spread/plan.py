@@ -93,6 +93,7 @@ class Handover(Struct, tag=True):
     appends: bool = False  # To a dump's file, unless it `opens_at` this timestep.
     opens_at: int | None = None
     stretches: dict[str, Any] = {}  # Of the run's `fix deform`, in the keys of md.
+    last_frame: str | None = None  # The group and computed columns of a dump that ended the run.
     witnesses: list[tuple[int, str]] = []  # For the trial, each after so many of the commands.
 
 

@@ -123,7 +123,9 @@ def _tried(handover: Handover) -> Handover:
     commands = [*map(_shortened, handover.commands), []]
     for place, command in reversed(handover.witnesses):
         commands[place].insert(0, command)
-    return msgspec.structs.replace(handover, commands=[*itertools.chain(*commands)])
+    return msgspec.structs.replace(
+        handover, commands=[*itertools.chain(*commands)], last_frame=None
+    )
 
 
 def _cut(lammps: Any, size: int, members: start.Members, kinds: NDArray[Any]) -> start.Members:
