@@ -3,6 +3,7 @@
 import pytest
 
 from lockstep.client.packing import pack
+from lockstep.errors import ProgramError
 from tests.model.test_same_program_everywhere import on_a_node, python, unpack
 
 PARAMS = """
@@ -72,6 +73,19 @@ def test_a_change_that_cannot_travel_is_refused(tmp_path, change, error):
         submitted(tmp_path, change)
 
 
+def test_a_scripts_cached_function_travels(tmp_path):
+    script = (
+        "import functools, lockstep\n"
+        "@functools.cache\n"
+        "def ways(n): return 1 if n < 2 else ways(n - 1) + ways(n - 2)\n"
+        "count = lockstep.task(lambda: ways(50))\n"
+        "analyse = lambda step: step.publish('ways', count())\n"
+        "params.program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)"
+    )
+    submitted(tmp_path, script)
+    assert on_a_node(tmp_path / "node")["ways"] == 20365011074
+
+
 def test_the_variables_that_a_program_names_travel(tmp_path, monkeypatch):
     (path := tmp_path / "main.py").write_text(
         "import os, lockstep\n"
@@ -86,6 +100,21 @@ def test_the_variables_that_a_program_names_travel(tmp_path, monkeypatch):
         monkeypatch.setenv(name, there := str(tmp_path))
     assert on_a_node(tmp_path / "node")["found"] == ["5", None, there, there]
     assert pack(path).manifest.other_files != version
+
+
+@pytest.mark.parametrize("call", ["input_file('start')", "prepared_input('start', lambda *_: 0)"])
+def test_a_linked_program_takes_no_input_that_may_be_either_of_two(tmp_path, call):
+    (tmp_path / "main.py").write_text(
+        f"import lockstep; lockstep.{call}\n"
+        "program = lockstep.Program(simulate=id, analyse=id, partitions=1, steps=1)"
+    )
+    (tmp_path / "start").write_text("shared")
+    (link := tmp_path / "case/main.py").parent.mkdir()
+    link.symlink_to("../main.py")
+    assert [*pack(link).manifest.inputs] == ["start"]
+    (tmp_path / "case/start").write_text("its own")
+    with pytest.raises(ProgramError, match=r"may mean .*case/start or .*start, which differ"):
+        pack(link)
 
 
 def test_a_prepared_input_may_be_named_from_the_programs_file(tmp_path):

@@ -34,8 +34,8 @@ def short_repeats(step):
     return x
 
 def sweep(step):
-    first = step.receive("end", 0) if step.partition else 0.0
-    last = step.repeat(25, lambda x, turn: use(x, step.broadcast(make(turn))), first)
+    first = step.receive("end", 0) if step.partition else 1.0
+    last = step.repeat(25, lambda x, turn: use(x, step.broadcast(make(x))), first)
     if step.partition == 0:
         step.send("end", last, 1)
     return last
@@ -51,7 +51,7 @@ program = lockstep.Program(
 
 @pytest.mark.parametrize(
     ("name", "expected"),
-    [("stream", [0, 11175]), ("short_repeats", [300, 300]), ("sweep", [300, 600])],
+    [("stream", [0, 11175]), ("short_repeats", [300, 300]), ("sweep", [2**25, 2**26 - 1])],
 )
 def test_it_ends_without_a_recovery(tmp_path, monkeypatch, name, expected):
     monkeypatch.setattr(local, "block_memory_bytes", lambda: 200_000_000)

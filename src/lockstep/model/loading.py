@@ -1,5 +1,6 @@
 """Finds the program in a Python file, a run file, a script or a pickle, and notes what it reads."""
 
+import filecmp
 import importlib
 import importlib.util
 import os
@@ -34,6 +35,7 @@ class _Origin:
     earlier: Manifest | None = None
     prepared: dict[str, tuple[Input, OpenFile | None]] = field(default_factory=dict)
     has_travelled: bool = False
+    named_in: Path = field(default_factory=Path)  # Not `folder` if the program's file is a link.
 
 
 origin = _Origin()
@@ -110,6 +112,12 @@ def find(folder: Path, name: str) -> Path:
     if not found.is_file():
         problem = "is not a file" if found.exists() else "does not exist"
         raise ProgramError(f"the input file {name} {problem} (looked for {found})")
+    other = (origin.named_in if under_way else folder) / Path(name).expanduser()
+    if other.is_file() and not (other.samefile(found) or filecmp.cmp(other, found, shallow=False)):
+        raise ProgramError(
+            f"the program's file is a link, so {name} may mean {other} or {found}, which differ: "
+            "run a copy of the file for the first, or the link's target for the second"
+        )
     return found
 
 
@@ -134,7 +142,7 @@ def load(
     if not path.is_file():
         raise ProgramError(f"{path} does not exist")
     origin = _Origin(place_of(path).parent, dict(inputs or {}), earlier=earlier)
-    origin.has_travelled = inputs is not None
+    origin.has_travelled, origin.named_in = inputs is not None, path.parent.resolve()
     if inputs is None:
         afresh.begin(path, origin.folder)
     elif str(origin.folder) not in sys.path:

@@ -1,7 +1,9 @@
 """cloudpickle, except that functions keep their file's name, which a traceback needs."""
 
+import functools
 import importlib
 import io
+import sys
 from collections import ChainMap
 from collections.abc import Callable, Container
 from types import CodeType, FunctionType
@@ -10,6 +12,7 @@ from typing import Any
 import cloudpickle
 
 _PLAIN = b"!"
+_CACHED = type(functools.cache(id))  # It pickles by its name, even where that leads nowhere.
 _OWN, *_OTHERS = cloudpickle.Pickler.dispatch_table.maps
 
 
@@ -24,11 +27,26 @@ def _make_code(make: Callable[..., CodeType], arguments: tuple[Any, ...], file: 
 _REDUCERS = ChainMap(_OWN | {CodeType: _reduce_code}, *_OTHERS)
 
 
+def _cached(function: Callable[..., Any], parameters: dict[str, Any]) -> Callable[..., Any]:
+    """Stored bundles name this function."""
+    return functools.lru_cache(parameters["maxsize"], parameters["typed"])(function)
+
+
+def _has_name(value: Any) -> bool:
+    """Whether another process can import it."""
+    found = sys.modules.get(value.__module__)
+    for part in getattr(value, "__qualname__", "").split("."):
+        found = getattr(found, part, None)
+    return found is value and value.__module__ != "__main__"
+
+
 class NamingPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> Any:
         # NumPy imports some classes' modules late, and cloudpickle would copy such a class whole.
         if isinstance(value, type) and str(value.__module__).startswith("numpy."):
             importlib.import_module(value.__module__)
+        if type(value) is _CACHED and not _has_name(value):
+            return _cached, (value.__wrapped__, value.cache_parameters())
         return super().reducer_override(value)
 
 
