@@ -8,6 +8,7 @@ from lockstep.durable import write_private
 from lockstep.file_system import LOCAL
 from lockstep.net.authority import Authority
 from lockstep.protocol.client import Revoke
+from lockstep.protocol.serials import earlier_serials
 from lockstep.vault.util.files import Register
 
 _WISH = "revoking-"
@@ -26,7 +27,8 @@ def exchange(authority: Authority, leader: Leader, known: Collection[str]) -> No
     """`known` is the leader's list. Either side may have been restored from a backup."""
     authority.revoke(known)
     for wish in authority.folder.glob(f"{_WISH}*"):
-        authority.revoke([authority.next_serial(wish.name.removeprefix(_WISH))])
+        name = wish.name.removeprefix(_WISH)
+        authority.revoke([authority.next_serial(name), earlier_serials(name)])
         wish.unlink(missing_ok=True)
     for serial in sorted(authority.revoked().difference(known)):
         leader.call(Revoke(serial))

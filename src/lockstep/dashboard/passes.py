@@ -16,6 +16,7 @@ from msgspec import Struct
 from lockstep.errors import LockstepError
 from lockstep.net.authority import read_identity
 from lockstep.net.credentials import Credential, Role
+from lockstep.protocol.serials import is_revoked
 
 PASS_FORMAT = 1
 DAYS_MAX = 366
@@ -62,7 +63,7 @@ class Gate:
         if secrets.compare_digest(token, self.own_pass):
             return self._starter
         user, serial, expires_at = self._verified(token)
-        if serial in revoked:
+        if is_revoked(user, serial, revoked):
             raise Denied("The credential behind this link has been revoked.")
         if time.time() > expires_at:
             raise Denied("This login link has expired.")

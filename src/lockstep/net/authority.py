@@ -2,7 +2,6 @@
 
 import contextlib
 import datetime
-import hashlib
 import ipaddress
 import itertools
 import re
@@ -17,11 +16,11 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from lockstep.durable import write_private
 from lockstep.errors import LockstepError
-from lockstep.net.credentials import Identity, Role
+from lockstep.net.credentials import PEOPLE, Identity, Role
+from lockstep.protocol.serials import serial_of
 
 NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.@-]{0,63}")
 _SERIAL = re.compile(r"[0-9A-F]{2,40}")
-PEOPLE = (Role.ADMIN, Role.USER)
 
 # No clock, however wrong, may lock a machine out. Credentials end by revocation.
 _SINCE = datetime.datetime(1950, 1, 1, tzinfo=datetime.UTC)
@@ -78,20 +77,15 @@ class Authority:
         return [each for role in PEOPLE for each in self.issued(role)]
 
     def next_serial(self, name: str) -> str:
-        """A person's first serial that is not revoked.
-
-        Serials follow from the name, so that a folder which was restored from a backup can revoke
-        a credential that it has forgotten.
-        """
+        """A person's first serial that is not revoked."""
         root, revoked = self._members.certificate.fingerprint(hashes.SHA256()).hex(), self.revoked()
-        digests = (hashlib.sha256(f"{root} {name} {n}".encode()) for n in itertools.count())
-        serials = (f"4{each.hexdigest()[:39]}".upper() for each in digests)  # Positive, 20 bytes.
+        serials = (serial_of(root, name, number) for number in itertools.count())
         return next(serial for serial in serials if serial not in revoked)
 
     def revoke(self, serials: Collection[str]) -> None:
         """Frees their names for new credentials. Only a leader can stop them from working."""
         for identity in self.people():
-            if identity.serial in serials:
+            if identity.is_revoked(serials):
                 path = self.path(identity.role, identity.name)
                 write_private(self.folder / f"revoked-{identity.serial}.pem", path.read_bytes())
                 path.unlink()

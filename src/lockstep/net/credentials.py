@@ -7,12 +7,14 @@ the only one that etcd trusts, since etcd admits every certificate of a trusted 
 
 import re
 import ssl
+from collections.abc import Container
 from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
 from typing import Any
 
 from lockstep.errors import LockstepError
+from lockstep.protocol import serials
 
 _CERTIFICATE = re.compile(r"-----BEGIN CERTIFICATE-----.+?-----END CERTIFICATE-----", re.DOTALL)
 _NO_ROLE = "the other side's certificate names no role"
@@ -26,11 +28,19 @@ class Role(StrEnum):
     ETCD = "etcd"
 
 
+PEOPLE = (Role.ADMIN, Role.USER)
+
+
 @dataclass(frozen=True)
 class Identity:
     role: Role
     name: str
     serial: str  # Upper-case hexadecimal. Revocation goes by it.
+
+    def is_revoked(self, revoked: Container[str]) -> bool:
+        if self.role in PEOPLE:
+            return serials.is_revoked(self.name, self.serial, revoked)
+        return self.serial in revoked
 
 
 class WrongPeer(ConnectionError):

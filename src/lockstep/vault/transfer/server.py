@@ -58,7 +58,7 @@ class Server:
         """Ends links of revoked credentials, and streams of a frozen sender that is fenced."""
         with self._lock:
             for visit in self._visits:
-                if visit.peer.serial in self._revoked or visit.is_stale():
+                if visit.peer.is_revoked(self._revoked) or visit.is_stale():
                     visit.wire.abort()
 
     def _accept(self) -> None:
@@ -106,7 +106,7 @@ class Server:
             visit.wire.stream.set_timeout(None)
 
     def _check(self, peer: Identity) -> None:
-        if peer.serial in self._revoked:
+        if peer.is_revoked(self._revoked):
             raise LockstepError(f"the credential of {peer.name} has been revoked")
         if peer.role is Role.NODE:
             return

@@ -18,7 +18,7 @@ from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.runs import edits
 from lockstep.controller.core.runs.coordinator import Coordinator, Edit
 from lockstep.controller.core.runs.registry import RunRegistry
-from lockstep.protocol import client
+from lockstep.protocol import client, serials
 from lockstep.protocol.client import Delete, NotNow, Refused, RunStatus
 from lockstep.protocol.record import Phase, RunRecord
 
@@ -64,7 +64,7 @@ class ClientApi:
         self._survey: tuple[float, client.ClusterStatus] | None = None
 
     def on_request(self, link: LinkId, user: User, request: client.Request, now: float) -> None:
-        if user.serial in self._settings.revoked:
+        if self._is_revoked(user):
             self._reply(link, Refused("this credential has been revoked"))
         elif self._docket.may_be_behind(now):
             self._reply(link, NotNow("the nodes have yet to say which runs they know"))
@@ -207,10 +207,12 @@ class ClientApi:
     def _administered(self, link: LinkId, now: float) -> None:
         self._survey = None
         self._reply(link, self._cluster_status(now))
-        revoked = self._settings.revoked
         self._office.out.extend(
-            Close(each) for each in self._watchers if self._users[each].serial in revoked
+            Close(each) for each in self._watchers if self._is_revoked(self._users[each])
         )
+
+    def _is_revoked(self, user: User) -> bool:
+        return serials.is_revoked(user.name, user.serial, self._settings.revoked)
 
     def _status(self, run: Coordinator, now: float) -> RunStatus:
         return statuses.of_run(run, self._roster, now)
