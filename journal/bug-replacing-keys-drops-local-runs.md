@@ -6,6 +6,8 @@
 
 **Cause.** A cluster on one machine keeps its nodes' data in the state folder, which the manual said to move away.
 
-**Fix.** The manual says to move only `authority/` there. The data stays where it is, since moving it would break `--state` as the one folder of such a cluster. So moving the whole folder still takes the runs along.
+**First attempt.** The manual said to move only `authority/`. Whoever followed the earlier manual still lost the runs.
 
-**Test.** `test_a_cluster_on_one_machine_keeps_its_runs_when_its_keys_are_replaced` in `tests/client/test_fetching_truly.py`.
+**Fix.** The data lies beside the state folder, and a start moves it there with one rename. The ledger stays behind, and is rebuilt from the nodes. To move such a cluster now takes both folders, and a start refuses a state folder that has left its runs behind.
+
+**Test.** `tests/launch/test_local_data.py`.

@@ -71,19 +71,6 @@ def test_a_cluster_on_one_machine_keeps_its_runs_when_its_keys_are_replaced(tmp_
             lockstep.connect(tmp_path / "old.pem").status()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a cluster on one machine keeps its nodes' data in its state folder",
-)
-def test_a_cluster_on_one_machine_keeps_its_runs_when_its_state_folder_is_moved(tmp_path):
-    with running(tmp_path / "state", 2):
-        run = finished(lockstep.connect(), model(tmp_path, 1, 2))
-    (tmp_path / "state").rename(tmp_path / "leaked")
-    with running(tmp_path / "state", 2):
-        assert [each.id for each in lockstep.connect().runs()] == [run.id]
-
-
 @pytest.mark.parametrize("steps", [3, 4, 6])
 def test_a_branch_does_not_take_the_folder_of_the_run_that_went_on(cluster, tmp_path, steps):
     saved, out = tmp_path / "saved", tmp_path / "out"

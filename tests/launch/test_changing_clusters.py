@@ -7,13 +7,19 @@ import subprocess
 import sys
 
 import pytest
+from cryptography import x509
 
 import lockstep as api
+from lockstep.client import access
+from lockstep.client.leader import Leader
 from lockstep.cluster import admin, launch
 from lockstep.cluster.machine import machine_name
 from lockstep.cluster.supervisor import lockstep_command
+from lockstep.dashboard import passes
 from lockstep.errors import LockstepError
 from lockstep.net.authority import Authority
+from lockstep.net.credentials import Credential
+from lockstep.net.vault_client import VaultClient
 from tests.launch.rig import alive, lockstep, processes_in, refusal, synthetic
 from tests.launch.test_hosts import cluster_file
 from tests.ledger.rig import Etcd
@@ -56,6 +62,23 @@ def test_a_third_host_joins_two_that_run(tmp_path, etcd_program):
         lockstep("cluster", "stop", file)
         eventually(lambda: not alive(everything))
         assert not (tmp_path / "other").exists()
+
+
+def test_a_restored_state_folder_stops_and_erases_the_hosts_that_it_has_forgotten(
+    tmp_path, etcd_program
+):
+    with cluster_file(tmp_path, "abc", "stand_in = true\ncontrol = ['a']") as file:
+        with_c, record = leave_out_c(file), tmp_path / "lab.state/launch.json"
+        lockstep("cluster", "start", file)
+        backup = record.read_bytes()
+        file.write_text(with_c)
+        lockstep("cluster", "start", file)
+        record.write_bytes(backup)
+        assert "could not stop c (" in refusal("cluster", "stop", "--state", record.parent)
+        everything = processes_in(tmp_path / "data")
+        lockstep("cluster", "stop", file, "--erase")
+        eventually(lambda: not alive(everything))
+        assert not list(tmp_path.glob("data/*"))
 
 
 def test_a_host_that_has_left_neither_fails_a_stop_nor_loses_another_clusters_data(
@@ -185,16 +208,32 @@ def test_a_restored_state_folder_revokes_the_credentials_that_it_has_forgotten(t
     assert "revoked" in refusal("list", "--cluster=ada-3.pem")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its serial was a random one")
 def test_a_restored_state_folder_revokes_a_forgotten_credential_of_an_earlier_release(
     tmp_path, local, monkeypatch
 ):
-    monkeypatch.setattr(Authority, "next_serial", lambda *_: "1234")
-    admin.add_user(tmp_path / "state", "bob", tmp_path / "bob-1.pem")
+    monkeypatch.setattr(Authority, "next_serial", lambda *_: f"{x509.random_serial_number():X}")
+    for name in ("ada", "bob"):
+        admin.add_user(tmp_path / "state", name, tmp_path / f"{name}-1.pem")
     (tmp_path / "state/authority/user-bob.pem").unlink()
     lockstep("user", "add", "bob")
     lockstep("user", "revoke", "bob")
-    assert "revoked" in lockstep("list", "--cluster=bob-1.pem", check=False).stderr
+    assert "revoked" in refusal("list", "--cluster=bob-1.pem")
+    lockstep("user", "add", "bob", "--out=bob-2.pem")
+    for name in ("ada-1", "bob-2"):
+        lockstep("list", f"--cluster={name}.pem")
+
+    status, old = Leader(access.find()).survey(), Credential("bob-1.pem")
+    with pytest.raises(passes.Denied, match="revoked"):
+        passes.Gate(old).admit(passes.sign(old, 1), status.revoked)
+
+    def is_refused():
+        try:
+            with VaultClient(old, status.nodes[0].member) as vault:
+                next(vault.follow_copies("any-run", 0))
+        except LockstepError as error:
+            return "revoked" in str(error)
+
+    eventually(is_refused)
 
 
 def test_a_container_is_on_the_machine_of_its_host():

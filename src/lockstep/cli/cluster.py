@@ -121,7 +121,7 @@ def stop(file: Path | None, slurm: bool, state: Path | None, erase: bool) -> Non
     if slurm and state is None:
         use_own_ids()
     state = state or launch.state_folder(file, slurm)
-    stopped = launch.stop(state, erase, _warn)
+    stopped = launch.stop(state, erase, _warn, file=file)
     click.echo(
         "The cluster is stopped." if stopped else f"No running cluster was started from {state}."
     )
@@ -168,7 +168,7 @@ def sbatch() -> None:
 @click.option(
     "--give-up-copies",
     is_flag=True,
-    help="Compute published steps again if their copies are out of reach, also with other results.",
+    help="Compute saved steps again if their copies are out of reach, also with other results.",
 )
 @_data
 @_interface

@@ -24,10 +24,7 @@ _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 @contextlib.contextmanager
 def claim(folder: Path) -> Iterator[None]:
     """Keeps every other launcher out of the folder. An error is left there for `trouble`."""
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    if folder.stat().st_uid != os.geteuid():
-        raise LockstepError(f"{folder} belongs to another account, which could read its keys")
-    folder.chmod(folder.stat().st_mode & ~0o077)  # It may have been there before.
+    make_private(folder)
     with (folder / "lock").open("a") as lock:
         # Whoever asks for the holder takes the lock for an instant.
         if not _until(lambda: _try_lock(lock.fileno(), fcntl.LOCK_EX, folder), 0.2):
@@ -43,6 +40,13 @@ def claim(folder: Path) -> Iterator[None]:
             with contextlib.suppress(OSError):
                 (folder / FAILURE).write_text(str(error))
             raise
+
+
+def make_private(folder: Path) -> None:
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if folder.stat().st_uid != os.geteuid():
+        raise LockstepError(f"{folder} belongs to another account, which could read its files")
+    folder.chmod(folder.stat().st_mode & ~0o077)  # It may have been there before.
 
 
 def holder(folder: Path) -> int | None:

@@ -11,7 +11,6 @@ Each has a state folder on the operator's machine:
 import contextlib
 import logging
 import os
-import shutil
 import time
 from collections.abc import Callable, Collection
 from pathlib import Path
@@ -21,7 +20,15 @@ from msgspec import structs
 
 from lockstep.client import access
 from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
-from lockstep.cluster import allocation, daemon, launch_record, probe, remote, revocations
+from lockstep.cluster import (
+    allocation,
+    daemon,
+    launch_record,
+    local_data,
+    probe,
+    remote,
+    revocations,
+)
 from lockstep.cluster.admin import ACCESS_FILE, exchange_revocations, forget_others, suspend
 from lockstep.cluster.hosts import ClusterFile, Share, divide, read_cluster_file
 from lockstep.cluster.launch_record import Launch, recall
@@ -40,6 +47,7 @@ START_S = 120.0
 _INQUIRE_EVERY_S = 5.0
 _STRAGGLER_S = 60.0
 _NOT_JOINED = "its node has not joined"
+_NOT_KNOWN = "the state folder does not know it: name a cluster file that has it"
 _REACH_S = 5.0
 
 Warn = Callable[[str], None]
@@ -160,6 +168,7 @@ def run_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> Non
         ports = (first, second)
     cluster = LocalCluster(state, nodes, cores, virtual, ports=ports)
     with daemon.claim(state):
+        local_data.link(state)
         revoked = Authority(state / "authority").revoked()
         for folder in {
             *cluster.folders.glob("node-*/"),
@@ -171,10 +180,21 @@ def run_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> Non
         daemon.watch(state, cluster.check)
 
 
-def stop(state: Path, erase: bool = False, warn: Warn = log.warning, rest: bool = True) -> bool:
-    """False if no cluster was started there. Its runs go on at the next start, unless erased."""
+def stop(
+    state: Path,
+    erase: bool = False,
+    warn: Warn = log.warning,
+    rest: bool = True,
+    file: Path | None = None,
+) -> bool:
+    """False if no cluster was started there. Its runs go on at the next start, unless erased.
+
+    A state folder from a backup may have forgotten hosts, which the cluster's `file` has.
+    """
     if (launch := recall(state)) is None:
         return _stop_unlaunched(state, erase, warn)
+    forgotten = _forgotten(launch, state, file, warn)
+    running = set() if launch.slurm else _running_nodes(state)
     own = [each for each in launch.shares if each.name in launch.cluster.hosts]
     control = [each for each in own if Role.CONTROLLER in each.credentials]
     rest = rest and not erase
@@ -183,11 +203,20 @@ def stop(state: Path, erase: bool = False, warn: Warn = log.warning, rest: bool 
     elif rest and (launch.running(control) or _answers(state)):
         _bring_to_rest(state, warn)
     awake = [each for each in launch.shares if each in own or each.name not in launch.stopped]
+    missed = forgotten.act(forgotten.shares, "stop")
     if erase and launch.cluster.ledger:
         launch.act(awake, "stop")
         _erase_ledger(launch, control)
     failed = launch.act(launch.shares if erase else awake, "erase" if erase else "stop")
-    if former := {name: failed.pop(name) for name in set(failed) - set(launch.cluster.hosts)}:
+    if erase:
+        missed |= forgotten.act([s for s in forgotten.shares if s.name not in missed], "erase")
+    running -= {each.name for each in (*launch.shares, *forgotten.shares)} - set(missed)
+    failed |= {name: missed.pop(name, _NOT_KNOWN) for name in sorted(running)}
+    if missed:
+        warn(f"Of the hosts that were not started from here, this did not reach {_list(missed)}.")
+    if former := {
+        name: failed.pop(name) for name in set(failed) - {*launch.cluster.hosts, *running}
+    }:
         warn(f"Of the hosts that have left the file, this did not reach {_list(former)}.")
     if launch.slurm and len(failed) < len(own):
         if failed:
@@ -216,6 +245,26 @@ def _names(nodes: int) -> set[str]:
     return {f"node-{number:03}" for number in range(nodes)}
 
 
+def _forgotten(launch: Launch, state: Path, file: Path | None, warn: Warn) -> Launch:
+    """The hosts and data folders that the file has, and the record of the last start has not."""
+    try:
+        cluster = read_cluster_file(file) if file and file.exists() else None
+        shares = divide(cluster, Authority(state / "authority")) if cluster else []
+    except LockstepError as error:
+        warn(f"Only the hosts that were started from {state} are stopped, as {error}.")
+        cluster, shares = None, []
+    known = {(each.name, each.data) for each in launch.shares}
+    return Launch(cluster or launch.cluster, [s for s in shares if (s.name, s.data) not in known])
+
+
+def _running_nodes(state: Path) -> set[str]:
+    with contextlib.suppress(LockstepError):
+        if _answers(state):
+            nodes = Leader(access.find(state / ACCESS_FILE), _REACH_S).survey().nodes
+            return {each.member.name for each in nodes if each.state != "silent"}
+    return set()
+
+
 def _stop_unlaunched(state: Path, erase: bool, warn: Warn) -> bool:
     """A cluster on this machine, or one whose hosts were started without SSH."""
     is_local = daemon.holder(state) is not None
@@ -228,7 +277,7 @@ def _stop_unlaunched(state: Path, erase: bool, warn: Warn) -> bool:
         raise LockstepError(f"the hosts were started without SSH, and still run: {advice}{soon}")
     was_running = daemon.stop(state)
     if erase and (state / "ledger.sqlite").exists():
-        shutil.rmtree(state / "nodes", ignore_errors=True)
+        local_data.erase(state)
         for path in state.glob("ledger.sqlite*"):
             path.unlink()
     return was_running

@@ -1,0 +1,56 @@
+"""A cluster on one machine keeps its runs when its state folder, with the keys, is replaced."""
+
+import shutil
+
+import pytest
+
+import lockstep
+from lockstep.cluster import launch, local_data
+from tests.client.test_shared_cluster import running
+from tests.launch.rig import synthetic
+
+
+def steps_on(state, run):
+    launch.start_local(state, 2, 1, virtual=True)
+    try:
+        return [each["step"] for each in lockstep.connect(state / "access.pem").run(run.id)]
+    finally:
+        launch.stop(state)
+
+
+def test_the_runs_outlast_the_state_folder(tmp_path):
+    with running(state := tmp_path / "state", 2):  # With its data inside, like earlier releases.
+        (run := lockstep.connect().submit(synthetic(tmp_path / "a.toml", 2))).wait()
+    assert steps_on(state, run) == [0, 1]
+    leaked = state.rename(tmp_path / "leaked")
+    launch.stop(leaked, erase=True)
+    shutil.rmtree(leaked)
+    assert steps_on(state, run) == [0, 1]
+    launch.stop(state, erase=True)
+    assert not list(tmp_path.glob("state.nodes/*"))
+
+
+def test_a_moved_state_folder_does_not_start_without_its_runs(tmp_path):
+    (tmp_path / "old/nodes/node-000").mkdir(parents=True)
+    local_data.link(tmp_path / "old")
+    new = (tmp_path / "old").rename(tmp_path / "new")
+    with pytest.raises(lockstep.LockstepError, match="move that folder to"):
+        local_data.link(new)
+    (tmp_path / "old.nodes").rename(tmp_path / "new.nodes")
+    local_data.link(new)
+    assert (new / "nodes/node-000").is_dir()
+
+
+def test_a_backup_with_runs_of_its_own_replaces_none(tmp_path):
+    for name in ("state/nodes/node-000", "state.nodes/node-000"):
+        (tmp_path / name).mkdir(parents=True)
+    with pytest.raises(lockstep.LockstepError, match="move one of them away"):
+        local_data.link(tmp_path / "state")
+
+
+def test_a_link_of_the_operators_own_stays(tmp_path):
+    for name in ("state", "disk"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "state/nodes").symlink_to(tmp_path / "disk")
+    local_data.link(tmp_path / "state")
+    assert (tmp_path / "state/nodes").readlink() == tmp_path / "disk"
