@@ -15,8 +15,8 @@ def lines_in(folder):
 
 
 class Batch:
-    def __init__(self, folder, is_exact=False):
-        self._is_exact = is_exact
+    def __init__(self, folder, is_exact=False, partitions=6):
+        self._is_exact, self._partitions = is_exact, partitions
         self.script, self.program = folder / "job.sbatch", folder / "job.toml"
         self.out, self.data, self.log = folder / "my out", folder / "scratch", folder / "log"
         self.checkpoints = folder / "my out.checkpoints"
@@ -24,7 +24,7 @@ class Batch:
         self.note_the_end()
 
     def command(self, steps, *options):
-        synthetic(self.program, steps)
+        synthetic(self.program, steps, partitions=self._partitions)
         exact = f"deterministic = {json.dumps(self._is_exact)}\n"
         self.program.write_text(exact + self.program.read_text())
         return [self.script, self.program, self.out, "--data", self.data, *options]

@@ -70,9 +70,9 @@ def alive(processes):
     return found
 
 
-def synthetic(path, steps, cost_s=0.02):
+def synthetic(path, steps, cost_s=0.02, partitions=6):
     path.write_text(
-        f'app = "synthetic"\nmode = "sleep"\nsteps = {steps}\npartitions = 6\n'
+        f'app = "synthetic"\nmode = "sleep"\nsteps = {steps}\npartitions = {partitions}\n'
         f"[sim]\ncost = {cost_s}\n[analysis]\ncost = 0.005\n[piece]\nbytes = 10000\n"
     )
     return path

@@ -14,7 +14,7 @@ import psutil
 import pytest
 
 from lockstep import connect
-from lockstep.cluster import ending, job, probe
+from lockstep.cluster import ending, escort, probe
 from lockstep.node.cpus import usable_cpus
 from tests.launch.batch import Batch
 from tests.launch.rig import alive, lockstep, processes_in, refusal, reserve_ports
@@ -298,8 +298,8 @@ def test_a_silent_host_is_given_up_only_once_slurm_has_taken_it_out_of_the_job(s
 def test_a_job_that_cannot_go_on_gives_its_hosts_back(site, lost, code, said):
     """The ledger of two hosts is on the first."""
     batch = Batch(site)
-    impatient = "from lockstep import cli, cluster; import lockstep.cluster.job; "
-    impatient += "cluster.job._STUCK_S = 15; cli.main()"
+    impatient = "from lockstep import cli, cluster; import lockstep.cluster.escort; "
+    impatient += "cluster.escort._STUCK_S = 15; cli.main()"
     arguments = ["cluster", "job", *batch.command(100_000, "--stand-in")[1:]]
     with batch.log.open("w") as log:
         process = subprocess.Popen(
@@ -341,5 +341,5 @@ def test_a_job_says_when_its_data_is_only_in_memory(site):
 
 @pytest.mark.parametrize("took_s", [0, 0.5, 3, 6, 60, 300])
 def test_the_default_period_loses_at_most_15_minutes(took_s):
-    assert job.period_s(took_s) + took_s <= 15 * 60
-    assert took_s > 6 or took_s / job.period_s(took_s) <= 0.01
+    assert escort.period_s(took_s) + took_s <= 15 * 60
+    assert took_s > 6 or took_s / escort.period_s(took_s) <= 0.01

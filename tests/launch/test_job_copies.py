@@ -7,9 +7,11 @@ import signal
 import subprocess
 from types import SimpleNamespace
 
+import psutil
 import pytest
 
-from lockstep.cluster import job, slurm, starts
+from lockstep import connect
+from lockstep.cluster import escort, slurm, starts, takeover
 from lockstep.cluster.left_data import Left
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.errors import LockstepError
@@ -18,10 +20,12 @@ from lockstep.protocol.record import Phase
 from tests.launch.batch import Batch
 from tests.launch.rig import lockstep, processes_in
 from tests.launch.test_batch_job import (
+    SINFO,
     begin,
     describe_job,
     kill,
     kill_after_more_steps,
+    kill_host,
     pytestmark,
     site,
 )
@@ -34,8 +38,8 @@ import os, pathlib, time
 import lockstep
 
 @lockstep.task
-def draw(before):
-    return before[-8:] + os.urandom(8)
+def draw(before, number):
+    return before[-8:] + (b"%8d" % number if number < {exact_steps} else os.urandom(8))
 
 @lockstep.task
 def report(number, heads):
@@ -51,7 +55,7 @@ def start(step):
     step.save("head", bytes(8))
 
 def simulate(step):
-    step.save("head", draw(step.previous("head")))
+    step.save("head", draw(step.previous("head"), step.number))
 
 def analyse(step):
     step.publish("heads", report(step.number, step.gather(step.snapshot("head"))))
@@ -62,13 +66,22 @@ program = lockstep.Program(
 """
 
 
-def run_chain(batch, *options, fails_at=None, steps=12):
+def write_chain(site, fails_at, steps=12, exact_steps=0):
+    text = CHAIN.format(fails_at=fails_at, steps=steps, site=str(site), exact_steps=exact_steps)
+    (program := site / "chain.py").write_text(text)
+    return program
+
+
+def run_chain(batch, *options, fails_at=None, steps=12, exact_steps=0):
     """Always under one job id, as in an allocation of `salloc`."""
-    (program := batch.out.with_name("chain.py")).write_text(
-        CHAIN.format(fails_at=fails_at, steps=steps, site=str(batch.out.parent))
-    )
+    program = write_chain(batch.out.parent, fails_at, steps, exact_steps)
     command = ["cluster", "job", program, batch.out, "--data", batch.data, "--stand-in"]
     return lockstep(*command, *options, check=False)
+
+
+def seen(site):
+    """The saved steps that any job has noted."""
+    return {step for each in starts.earlier(site / "my out.jobs") for step in each.seen().snapshots}
 
 
 def test_an_error_in_the_analysis_costs_no_saved_step(site):
@@ -92,24 +105,16 @@ def test_saved_steps_are_dropped_for_another_program_or_by_an_order(site):
     assert "begins at step 0" in run_chain(batch, "--give-up-copies", fails_at=3).stdout
 
 
-def test_a_takeover_that_hangs_in_the_earlier_program_goes_on_with_the_mended_one(
-    site, monkeypatch
-):
+def test_a_takeover_that_hangs_in_the_earlier_program_goes_on_with_the_mended_one(site):
     batch, hang = Batch(site), "(number == 3 and time.sleep(1e6) or None)"
-    (program := site / "chain.py").write_text(CHAIN.format(fails_at=hang, steps=12, site=str(site)))
+    program = write_chain(site, hang)
     command = ["cluster", "job", program, batch.out, "--data", batch.data, "--stand-in"]
     with subprocess.Popen([*lockstep_command(), *command]) as process:
-        eventually(lambda: len(batch.lines()) == 3 or process.poll() is not None, 240)
+        # On one core, the task that hangs may also hold up the steps before its own.
+        eventually(lambda: (batch.lines() and 3 in seen(site)) or process.poll() is not None, 240)
         kill(processes_in(site))
     before = batch.lines()
-    (site / "sitecustomize.py").write_text(
-        "import sys\n"
-        "if 'job' in sys.orig_argv:\n"
-        "    from lockstep.cluster import job\n"
-        "    job._MEND_AFTER_S = 2\n"
-    )
-    monkeypatch.setenv("PYTHONPATH", str(site), prepend=":")
-    assert run_chain(batch).returncode == 0 and batch.lines()[:3] == before
+    assert run_chain(batch).returncode == 0 and batch.lines()[: len(before)] == before
 
 
 def test_the_copies_of_a_job_that_wrote_no_note_count_too(site, monkeypatch):
@@ -132,6 +137,13 @@ def test_the_next_job_fetches_a_last_snapshot_that_did_not_arrive(site):
     assert done.returncode == 0, done.stdout + done.stderr
     assert (snapshots / "step-000011.snapshot").exists() and batch.lines() == before
     assert batch.checkpointed()[0] == 11 and "has all 12 steps" in run_chain(batch).stdout
+
+
+def show_idle_hosts(site, *names):
+    states = "".join(f"{name} idle\\n" for name in names)
+    (site / "bin/sinfo").write_text(
+        f'#!/bin/sh\ncase "$*" in *--states*) printf "{states}" ;; *) {SINFO} ;; esac\n'
+    )
 
 
 def end_after(batch, process, words):
@@ -176,10 +188,7 @@ def test_no_result_is_replaced_while_another_host_may_have_its_step(site, monkey
     before = batch.lines()
 
     monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4,n5")
-    (site / "bin/sinfo").write_text(
-        '#!/bin/sh\ncase "$*" in *--states*) printf "n1 idle\\nn2 idle\\nn3 mixed\\n" ;;\n'
-        '*) echo "$SLURM_JOB_NODELIST" | tr , "\\n" | sed -E "s/n(.)/& 127.0.0.\\1/" ;; esac\n'
-    )
+    show_idle_hosts(site, "n1", "n2", "n3")
     describe_job(site, Restarts=1)
     assert begin(batch, 100_000, restarts=1).wait(240) == 0, batch.said()
     id = os.environ["SLURM_JOB_ID"]
@@ -213,23 +222,94 @@ def test_other_hosts_go_on_with_the_same_results_or_by_an_order(site, monkeypatc
     assert "left on n1, n2 are no longer needed" in batch.said()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only published results are compared or waited for"
-)
-def test_other_hosts_do_not_simulate_a_saved_step_again_that_was_not_published(site, monkeypatch):
-    batch = Batch(site)
-    (fault := site / "fault").touch()
-    fails_at = f"(0 if os.path.exists({str(fault)!r}) else None)"
-    if "a typo" not in run_chain(batch, fails_at=fails_at).stderr:
-        pytest.fail("the first job did not get to its analysis")
+def fail_in_the_analysis(batch, step, **program):
+    """Returns the arguments with which `run_chain` has the same program, which then works."""
+    (fault := batch.out.with_name("fault")).touch()
+    program["fails_at"] = f"({step} if os.path.exists({str(fault)!r}) else None)"
+    assert "a typo" in run_chain(batch, **program).stderr
     fault.unlink()
+    return program
+
+
+@pytest.mark.parametrize("step", [0, 3])
+def test_other_hosts_do_not_replace_a_saved_step_that_was_not_published(site, monkeypatch, step):
+    """The published steps do come out the same."""
+    batch = Batch(site)
+    program = fail_in_the_analysis(batch, step, exact_steps=step)
     monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4")
-    assert run_chain(batch, fails_at=fails_at).returncode == 1
+    refused = run_chain(batch, **program)
+    assert refused.returncode == 1 and "comes out differently" in refused.stderr
+    assert len(batch.lines()) == step
+
+
+def test_saved_steps_that_come_out_the_same_need_no_order(site, monkeypatch):
+    batch = Batch(site)
+    program = fail_in_the_analysis(batch, 0, exact_steps=12)
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4")
+    done = run_chain(batch, **program)
+    assert "came out the same" in done.stdout and len(batch.lines()) == 12, done.stderr
+
+
+@pytest.mark.parametrize("exact_steps", [0, 12])
+def test_a_job_that_knows_no_step_beyond_its_checkpoint_compares_earlier_ones(
+    site, monkeypatch, exact_steps
+):
+    """Hosts go on saving steps that nobody hears of, once the job's first host has failed."""
+    batch = Batch(site)
+    for steps in (3, 6):
+        assert run_chain(batch, steps=steps, exact_steps=exact_steps).returncode == 0
+    run = json.loads((batch.out / "run.json").read_text())["run"]
+    starts.of_run(site / "my out.jobs", run).hold(["n3", "n4"])
+    done = run_chain(batch, exact_steps=exact_steps)
+    assert "computes steps 3 to 5 again" in done.stdout
+    assert (done.returncode, len(batch.lines())) == ((0, 12) if exact_steps else (1, 6))
+
+
+def test_a_job_asks_slurm_for_the_holders_before_it_computes_anything(site, monkeypatch):
+    batch = Batch(site)
+    program = fail_in_the_analysis(batch, 0, exact_steps=12)
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4")
+    show_idle_hosts(site, "n1", "n2")
+    describe_job(site)
+    asked = run_chain(batch, **program)
+    assert asked.returncode == 0 and "The cluster is up" not in asked.stdout, asked.stderr
+    assert (site / "requests").read_text().endswith("ReqNodeList=n1,n2\n")
+
+
+@pytest.mark.skipif(len(usable_cpus()) < 3, reason="needs three cores")
+@pytest.mark.parametrize("is_first_host", [False, True])
+def test_a_host_that_once_failed_gives_the_run_no_second_history(site, monkeypatch, is_first_host):
+    """Of one partition, its disk has every piece. A first host takes the job's process along."""
+    batch = Batch(site, partitions=1)
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
+    process = begin(batch, 100_000, "--checkpoint-every=1000")
+    eventually(lambda: batch.lines() or process.poll() is not None, 240)
+    [run] = connect(next(site.glob("my out.jobs/*/access.pem"))).runs()
+    failed = run.status().record.plan.layouts[-1].holders(0)[0]
+    if is_first_host:
+        kill([psutil.Process(process.pid)])
+        [state] = starts.earlier(site / "my out.jobs")
+        with monkeypatch.context() as first:
+            first.setenv("SLURMD_NODENAME", failed)
+            state.note_progress(run.status().record)
+    kill_host(site, failed, slurm_knows=False)
+    published = run.status().record.published
+    eventually(lambda: run.status().record.published > published + 8, 240)
+    results = list(run.results(follow=False))
+    kill(processes_in(site))
+    (site / f"{failed}-is-down").unlink()
+
+    monkeypatch.setenv("SLURM_JOB_NODELIST", f"{failed},n4")
+    assert begin(batch, 100_000, restarts=1).wait(240) == 1, batch.said()
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
+    process = begin(batch, 100_000, restarts=2)
+    end_after(batch, process, "goes on from")
+    assert list(map(json.loads, batch.lines()[: len(results)])) == results
 
 
 def test_a_takeover_waits_for_a_host_of_its_job_that_is_silent_for_a_while(site):
     (site / "n1-has-left").touch()
-    assert job._absence_check({"n1", "n2"})({"n1", "n2", "n3"}) == {"n1", "n3"}
+    assert takeover._absence_check({"n1", "n2"})({"n1", "n2", "n3"}) == {"n1", "n3"}
 
 
 def test_a_job_does_not_call_a_folder_with_missing_steps_complete(site):
@@ -264,8 +344,8 @@ def test_a_takeover_has_no_deadline_while_the_run_computes(monkeypatch):
         return SimpleNamespace(record=record, reason="a reason")
 
     now = [0.0]
-    monkeypatch.setattr(job, "time", SimpleNamespace(monotonic=lambda: now[0]))
-    check = job._progress_check()
+    monkeypatch.setattr(escort, "time", SimpleNamespace(monotonic=lambda: now[0]))
+    check = escort.progress_check()
     for now[0] in (0, 1000, 5000):
         check(status(Phase.RUNNING))
     now[0] += 601

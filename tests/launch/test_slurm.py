@@ -80,7 +80,8 @@ def test_jobs_go_on_after_a_preemption_a_cancel_and_a_failed_host(slurm, tmp_pat
     batch.note_the_end()
     steps = len(batch.lines()) + 10
     nodes = ["n1", "n2", "n3"] if len(usable_cpus()) >= 3 else ["n2", "n3"]
-    finish(submit(nodes, steps), "COMPLETED")
+    order = ["--give-up-copies"] * ("n1" not in nodes)  # For the step that only n1 may have.
+    finish(submit(nodes, steps, *order), "COMPLETED")
     assert batch.check_that_it_went_on() == [] and len(batch.lines()) == steps
     assert f"{len(nodes)} nodes" in batch.said()
     assert list(batch.data.glob("*/*")) == ([] if "n1" in nodes else kept)

@@ -41,7 +41,7 @@ class Allocation:
         probes = [
             probe.Probe(name=name, address=name, data=self.cluster.data, left=left)
             for name, each in self.left.items()
-            if each != Left()
+            if each != Left() or self.holders  # A takeover makes a folder on every host.
         ]
         remote.through_slurm(self.cluster, probes, "probe")
 

@@ -4,7 +4,7 @@
 # Runs FILE on the allocation, and writes its results to OUT, a folder that all hosts share.
 # It writes checkpoints to OUT.checkpoints while it runs, and one more before the time limit.
 # The same command, or a requeue, goes on from the newest, on any hosts and any number of them,
-# or from later steps that it finds on its hosts' disks.
+# or from later steps on its hosts' disks. After a kill, it may wait for the hosts with those.
 #
 #SBATCH --job-name=lockstep
 #SBATCH --nodes=2

@@ -80,9 +80,10 @@ class Start(Struct, frozen=True):
         """`hosts` replace its `--nodelist`. Slurm allows that as soon as the job is requeued."""
         if hosts is None:
             return remote.call(["scontrol", "requeue", self.job])[0]
-        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        handler = signal.signal(signal.SIGTERM, signal.SIG_IGN)
         wish = ["scontrol", "update", f"JobId={self.job}", f"ReqNodeList={','.join(hosts)}"]
         if not self.requeue():
+            signal.signal(signal.SIGTERM, handler)
             return False
         if not remote.call(wish)[0]:
             # After the loss of a host, Slurm may refuse until the job's last process has ended.

@@ -1,10 +1,12 @@
 """What each start of a batch job notes in its state folder, for the starts that come after it."""
 
 import itertools
+import os
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from msgspec import Struct, structs
@@ -14,9 +16,12 @@ from lockstep.cluster import launch_record
 from lockstep.cluster.hosts import read_share
 from lockstep.cluster.left_data import LeftData
 from lockstep.errors import LockstepError, check_format
+from lockstep.protocol.record import RunRecord
 
 NOTE_FORMAT = 1
+SAVED_FORMAT = 1
 _NOTE = "job.json"
+_SAVED = "saved.json"
 
 
 class Note(Struct, frozen=True, kw_only=True):
@@ -25,6 +30,18 @@ class Note(Struct, frozen=True, kw_only=True):
     run: str = ""
     holders: tuple[str, ...] = ()  # They may have steps of the run that no checkpoint has.
     asked_for: str = ""  # The job for which Slurm was asked for those hosts.
+
+
+class Seen(Struct, frozen=True, kw_only=True):
+    """How far a job saw its run get. The other hosts may go on when the `first_host` fails."""
+
+    format: int = SAVED_FORMAT
+    first_host: str = ""
+    attempt: int = 0
+    snapshots: dict[int, str] = {}  # By step: the digests of the last ones that were saved.
+
+
+T = TypeVar("T", Note, Seen)
 
 
 @dataclass
@@ -49,6 +66,23 @@ class State:
 
     def hold(self, holders: Iterable[str]) -> None:
         self.change(holders=tuple(sorted(holders)))
+
+    def seen(self) -> Seen:
+        return _load(self.path / _SAVED, Seen(), SAVED_FORMAT)
+
+    def note_progress(self, record: RunRecord) -> None:
+        """What is noted of a step stays, since a takeover's disks may be out of date."""
+        before, live = self.seen(), {each.step: each.digest.hex() for each in record.live}
+        kept = {
+            step: each for step, each in before.snapshots.items() if step >= min(live, default=0)
+        }
+        now = Seen(
+            first_host=os.environ.get("SLURMD_NODENAME", ""),
+            attempt=max(before.attempt, record.attempt),
+            snapshots=live | kept,
+        )
+        if now != before:
+            durable.replace_file(self.path / _SAVED, msgspec.json.encode(now))
 
 
 def earlier(jobs: Path) -> list[State]:
@@ -89,14 +123,18 @@ def left_data(jobs: Path, run: str) -> LeftData:
 
 
 def _read(state: Path) -> Note:
+    return _load(state / _NOTE, Note(jobs=str(state.parent)), NOTE_FORMAT)
+
+
+def _load(path: Path, default: T, format: int) -> T:
     try:
-        note = msgspec.json.decode((state / _NOTE).read_bytes(), type=Note)
+        found = msgspec.json.decode(path.read_bytes(), type=type(default))
     except FileNotFoundError:
-        return Note(jobs=str(state.parent))
+        return default
     except msgspec.DecodeError as error:
-        raise LockstepError(f"{state / _NOTE} is damaged ({error}): delete that file") from None
-    check_format(note.format, NOTE_FORMAT, state)
-    return note
+        raise LockstepError(f"{path} is damaged ({error}): delete that file") from None
+    check_format(found.format, format, path)
+    return found
 
 
 def _is_copy(state: State) -> bool:

@@ -6,30 +6,28 @@ a run that has ended, and can never give the current one a second history.
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
-import msgspec
-
-from lockstep.client import access, folder
+from lockstep.client import folder
+from lockstep.client.access import Access
 from lockstep.client.collect import Incomplete
 from lockstep.client.feed import Feed
 from lockstep.client.gaps import Missing
-from lockstep.client.leader import Leader
+from lockstep.client.leader import Leader, Unreachable
 from lockstep.client.output import Output
 from lockstep.client.packing import Packed
 from lockstep.client.remote import Cluster, Run
-from lockstep.cluster import admin
+from lockstep.cluster import admin, escort, remote
+from lockstep.cluster.origins import Checkpoints
+from lockstep.cluster.starts import Seen
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.protocol.client import RunStatus
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import Phase, RunRecord
+from lockstep.protocol.result import Result
 
-_LOOK_EVERY_S = 0.5
-LOST = "every copy of "
-
-Check = Callable[[RunStatus], None]
-"""Is called all through a wait, and may raise."""
+_OUT_OF_DATE = "the copies are out of date"
 
 
 class Lacking(LockstepError):
@@ -49,64 +47,108 @@ def unfinished_run(out: Path, packed: Packed) -> str:
 
 
 def bring_to_rest(
-    access_file: Path,
+    operator: Access,
     id: str,
+    packed: Packed,
     out: Path,
-    gone: Callable[[set[str]], set[str]],
-    mend: Callable[[Run], None],
-    check: Check,
-    mend_after_s: float,
+    hosts: set[str],
+    seen: Seen | None,
+    on_record: Callable[[RunRecord], None],
 ) -> Run:
-    """Returns the run once its saved steps are published, and in the folder.
+    """Returns the run once its saved steps are published.
 
-    `gone` picks the silent hosts that no wait brings back. `mend` resumes a run with the job's
-    own program: once it has failed, or has computed for `mend_after_s` without saving a step.
+    It goes on with the job's own program, whose change may be the cure for an error or a hang.
+    If holders are absent, disks that are behind what was `seen` must not begin a second history.
     """
-    operator = access.find(access_file)
-    cluster, given_up, mended = Cluster(Leader(operator)), set[str](), False
-    run = cluster.run(id)
-    try:
-        run.status()
-    except LockstepError as error:
-        if not str(error).startswith("there is no run"):
-            raise
-        raise Lacking("they have no record of the run") from None
-    place, moved_at = None, time.monotonic()
+    gone, check = _absence_check(hosts), escort.progress_check()
+    cluster, given_up, resumed = Cluster(Leader(operator)), set[str](), False
+    run, last = _find(cluster, id), folder.last_step(out)
     while True:
         record = (status := run.status()).record
+        if seen and (seen.attempt > record.attempt or last > record.last_credited):
+            raise Lacking(_OUT_OF_DATE)
+        on_record(record)
         present = {node.member.name for node in cluster.status().nodes if node.state != "silent"}
         for name in sorted(gone({*record.plan.member, *record.plan.away} - present - given_up)):
             admin.give_up(operator, name)
             given_up.add(name)
-        if place != (place := (record.phase, record.saved, record.published)):
-            moved_at = time.monotonic()
-        hangs = record.phase is Phase.RUNNING and time.monotonic() - moved_at > mend_after_s
-        if record.phase.active and (mended or not hangs):
+        is_outdated = record.phase is Phase.RUNNING and not _has_program(record, packed, out)
+        # Also without a mistake in the program: an earlier takeover may have had other hosts.
+        has_failed = record.phase is Phase.FAILED and not _is_forked(record)
+        if (is_outdated or has_failed) and not resumed and packed.manifest.steps > record.reach:
+            run.restart(packed, packed.spec())
+            resumed = True
+        elif record.phase.active:
             run.pause(wait=False)  # Each time, as a node may since have brought a later record.
-        elif hangs or (record.phase is Phase.FAILED and not (mended or _is_forked(record))):
-            # Also without a mistake in the program: an earlier takeover may have had other hosts.
-            mend(run)
-            mended = True
         elif record.phase.stopped:
             break
         check(status)
-        time.sleep(_LOOK_EVERY_S)
-    problem, last = record.error.partition("\n")[0], folder.last_step(out)
+        time.sleep(escort.LOOK_EVERY_S)
+    problem = record.error.partition("\n")[0]
     if record.rivals:
         raise LockstepError(problem)
     if record.phase is Phase.FAILED and (record.reach > record.published or record.reach < last):
-        if problem.startswith(LOST) or _is_forked(record):
+        if status.lost or _is_forked(record):
             raise Lacking(problem)
         raise RunFailed(record.error)
     if max(record.reach, record.published) < max(last, 0):
-        raise Lacking("the copies are out of date" if last >= 0 else "they have no saved step")
+        raise Lacking(_OUT_OF_DATE if last >= 0 else "they have no saved step")
+    return run
+
+
+def save(operator: Access, run: Run, checkpoints: Checkpoints, seen: Seen | None) -> Path:
+    """Brings the steps of a run at rest into the folder, and the last one into a checkpoint.
+
+    The run must have the snapshots that were `seen`, which absent hosts may hold.
+    """
+    leader, status, out = Leader(operator), run.status(), checkpoints.out
     try:
-        if not _follows(Leader(operator), run.status(), out):
-            raise Lacking("the copies are out of date")
+        if not (
+            _follows(leader, status, out)
+            and _shares(leader, status, seen.snapshots if seen else {})
+        ):
+            raise Lacking(_OUT_OF_DATE)
         run.fetch(out, allow_gaps=True)  # With the last snapshot, if the run has finished.
     except (Missing, Incomplete) as error:  # A checkpoint would leave that gap for good.
         raise Lacking(str(error).partition(". ")[0]) from None
+    try:
+        return checkpoints.write(run)
+    except LockstepError:
+        if (status := run.status()).lost:
+            raise Lacking(status.record.error) from None
+        raise
+
+
+def _find(cluster: Cluster, id: str) -> Run:
+    try:
+        (run := cluster.run(id)).status()  # Unlike the list, this waits for the nodes to tell.
+    except Unreachable:
+        raise
+    except LockstepError:
+        if any(each.id == id for each in cluster.runs()):
+            raise
+        raise Lacking("they have no record of the run") from None
     return run
+
+
+def _has_program(record: RunRecord, packed: Packed, out: Path) -> bool:
+    bundle, before = record.spec.bundle.hex(), folder.read_provenance(out)
+    manifests = {each.bundle: each.manifest for each in before.versions} if before else {}
+    return packed.is_same_program(bundle, manifests.get(bundle))
+
+
+def _absence_check(hosts: set[str]) -> Callable[[set[str]], set[str]]:
+    """Of the silent hosts, picks those that the job does not have. Its own may answer again."""
+    inquire_at = 0.0
+
+    def gone(silent: set[str]) -> set[str]:
+        nonlocal inquire_at
+        if silent & hosts and time.monotonic() >= inquire_at:
+            hosts.difference_update(remote.lost_to_slurm(silent & hosts))
+            inquire_at = time.monotonic() + escort.INQUIRE_AFTER_S
+        return silent - hosts
+
+    return gone
 
 
 def _follows(leader: Leader, status: RunStatus, out: Path) -> bool:
@@ -115,31 +157,19 @@ def _follows(leader: Leader, status: RunStatus, out: Path) -> bool:
         step, chain = output.next_step, output.chain
     if chain is None or status.record.published < step:
         return chain in (None, status.record.chain)
+    return _result(leader, status, step).previous == chain
+
+
+def _shares(leader: Leader, status: RunStatus, snapshots: Mapping[int, str]) -> bool:
+    if (step := max(snapshots, default=-1)) < status.record.first_result:
+        return True
+    is_published = step <= status.record.published
+    return is_published and _result(leader, status, step).snapshot.hex() == snapshots[step]
+
+
+def _result(leader: Leader, status: RunStatus, step: int) -> Result:
     with Feed(leader, status, step, None) as feed:
-        return next(filter(None, feed.batches(follow=False)))[0][0].previous == chain
-
-
-def first_difference(access_file: Path, id: str, out: Path, first: int, check: Check) -> int | None:
-    """Follows a run from step `first` to the folder's last, until their results differ."""
-    last, hashes = folder.last_step(out), {}
-    for line, _ in folder.lines_backwards(out / folder.SEALS) if first <= last else ():
-        if (step := folder.step_of(line)) is not None and step <= last:
-            if step < first:
-                break
-            hashes[step] = msgspec.json.decode(line, type=folder.Seal).hash
-    if not hashes:
-        return None
-    leader = Leader(access.find(access_file))
-    with Feed(leader, Run(leader, id).status(), first, None) as feed:
-        for batch in feed.batches(follow=True):
-            for result, digest in batch:
-                if hashes.get(result.step, digest.hex()) != digest.hex():
-                    return result.step
-                if result.step == last:
-                    return None
-            check(feed.status)
-    record = feed.status.record
-    raise RunFailed(record.error or f"run {id} is {record.phase} before step {last}")
+        return next(filter(None, feed.batches(follow=False)))[0][0]
 
 
 def _is_forked(record: RunRecord) -> bool:
