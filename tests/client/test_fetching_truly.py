@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.client import access, checkpoint, collect, folder, leader, stores
+from lockstep.client import access, checkpoint, collect, folder, inline, leader, stores
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.feed import Feed
 from lockstep.client.leader import Leader, Unreachable
@@ -349,3 +349,21 @@ def test_a_place_that_cannot_be_written_gives_an_error_of_lockstep(cluster, tmp_
     for write in (run.fetch, run.checkpoint, run.costs):
         with pytest.raises(lockstep.LockstepError, match="file/out"):
             write(tmp_path / "file/out")
+
+
+def test_no_checkpoint_gets_the_program_of_a_resume_that_came_meanwhile(cluster, tmp_path):
+    run = finished(cluster, model(tmp_path, 1, 2))
+    record = run.status().record
+    run.resume(model(tmp_path, 1, 4, gated=2))
+    with pytest.raises(lockstep.LockstepError, match="resumed with another program"):
+        checkpoint.write(Leader(access.find()), record, tmp_path / "saved", lambda step: None)
+    assert not checkpoint.saved_in(tmp_path / "saved")
+
+
+def test_an_inline_run_leaves_alone_the_folder_of_a_run_without_results(cluster, tmp_path):
+    run = cluster.submit(program := model(tmp_path, 1, 2, gated=0))
+    run.fetch(out := tmp_path / "out")
+    (tmp_path / "gate").touch()
+    with pytest.raises(lockstep.LockstepError, match="may have saved steps"):
+        list(inline.write_inline(program, out))
+    assert folder.read_provenance(out).run == run.id

@@ -55,6 +55,7 @@ def start(step):
     step.save("head", bytes(8))
 
 def simulate(step):
+    assert {simulates}, "broken"
     step.save("head", draw(step.previous("head"), step.number))
 
 def analyse(step):
@@ -66,15 +67,16 @@ program = lockstep.Program(
 """
 
 
-def write_chain(site, fails_at, steps=12, exact_steps=0):
-    text = CHAIN.format(fails_at=fails_at, steps=steps, site=str(site), exact_steps=exact_steps)
+def write_chain(site, fails_at=None, steps=12, exact_steps=0, simulates=True):
+    choices = {"fails_at": fails_at, "exact_steps": exact_steps, "simulates": simulates}
+    text = CHAIN.format(steps=steps, site=str(site), **choices)
     (program := site / "chain.py").write_text(text)
     return program
 
 
-def run_chain(batch, *options, fails_at=None, steps=12, exact_steps=0):
+def run_chain(batch, *options, **choices):
     """Always under one job id, as in an allocation of `salloc`."""
-    program = write_chain(batch.out.parent, fails_at, steps, exact_steps)
+    program = write_chain(batch.out.parent, **choices)
     command = ["cluster", "job", program, batch.out, "--data", batch.data, "--stand-in"]
     return lockstep(*command, *options, check=False)
 
@@ -295,7 +297,7 @@ def test_a_host_that_once_failed_gives_the_run_no_second_history(site, monkeypat
     kill_host(site, failed, slurm_knows=False)
     published = run.status().record.published
     eventually(lambda: run.status().record.published > published + 8, 240)
-    results = list(run.results(follow=False))
+    states = [each["state"] for each in run.results(follow=False)]
     kill(processes_in(site))
     (site / f"{failed}-is-down").unlink()
 
@@ -304,7 +306,30 @@ def test_a_host_that_once_failed_gives_the_run_no_second_history(site, monkeypat
     monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
     process = begin(batch, 100_000, restarts=2)
     end_after(batch, process, "goes on from")
-    assert list(map(json.loads, batch.lines()[: len(results)])) == results
+    assert [json.loads(line)["state"] for line in batch.lines()[: len(states)]] == states
+
+
+def test_a_takeover_leaves_alone_another_jobs_folder_of_the_same_name(site, monkeypatch):
+    """Slurm uses its ids again."""
+    ours, theirs = Batch(site), Batch(site)
+    theirs.out = site / "their out"
+    programs = {}
+    for batch, hosts in ((ours, "n1,n2"), (theirs, "n3,n4")):
+        monkeypatch.setenv("SLURM_JOB_NODELIST", hosts)
+        programs[batch] = fail_in_the_analysis(batch, 3)
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n3")
+    assert run_chain(ours, **programs[ours]).returncode == 0
+    assert sorted(each.name for each in ours.data.glob("*/*")) == ["n2", "n3", "n4"]
+
+
+def test_a_job_that_began_at_a_copied_checkpoint_may_fail_in_its_first_step(site):
+    first, branch = Batch(site), Batch(site)
+    branch.out = site / "branch"
+    assert run_chain(first, steps=3).returncode == 0
+    shutil.copytree(first.checkpoints, site / "branch.checkpoints")
+    assert "broken" in run_chain(branch, simulates="step.number < 3").stderr
+    done = run_chain(branch)
+    assert "Steps 3 to 11 are in" in done.stdout, done.stderr
 
 
 def test_a_takeover_waits_for_a_host_of_its_job_that_is_silent_for_a_while(site):

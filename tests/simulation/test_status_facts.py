@@ -40,6 +40,31 @@ def test_the_last_machine_says_whether_it_waits_for_a_second_one():
     assert not status_of(story).alone
 
 
+def test_a_forgotten_node_shows_its_risks_to_whoever_asks_for_it():
+    def ask(request):
+        replies = []
+
+        def script():
+            replies.append((yield from story.request(request)))
+
+        story.spawn(script())
+        story.run_until(lambda: replies)
+        return replies[0]
+
+    story = Story().reach(5)
+    ask(client.Pause(RUN))
+    story.run_until(lambda: story.record.phase is Phase.PAUSED)
+    for host in (holders := story.holders()):
+        host.stop()
+    story.wait(10)
+    ask(client.Unlist(names := [host.name for host in holders]))
+    for name in names * 2:
+        [node] = [each for each in ask(client.Survey(name)).nodes if each.member.name == name]
+        assert node.state == "silent" and node.at_risk
+        ask(client.Drain(name))  # The search that this begins used to hide the other node.
+        story.wait(0.5)
+
+
 def test_no_more_cores_are_busy_than_a_run_holds():
     story = Story(nodes=2).reach(5)
     accounts = run_of(story).accounts

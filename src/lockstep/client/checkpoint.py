@@ -200,7 +200,12 @@ def _write(
     draft = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=folder))
     try:
         shutil.copymode(folder, draft)
-        durable.write_file(draft / _BUNDLE, stores.download_bundle(leader, record.id).chunks())
+        if (packed := stores.download_bundle(leader, record.id)).digest != record.spec.bundle:
+            raise LockstepError(
+                f"run {record.id} was resumed with another program meanwhile, "
+                "so no checkpoint was written"
+            )
+        durable.write_file(draft / _BUNDLE, packed.chunks())
         _download(leader, record, origin.step, draft)
         Checkpoint(draft, head).copies()
         fields = msgspec.json.decode(msgspec.json.encode(head))

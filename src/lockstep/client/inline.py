@@ -32,6 +32,8 @@ from lockstep.worker.values import Heap
 
 Pieces = dict[int, dict[str, Blob]]
 
+_RUN = "inline"
+
 
 def run_inline(program: Program | str | os.PathLike[str]) -> Iterator[dict[str, Any]]:
     """Yields each step's published values, with a file's bytes in place of its path.
@@ -52,12 +54,17 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
     with Output(out) as output:
         if output.last:
             raise LockstepError(f"{out} holds results already: choose another output folder")
+        if output.provenance and output.provenance.run != _RUN:
+            raise LockstepError(
+                f"{out} belongs to run {output.provenance.run}, which may have saved steps to "
+                "go on from: choose another output folder, or leave out --out"
+            )
         program = loading.load(path)
         output.move_aside(0)  # Files that an earlier run left without their lines.
         identity = {str(name): str(value) for name, value in program.identity.items()}
         output.claim(
             Provenance(
-                run="inline",
+                run=_RUN,
                 name=run_name(path),
                 partitions=program.partitions,
                 steps=program.steps,

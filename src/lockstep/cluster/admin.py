@@ -13,7 +13,15 @@ from lockstep.cluster import revocations
 from lockstep.errors import LockstepError
 from lockstep.net.authority import Authority, read_identity
 from lockstep.net.credentials import Role
-from lockstep.protocol.client import ClusterStatus, Drain, RunStatus, Suspend, Unlist
+from lockstep.protocol.client import (
+    ClusterStatus,
+    Drain,
+    NodeStatus,
+    RunStatus,
+    Survey,
+    Suspend,
+    Unlist,
+)
 
 ACCESS_FILE = "access.pem"
 
@@ -106,7 +114,7 @@ def drain(
     A silent node may yet return, so runs go on waiting for it until `give_up`.
     """
     leader = Leader(operator)
-    known = {each.member.name: each for each in leader.survey().nodes}.get(node)
+    known = _status_of(leader, node)
     present = known is not None and known.state != "silent"
     leader.call(request := Drain(node, draining))
     if draining and known and known.at_risk:
@@ -134,7 +142,7 @@ def drain(
 def give_up(operator: Access, node: str) -> list[str]:
     """No run waits for a silent node from now on. Returns the runs and steps that this risks."""
     leader = Leader(operator)
-    known = {each.member.name: each for each in leader.survey().nodes}.get(node)
+    known = _status_of(leader, node)
     if known is not None and known.state != "silent":
         raise LockstepError(f"{node} is {known.state}, not silent: drain it without --give-up")
     leader.call(Drain(node, give_up=True))
@@ -170,6 +178,12 @@ def forget_others(leader: Leader, status: ClusterStatus, names: Collection[str])
         leader.call(Unlist(gone))
         return leader.survey()
     return status
+
+
+def _status_of(leader: Leader, node: str) -> NodeStatus | None:
+    status = leader.call(Survey(node))
+    assert isinstance(status, ClusterStatus)
+    return next((each for each in status.nodes if each.member.name == node), None)
 
 
 def _needs_a_machine(run: RunStatus) -> bool:

@@ -30,6 +30,14 @@ class Allocation:
     def searched(self) -> set[str]:
         return {name for name, each in self.left.items() if not each.in_use}
 
+    def on_left_data(self) -> ClusterFile:
+        """For a takeover. On another host, a folder of the holders' name may be another job's."""
+        host = {
+            name: structs.replace(each, data=self.holders.get(name))
+            for name, each in self.cluster.host.items()
+        }
+        return structs.replace(self.cluster, data=_unused(self.cluster.data), host=host)
+
     def without(self, names: Collection[str]) -> "Allocation":
         host = {name: each for name, each in self.cluster.host.items() if name not in names}
         left = {name: each for name, each in self.left.items() if name not in names}
@@ -78,5 +86,9 @@ def describe(
         hosts[name] = Host(address=address or answer.hostname)
     cluster.hosts, cluster.host = list(hosts), hosts
     if left is not None and any(answer.occupied for answer in found.answers.values()):
-        cluster.data += f"-{secrets.token_hex(4)}"
+        cluster.data = _unused(cluster.data)
     return Allocation(cluster, {name: answer.left for name, answer in found.answers.items()})
+
+
+def _unused(data: str) -> str:
+    return f"{data}-{secrets.token_hex(4)}"

@@ -17,8 +17,6 @@ from contextlib import closing, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from msgspec import structs
-
 from lockstep.client import access, continuing, folder, rewind, snapshots
 from lockstep.client.collect import Observer, require_finished
 from lockstep.client.leader import Leader, Unreachable
@@ -235,7 +233,7 @@ class Job:
         if (before := continuing.manifest_of(self.out)) and not self.accept_changed_inputs:
             continuing.require_same_inputs(before, packed.manifest)
         self.say(f"The job takes over the copies of run {id} on {few(list(hosts.holders))}.")
-        cluster = structs.replace(hosts.cluster, data=next(iter(hosts.holders.values())))
+        cluster = hosts.on_left_data()
         step, erase = Step(state, self.ending.ask), False
         holders = set(earlier.note.holders if earlier else ())
         hold = earlier.hold if earlier else lambda _: None

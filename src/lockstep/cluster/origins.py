@@ -82,7 +82,13 @@ class Checkpoints:
         return run, None, unused
 
     def _require_leads_to(self, origin: Checkpoint, jobs: Path) -> None:
-        if folder.last_step(self.out) < 0 and starts.of_run(jobs, origin.head.run):
+        before, step = folder.read_provenance(self.out), origin.head.origin.step
+        began_there = before is not None and before.first_step == step + 1
+        if (
+            folder.last_step(self.out) < 0
+            and not began_there
+            and starts.of_run(jobs, origin.head.run)
+        ):
             raise LockstepError(
                 f"{self.out} has lost the results that led to {origin.path}: put them back, "
                 f"or move {self.path} away to begin at step 0"
@@ -90,7 +96,6 @@ class Checkpoints:
         try:
             rewind.check(self.out, origin)
         except LockstepError:
-            step = origin.head.origin.step
             with Output(self.out) as output:
                 if output.hash_at(step) in (None, origin.head.origin.chain):
                     raise

@@ -2,7 +2,7 @@
 
 import itertools
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,7 +13,7 @@ from msgspec import Struct, structs
 
 from lockstep import durable
 from lockstep.cluster import launch_record
-from lockstep.cluster.hosts import read_share
+from lockstep.cluster.hosts import Share, read_share
 from lockstep.cluster.left_data import LeftData
 from lockstep.errors import LockstepError, check_format
 from lockstep.protocol.record import RunRecord
@@ -112,14 +112,19 @@ def chose_hosts(jobs: Path, job: str) -> bool:
 
 def left_data(jobs: Path, run: str) -> LeftData:
     """Where to look on each host. Their `$TMPDIR` may not have been this start's."""
-    shares = []
+    shares: list[Share] = []
     for state in earlier(jobs):
-        for hosts in (state.path / "hosts", state.path / "takeover" / "hosts"):
-            for path in hosts.glob("*.json"):
-                with suppress(LockstepError):  # Cut short by a power loss.
-                    shares.append(read_share(path.read_bytes()))
-                    break
-    return LeftData(sorted({each.data for each in shares}), [each.cluster for each in shares], run)
+        shares += itertools.islice(_shares_in(state.path), 1)  # They all have the same folder.
+        shares += _shares_in(state.path / "takeover")
+    return LeftData(
+        sorted({each.data for each in shares}), sorted({each.cluster for each in shares}), run
+    )
+
+
+def _shares_in(state: Path) -> Iterator[Share]:
+    for path in state.glob("hosts/*.json"):
+        with suppress(LockstepError):  # Cut short by a power loss.
+            yield read_share(path.read_bytes())
 
 
 def _read(state: Path) -> Note:

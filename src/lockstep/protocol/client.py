@@ -85,6 +85,8 @@ class Watch(Message, frozen=True):
 class Survey(Message, frozen=True):
     """Asks for a `ClusterStatus`."""
 
+    node: str = ""  # It is listed even if it was forgotten, as long as a run names it.
+
 
 class Drain(Message, frozen=True):
     """For an administrator: moves all work off a node, or takes it back into service."""

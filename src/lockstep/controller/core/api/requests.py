@@ -72,7 +72,7 @@ class ClientApi:
             reason = "no node is up to say whether the ledger is out of date"
             self._reply(link, NotNow(reason, leads=True))
         elif isinstance(request, client.Survey):
-            self._reply(link, self._cluster_status(now))
+            self._reply(link, self._listing(request.node, now))
         elif isinstance(request, client.Administration):
             self._administer(link, user, request, now)
         elif self._tombstones.is_recent(request.run):
@@ -216,6 +216,14 @@ class ClientApi:
 
     def _status(self, run: Coordinator, now: float) -> RunStatus:
         return statuses.of_run(run, self._roster, now)
+
+    def _listing(self, node: str, now: float) -> client.ClusterStatus:
+        status = self._cluster_status(now)
+        if not node or any(each.member.name == node for each in status.nodes):
+            return status
+        runs = [run for run in self._docket.runs.values() if run.exists]
+        unlisted = statuses.of_unlisted(node, self._roster, runs)
+        return structs.replace(status, nodes=[*status.nodes, *unlisted])
 
     def _cluster_status(self, now: float) -> client.ClusterStatus:
         if self._survey is None or now - self._survey[0] > _STATUS_EVERY_S:

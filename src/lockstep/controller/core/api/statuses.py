@@ -49,6 +49,13 @@ def of_nodes(
     return [_with_risks(n, roster, runs, known) if n.state == "silent" else n for n in nodes]
 
 
+def of_unlisted(name: str, roster: Membership, runs: list[Coordinator]) -> list[NodeStatus]:
+    """A node that was forgotten, if a run names it."""
+    named = [run.record.plan.member[name] for run in runs if name in run.record.plan.member]
+    nodes = [_absent(name, Known(each.machine, 0)) for each in named[:1]]
+    return [_with_risks(each, roster, runs, ()) for each in nodes]
+
+
 def _awaited(runs: list[Coordinator], roster: Membership) -> dict[str, Known]:
     """The ledger may have forgotten a node that a run waits for."""
     return {
