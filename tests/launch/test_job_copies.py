@@ -290,7 +290,7 @@ def test_a_host_that_once_failed_gives_the_run_no_second_history(site, monkeypat
     failed = run.status().record.plan.layouts[-1].holders(0)[0]
     if is_first_host:
         kill([psutil.Process(process.pid)])
-        [state] = starts.earlier(site / "my out.jobs")
+        state = starts.of_run(site / "my out.jobs", run.id)
         with monkeypatch.context() as first:
             first.setenv("SLURMD_NODENAME", failed)
             state.note_progress(run.status().record)
