@@ -19,7 +19,7 @@ from typing import Self
 import msgspec
 
 from lockstep import durable
-from lockstep.client import aside, data_link, folder
+from lockstep.client import aside, data_link, folder, linked_files
 from lockstep.client.aside import Aside
 from lockstep.client.folder import NamedGap, Provenance, Seal
 from lockstep.client.table import Table
@@ -76,6 +76,7 @@ class Output:
             self.provenance = folder.read_provenance(path)
             if self.provenance is None:
                 self._forget()  # `rm DIR/*` leaves the hidden folder of the run before.
+            linked_files.claim(path)
             self._drafts.mkdir(exist_ok=True)
             aside.finish(path)
             self._find_cursor()
@@ -300,8 +301,8 @@ class Output:
         if self.path.exists() and not self.path.is_dir():
             raise LockstepError(f"{self.path} is not a folder")
         for path in (self.path / name for name in (*_OURS, *folder.FILE_FOLDERS)):
-            ours = "step-*" if path.name == folder.SNAPSHOTS else "*"  # The name is a common one.
-            if any(path.glob(ours)) if path.is_dir() else path.exists() and path.stat().st_size:
+            is_file = path.is_file() and path.stat().st_size
+            if is_file or (path.is_dir() and linked_files.has_files(path)):
                 raise LockstepError(
                     f"{path} exists, and is not from a run that Lockstep knows: "
                     "choose another output folder"
