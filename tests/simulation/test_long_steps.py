@@ -70,13 +70,21 @@ def test_no_gap_between_results_is_much_longer_than_a_step(nodes, seed):
     assert np.diff(times).max() < 1.5 * STEP_S * nodes / (nodes - 1), np.diff(times)
 
 
-@pytest.mark.parametrize("phase_s", [0.2, 7])
-def test_a_healed_node_gets_a_wide_task_before_it_has_a_partition(phase_s):
-    world = World(0, (2,) * 4)
-    program = Program(4, 1000, lambda side, *_: (7, 0.1)[side], tasks=1, wide=True, all_wide=True)
-    world.submit(RUN, program, nodes_min=4)
+@pytest.mark.parametrize(
+    ("partitions", "step_s", "load_s", "phase_s"),
+    [(4, 7, 0, 0.2), (4, 7, 0, 7), (1, 10, 0, 9), (4, 13, 200, 9)],
+    ids=["early", "late", "none is left for it", "a program that loads slowly"],
+)
+def test_a_healed_node_gets_a_wide_task_before_it_has_a_partition(
+    partitions, step_s, load_s, phase_s
+):
+    world, costs_s = World(0, (2,) * 4), (step_s, 0.1)
+    program = Program(partitions, 1000, lambda side, *_: costs_s[side], 1, wide=True, all_wide=True)
+    world.submit(RUN, program, nodes_min=partitions)
     world.run_until(lambda: world.audit.published[RUN] >= 1, every_s=0.5)
-    host, others = world.hosts[3], [*world.controllers, *world.machines[:3]]
+    host = world.hosts[partitions - 1]
+    host.load_s = load_s or host.load_s
+    others = [*world.controllers, *(each for each in world.machines if each != host.machine)]
     pairs = [pair for each in others for pair in ((host.machine, each), (each, host.machine))]
     world.network.cut(pairs)
     world.run_until(lambda: world.audit.records[RUN].saved >= 4, limit_s=300)

@@ -74,6 +74,7 @@ class Run:
         self._ring = Ring()
         self._lookahead = MemoryWindow(hardware.memory_bytes)
         self._bundle = b""
+        self._returning = False  # The run went on without this node, and will take it back.
         self._load_crashes = 0  # Since the last result.
         self._altered_in: int | None = None  # The generation in which a block first changed.
         self._recorded_s = 0.0  # `busy_s` when the last record came.
@@ -94,6 +95,7 @@ class Run:
         old, self.record = self.record, record
         fresh = not self._ordered or record.generation != old.generation
         self._ordered = True
+        self._returning = self._me.name in record.plan.away and (fresh or self._returning)
         self.story.follow(record, now)
         self._out.append(AskVault(vault.KeepRecord(record)))
         if fresh or not record.phase.active:
@@ -379,7 +381,9 @@ class Run:
     def _manage_program(self) -> None:
         record = self.record
         needed = self.active and self._named() and self._me.name in record.plan.workers
-        if not (needed and self._bundle == record.spec.bundle):
+        # Loading it again could take longer than a node has to return to work.
+        kept = needed or (self.active and self._returning)
+        if not (kept and self._bundle == record.spec.bundle):
             self._stop_program()
         if self.program == "absent" and needed:
             self.program, self._bundle = "unpacking", record.spec.bundle

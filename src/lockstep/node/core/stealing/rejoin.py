@@ -33,6 +33,7 @@ class Rejoin:
         self._send = send
         self._crew: Sequence[str] = ()
         self._homeless = self._gives_wide = False
+        self._owed_wide: set[str] = set()  # Nodes that have been away since their last wide task.
         self._renew_at = 0.0
         self._lacking: list[Side] = []
         self._asks = 0
@@ -41,7 +42,8 @@ class Rejoin:
     def update(self, record: RunRecord) -> None:
         plan, is_new = record.plan, self._here not in self._crew
         self._crew = plan.crew
-        # A wide task may be dear to move, so it goes only to a node that is due a partition.
+        # A wide task may be dear to move, so a node that is due no partition gets only one.
+        self._owed_wide.update(plan.away)
         self._gives_wide = record.spec.partitions >= len(plan.crew)
         self._homeless = self._here in plan.crew and self._here not in plan.layouts[0].partitions_of
         if is_new or not self._homeless:
@@ -76,9 +78,14 @@ class Rejoin:
             lane = self._lanes[side]
             nodes[:] = [node for node in nodes if node in self._crew]  # Some may have left again.
             while nodes and isinstance(item := lane.claim_head(), OwnTask):
-                if (item.wide and not self._gives_wide) or item.job.builtin or item.taken_back:
+                for_any = self._gives_wide or not item.wide
+                node = next((each for each in nodes if for_any or each in self._owed_wide), None)
+                if node is None or item.job.builtin or item.taken_back:
                     break
                 lane.pop()
-                self._shipping.ship(nodes.pop(0), [item], now)
+                nodes.remove(node)
+                if item.wide:
+                    self._owed_wide.discard(node)
+                self._shipping.ship(node, [item], now)
             if not nodes:
                 del self.volunteers[side]
