@@ -53,8 +53,9 @@ def submit(
     The run needs no client. With --from, FILE may be left out: the checkpoint has the program.
     """
     origin = Checkpoint.find(choices["checkpoint"]) if out and choices["checkpoint"] else None
-    if out and origin:
+    if out:  # A refusal must leave no run behind.
         rewind.check(out, origin)
+    if origin:
         choices["checkpoint"] = origin.path
     with loading(file):
         run = connect(cluster).submit(file, **choices)

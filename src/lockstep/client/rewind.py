@@ -8,14 +8,19 @@ from lockstep.client.output import Output
 from lockstep.errors import LockstepError
 
 
-def check(out: Path, origin: Checkpoint) -> None:
-    """Refuses a folder whose results do not lead up to the checkpoint."""
-    step, chain = origin.head.origin.step, origin.head.origin.chain
+def check(out: Path, origin: Checkpoint | None) -> None:
+    """Refuses a folder whose results do not lead up to the checkpoint, or without one any."""
     with Output(out) as output:
         if output.last is None or output.provenance is None:
             return
         if output.provenance.local:
             raise LockstepError(f"{out} belongs to `lockstep run`: choose another folder")
+        if origin is None:
+            raise LockstepError(
+                f"{out} holds the results of run {output.provenance.run}: choose another folder, "
+                f"or go on with `lockstep fetch {output.provenance.run} --out {out} --follow`"
+            )
+        step, chain = origin.head.origin.step, origin.head.origin.chain
         if output.last.step < step:
             raise LockstepError(
                 f"{out} ends at step {output.last.step}, but {origin.path} goes on from step "
