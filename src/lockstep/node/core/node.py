@@ -14,6 +14,7 @@ from lockstep.node.core.effects import (
     Log,
     ProbePeer,
     ProbeSpeed,
+    SuspendProgram,
     ToController,
 )
 from lockstep.node.core.fencing import Follower
@@ -119,7 +120,7 @@ class Node:
             run.collect(now)
         lanes = self._open_lanes()
         if self._turns.suspended:
-            self._out += self._turns.resume()
+            self._out += [SuspendProgram(run, False) for run in self._turns.resume()]
             lanes = [lane for lane in lanes if self._turns.may_work(lane.tenant[0])]
         for run in self._live:
             if run.attempt:
@@ -202,7 +203,8 @@ class Node:
                 self._long_tasks.look(self.table, now),
                 now + self._hardware.unix_offset_s,
             )
-            self._out += self._turns.tick(self._open_lanes(), long_tasks, unix_s)
+            stuck = self._turns.tick(self._open_lanes(), long_tasks, unix_s)
+            self._out += [SuspendProgram(run, True) for run in stuck]
 
     def _on_control(self, controller: str, message: control.ToNode, now: float) -> None:
         if isinstance(message, control.Leading):

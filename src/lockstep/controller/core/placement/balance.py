@@ -10,13 +10,12 @@ import math
 import operator
 import statistics
 from collections import Counter, defaultdict, deque
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from lockstep.controller.core.placement.costs import Costs
 from lockstep.controller.core.placement.geometry import Geometry, Place
 
 _CLOCK_NOISE = 0.2
-_BENCH_BELOW, _RETURN_ABOVE = 0.35, 0.5  # Of the median speed.
 
 _GAIN_MIN = 0.03  # Of a step.
 _PATIENCE_STEPS, _PATIENCE_S = 0.1, 0.05  # So much must have been lost before anything moves.
@@ -41,16 +40,6 @@ def denoised(clocks: Mapping[str, float]) -> dict[str, float]:
     """Probes cannot tell like CPUs apart. A true difference still shows, as a cost."""
     usual = statistics.median_high(clocks.values())
     return {n: usual if abs(math.log(x / usual)) < _CLOCK_NOISE else x for n, x in clocks.items()}
-
-
-def too_slow(speeds: Mapping[str, float], before: Collection[str]) -> frozenset[str]:
-    """The nodes that get no partition: even one task of theirs would hold up every halo round."""
-    typical = statistics.median_high(speeds.values())
-    return frozenset(
-        name
-        for name, speed in speeds.items()
-        if speed < typical * (_RETURN_ABOVE if name in before else _BENCH_BELOW)
-    )
 
 
 class Balancer:

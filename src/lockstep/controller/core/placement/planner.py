@@ -8,6 +8,7 @@ from typing import Any
 from msgspec import structs
 
 from lockstep.controller.core.membership.nodes import Membership
+from lockstep.controller.core.membership.speeds import too_slow
 from lockstep.controller.core.placement import balance, home_pairs, memory
 from lockstep.controller.core.placement.costs import Costs
 from lockstep.controller.core.placement.geometry import Geometry
@@ -247,7 +248,7 @@ class Planner:
         self._clocks |= balance.denoised({name: node.report.clock for name, node in nodes.items()})
         speeds = {name: node.report.speed * self._clocks[name] for name, node in nodes.items()}
         if record.spec.policy.moves:
-            self._benched = self._spared(record, balance.too_slow(speeds, self._benched), crew)
+            self._benched = self._spared(record, too_slow(speeds, self._benched), crew)
         cores = {name: node.cores for name, node in nodes.items() if name not in self._benched}
         if not self._steers(record):  # An idle CPU says too little of its speed under load.
             return [1.0] * record.spec.partitions, cores
@@ -259,10 +260,11 @@ class Planner:
         self, record: RunRecord, slow: frozenset[str], crew: Sequence[str]
     ) -> frozenset[str]:
         """The slow nodes, if the others are known to hold the run without them."""
-        if (measured := self.costs.measured_bytes) is None:
+        measured, stated = self.costs.measured_bytes, record.spec.snapshot_bytes
+        if measured is None and not stated:
             return slow - record.plan.owners if record.phase is Phase.RUNNING else frozenset()
         room = sum(self._roster.up[name].hello.memory_bytes for name in crew if name not in slow)
-        nbytes = max(measured, record.spec.snapshot_bytes)
+        nbytes = max(measured or 0, stated)
         return slow if nbytes * SNAPSHOTS_IN_MEMORY <= room else frozenset()
 
     def _layout(

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from lockstep.controller.core.membership.nodes import NodeState
-from lockstep.controller.core.placement.balance import too_slow
+from lockstep.controller.core.membership.speeds import too_slow
 
 _WORTH_A_MOVE = 0.15  # Of a node's cores.
 

@@ -38,7 +38,8 @@ def refusal(record: RunRecord, nodes: Sequence[NodeState]) -> str:
     volumes = {node.report.disk.volume or node.member.name: node.report.disk for node in nodes}
     disk = sum(each.free_bytes for each in volumes.values())
     limits = [("memory", SNAPSHOTS_IN_MEMORY, memory)]
-    if record.reach < record.first_result:  # Later, its own copies take up some of the disk.
+    # Once it has run, its own copies take up some of the disk, even if no step was saved.
+    if record.reach < record.first_result and not record.programs:
         limits.append(("free disk", SNAPSHOTS_ON_DISK_MIN, disk))
     for what, count, there_is in limits:
         if size * count > there_is:

@@ -7,7 +7,6 @@ run on many nodes gets nowhere unless it has its turn on all of them at once.
 
 from collections.abc import Iterator, Sequence
 
-from lockstep.node.core.effects import SuspendProgram
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.ready_queue import ReadyQueue
 from lockstep.protocol.control import LongTask
@@ -28,8 +27,8 @@ class Turns:
 
     def tick(
         self, lanes: Sequence[ReadyQueue], long_tasks: Sequence[LongTask], unix_s: float
-    ) -> Iterator[SuspendProgram]:
-        """`lanes` are those of every run that has its program here."""
+    ) -> Iterator[str]:
+        """The runs to suspend. `lanes` are those of every run that has its program here."""
         table, runs = self._table, sorted({lane.tenant[0] for lane in lanes} | self.suspended)
         self._turn = turn = runs[int(unix_s / TURN_S) % len(runs)] if runs else None
         if turn is None:
@@ -45,12 +44,12 @@ class Turns:
         for task in stuck:
             self.suspended.add(task.run)
             table.suspend(task.run)
-            yield SuspendProgram(task.run, True)
+            yield task.run
 
-    def resume(self) -> Iterator[SuspendProgram]:
-        """Lets a run go on in its turn, and at once if it has no task left to suspend."""
+    def resume(self) -> Iterator[str]:
+        """The runs that go on: in their turn, and at once if no task of theirs is left."""
         for run in sorted(self.suspended):
             due = run == self._turn or not self._table.has_suspended(run)
             if due and self._table.resume(run):
                 self.suspended.remove(run)
-                yield SuspendProgram(run, False)
+                yield run
