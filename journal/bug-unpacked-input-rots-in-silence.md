@@ -6,6 +6,12 @@
 
 **Cause.** The vault trusted a folder for as long as its process lived.
 
-**Fix.** The vault keeps each file's digest, and compares them whenever the program starts. It also drops Python's bytecode then. When a program fails, the vault compares them again: a bad file costs a recovery with fresh files, and not the run. That excuse counts once, since a program may spoil its files itself. Each start reads the inputs once more. A file that rots while the program is loaded, and that a task then reads without failing, is still not noticed.
+**Fix.** The vault keeps each file's digest, and compares them whenever the program starts. It also drops Python's bytecode then. When a program fails, the vault compares them again: a bad file costs a recovery with fresh files, and not the run. That excuse counts once, since a program may spoil its files itself. Each start reads the inputs once more.
 
-**Test.** `test_an_unpacked_file_that_has_gone_bad_is_unpacked_again` and the one after it.
+That left a file that rots while the program is loaded. So a node now holds back each piece, carried state, result and returned output until a check that began after its task has passed. Halos do not wait, since their step needs the sender's piece too. Workers write no bytecode, which no digest covers.
+
+A copy in `/dev/shm` was rejected: it takes the inputs' size in memory, is small in containers, and outlives a killed node. File times were rejected, since rot does not change them.
+
+**Cost.** Each batch of copies, and of returned tasks, waits for one more exchange with the vault and one hash of the program's files from the page cache. Prepared inputs are left out after the first result. A program that keeps changing its own inputs now fails, and names the file.
+
+**Test.** `test_an_unpacked_file_that_has_gone_bad_is_unpacked_again` and the one after it, `tests/simulation/test_rotten_inputs.py` and `tests/faults/test_input_under_a_task.py`.

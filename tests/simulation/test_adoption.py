@@ -92,7 +92,7 @@ def test_a_drain_gives_a_silent_node_up_only_if_it_says_so():
     story = fast(nodes=5)
     silent, partner = story.holders()
     story.spawn(story.request(first := client.Drain(silent.name)))
-    story.run_until(lambda: story.leader.core.leader.roster.draining, every_s=0.001)
+    story.run_until(lambda: silent.name not in story.record.keepers, every_s=0.001)
     ahead_of_the_ledger(story)
     story.begin(faults.destroy_machine, 0, silent)
     story.begin(faults.kill_node, 0, partner)

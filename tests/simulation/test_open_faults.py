@@ -1,16 +1,12 @@
 """Faults that are known, and not mended. The README lists them."""
 
 import functools
-import os
-from pathlib import Path
 
 import pytest
 
 from tests.promises.history import Elected, Granted, of
 from tests.simulation import faults, resting
-from tests.simulation.disk import ROOT
 from tests.simulation.stories import RUN, Story
-from tests.simulation.users import BUNDLE_DIGEST
 
 open_fault = functools.partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -39,16 +35,6 @@ def test_a_restored_ledger_does_not_deny_results_that_were_seen():
     story.wait(15)
     [status] = resting.cluster_status(story).runs
     assert status.record.published >= 8 or status.incomplete
-
-
-@open_fault(reason="a program's files are checked only as it starts or fails")
-def test_an_input_that_rots_under_a_loaded_program_is_noticed():
-    story = Story(nodes=2, steps=999).reach(3)
-    generation, fs = story.record.generation, story.hosts[0].file_system()
-    path = Path(ROOT, "runs", RUN, "bundles", BUNDLE_DIGEST.hex(), "program.py")
-    with fs.open(path, os.O_RDWR) as file:
-        file.write_at(b"rot", 0)
-    assert story.reach(10).record.generation > generation
 
 
 @open_fault(reason="nothing shows that ledger and disks were put back together")

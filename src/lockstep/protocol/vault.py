@@ -81,6 +81,14 @@ class Unpack(Message):
     bundle: bytes
 
 
+class Verify(Message):
+    """Done if the files of that unpacking still have the bytes that were unpacked."""
+
+    run: str
+    bundle: bytes
+    unpacking: int
+
+
 class Check(Message):
     """Done once a small write, and all that began before it, have reached the disk.
 
@@ -127,6 +135,7 @@ Request = (
     | Load
     | Survey
     | Unpack
+    | Verify
     | Check
     | Append
     | Revoke
@@ -140,7 +149,7 @@ class Done(Message):
 class Cause(StrEnum):
     FENCED = "fenced"  # A later generation or record made the request pointless.
     DAMAGED = "damaged"  # The copy on this disk is missing or bad, or the disk gave an error.
-    ALTERED = "altered"  # A block in memory has changed since its checksum was taken.
+    ALTERED = "altered"  # A block in memory, or a program's file, has changed since it was made.
     UNREACHABLE = "unreachable"
     INVALID = "invalid"  # A bundle that no disk could unpack.
 
@@ -165,6 +174,7 @@ class Surveyed(Message):
 class Unpacked(Message):
     folder: str
     output_log: str  # Where the run's workers append what they print.
+    unpacking: int = 0  # It changes whenever the files are made anew.
 
 
 Reply = Done | Failed | Read | Surveyed | Unpacked

@@ -123,6 +123,10 @@ class Service:
                 threads.spawn(_survey, run(name), generation, respond)
             case messages.Unpack(name, bundle):
                 threads.spawn(lambda: respond(self._fetcher.unpack(run(name), bundle)))
+            case messages.Verify():
+                threads.spawn(
+                    _do_chores, [(functools.partial(_verify, run(request.run), request), respond)]
+                )
             case messages.Check(failure):
                 threads.spawn(_do_chores, [(lambda: self._check(failure), respond)])
             case messages.Append(name, log_name, data):
@@ -263,6 +267,12 @@ def _survey(run: Run, generation: int, respond: Respond) -> None:
     except OSError as error:
         fenced = rules.is_fenced(run.latest, generation)
         respond(FENCED if fenced else Failed(Cause.DAMAGED, str(error)))
+
+
+def _verify(run: Run, request: messages.Verify) -> Reply:
+    starting = run.latest is None or run.latest.published < 0
+    name = run.bundles.altered(request.bundle, request.unpacking, starting)
+    return Failed(Cause.ALTERED, f"{name} of the program changed on its disk") if name else Done()
 
 
 def _append(run: Run, name: str, data: bytes) -> Reply:

@@ -52,6 +52,7 @@ def serve(agent: socket.socket, folder: Path, mode: str, preload: bool) -> None:
 
 def _load(folder: Path) -> Program:
     os.chdir(bundle.entry_of(folder).parent)  # Users open a file beside it by its bare name.
+    sys.dont_write_bytecode = True  # No check covers it, and it would run in place of the source.
     program = bundle.load(folder)
     with bundle.users_errors():
         program.warm_up()

@@ -15,6 +15,7 @@ from lockstep.node.core.effects import CarryHalos, Effect, SettleAgain, ToPeer
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.idle_time import Waits
 from lockstep.node.core.replication.copies import Blobs, Copies
+from lockstep.node.core.replication.file_checks import FileChecks
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.migration import Handovers
 from lockstep.node.core.scheduling.chores import Chores
@@ -58,6 +59,7 @@ class Attempt:
         record: RunRecord,
         ring: Ring,
         lookahead: MemoryWindow,
+        checks: FileChecks,
         held: dict[Key, Copy],
         out: list[Effect],
         part_done: Callable[[Stage, int], None],
@@ -73,7 +75,7 @@ class Attempt:
         self.simulation = Pipeline(here, self.lanes[Side.SIMULATION], first, shifts)
         self.analysis = Pipeline(here, self.lanes[Side.ANALYSIS], record.published + 1, shifts)
         self.pipelines = (self.simulation, self.analysis)
-        self.copies = Copies(here, record, held, lookahead, out, self._stored, self._loaded)
+        self.copies = Copies(here, record, held, lookahead, checks, out, self._stored, self._loaded)
         self.handovers = Handovers(self.copies, self._send_reliably)
         self.shipping = Shipping(
             here, cores, hardware.memory_bytes, record, ring, self.lanes, self._send
@@ -89,6 +91,8 @@ class Attempt:
         self._here = here
         self._out = out
         self._part_done = part_done
+        self._checks = checks
+        self._returning: set[StolenTask] = set()  # Done, and waiting for a check.
         self._pieces: dict[tuple[int, int], Blobs] = {}  # By the step and partition they start.
         self._carries: dict[tuple[int, int], Blobs] = {}
         self._receipts: dict[int, Receipt] = {}
@@ -194,9 +198,8 @@ class Attempt:
             self.pipelines[item.lane.side].finish(item, reply.outputs, reply.usage)
         else:
             assert isinstance(item, StolenTask)
-            self.shipping.give_back(item, reply.outputs, reply.usage)
-            ended = self.analysis.computed_through() >= self.record.last_step
-            self.has_news |= ended and not self.shipping.guests  # No report may follow.
+            self._returning.add(item)
+            self._checks.after(functools.partial(self._give_back, item, reply))
 
     def collect(self, now: float) -> None:
         """Acts on what has happened on the board, whether through the agent or a worker."""
@@ -266,7 +269,7 @@ class Attempt:
     def stuck(self, lanes: list[ReadyQueue]) -> str | None:
         """When nothing here is queued, away or with the vault: what waits for what."""
         busy = self.copies.busy or self.shipping.away or self._unposted or self._chores
-        if busy or any(one.waiting for one in lanes if one.open):
+        if busy or self._checks.busy or any(one.waiting for one in lanes if one.open):
             return None
         # The analysis of a step that may not be saved yet waits for that, which is no stall.
         record = self.record
@@ -303,9 +306,16 @@ class Attempt:
                 assert all(self._owns(step, partition) for partition in stage.tallies)
         assert sum(lane.loan for lane in self.lanes) == 0, "a loan made cores"
         assert self.copies.requests >= 0, "the vault answered twice"
-        items = [*running, *(entry[2] for lane in self.lanes for entry in lane.heap)]
+        queued = (entry[2] for lane in self.lanes for entry in lane.heap)
+        items = [*running, *queued, *self._returning]
         if not self.board.broken:
             self.shipping.validate([item for item in items if item.lane in self.lanes])
+
+    def _give_back(self, guest: StolenTask, reply: Called) -> None:
+        self._returning.remove(guest)
+        self.shipping.give_back(guest, reply.outputs, reply.usage)
+        ended = self.analysis.computed_through() >= self.record.last_step
+        self.has_news |= ended and not self.shipping.guests  # No report may follow.
 
     def _awaits_placement(self) -> bool:
         """Whether only the saving of an earlier step keeps the simulation from going on."""

@@ -228,6 +228,8 @@ class Node:
                 self.runs[name].on_surveyed(generation, reply, now)
             case vault.Unpack(bundle=bundle):
                 self.runs[name].on_unpacked(bundle, reply)
+            case vault.Verify():
+                self.runs[name].on_verified(request, reply)
             case vault.Check(failure=failure) if failure:
                 self.runs[name].on_checked(failure, reply)
             case vault.Check():

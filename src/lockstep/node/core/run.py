@@ -19,6 +19,7 @@ from lockstep.node.core.effects import (
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.logs import RunLogs
 from lockstep.node.core.metrics.story import Story
+from lockstep.node.core.replication.file_checks import FileChecks
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.repair import Duplication, Rebuild
 from lockstep.node.core.scheduling.memo import Memo
@@ -75,6 +76,7 @@ class Run:
         self._lookahead = MemoryWindow(hardware.memory_bytes)
         self._bundle = b""
         self._returning = False  # The run went on without this node, and will take it back.
+        self._checks = FileChecks(out)
         self._load_crashes = 0  # Since the last result.
         self._altered_in: int | None = None  # The generation in which a block first changed.
         self._recorded_s = 0.0  # `busy_s` when the last record came.
@@ -101,12 +103,15 @@ class Run:
         if fresh or not record.phase.active:
             self.attempt, self._rebuild, self._surveyed, self._news = None, None, False, []
             self.board, self._failures = None, []
+            self._checks.end_attempt()
             self.busy_s = self.paused_s = 0.0
         if record.phase.stopped:
             self._altered_in = None
             self._lookahead = MemoryWindow(self._hardware.memory_bytes)
         if not record.phase.active or record.spec != old.spec:
             self.memo = Memo(self._hardware.memory_bytes)
+        if not record.phase.active or record.spec.bundle != old.spec.bundle:
+            self._checks.request = None
         self.memo.follow(record)
         self._recorded_s = self.busy_s
         if fresh:
@@ -128,6 +133,7 @@ class Run:
             self.attempt.collect(now)
             if self.memo.finish_some(self.attempt.pipelines):
                 self._out.append(SettleAgain())
+            self._checks.ask()
             if fault := self.attempt.board.fault:
                 self.fail(START, f"the run cannot go on on {self._me.name}: {fault}")
             elif self.attempt.board.broken:
@@ -236,7 +242,10 @@ class Run:
         if self.program != "unpacking" or bundle != self._bundle:
             return
         if isinstance(reply, vault.Unpacked):
-            self.program = "loading"
+            files = vault.Verify(self.record.id, bundle, reply.unpacking)
+            if self._checks.request not in (None, files):
+                self._distrust_files()
+            self.program, self._checks.request = "loading", files
             self._out.append(StartProgram(self.record.id, self.record.spec, reply))
         elif isinstance(reply, vault.Failed) and reply.cause is vault.Cause.INVALID:
             self.on_program_failed(f"the program could not be unpacked: {reply.detail}")
@@ -245,6 +254,13 @@ class Run:
         else:
             self.program = "absent"
             self._manage_program()
+
+    def on_verified(self, request: vault.Verify, reply: vault.Reply) -> None:
+        self._checks.answered(isinstance(reply, vault.Done))
+        if isinstance(reply, vault.Failed) and request == self._checks.request:
+            altered = reply.cause is vault.Cause.ALTERED  # The program itself may have done it.
+            self._distrust_files(f"found that {reply.detail}" if altered else "")
+            self._reload()
 
     def on_program_loaded(self) -> None:
         if self.program == "loading":  # Or else the shell has yet to stop it.
@@ -330,9 +346,20 @@ class Run:
             self._announce(failure)
         else:
             self._announce(Broken(self.record.id, failure.generation))
-            self.memo.give_up()  # It may have been computed from a bad file.
-            self._stop_program()
-            self._manage_program()
+            self._distrust_files()
+            self._reload()
+
+    def _distrust_files(self, cause: str = "") -> None:
+        """All that is in memory may have been computed from a bad file."""
+        self.memo.give_up()
+        self._checks.request = None
+        if self.attempt:
+            self._checks.fail()
+            self._announce(Broken(self.record.id, self.record.generation, cause=cause))
+
+    def _reload(self) -> None:
+        self._stop_program()
+        self._manage_program()
 
     def _on_altered(self, key: Key) -> None:
         """No disk is to blame. Once may be the hardware, and a recovery drops all its memory."""
@@ -394,6 +421,7 @@ class Run:
         if not self._named():
             if self.attempt:
                 self.attempt.board.trim()
+                self._checks.end_attempt()
             self.attempt = None
         elif self.attempt:
             self.attempt.update(record)
@@ -408,6 +436,7 @@ class Run:
                 start,
                 self._ring,
                 self._lookahead,
+                self._checks,
                 self._held,
                 self._out,
                 functools.partial(self.logs.part_done, record.generation),

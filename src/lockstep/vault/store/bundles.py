@@ -2,11 +2,13 @@
 
 import contextlib
 import errno
+import itertools
 import logging
 import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path, PurePosixPath
+from typing import NamedTuple
 
 import xxhash
 
@@ -21,6 +23,7 @@ from lockstep.vault.util import threads
 from lockstep.vault.util.files import remove_drafts, uncache
 
 _FILES_MAX = 100_000
+_PREPARED = "prepared"  # The folder of the inputs that only a run's start reads.
 _ZIP_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, NotImplementedError, RuntimeError)
 
 log = logging.getLogger(__name__)
@@ -28,6 +31,11 @@ log = logging.getLogger(__name__)
 
 class BadBundle(LockstepError):
     """The file arrived whole, but is not a zip file that is safe to unpack."""
+
+
+class _Unpacking(NamedTuple):
+    number: int
+    files: dict[Path, bytes]  # With their digests.
 
 
 class Bundles:
@@ -45,8 +53,8 @@ class Bundles:
         self._space = space
         self._on_loss = on_loss
         self._checked: set[bytes] = set()
-        # Each file's digest, for the bundles that this process has unpacked: it did not fsync them.
-        self._unpacked: dict[bytes, dict[Path, bytes]] = {}
+        self._unpacked: dict[bytes, _Unpacking] = {}  # By this process: it did not fsync them.
+        self._numbers = itertools.count(1)
         self._excused: set[bytes] = set()
         self._unpacking = threads.lock()
         self._fetching = threads.lock()
@@ -140,13 +148,16 @@ class Bundles:
                     self._checked.discard(digest)
                     self._fs.remove(path)
 
-    def unpack(self, digest: bytes) -> Path:
-        """Raises `Damaged` if the zip file has gone bad, and forgets it."""
+    def unpack(self, digest: bytes) -> tuple[Path, int]:
+        """The folder, and the number of its unpacking.
+
+        Raises `Damaged` if the zip file has gone bad, and forgets it.
+        """
         target = self._folder / digest.hex()
         with self._unpacking:
             if digest in self._unpacked and not self._is_spoiled(digest):
                 self._remove_bytecode(digest)
-                return target
+                return target, self._unpacked[digest].number
             self._unpacked.pop(digest, None)
             self._checked.discard(digest)
             if not self.has(digest):
@@ -160,11 +171,25 @@ class Bundles:
                     files: dict[Path, bytes] = {}
                     for member in bundle.infolist():
                         files |= self._extract(bundle, member, target)
-            self._unpacked[digest] = files
-        return target
+            self._unpacked[digest] = _Unpacking(number := next(self._numbers), files)
+        return target, number
+
+    def altered(self, digest: bytes, number: int, with_prepared: bool) -> str:
+        """Names a file that is no longer as that unpacking left it, if there is one."""
+        target = self._folder / digest.hex()
+        with self._unpacking:
+            unpacking = self._unpacked.get(digest)
+            if unpacking is None or unpacking.number != number:
+                return "a file"
+            for path, expected in unpacking.files.items():
+                name = path.parts[len(target.parts) :]
+                if (with_prepared or name[0] != _PREPARED) and not self._matches(path, expected):
+                    return f"the file {path.name}"
+            self._excused.discard(digest)
+        return ""
 
     def excuses_failure(self, digest: bytes) -> bool:
-        """Whether a program's files have gone bad. Only once, since it may spoil them itself."""
+        """Whether a program's files have gone bad. Not twice in a row: it may spoil them itself."""
         with self._unpacking:
             if digest in self._excused or not self._is_spoiled(digest):
                 return False
@@ -173,17 +198,23 @@ class Bundles:
 
     def _remove_bytecode(self, digest: bytes) -> None:
         """Python would run it in place of the checked source."""
-        for folder in {path.parent for path in self._unpacked[digest] if path.suffix == ".py"}:
+        for folder in {
+            path.parent for path in self._unpacked[digest].files if path.suffix == ".py"
+        }:
             for path in self._fs.glob(folder / "__pycache__", "*.pyc"):
                 self._fs.remove(path)
 
     def _is_spoiled(self, digest: bytes) -> bool:
-        for path, expected in self._unpacked.get(digest, {}).items():
-            with contextlib.suppress(OSError):
-                if file_digest(path, self._fs) == expected:
-                    continue
-            log.warning("%s is damaged, so its bundle is unpacked again", path)
-            return True
+        files = self._unpacked[digest].files if digest in self._unpacked else {}
+        with contextlib.suppress(OSError):
+            return not all(itertools.starmap(self._matches, files.items()))
+        return True
+
+    def _matches(self, path: Path, expected: bytes) -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            if file_digest(path, self._fs) == expected:
+                return True
+        log.warning("%s is damaged, so its bundle is unpacked again", path)
         return False
 
     def _extract(

@@ -53,7 +53,8 @@ class Fetcher:
                 break
             if record and self.get_bundle(run, record, timeout_s) is None:
                 try:
-                    return Unpacked(str(run.bundles.unpack(digest)), str(run.logs.create("output")))
+                    folder, unpacking = run.bundles.unpack(digest)
+                    return Unpacked(str(folder), str(run.logs.create("output")), unpacking)
                 except Damaged:
                     pass
                 except (BadBundle, OSError) as error:

@@ -1,10 +1,12 @@
 """Gets what a node makes onto two machines, and gets what it needs from the nodes that hold it."""
 
+import functools
 from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from lockstep.node.core.effects import AskVault, Effect
+from lockstep.node.core.replication.file_checks import FileChecks
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.protocol import homes
 from lockstep.protocol.graph import Blob
@@ -18,7 +20,7 @@ Blobs = dict[str, Blob]
 @dataclass(slots=True)
 class _Saving:
     waiting: set[str]  # The holders that have not confirmed it.
-    unsent: Blobs | None  # Set while a piece's second copy waits for its turn.
+    unsent: Blobs | None = None  # Set while a piece's second copy waits for its turn.
 
 
 class Copies:
@@ -30,6 +32,7 @@ class Copies:
         record: RunRecord,
         held: dict[Key, Copy],
         lookahead: MemoryWindow,
+        checks: FileChecks,
         out: list[Effect],
         stored: Callable[[Key], None],
         loaded: Callable[[Key, Blobs, float], None],
@@ -40,6 +43,7 @@ class Copies:
         self._here = here
         self._held = held
         self._lookahead = lookahead
+        self._checks = checks
         self._out = out
         self._stored = stored
         self._loaded = loaded
@@ -93,12 +97,9 @@ class Copies:
             holders = sorted(set(homes.first_holders(record, key)))
         else:
             holders = record.plan.layout(key.step).holders(key.partition)
-        # Whoever made a piece, its first copy goes to the first holder. Recoveries rely on that.
-        in_turn = key.kind is Kind.PIECE and len(holders) > 1
-        self._saving[key] = _Saving(set(holders), blobs if in_turn else None)
-        for node in holders[:1] if in_turn else holders:
-            self._put(key, node, blobs)
-        self._double_if_allowed(key)
+        self._saving[key] = _Saving(set(holders))
+        self._count_wait(Use.WAIT_DISK, key.step, 1)
+        self._checks.after(functools.partial(self._begin, key, holders, blobs))
 
     def is_saving(self, key: Key) -> bool:
         return key in self._saving
@@ -187,6 +188,15 @@ class Copies:
         for key, blobs in unsaved:
             self.store(key, blobs)
 
+    def _begin(self, key: Key, holders: list[str], blobs: Blobs) -> None:
+        # Whoever made a piece, its first copy goes to the first holder. Recoveries rely on that.
+        in_turn = key.kind is Kind.PIECE and len(holders) > 1
+        self._saving[key].unsent = blobs if in_turn else None
+        for node in holders[:1] if in_turn else holders:
+            self._put(key, node, blobs)
+        self._count_wait(Use.WAIT_DISK, key.step, -1)
+        self._double_if_allowed(key)
+
     def _double_if_allowed(self, key: Key) -> None:
         saving, before = self._saving.get(key), _shifted(key, -1)
         if saving is None or saving.unsent is None or not self.record.may_copy(key.step):
@@ -212,10 +222,13 @@ class Copies:
 
     def _count(self, request: Write | Send | Load, change: int) -> None:
         if not isinstance(request, Load):
-            at = (Use.WAIT_DISK if isinstance(request, Write) else Use.WAIT_COPY, request.key.step)
-            self._unconfirmed[at] += change
-            if not self._unconfirmed[at]:
-                del self._unconfirmed[at]
+            use = Use.WAIT_DISK if isinstance(request, Write) else Use.WAIT_COPY
+            self._count_wait(use, request.key.step, change)
+
+    def _count_wait(self, use: Use, step: int, change: int) -> None:
+        self._unconfirmed[use, step] += change
+        if not self._unconfirmed[use, step]:
+            del self._unconfirmed[use, step]
 
 
 def _shifted(key: Key, steps: int) -> Key:

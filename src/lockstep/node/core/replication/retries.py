@@ -18,6 +18,8 @@ def run_of(request: Request) -> str:
             return request.copy.key.run
         case vault.Survey(run=run) | vault.Unpack(run=run) | vault.Append(run=run):
             return run
+        case vault.Verify():
+            return request.run
         case vault.KeepRecord():
             return request.record.id
         case vault.Check(failure=failure) if failure:

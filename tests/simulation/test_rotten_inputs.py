@@ -1,0 +1,81 @@
+"""Nothing that a task computes from a rotten file of its program is saved or published."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from lockstep.protocol.record import Phase
+from tests.simulation.disk import ROOT
+from tests.simulation.program import Program
+from tests.simulation.stories import RUN, Story
+from tests.simulation.users import BUNDLE_DIGEST
+from tests.simulation.workers import Pool
+
+PATH = Path(ROOT, "runs", RUN, "bundles", BUNDLE_DIGEST.hex(), "program.py")
+
+
+def rot(host):
+    with host.file_system().open(PATH, os.O_RDWR) as file:
+        file.write_at(b"rot", 0)
+
+
+@pytest.fixture(autouse=True)
+def misled(monkeypatch):
+    """The tasks that have ended beside a rotten file. Their outputs are wrong."""
+    end, call, tasks, here = Pool._end, Program.call, [], []
+
+    def noting_host(pool, *arguments):
+        here[:] = [pool._agent.host]
+        end(pool, *arguments)
+
+    def reading_file(program, message, random):
+        if here[0].file_system().size(PATH):
+            tasks.append(message)
+            program = Program(**vars(program) | {"deterministic": False})
+        return call(program, message, random)
+
+    monkeypatch.setattr(Pool, "_end", noting_host)
+    monkeypatch.setattr(Program, "call", reading_file)
+    return tasks
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_an_input_that_rots_under_a_loaded_program_changes_no_result(misled, seed):
+    story = Story(nodes=3, steps=12, seed=seed, deterministic=True).reach(3)
+    story.wait(seed / 7)
+    rot(story.hosts[seed % 3])
+    story.finish()
+    assert misled and story.record.totals.recoveries == 1
+
+
+def test_a_node_that_only_runs_the_tasks_of_others_returns_no_wrong_output(misled):
+    story = Story(3, (1, 1), "auto", steps=12, partitions=1, tasks=12, deterministic=True).reach(2)
+    guests = [host for host in story.hosts if host.name not in story.record.plan.owners]
+    assert guests
+    for host in guests:
+        rot(host)
+    story.finish()
+    assert misled
+
+
+def test_files_that_a_restart_of_the_program_mends_still_count_as_rotten(misled):
+    story = Story(nodes=2, costs_s=(4, 4), steps=6, tasks=8, deterministic=True).reach(1)
+    story.wait(0.5)
+    rot(host := story.hosts[0])
+    story.run_until(lambda: misled, every_s=0.001)
+    host.agent.pools[RUN].kill_server()
+    story.finish()
+
+
+def test_a_program_that_keeps_changing_its_files_fails_and_names_the_file():
+    story = Story(nodes=2, steps=99).reach(1)
+    host = story.hosts[0]
+
+    def has_failed():
+        if host.agent.node.runs[RUN].program == "loaded":
+            rot(host)
+        return story.record.phase is Phase.FAILED
+
+    story.run_until(has_failed, limit_s=200)
+    assert "the file program.py of the program changed on its disk" in story.record.error
