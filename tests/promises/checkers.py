@@ -18,11 +18,9 @@ from tests.promises.history import (
     Elected,
     Ended,
     Frontier,
-    GivenUp,
     Granted,
     Healed,
     Joined,
-    LedgerReplaced,
     ResultDestroyed,
     Retracted,
     Rewound,
@@ -37,8 +35,6 @@ LAG_MAX = 3
 RESUME_S = 30.0
 IN_FLIGHT_S = 0.5
 """A grant that was on its way when a cut began may still land for this long."""
-LEASE_S = 2.0
-"""The leader of a ledger that was replaced cannot know it, and may grant for this long."""
 LINK_S = 5.0
 """A link that is cut in one direction may deliver in the other for this long."""
 
@@ -169,7 +165,7 @@ def p2_ordered(history):
             continue
         if isinstance(event, Denied):
             late = seen and seen.at < event.at and seen.line.step >= event.step
-            if late and not _may_have_stepped_back(history, event):
+            if late and not _was_given_up(history, event):
                 yield (
                     f"{event.reader} was denied step {event.step} of {event.run} "
                     f"after {seen.reader} had seen step {seen.line.step}"
@@ -193,27 +189,10 @@ def p2_ordered(history):
             yield f"the output of {end.run} has the steps {steps}"
 
 
-def _may_have_stepped_back(history, denial):
-    """After the ledger was replaced, until the run has got beyond where it then was.
-
-    So too after the loss of a disk, but only if another machine had been given up before it.
-    """
-
-    def counts(loss):
-        orders = (each for each in of(history, GivenUp) if each.at < loss.at)
-        return isinstance(loss, LedgerReplaced) or any(each.node != loss.node for each in orders)
-
-    answered_at = max(denial.at, denial.answered_at)
-    events = of(history, Destroyed, LedgerReplaced)
-    losses = [each.at for each in events if each.at < answered_at and counts(each)]
-    if not losses:
-        return False
-    frontiers = [each for each in of(history, Frontier) if each.run == denial.run]
-    then, since = (
-        max((each.published for each in frontiers if each.at < at), default=-1)
-        for at in (losses[-1], denial.at)
-    )
-    return since <= then + LAG_MAX + 1
+def _was_given_up(history, denial):
+    """The run had stopped, and said that it cannot repeat that result. It was resumed later."""
+    retractions = (each for each in of(history, Retracted) if each.run == denial.run)
+    return any(each.step <= denial.step and each.at > denial.at for each in retractions)
 
 
 def p3_bounded_lag(history):
@@ -255,7 +234,7 @@ def p4_core_cap(history):
         if isinstance(event, Granted):
             if event.granted > event.cores:
                 yield f"{event.node} accepted {event.granted} cores, and has {event.cores}"
-            later = (e for e in elections if e.ledger > event.ledger and e.at + LEASE_S < event.at)
+            later = (e for e in elections if e.ledger > event.ledger and e.at < event.at)
             epoch = max([latest[event.ledger], *(each.epoch for each in later)])
             if 0 < event.epoch < epoch:
                 yield f"{event.node} accepted a grant of epoch {event.epoch} during epoch {epoch}"

@@ -25,7 +25,7 @@ ANALYSED = h.Worked(6, "n0", "r", 1)
 SEEN = h.Seen(34, "ann", "r", line(0))
 REDONE = ended(h.Line(0, "another result", line(0).snapshot))
 CUT = [h.Cut(1, "n0"), h.Frontier(7, "r", 10)]
-REBUILT = [SEEN, h.Frontier(35, "r", 0), h.LedgerReplaced(40)]
+DENIED = h.Denied(60, "bob", "r", 0)
 
 AGAIN = ("ann", "r", line(0))
 GONE = h.ResultDestroyed(35, "r", line(0))
@@ -34,7 +34,6 @@ OLD_GRANT = h.Granted(5, "n0", 32, 32, epoch=1)
 GOOD = {
     "both copies of a result were destroyed": [*saved(1, 0), SEEN, GONE, ended(line(1))],
     "a reader goes back after a retraction": [SEEN, h.Retracted(35, "r", 0), h.Seen(36, *AGAIN)],
-    "a lost ledger's leader ends its lease": [h.Elected(4, 2, ledger=1), OLD_GRANT],
     "a whole run": [*saved(1, 0), h.Seen(2, "ann", "r", line(0)), ended(line(0))],
     "two copies on one machine save nothing": [*saved(1, 0, "aa"), ended()],
     "both copies destroyed": [*saved(1, 0), h.Destroyed(2, "n0"), h.Destroyed(2, "n1"), ended()],
@@ -48,11 +47,7 @@ GOOD = {
     "a step with one copy is simulated again": [*saved(1, 0, "a"), *saved(2, 0, generation=2)],
     "the user let a result be replaced": [*saved(1, 0), SEEN, h.Retracted(40, "r", 0), REDONE],
     "a reader begins later": [h.Joined(1, "ann", "r", 1), h.Seen(2, "ann", "r", line(1))],
-    "a result is denied while the ledger is rebuilt": [*REBUILT, h.Denied(60, "bob", "r", 0)],
-    "a result is denied that only the last machine had": [
-        *(SEEN, h.GivenUp(38, "n8"), h.Destroyed(40, "n9")),
-        h.Denied(60, "bob", "r", 0),
-    ],
+    "a failed run denies what it gives up": [SEEN, DENIED, h.Retracted(61, "r", 0)],
     "a reader asked too early": [h.Denied(33, "bob", "r", 0), SEEN],
     "a node that is cut off uses up its credit": [*CUT, h.Worked(9, "n0", "r", 0, 14)],
     "it works for another run": [*SHARED, h.Worked(7, "n0", "q", 1), ended()],
@@ -64,7 +59,7 @@ BAD = {
     "a result that was not the destroyed one is missing": ("P2", [GONE, ended(line(2))]),
     "a destroyed result was replaced": ("P1", [SEEN, GONE, REDONE]),
     "a reader goes back": ("P2", [SEEN, h.Seen(36, *AGAIN)]),
-    "a lost ledger's leader outlasts its lease": ("P4", [h.Elected(2, 2, ledger=1), OLD_GRANT]),
+    "a lost ledger's leader still grants": ("P4", [h.Elected(4.9, 2, ledger=1), OLD_GRANT]),
     "a run that fell back does not simulate": (
         "P5",
         [h.Healed(5, "n0", ["r"], True, ["r"]), ANALYSED, h.Rewound(7, "r")],
@@ -80,19 +75,10 @@ BAD = {
         "P1",
         [*saved(1, 0), h.Retracted(2, "r", 0), ended(line(0, snapshot=8))],
     ),
-    "it is denied after the loss of a disk": (
-        "P2",
-        [SEEN, h.Destroyed(40, "n9"), h.Denied(60, "bob", "r", 0)],
-    ),
-    "it is denied after a machine was given up and no disk was lost": (
-        "P2",
-        [SEEN, h.GivenUp(38, "n8"), h.Denied(60, "bob", "r", 0)],
-    ),
+    "it is denied after the loss of a disk": ("P2", [SEEN, h.Destroyed(40, "n9"), DENIED]),
+    "it is denied after the run was resumed": ("P2", [SEEN, h.Retracted(40, "r", 0), DENIED]),
     "a reader is denied a result": ("P2", [SEEN, h.Denied(35, "bob", "r", 0)]),
-    "it is denied after the run has got over a loss": (
-        "P2",
-        [*REBUILT, h.Frontier(50, "r", 5), h.Denied(60, "bob", "r", 0)],
-    ),
+    "it is denied while the ledger is rebuilt": ("P2", [SEEN, h.LedgerReplaced(40), DENIED]),
     "new work while cut off": ("P5", [*CUT, h.Worked(9, "n0", "r", 0, 15)]),
     "both programs work, and no result comes": ("P5", [*HEALED, ANALYSED]),
     "a step is there twice": ("P1", [ended(line(0), line(0))]),

@@ -1,5 +1,6 @@
 """A linearizable store whose calls can time out, and whose swaps can land long after."""
 
+from lockstep.controller.core.consensus.election import VACANT_KEY
 from lockstep.controller.core.effects import Read
 from tests.simulation.clock import Process
 
@@ -9,7 +10,7 @@ _GIVE_UP_S = 3.0
 class Ledger(Process):
     def __init__(self, network, on_write):
         super().__init__(network.clock, "ledger")
-        self.keys = {}
+        self.keys = {VACANT_KEY: b"1"}
         self.doubt = 0.0  # The share of calls that time out.
         self.outages = 0
         self._network = network

@@ -2,7 +2,7 @@
 
 import itertools
 
-from lockstep.controller.core.consensus.election import LEASE_S, MARGIN_S, Election
+from lockstep.controller.core.consensus.election import LEASE_S, MARGIN_S, VACANT_KEY, Election
 from lockstep.controller.core.effects import Read, Swap
 from tests.simulation import faults
 from tests.simulation.stories import Story
@@ -12,8 +12,8 @@ def campaigns_at(blind_s):
     """When it first tries to lead. Every read shows the same lease, but some fail."""
     out, tokens = [], map(str, itertools.count())
     Election("first", tokens.__next__, out).tick(0)
-    out.pop().then({}, 0)
-    keys = out.pop().put
+    out.pop().then({VACANT_KEY: b"1"}, 0)
+    keys = {key: value for key, value in out.pop().put.items() if value}
     standby = Election("standby", tokens.__next__, out)
     for now in (tick / 20 for tick in range(400)):
         standby.tick(now)

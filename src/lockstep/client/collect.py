@@ -81,6 +81,8 @@ class Collector:
             self._fill_gaps()
             while not self._read_feed():
                 self._read_past_gaps()
+            if output.hash_at(self.status.record.published) not in (None, self.status.record.chain):
+                raise feed.put_back(self.status.record)
             self._describe()
             if self._follow and (output.gaps or snapshots.losses(output.path)):
                 self._fill_gaps()

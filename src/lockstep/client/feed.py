@@ -16,7 +16,7 @@ from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol import result
 from lockstep.protocol.bulk import ALIVE_EVERY_S, Alive
 from lockstep.protocol.client import Inspect, RunStatus
-from lockstep.protocol.record import Key, Member, Phase
+from lockstep.protocol.record import Key, Member, Phase, RunRecord
 from lockstep.protocol.result import RESULT_FORMAT, Result
 
 TICK_S = 0.1
@@ -24,6 +24,7 @@ _STORE_SILENCE_S = 1.75 * ALIVE_EVERY_S
 _RETRY_S = (0.02, 0.5)
 _SEARCH_AFTER_S = 3.0
 """For how long no store gives a result before, and between, searches for the next that one has."""
+_EARLIER_S = 5.0  # Beyond a leader's lease.
 _BATCH_STEPS_MAX = 256
 _BATCH_BYTES_MAX = 64 << 20
 
@@ -41,10 +42,18 @@ def unpack(packed: bytes) -> Result:
     return found
 
 
+def put_back(record: RunRecord) -> LockstepError:
+    return LockstepError(
+        f"run {record.id} has gone back to step {record.published}, or has other results up to it "
+        "than this reader was given: the cluster was put back to a backup"
+    )
+
+
 def stranger(step: int) -> LockstepError:
     return LockstepError(
         f"the run's step {step} does not follow from the results before it, "
-        "which must come from another run: use an empty folder"
+        "which must come from another run, or from before the cluster was put back to a backup: "
+        "use an empty folder"
     )
 
 
@@ -79,7 +88,7 @@ class Feed:
         self._strangers: set[str] = set()
         self._last_store: Member | None = None
         self._gap: gaps.Gap | None = None
-        self._search_at = self._searching_since = math.inf
+        self._search_at = self._searching_since = self._earlier_since = math.inf
 
     def __enter__(self) -> Self:
         for work in (self._listen, self._read):
@@ -114,11 +123,15 @@ class Feed:
             yield batch
             with self._changed:
                 record, doubt = self.status.record, self.status.incomplete
-                if record.phase.stopped or (goal is None and not doubt):
+                stopped = record.phase.stopped and not doubt
+                if stopped or (goal is None and not doubt):
                     goal = record.published
-                waits = follow and not record.phase.stopped
+                waits = follow and not stopped
                 if not waits and goal is not None and step > goal:
                     self._closed.set()
+                    is_level = self._step == record.published + 1
+                    if is_level and self._chain not in (None, record.chain):
+                        raise put_back(record)
                     return
             if error:
                 raise error
@@ -141,7 +154,9 @@ class Feed:
                 if self._closed.is_set():
                     return
                 if status.record.mark < self.status.record.mark:
-                    break  # From a leader that does not know that it was replaced.
+                    self._on_earlier(status)
+                    break
+                self._earlier_since = math.inf
                 self._leader_trouble = ""
                 self._on_status(status)
                 with self._changed:
@@ -152,6 +167,14 @@ class Feed:
         except Unreachable as error:
             self._leader_trouble = str(error)
         self._closed.wait(TICK_S)
+
+    def _on_earlier(self, status: RunStatus) -> None:
+        """A leader may not know yet that it was replaced, or that the nodes know more."""
+        now = time.monotonic()
+        doubt = status.incomplete or status.record.published >= self.status.record.published
+        self._earlier_since = math.inf if doubt else min(self._earlier_since, now)
+        if now - self._earlier_since > _EARLIER_S:
+            raise put_back(status.record)
 
     def _read(self) -> None:
         """Tries each store until one gives results, with more patience for the silent ones."""

@@ -12,7 +12,9 @@ from lockstep.client.access import Access
 from lockstep.client.folder import LocalShape
 from lockstep.cluster.daemon import claim
 from lockstep.cluster.supervisor import Service, Supervisor, Tier, arguments
+from lockstep.controller.core.consensus.election import VACANT_KEY
 from lockstep.errors import LockstepError
+from lockstep.ledger.sqlite import try_to_put
 from lockstep.net.authority import NAME, Authority
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import Address, format_address
@@ -104,8 +106,9 @@ class LocalCluster:
         services, ledger = [], self._ledger
         if ledger is None:
             address = format_address(*reserve_port(held))
+            try_to_put(file := self.state / "ledger.sqlite", VACANT_KEY)  # No lease to wait out.
             options = {
-                "file": self.state / "ledger.sqlite",
+                "file": file,
                 "listen": address,
                 "credential": self.authority.issue(Role.ETCD, "ledger"),
             }

@@ -5,6 +5,7 @@ import logging
 import sqlite3
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -81,6 +82,12 @@ def set_aside_if_damaged(path: Path) -> None:
     for suffix in ("-wal", "-shm"):
         Path(f"{path}{suffix}").unlink(missing_ok=True)
     path.replace(f"{path}.damaged")
+
+
+def try_to_put(path: Path, key: str) -> None:
+    """Before any process uses the file. The one that serves it says what is wrong with it."""
+    with suppress(sqlite3.Error, LockstepError), closing(_connect(path)) as database:
+        _swap(database, {}, {key: b"1"})
 
 
 def _connect(path: Path) -> sqlite3.Connection:

@@ -11,7 +11,7 @@ from lockstep.protocol.deletions import Serial
 from lockstep.protocol.layout import Layout, Topology, unpack_indices
 from lockstep.protocol.policy import Policy
 
-RECORD_FORMAT = 5
+RECORD_FORMAT = 6
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
 
 PARTITIONS_MAX = 65_536
@@ -264,6 +264,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     error: str = ""
     revision: int = 0
     orders: int = 0  # From users. No generation that a restored ledger begins outranks one.
+    stops: tuple[int, ...] = ()  # A random number for each of the last orders to pause or cancel.
     generation: int = 0  # Every recovery raises it.
     attempt: int = 0  # The last generation that got to run.
     confirmed_in: int = 0  # The last epoch whose leader knew this to be the latest record, or -1.

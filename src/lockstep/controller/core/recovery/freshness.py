@@ -9,8 +9,9 @@ the voters on all machines but one know of none.
 from collections.abc import Callable, Set
 from enum import Enum, auto
 
+from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.recovery.inventories import Inventories
-from lockstep.protocol.record import Kind, RunRecord, Term
+from lockstep.protocol.record import Kind, Phase, RunRecord, Term
 
 
 class Freshness(Enum):
@@ -46,6 +47,24 @@ def may_know_more(
         return []
     chosen = () if plan.layouts or not unsure else (*plan.crew, *plan.away)
     return sorted(held.silent(voters.union(() if inherited else chosen)))
+
+
+def may_have_published(record: RunRecord, term: Term, roster: Membership) -> list[str]:
+    """The nodes that may know of later results, by what the nodes have said in their hellos."""
+    if of(record, term) is Freshness.CONFIRMED:
+        return []
+    plan = record.plan
+    voters = plan.holders.union(record.keepers) if plan.layouts else _first_voters(record, set())
+    heard = {name for name in voters if name in roster.nodes and not roster.refusal(name)}
+    marks = {name: roster.nodes[name].hello.marks.get(record.id) for name in heard}
+    if ahead := [name for name, mark in marks.items() if mark and mark > record.mark]:
+        return sorted(ahead)
+    agreed = {name for name, mark in marks.items() if mark}
+    pairs = plan.layout(record.saved).partner_of.items() if plan.layouts else ()
+    unsure = machines(plan.member[name] for name in voters - agreed if name in plan.member)
+    # Only a resume adds to a finished run, and its results must be had from a last machine too.
+    enough = unsure < 2 or record.phase is Phase.FINISHED or any(map(agreed.issuperset, pairs))
+    return [] if agreed and enough else sorted(voters - heard - roster.given_up)
 
 
 def may_have_gone_on(record: RunRecord, held: Inventories) -> bool:

@@ -30,7 +30,7 @@ from lockstep.controller.core.runs.setbacks import Setbacks
 from lockstep.controller.core.runs.stalls import StallWatch
 from lockstep.controller.core.runs.stored import RecordEntry
 from lockstep.controller.core.sharing import queue
-from lockstep.protocol import client, lineage
+from lockstep.protocol import lineage
 from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress, Widen
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
@@ -79,7 +79,6 @@ class Coordinator:
         self._roster = roster
         self._entry = RecordEntry(office, record.id, stored)
         self._edits: deque[tuple[Edit, Callable[[str, float], None]]] = deque()
-        self._stop: client.Cancel | client.Pause | None = None  # If it was the last order.
         self._stalls = StallWatch()
         self._checked = -1  # The roster's changes, when the run's members were last found well.
         self._generation = self._new_generation(now)
@@ -108,7 +107,9 @@ class Coordinator:
     def incomplete(self) -> str:
         """Why readers may have seen results that the record does not call published, if so."""
         record = self.record
-        if record.published >= record.spec.steps - 1:
+        if nodes := freshness.may_have_published(record, self._office.term, self._roster):
+            return f"{few(nodes)} may know of later results, if the ledger is a backup"
+        if record.published >= record.spec.steps - 1 or record.phase.stopped:
             return ""
         if record.published + 1 in record.pledged:
             return f"result {record.published + 1} was lost, and has yet to be computed again"
@@ -208,6 +209,7 @@ class Coordinator:
             if isinstance(outcome, str) or (outcome is self.record and self.exists):
                 done(outcome if isinstance(outcome, str) else "", now)
             else:
+                outcome = edits.with_stop_noted(self.record, outcome, self._office.term)
                 self._commit(outcome, now, functools.partial(done, ""))
         if self.exists and not self._entry.busy and not self.suspension.holds(self.record, now):
             record = self._next(now)
@@ -236,9 +238,7 @@ class Coordinator:
         self.accounts = Accounts(record.totals, self._office.unix_offset_s, record.open_core_s)
         if record.phase.active:
             record = search.with_restarts(theirs, self._recovering(record))
-        # The node cannot have heard of an order that this leader has confirmed.
-        stopped = edits.steer(self._stop, record) if self._stop else record
-        return record if isinstance(stopped, str) else stopped
+        return edits.with_last_stop(ours, record)
 
     def _new_generation(self, now: float) -> _Generation:
         return _Generation(InventoryRound(self._roster, self._office.term, now))
@@ -486,8 +486,6 @@ class Coordinator:
 
         def landed(now: float) -> None:
             old, self.record = self.record, record
-            if record.orders > old.orders and record.revision == old.revision + 1:
-                self._stop = edits.stop_of(record)
             if record.generation != old.generation:
                 self.accounts.new_generation()
                 self._generation, self.waiting = self._new_generation(now), ""

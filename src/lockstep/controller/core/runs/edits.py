@@ -1,6 +1,7 @@
 """The changes to a run's record that users and nodes ask for. A string says why one is refused."""
 
 import math
+import zlib
 
 from msgspec import structs
 
@@ -15,10 +16,12 @@ from lockstep.protocol.record import (
     RunRecord,
     RunSpec,
     SavedStep,
+    Term,
 )
 
 _STEPS_MAX = 1 << 47  # A vault takes no copy of a step much beyond that.
 _IDENTITY_CHARS_MAX = 16_384
+_STOPS_MAX = 32
 _HOLDS_MAX = 4  # A client that is killed leaves its hold behind.
 
 
@@ -104,8 +107,24 @@ def _steer(request: client.Request, record: RunRecord) -> RunRecord | str:
     return record
 
 
-def stop_of(record: RunRecord) -> client.Cancel | client.Pause | None:
-    """Of a record that an order has just changed: that order, if it was to stop the run."""
+def with_stop_noted(old: RunRecord, record: RunRecord, term: Term) -> RunRecord:
+    """Gives an order to stop, which `record` is the first to obey, a number of its own."""
+    if record.orders == old.orders or record.revision != old.revision or not _stop_of(record):
+        return record
+    number = zlib.crc32(f"{term.holder} {record.revision}".encode())
+    return structs.replace(record, stops=(*record.stops, number)[-_STOPS_MAX:])
+
+
+def with_last_stop(ours: RunRecord, theirs: RunRecord) -> RunRecord:
+    """Repeats on a node's later record a stop that a restored ledger has confirmed meanwhile."""
+    if not (ours.stops and (order := _stop_of(ours))) or ours.stops[-1] in theirs.stops:
+        return theirs
+    if isinstance(stopped := steer(order, theirs), str):
+        return theirs
+    return structs.replace(stopped, stops=(*theirs.stops, ours.stops[-1])[-_STOPS_MAX:])
+
+
+def _stop_of(record: RunRecord) -> client.Cancel | client.Pause | None:
     if record.phase is Phase.CANCELLED:
         return client.Cancel(record.id)
     pausing = record.phase.active and record.stop_after is not None

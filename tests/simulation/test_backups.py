@@ -1,0 +1,169 @@
+"""A ledger, and disks, that are lost or put back under readers, leaders and users' orders."""
+
+import pytest
+
+from lockstep.protocol import client
+from lockstep.protocol.record import Phase
+from tests.promises.checkers import p4_core_cap
+from tests.promises.history import Elected, Granted, of
+from tests.simulation import faults, resting
+from tests.simulation.program import Program
+from tests.simulation.stories import RUN, Story
+from tests.simulation.verdict import judge
+from tests.simulation.world import World
+
+
+def restore(story, backup):
+    story.begin(faults.kill_controllers, 1)
+    story.begin(faults.restore_ledger, 0.5, backup)
+
+
+def order(story, request, phase):
+    story.spawn(story.request(request))
+    story.run_until(lambda: story.record.phase is phase)
+
+
+def status_of(story):
+    [status] = resting.cluster_status(story).runs
+    return status
+
+
+def test_no_grant_of_a_replaced_ledger_s_leader_is_accepted():
+    story = Story(steps=999).reach(3)
+    old = story.leader.machine
+    pairs = [(name, each) for name in story.controllers if name != old for each in story.machines]
+    story.network.cut([(old, "ledger"), *pairs])
+    story.begin(faults.lose_ledger, 0.01)
+    story.wait(5)
+    new = of(story.history, Elected)[-1]
+    assert all(each.ledger == new.ledger for each in of(story.history, Granted) if each.at > new.at)
+
+
+def test_a_restored_ledger_does_not_deny_results_that_were_seen():
+    story = Story(nodes=2).reach(3)
+    backup = dict(story.ledger.keys)
+    story.reach(8)
+    story.begin(faults.kill_controllers, 1)
+    story.begin(faults.restore_ledger, 0.5, backup)
+    for host in story.hosts:
+        host.stop()
+    story.wait(15)
+    [status] = resting.cluster_status(story).runs
+    assert status.record.published >= 8 or status.incomplete
+
+
+@pytest.mark.parametrize("paused", [False, True])
+def test_a_node_that_has_been_off_since_the_backup_does_not_vouch_for_it(paused):
+    story = Story(nodes=3, steps=999).reach(3)
+    story.owners[RUN].holds = int(paused)
+    if paused:
+        order(story, client.Pause(RUN), Phase.PAUSED)
+    stale, *current = story.hosts
+    backup, story.owners[RUN].holds = dict(story.ledger.keys), 0
+    stale.stop()
+    current.append(story.add_node("machine-3", 2))
+    story.reach(20)
+    for host in current:
+        host.stop()
+    restore(story, backup)
+    stale.restart()
+    story.wait(15)
+    assert "node-1" in status_of(story).incomplete
+    for host in current:
+        host.restart()
+    story.wait(15)
+    assert status_of(story).record.published >= 20 and not status_of(story).incomplete
+
+
+@pytest.mark.parametrize("dead", [0, 1])
+def test_a_failover_in_a_long_step_keeps_no_reader_waiting(dead):
+    story = Story(nodes=3, costs_s=(60, 0.1)).reach(0)
+    for host in story.hosts[:dead]:
+        host.stop()
+    story.begin(faults.kill_leader, 100)
+    story.wait(6)
+    assert not status_of(story).incomplete
+
+
+def test_a_released_lease_in_a_backup_does_not_cut_a_later_one_short():
+    story = Story(steps=999).reach(3)
+    story.begin(faults.stop_leader, 1)
+    story.wait(0.1)
+    backup = dict(story.ledger.keys)
+    story.wait(3)
+    story.begin(faults.kill_leader, 1)
+    story.wait(6)
+    old = story.leader.machine
+    pairs = [(name, each) for name in story.controllers if name != old for each in story.machines]
+    story.network.cut([(old, "ledger"), *pairs])
+    story.begin(faults.restore_ledger, 0.01, backup)
+    story.wait(5)
+    new = of(story.history, Elected)[-1]
+    assert all(each.ledger == new.ledger for each in of(story.history, Granted) if each.at > new.at)
+    assert not list(p4_core_cap(story.history))
+
+
+@pytest.mark.parametrize("left", ["up", "restarted", "back late"])
+def test_one_node_that_knows_of_later_results_stops_a_run_that_was_put_back(left):
+    story = Story(nodes=3, costs_s=(0.02, 0.02), steps=999).reach(3)
+    story.begin(faults.kill_controllers, 2)
+    story.wait(1.5)
+    keepers = [story.host(name) for name in story.record.keepers]
+    [third] = (host for host in story.hosts if host not in keepers)
+    backup, images = dict(story.ledger.keys), [host.disk.image() for host in keepers]
+    story.reach(20).begin(faults.kill_controllers, 3)
+    story.wait(1)
+    story.begin(faults.restore_ledger, 0.5, backup)
+    for host, image in zip(keepers, images, strict=True):
+        story.begin(faults.old_disk, 1, host, image)
+    if left != "up":
+        story.begin(faults.lose_power, 1 if left == "restarted" else 20, third)
+    story.run_until(lambda: story.audit.failures[RUN], limit_s=60)
+    assert story.audit.failures[RUN][0].published >= 20
+
+
+@pytest.mark.parametrize(
+    ("stop", "phase"), [(client.Cancel, Phase.CANCELLED), (client.Pause, Phase.PAUSED)]
+)
+def test_a_stop_that_a_restored_ledger_confirmed_outlasts_its_leader(stop, phase):
+    story = Story(nodes=2, steps=999).reach(3)
+    backup, story.owners[RUN].holds = dict(story.ledger.keys), 1
+    order(story, client.Pause(RUN), Phase.PAUSED)
+    order(story, client.Resume(RUN), Phase.RUNNING)
+    story.reach(12)
+    for host in story.hosts:
+        story.begin(faults.lose_power, 20, host)
+    restore(story, backup)
+    story.add_node("stranger", 2)
+    story.spawn(story.request(stop(RUN)), 8)
+    story.wait(12)
+    story.begin(faults.kill_controllers, 1)
+    story.wait(30)
+    record = status_of(story).record
+    assert record.phase is phase and record.published >= 12
+
+
+def test_a_stop_from_before_the_backup_is_not_repeated():
+    story = Story(nodes=2, steps=999).reach(3)
+    story.owners[RUN].holds = 1
+    order(story, client.Cancel(RUN), Phase.CANCELLED)
+    backup = dict(story.ledger.keys)
+    order(story, client.Resume(RUN), Phase.RUNNING)
+    restore(story.reach(12), backup)
+    story.reach(30)
+
+
+@pytest.mark.parametrize("keepers", ["up", "restarted", "one emptied"])
+def test_the_loss_of_the_ledger_does_not_stop_a_run_that_never_started(keepers):
+    world = World(0, cores=[2] * 3)
+    world.submit(RUN, Program(4, 5, lambda *_: 0.1), nodes_min=4)
+    world.clock.run_for(6)
+    first, second = map(world.host, world.audit.records[RUN].keepers)
+    world.spawn(faults.lose_ledger(world, 1))
+    if keepers != "up":
+        fault = faults.lose_power if keepers == "restarted" else faults.empty_disk
+        world.spawn(fault(world, 1, first))
+        world.spawn(faults.lose_power(world, 1, second))
+    world.clock.run_for(20)
+    world.add_node("machine-3", 2)
+    assert judge(world) == [] and not world.audit.failures[RUN]
