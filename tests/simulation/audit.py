@@ -120,6 +120,15 @@ class Audit:
             if key in host.disk.files or key in host.disk.results
         }
 
+    def stored_before_its_state(self, run, step):
+        """Whether a result reached a disk, and some of the carried state after it never did."""
+        partitions = range(self.records[run].spec.partitions)
+        made = (key.generation for key in self._lines if (key.run, key.step) == (run, step))
+        keys = [
+            Key(run, step, Kind.CARRY, p, generation) for generation in made for p in partitions
+        ]
+        return not all(map(self._machines.get, keys))
+
     def _was_saved(self, key):
         versions = self._doubled[key.run, key.step].values()
         return self.records[key.run].spec.partitions in map(len, versions)

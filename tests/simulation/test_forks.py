@@ -188,7 +188,7 @@ def test_a_run_stops_when_another_history_turns_up(steps_on_the_fork, failover):
 
 def test_its_user_can_go_on_with_the_history_that_the_ledger_has():
     story, late, coordinator = forked(3, failover=True)
-    story.run_until(lambda: coordinator().record.rivals)
+    story.run_until(lambda: story.record.rivals)
     story.wait(10)
     for host in late:
         story.spawn(story.request(client.Drain(host.name, draining=False)))

@@ -115,8 +115,12 @@ def _is_excused(world, record, program):
     if "lost with the ledger and both keepers' disks" in record.error:
         return world.audit.ledgers > 0 and len(world.replaced_disks & {*record.archives}) >= 2
     if redone := _DIFFERS.match(record.error):
-        published_alone = (key for key in world.audit.lost if key.run == record.id)
-        return not program.deterministic and any(k.step >= int(redone[1]) for k in published_alone)
+        step = int(redone[1])
+        gone = any(key.run == record.id and key.step >= step for key in world.audit.lost)
+        # With no ledger and no witness, that looks like a published result whose state was lost.
+        blind = world.audit.ledgers and world.restarted.issuperset(record.keepers)
+        cut_short = blind and world.audit.stored_before_its_state(record.id, step)
+        return not program.deterministic and (gone or cut_short)
     lost = re.match(r"every copy of partition (\d+) of step (\d+)'s (\w+).* is lost", record.error)
     if lost is None:
         return False
