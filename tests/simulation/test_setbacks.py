@@ -1,19 +1,11 @@
 """No run recovers for ever without an error, and no burst of faults ends one."""
 
-import pytest
 
-from lockstep.node.core.scheduling.memo import Memo
 from lockstep.protocol import client
 from lockstep.protocol.control import Broken
 from lockstep.protocol.record import Phase
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
-
-
-@pytest.fixture(autouse=True)
-def _recoveries_lose_all_work(monkeypatch):
-    """As with short tasks. A step of long ones would get further with each attempt."""
-    monkeypatch.setattr(Memo, "keep", lambda *_: None)
 
 
 def with_long_steps():
@@ -22,7 +14,7 @@ def with_long_steps():
 
 def break_attempt(story):
     agent = story.hosts[1].agent
-    agent.node._tell_leader(Broken(RUN, story.record.generation, cause="lost a worker"))
+    agent.node.runs[RUN]._announce(Broken(RUN, story.record.generation, cause="lost a worker"))
     agent.wake()
 
 
