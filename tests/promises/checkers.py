@@ -104,7 +104,8 @@ def p1_saved(history):
         if end.complete and end.expected is not None and count != len(expected):
             yield f"{run} has {len(end.lines)} results, not {len(expected)}"
     snapshots = sorted(_snapshots(history), key=lambda each: (each.step, not each.destroyed))
-    excused = set()  # What follows a destroyed snapshot cannot be published either.
+    # What follows a destroyed snapshot cannot be published either, until it is simulated again.
+    excused_before = Counter()
     for snapshot in snapshots:
         run, step = snapshot.run, snapshot.step
         if run not in ends or step < first[run]:
@@ -113,8 +114,10 @@ def p1_saved(history):
         if line and (None in (line.snapshot, snapshot.digest) or line.snapshot == snapshot.digest):
             continue
         if snapshot.destroyed and (snapshot.saved_at is not None or line is None):
-            excused.add(run)
-        if run in excused or snapshot.saved_at is None:
+            again = (s.generation for s in snapshots if (s.run, s.step) == (run, step))
+            first_again = min((n for n in again if n > snapshot.generation), default=math.inf)
+            excused_before[run] = max(excused_before[run], first_again)
+        if snapshot.generation < excused_before[run] or snapshot.saved_at is None:
             continue
         if not line and any(each.snapshot == snapshot.digest for each in gone.get((run, step), ())):
             continue
@@ -190,9 +193,11 @@ def p2_ordered(history):
 
 
 def _was_given_up(history, denial):
-    """The run had stopped, and said that it cannot repeat that result. It was resumed later."""
-    retractions = (each for each in of(history, Retracted) if each.run == denial.run)
-    return any(each.step <= denial.step and each.at > denial.at for each in retractions)
+    """The run had stopped, and said that it cannot repeat that result. No reader has a new one."""
+    events = [each for each in of(history, Seen, Retracted) if each.run == denial.run]
+    seen = (each for each in of(events, Seen) if each.line.step >= denial.step)
+    seen_at = max(each.at for each in seen if each.at < denial.at)
+    return any(each.step <= denial.step and each.at > seen_at for each in of(events, Retracted))
 
 
 def p3_bounded_lag(history):

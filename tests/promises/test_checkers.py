@@ -57,6 +57,14 @@ GOOD = {
 
 BAD = {
     "a result that was not the destroyed one is missing": ("P2", [GONE, ended(line(2))]),
+    "a step is missing that was saved after the run had got over a loss": (
+        "P1",
+        [
+            *(*saved(1, 0), h.Destroyed(2, "n0"), h.Destroyed(2, "n1")),
+            *(*saved(3, 0, generation=2), *saved(4, 1, generation=2)),
+            ended(line(0, snapshot=8)),
+        ],
+    ),
     "a destroyed result was replaced": ("P1", [SEEN, GONE, REDONE]),
     "a reader goes back": ("P2", [SEEN, h.Seen(36, *AGAIN)]),
     "a lost ledger's leader still grants": ("P4", [h.Elected(4.9, 2, ledger=1), OLD_GRANT]),
@@ -76,7 +84,7 @@ BAD = {
         [*saved(1, 0), h.Retracted(2, "r", 0), ended(line(0, snapshot=8))],
     ),
     "it is denied after the loss of a disk": ("P2", [SEEN, h.Destroyed(40, "n9"), DENIED]),
-    "it is denied after the run was resumed": ("P2", [SEEN, h.Retracted(40, "r", 0), DENIED]),
+    "its replacement is denied": ("P2", [h.Retracted(30, "r", 0), SEEN, DENIED]),
     "a reader is denied a result": ("P2", [SEEN, h.Denied(35, "bob", "r", 0)]),
     "it is denied while the ledger is rebuilt": ("P2", [SEEN, h.LedgerReplaced(40), DENIED]),
     "new work while cut off": ("P5", [*CUT, h.Worked(9, "n0", "r", 0, 15)]),

@@ -56,8 +56,7 @@ def spot(side, step, partition):
 @pytest.mark.parametrize("cost_s", [0.04, 0.5, hot], ids=["short", "long", "hot"])
 def test_the_uses_add_up_to_the_cores_times_the_time(cost_s, policy):
     found = totals(world_with(cost_s, steps=30, policy=policy, write_s=0.02))
-    accounted_s = sum(found.spent) / 16  # No use counts the last step's commit, of up to 0.1 s.
-    assert 0.97 * found.wall_s - 0.1 <= accounted_s <= 1.03 * found.wall_s
+    assert sum(found.spent) == pytest.approx(16 * found.wall_s, rel=0.03)
     in_tasks_s = found.spent[Use.SIMULATION] + found.spent[Use.ANALYSIS]
     assert in_tasks_s == pytest.approx(found.useful_core_s, rel=0.01)
     assert min(found.spent) > -0.001 * in_tasks_s  # A node's clock drifts against its tasks.
@@ -129,10 +128,10 @@ def test_the_status_gives_a_slow_nodes_speed_exactly_if_its_probes_do(monkeypatc
 def test_a_slow_node_stays_to_blame_while_it_sheds_its_work(policy):
     world = world_with(0.2, policy=policy, tasks=1)
     world.hosts[1].speed = 0.25
-    for turn in range(9):
+    for _ in range(9):
         line, _ = verdict(world)
         assert re.match("slow node: node-1 runs at 2[2-9]%", line), line
-        assert share_of(line) > 70 or turn < 3, line  # The first windows include the run's start.
+        assert share_of(line) > 70, line
         world.clock.run_for(2)
 
 

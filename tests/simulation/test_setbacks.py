@@ -1,6 +1,5 @@
 """No run recovers for ever without an error, and no burst of faults ends one."""
 
-
 from lockstep.protocol import client
 from lockstep.protocol.control import Broken
 from lockstep.protocol.record import Phase

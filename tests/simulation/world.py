@@ -36,6 +36,7 @@ class World:
         self.destructions = 0
         self.replaced_disks = set()  # The names of the nodes whose disks were emptied or put back.
         self.restarted = set()  # The names of the nodes that have.
+        self.damaged = set()  # And of those with a copy that went bad.
         self.victim = None  # The last host that a fault struck.
         self.retired = None  # A host that was drained for good.
         self.retired_in_calm = False
@@ -59,17 +60,17 @@ class World:
 
     @property
     def may_wait_for_the_dead(self):
-        """After a single loss, only restarts can leave too few witnesses."""
+        """After a single loss, only restarts and bad copies can leave too few witnesses."""
         gone = [machine for machine, _ in self.gone]
         dead = {host.name for host in self.hosts if host.machine in gone}
-        restarted = self.restarted - dead
+        restarted = (self.restarted | self.damaged) - dead
 
         def lacks_witnesses(pairs, voters):
             of_pieces = any(pair & dead and pair & restarted for pair in pairs)
             no_whole_pair = all(pair & (dead | restarted) for pair in pairs)
             return of_pieces or bool(voters & dead and voters & restarted and no_whole_pair)
 
-        further, pairings = self.destructions + self.audit.ledgers > 1, self.audit.pairings
+        further, pairings = len(gone) > 1 or self.audit.ledgers > 0, self.audit.pairings
         return bool(gone) and (further or any(itertools.starmap(lacks_witnesses, pairings)))
 
     @property

@@ -72,6 +72,7 @@ def rot_segments(world, lasts_s, host=None):
 
 def _corrupt(world, host, keys):
     host.disk.corrupt(keys)
+    world.damaged.add(host.name)
     world.audit.destroyed(host, keys)
     world.destructions += 1
 

@@ -40,7 +40,7 @@ def _expect_work(world):
             runs.clear()
         if host.machine not in gone and host is not world.retired and runs.intersection(running):
             world.network.kernel.after(1e-6, host.reported.clear)  # Only later work counts.
-            world.note(Healed, host.name, running, True, simulated)
+            world.note(Healed, host.name, running, len(world.programs) > 1, simulated)
 
 
 def _has_work(world, run):

@@ -29,6 +29,7 @@ class Accounts:
         self._spent_on_step: Amounts = ()
         self._sums: Counter[str] = Counter()
         self._unix_offset_s = unix_offset_s
+        self._spent_at: dict[str, float] = {}
         self._metered_at: dict[str, float] = {}
         self.open_core_s = open_core_s  # Done in this generation, and not yet accepted.
         self._simulation_s: dict[int, float] = {}
@@ -84,6 +85,7 @@ class Accounts:
             self.add("recoveries", 1)
             self.add("repeated_core_s", max(0.0, self.open_core_s))
         self.meters.clear()
+        self._spent_at.clear()
         self.breakdown = Breakdown()
         self.open_core_s, self._inherited = 0.0, False
 
@@ -114,16 +116,24 @@ class Accounts:
             if meter.spent is None:
                 core_s = [split.cores * elapsed_s * (use is Use.RECOVERY) for use in Use]
                 self._spent_on_step = uses.add(self._spent_on_step, core_s)
-        self.spend(node, meter.spent)
+        self.spend(node, meter.spent, now)
         if elapsed_s > 0.1:
             busy = uses.held_s(meter.spent.core_s if meter.spent else ()) / elapsed_s
             self.busy[node] = (self.busy.get(node, busy) + busy) / 2
 
-    def spend(self, node: str, spent: Spent | None) -> None:
+    def spend(self, node: str, spent: Spent | None, now: float) -> None:
         if spent:
+            self._spent_at[node] = now
             self.breakdown.add(node, spent)
             self._spent_on_step = uses.add(self._spent_on_step, spent.core_s)
             self._services_cpu_s = uses.add(self._services_cpu_s, spent.services_cpu_s)
+
+    def close(self, now: float) -> None:
+        """The run has ended. No node reports the time in which it waited to hear that."""
+        last = self._spent_at
+        core_s = sum(each.cores * (now - last.get(n, now)) for n, each in self.splits.items())
+        tail = [core_s * (use is Use.WAIT_COMMIT) for use in Use]
+        self._spent_on_step = uses.add(self._spent_on_step, tail)
 
     def saved(self, step: int, works: Sequence[Work]) -> None:
         self._simulation_s[step] = self._accept(works)

@@ -172,7 +172,7 @@ class Coordinator:
                 self._generation.steps.add_rebuilt(record, node, message)
             case Progress() if record.phase.active:
                 self.accounts.caught_up(node, message.unrecorded_s)
-                self.accounts.spend(node, message.spent)
+                self.accounts.spend(node, message.spent, now)
                 self._generation.steps.add(record, node, message, now)
             case Fatal(is_end=True):
                 known = self._generation.ends_before or message.step
@@ -387,7 +387,9 @@ class Coordinator:
         except Mismatch as mismatch:
             self._suspect(str(mismatch))
         record = edits.end(self._generation.ends_before, record)
-        return self._end_if_done(record) or record
+        if ended := self._end_if_done(record):
+            self.accounts.close(now)
+        return ended or record
 
     def _let_finish(self, record: RunRecord) -> RunRecord:
         """A node that leaves the crew keeps its program until the tasks that it has are done."""
