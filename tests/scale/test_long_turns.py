@@ -10,7 +10,12 @@ from msgspec import msgpack
 
 from lockstep import service
 from lockstep.controller import lease
-from lockstep.controller.core.consensus.election import RENEW_EVERY_S, TURN_MAX_S, Election
+from lockstep.controller.core.consensus.election import (
+    RENEW_EVERY_S,
+    TURN_MAX_S,
+    VACANT_KEY,
+    Election,
+)
 from lockstep.controller.core.runs.stored import PLANS_PREFIX, RUNS_PREFIX, read_record
 from lockstep.ledger.sqlite import SqliteLedger
 from lockstep.node.core.scheduling import chores
@@ -23,7 +28,7 @@ def elected(now):
     out = []
     election = Election("leader", map(str, itertools.count()).__next__, out)
     election.tick(now)
-    out.pop().then({}, now)
+    out.pop().then({VACANT_KEY: b"1"}, now)
     swap = out.pop()
     swap.then(True, now)
     return election, swap.put

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from lockstep.controller.core.consensus.election import LEASE_S, MARGIN_S, Election
+from lockstep.controller.core.consensus.election import LEASE_S, MARGIN_S, VACANT_KEY, Election
 from lockstep.controller.core.diagnosis import summary
 from lockstep.node.core import node
 from tests.simulation import agent
@@ -55,7 +55,7 @@ class Pair:
     """Two elections on a ledger that answers at once."""
 
     def __init__(self):
-        self.now, self.keys, self._out = 0.0, {}, []
+        self.now, self.keys, self._out = 0.0, {VACANT_KEY: b"1"}, []
         token = map(str, itertools.count()).__next__
         self.members = [Election(name, token, self._out) for name in "ab"]
         self.run(1)
@@ -79,7 +79,8 @@ class Pair:
             effect.then(dict(self.keys), self.now)
         elif hasattr(effect, "put"):
             applied = all(self.keys.get(key) == value for key, value in effect.expect.items())
-            self.keys.update(effect.put if applied else {})
+            keys = self.keys | (effect.put if applied else {})
+            self.keys = {key: value for key, value in keys.items() if value is not None}
             effect.then(applied, self.now)
 
 
