@@ -27,9 +27,9 @@ def _make_code(make: Callable[..., CodeType], arguments: tuple[Any, ...], file: 
 _REDUCERS = ChainMap(_OWN | {CodeType: _reduce_code}, *_OTHERS)
 
 
-def _cached(function: Callable[..., Any], parameters: dict[str, Any]) -> Callable[..., Any]:
+def _cached(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
     """Stored bundles name this function."""
-    return functools.lru_cache(parameters["maxsize"], parameters["typed"])(function)
+    return functools.lru_cache(**parameters)(function)
 
 
 def _has_name(value: Any) -> bool:
