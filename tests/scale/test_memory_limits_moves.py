@@ -88,6 +88,6 @@ def test_a_run_of_unstated_size_starts_on_a_slow_node_too():
         node.hello = structs.replace(node.hello, memory_bytes=13 * program.piece_bytes)
     world.submit(RUN, program, nodes_min=2)
     owner = world.owners[RUN]
-    owner.spec = structs.replace(owner.spec, snapshot_bytes=0)
+    owner._spec = structs.replace(owner._spec, snapshot_bytes=0)
     world.run_until(lambda: RUN in world.audit.records and world.audit.records[RUN].plan.layouts)
     assert len(world.audit.records[RUN].plan.layouts[0].partitions_of) == 2
