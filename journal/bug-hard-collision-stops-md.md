@@ -7,4 +7,4 @@
   Whether that happens depends on the atoms alone, so the bytes are the same on any cluster. Runs that did not stop keep their digits.
 - **Cost.** Each step of several timesteps ends with a sum, a gather and a scatter of empty blocks, and so waits for its slowest partition. A second try runs at the speed of one core, with all atoms in its memory.
 - **Rejected.** Ghosts deep enough for any kick would nearly double the margins of all runs. A second try on all cores needs either its tasks in every step's graph, or a recovery that the program can ask for.
-- **Test.** `tests/md/test_md_second_try.py`.
+- **Test.** `tests/md/test_md_second_try.py`, and `tests/lammps_app/test_lammps_violent.py` for scripts.

@@ -65,4 +65,4 @@ def test_hot_atoms_with_a_long_timestep_get_a_skin_that_holds_them(tmp_path, cap
     keys["potential"] = {"name": "stillinger_weber", "a": 2.4, "A": 3.15, "three_body": 0.5}
     *_, last = run(tmp_path, **keys, dt=0.018, steps=4, timesteps_per_step=50)
     assert last.temperature == pytest.approx(6, rel=0.2)
-    assert "again, with new lists" not in capsys.readouterr().out
+    assert "again, with new lists" not in capsys.readouterr().err

@@ -37,7 +37,7 @@ def collision(folder):
 def test_a_hard_collision_ends_as_in_lammps(tmp_path, capsys, grid, domains):
     keys = {"input": collision(tmp_path), "grid": grid, "domains": domains, "pressure_tensor": True}
     *_, ours = run(tmp_path, **keys, steps=2, timesteps_per_step=8)
-    assert AGAIN in capsys.readouterr().out
+    assert AGAIN in capsys.readouterr().err
     setup = "read_data in.data\npair_style lj/cut 2.5\npair_coeff * * 1 1"
     theirs = lammps(tmp_path, setup, 16)
     assert error(ours.velocities, theirs.velocities) < 1e-8
@@ -75,10 +75,10 @@ def test_a_second_try_does_all_that_the_first_would_have(tmp_path, monkeypatch, 
         keys = keys | {"eam": potential_file(keys["eam"])}
     keys = hot | keys | {"steps": 2, "timesteps_per_step": 40, "grid": [2, 1, 2], "domains": 8}
     *_, first = run(tmp_path, **keys)
-    assert AGAIN not in capsys.readouterr().out
+    assert AGAIN not in capsys.readouterr().err
     monkeypatch.setattr(anchors, "renew", lambda *_: None)
     *_, second = run(tmp_path, **keys)
-    assert AGAIN in capsys.readouterr().out
+    assert AGAIN in capsys.readouterr().err
     assert error(second.velocities, first.velocities) < 1e-7
     assert (second.pressure, second.time) == pytest.approx((first.pressure, first.time), rel=1e-7)
 
@@ -88,7 +88,7 @@ def test_a_box_may_shrink_by_any_share_in_one_step(tmp_path, capsys, timesteps, 
     keys = {"lattice": {"cells": 5, "density": 0.1}, "thermostat": NVT, "grid": [2, 1, 1]}
     keys["barostat"] = {"pressure": 15 if timesteps > 1 else 4, "damping": damping}
     results = run(tmp_path, **keys, steps=1 if timesteps > 1 else 8, timesteps_per_step=timesteps)
-    assert AGAIN in capsys.readouterr().out
+    assert AGAIN in capsys.readouterr().err
     for each in results:
         lengths = np.array([*each.lengths.values()])
         assert error(each.energies, brute_force(each.positions, lengths, 2.5)[1]) < 1e-9

@@ -99,6 +99,12 @@ def test_a_large_system_may_dump_a_selection_until_it_outgrows_the_result(monkey
         analyse(large, POSITIONS, **keys)
 
 
+@pytest.mark.xfail(strict=True, raises=lockstep.ProgramError, reason="a result has a limit")
+def test_a_selection_of_any_size_is_dumped(monkeypatch):
+    monkeypatch.setattr(dump, "RESULT_BYTES_MAX", 5000)
+    assert analyse(SYSTEM, POSITIONS, frame_every=0, dump_every=1, show={"z": [0, 9]})["dump"]
+
+
 def test_each_view_is_what_a_run_with_its_keys_alone_would_give():
     shared = SMALL | {"colour": "x", "colour_range": [0, 5], "camera": {"zoom": 1.2}}
     views = {

@@ -7,6 +7,7 @@ renews its lists whenever it must. Whether that happens depends on the atoms alo
 """
 
 import math
+import sys
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -71,7 +72,8 @@ class SecondTry:
         """For each partition."""
         if pieces[0] is None:
             return None
-        print(f"One core computes timesteps {first + 1} to {first + count} again, with new lists.")
+        span = f"timesteps {first + 1} to {first + count}"
+        print(f"One core computes {span} again, with new lists.", file=sys.stderr)
         atoms = np.concatenate([self._unpack(blocks) for blocks, _ in pieces])
         order = np.argsort(atoms[:, ID])
         atoms, forces = atoms[order], np.concatenate([blocks[-1] for blocks, _ in pieces])[order]
