@@ -16,11 +16,11 @@ from lockstep.errors import ProgramError
 from lockstep.model import afresh, builder, context
 from lockstep.model.imports import Imports
 from lockstep.model.manifest import Input, Manifest
+from lockstep.model.numbering import registering
 from lockstep.model.own_classes import MODULE_NAME as MODULE_NAME
 from lockstep.model.own_classes import load_program
 from lockstep.model.program import Program
 from lockstep.model.settings import read_toml
-from lockstep.model.task import registering
 from lockstep.scratch import OpenFile
 
 APPS = ("synthetic", "md", "lammps")

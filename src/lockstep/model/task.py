@@ -3,32 +3,12 @@
 import functools
 import operator
 import sys
-from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable
 from typing import Any, overload
 
 from lockstep.errors import ProgramError
-from lockstep.model import builder
+from lockstep.model import builder, numbering
 from lockstep.model.builder import Block
-
-_loaded: dict[tuple[str, int], "Task"] = {}
-_loading: Counter[str] | None = None
-
-
-@contextmanager
-def registering() -> Iterator[None]:
-    """Numbers the tasks that loading a program makes, so that a call can name even a closure."""
-    global _loading
-    _loading = Counter()
-    try:
-        yield
-    finally:
-        _loading = None
-
-
-def _find_loaded(key: tuple[str, int]) -> "Task":
-    return _loaded[key]
 
 
 class Task:
@@ -45,11 +25,7 @@ class Task:
         self.name: str = getattr(function, "__name__", type(function).__name__)
         self.outputs = outputs
         self.wide = bool(wide)
-        self._key: tuple[str, int] | None = None
-        if _loading is not None:
-            _loading[self.name] += 1
-            self._key = (self.name, _loading[self.name])
-            _loaded[self._key] = self
+        self._key = numbering.register(self)
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         if builder.active is None:
@@ -86,7 +62,7 @@ class Task:
         if importable and (in_call or self.__module__ != "__main__"):
             return name
         if in_call and self._key is not None:
-            return _find_loaded, (self._key,)
+            return numbering.reduce(self._key)
         return Task, (self.function, self.outputs, self.wide)
 
 

@@ -1,0 +1,78 @@
+"""Lets a call name a task that loading the program made, even one that cannot be pickled.
+
+Tasks from one line of code are numbered as they are made. Another process may make them in another
+order, such as that of a folder's files, so a call also has a digest of what its task holds.
+"""
+
+import functools
+import io
+import os
+import socket
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from lockstep.errors import ProgramError
+from lockstep.model.fingerprint import fingerprint
+from lockstep.model.pickling import Pickler
+
+Line = tuple[str, int]
+Key = tuple[Line, int]
+
+_made: dict[Line, list[Any]] = {}
+_loading: defaultdict[Line, list[Any]] | None = None
+
+
+@contextmanager
+def registering() -> Iterator[None]:
+    global _loading
+    _loading = made = defaultdict[Line, list[Any]](list)
+    try:
+        yield
+    finally:
+        _loading = None
+        _made.update(made)
+        _digest.cache_clear()
+
+
+def register(task: Any) -> Key | None:
+    """None unless a program is loading."""
+    if _loading is None:
+        return None
+    line = task.name, getattr(getattr(task.function, "__code__", None), "co_firstlineno", 0)
+    _loading[line].append(task)
+    return line, len(_loading[line]) - 1
+
+
+def reduce(key: Key) -> tuple[Any, ...]:
+    line, _ = key
+    return (_only, (line,)) if len(_made[line]) == 1 else (_find, (key, _digest(key), _node()))
+
+
+def _only(line: Line) -> Any:
+    [task] = _made[line]
+    return task
+
+
+def _find(key: Key, digest: bytes | None, node: tuple[str, int]) -> Any:
+    line, number = key
+    for each in (number, *range(len(_made[line]))):
+        if digest is not None and _digest((line, each)) == digest:
+            return _made[line][each]
+    if node != _node():  # A shipped task that fails goes back to its own node.
+        raise ProgramError(f"no task {line[0]} here is known to be the one that was called")
+    return _made[line][number]
+
+
+@functools.cache
+def _digest(key: Key) -> bytes | None:
+    try:
+        return fingerprint(_made[key[0]][key[1]].function, Pickler(io.BytesIO()))
+    except Exception:
+        return None
+
+
+def _node() -> tuple[str, int]:
+    """A run's workers on one node are one process group."""
+    return socket.gethostname(), os.getpgrp()

@@ -1,0 +1,45 @@
+"""A call means the same closure in a process that made the program's tasks in another order."""
+
+import subprocess
+import sys
+
+import pytest
+
+SCRIPT = """
+import pickle, sys
+from pathlib import Path
+from lockstep.model import builder, loading, pickling
+
+Path("p.py").write_text('''
+import sys, threading, lockstep
+
+def make(factor, held):
+    return lockstep.task(lambda x: held and factor * x)
+
+held = threading.Lock() if sys.argv[2] == "lock" else True
+SCALES = {n: make(int(n), held) for n in sys.argv[1]}
+program = lockstep.Program(simulate=print, analyse=print, partitions=1, steps=1)
+''')
+loading.load(Path("p.py"))
+if not Path("call").exists():
+    builder.active = object()
+    task = sys.modules["lockstep_program"].SCALES["2"]
+    Path("call").write_bytes(pickling.dumps(task, builder.references))
+print(pickle.loads(Path("call").read_bytes()).function(10))
+"""
+
+
+def call(folder, order, held):
+    command = [sys.executable, "-c", SCRIPT, order, held]
+    return subprocess.run(command, cwd=folder, capture_output=True, text=True, process_group=0)
+
+
+@pytest.mark.parametrize("order", ["235", "523", "352"])
+def test_another_node_finds_the_same_closure(tmp_path, order):
+    assert call(tmp_path, "235", "plain").stdout == "20\n"
+    assert call(tmp_path, order, "plain").stdout == "20\n"
+
+
+def test_a_closure_that_cannot_be_compared_runs_only_where_it_was_called(tmp_path):
+    assert call(tmp_path, "235", "lock").stdout == "20\n"
+    assert "no task <lambda> here" in call(tmp_path, "523", "lock").stderr
