@@ -9,6 +9,7 @@ from lockstep.protocol.control import Broken
 from lockstep.protocol.record import Phase
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
+from tests.simulation.test_draining_after_losses import ask, status_of
 
 
 def old_ledger_meets_old_nodes(failover=True, lost=False, cut=False):
@@ -184,6 +185,18 @@ def test_a_run_stops_when_another_history_turns_up(steps_on_the_fork, failover):
     story.begin(faults.lose_ledger, 1)
     story.wait(20)
     assert coordinator().record.rivals
+
+
+def test_a_node_with_the_other_history_is_not_called_drained():
+    story, late, _ = forked(3, failover=False)
+    story.run_until(lambda: story.record.rivals)
+    for each in late:
+        ask(story, each, draining=False)
+    ask(story, host := next(each for each in story.hosts if each not in late))
+    story.wait(30)
+    assert "two histories" in status_of(story, host).reason
+    story.spawn(story.request(client.Resume(RUN)))
+    story.run_until(lambda: status_of(story, host).state == "drained")
 
 
 def test_its_user_can_go_on_with_the_history_that_the_ledger_has():

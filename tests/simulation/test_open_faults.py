@@ -3,9 +3,16 @@
 import functools
 
 import pytest
+from msgspec import structs
 
-from tests.simulation import faults
+from lockstep.protocol import client
+from lockstep.protocol.record import Phase
+from tests.simulation import faults, resting
 from tests.simulation.stories import RUN, Story
+from tests.simulation.test_backups import restore
+from tests.simulation.test_draining_after_losses import ask, status_of
+from tests.simulation.test_forks import forked
+from tests.simulation.test_unstarted_runs import cancel
 
 open_fault = functools.partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -23,3 +30,46 @@ def test_results_are_not_replaced_when_ledger_and_keepers_go_back_together():
         story.begin(faults.old_disk, 1, host, image)
     story.wait(15)
     assert story.audit.failures[RUN]
+
+
+@open_fault(reason="one node vouches for a finished run, or a last machine could not be read")
+def test_a_backup_does_not_deny_the_steps_that_a_later_resume_added():
+    story = Story(nodes=3, steps=4).reach(3)
+    story.wait(2)
+    backup, (stale, *current) = dict(story.ledger.keys), story.hosts
+    stale.stop()
+    spec = structs.replace(story.record.spec, steps=8, nodes_min=2)
+    story.spawn(story.request(client.Resume(RUN, spec)))
+    story.reach(7)
+    for host in current:
+        host.stop()
+    restore(story, backup)
+    stale.restart()
+    story.wait(15)
+    [status] = resting.cluster_status(story).runs
+    assert status.incomplete or status.record.published == 7
+
+
+def is_drained(story, host):
+    ask(story, host)
+    story.wait(30)
+    return status_of(story, host).state == "drained"
+
+
+@open_fault(reason="to move copies would put one history over the other")
+def test_a_node_of_a_run_with_two_histories_can_be_drained():
+    story, late, _ = forked(3, failover=False)
+    story.run_until(lambda: story.record.rivals)
+    assert is_drained(story, late[0])
+
+
+@open_fault(reason="a second copy would pass for proof that its step was saved")
+def test_a_node_with_a_piece_s_only_copy_can_be_drained_while_a_pair_is_silent():
+    story = Story(nodes=6).reach(4)
+    leaving, partner = story.holders(5)
+    for host in (*story.holders(0), partner):
+        host.stop()
+    story.wait(1)
+    cancel(story)
+    story.wait(15)
+    assert story.record.phase is Phase.CANCELLED and is_drained(story, leaving)

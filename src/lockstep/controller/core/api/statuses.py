@@ -126,6 +126,8 @@ def _need(run: Coordinator, roster: Membership, name: str) -> str:
     else:
         holds = run.mender.need(name) if record.plan.layouts else run.mender.need_vote()
     reason = retention.need(record, roster, run.accounts.meters, name, holds)
+    if record.rivals and name in run.audience.nodes:
+        reason = holds  # The record does not name the holders of the other history.
     if reason and name in roster.stores():
         reason = "fewer than two other machines are in service"
     elif reason and (full := [n for n in roster.stores() if roster.up[n].report.disk.full]):
