@@ -183,6 +183,17 @@ def test_new_voters_do_not_spare_a_run_the_check_of_free_disk():
     assert "free disk" in queue.refusal(world.audit.records[RUN], nodes)
 
 
+def test_a_run_that_stopped_in_its_first_step_is_not_refused_for_the_disk_that_it_takes():
+    story = Story(costs_s=(5, 0.1), steps=3)
+    story.run_until(lambda: RUN in story.audit.records and story.record.attempt)
+    cancel(story)
+    nodes = list(story.leader.core.leader.roster.up.values())
+    for node in nodes:
+        node.report = structs.replace(node.report, disk=Disk(free_bytes=1))
+    assert story.record.reach == -1 and not queue.refusal(story.record, nodes)
+    assert "free disk" in queue.refusal(structs.replace(story.record, programs=()), nodes)
+
+
 def test_a_resume_that_comes_too_early_is_told_to_try_again():
     story = Story(nodes=2, costs_s=(0.4, 0.1)).reach(3)
     step = cancel_as_it_saves(story)

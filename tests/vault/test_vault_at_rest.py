@@ -199,6 +199,16 @@ def test_an_unpacked_file_that_has_gone_bad_is_unpacked_again(lab, spoil):
     assert path.read_text() == "x" * 100_000
 
 
+def test_a_program_starts_without_compiled_code_that_no_digest_covers(lab):
+    node, path = unpacked(lab)
+    [source] = path.parents[1].rglob("*.py")
+    (cache := source.with_name("__pycache__")).mkdir()
+    for name in ("program.cpython-311.pyc", "program.kernel-3.py311.1.nbc"):
+        (cache / name).touch()
+    node.call(v.Unpack(RUN, BUNDLE_DIGEST))
+    assert not list(cache.iterdir())
+
+
 def test_a_bad_unpacked_file_excuses_one_failure_of_the_program(lab):
     node, path = unpacked(lab)
     check = v.Check(Fatal(RUN, 1, 0, "a task raised"))

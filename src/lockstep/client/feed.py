@@ -101,7 +101,8 @@ class Feed:
     @property
     def trouble(self) -> str:
         """What the client itself is waiting for."""
-        return self._leader_trouble or self._store_trouble
+        doubt = self.status.incomplete if self.status.record.phase.stopped else ""
+        return self._leader_trouble or self._store_trouble or doubt
 
     def batches(self, follow: bool) -> Iterator[Batch]:
         """Ends with what is published now or, to `follow`, when the run stops.

@@ -197,11 +197,11 @@ class Bundles:
             return True
 
     def _remove_bytecode(self, digest: bytes) -> None:
-        """Python would run it in place of the checked source."""
+        """Python's and Numba's, which would run in place of the checked source."""
         for folder in {
             path.parent for path in self._unpacked[digest].files if path.suffix == ".py"
         }:
-            for path in self._fs.glob(folder / "__pycache__", "*.pyc"):
+            for path in self._fs.glob(folder / "__pycache__", "*.*"):
                 self._fs.remove(path)
 
     def _is_spoiled(self, digest: bytes) -> bool:

@@ -108,7 +108,8 @@ class Coordinator:
         """Why readers may have seen results that the record does not call published, if so."""
         record = self.record
         if nodes := freshness.may_have_published(record, self._office.term, self._roster):
-            return f"{few(nodes)} may know of later results, if the ledger is a backup"
+            why = f"{few(nodes)} may know of later results, if the ledger is a backup"
+            return f"{why}: start them, or `lockstep drain --give-up` those that are gone for good"
         if record.published >= record.spec.steps - 1 or record.phase.stopped:
             return ""
         if record.published + 1 in record.pledged:
