@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 import lockstep
+from lockstep.client import folder
 from lockstep.client.folder import Provenance
 from lockstep.client.output import Output
 
@@ -42,3 +43,10 @@ def test_it_can_be_moved_restored_and_used_anew(out, tmp_path):
     (out / "frames").symlink_to(tmp_path / "disk")
     with Output(out) as output:
         assert output.provenance is None
+
+
+def test_a_writer_that_was_fenced_off_cannot_reach_the_next_ones_draft(out):
+    with folder.draft_for(out, "frames/frame-000001.png", "0").open("wb") as frozen:
+        (draft := folder.draft_for(out, "frames/frame-000001.png", "0")).write_text("a frame")
+        frozen.truncate(0)
+    assert draft.read_text() == "a frame"

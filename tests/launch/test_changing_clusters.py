@@ -12,7 +12,7 @@ from cryptography import x509
 import lockstep as api
 from lockstep.client import access
 from lockstep.client.leader import Leader
-from lockstep.cluster import admin, launch
+from lockstep.cluster import admin, launch, revocations, stopping
 from lockstep.cluster.machine import machine_name
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.dashboard import passes
@@ -76,9 +76,13 @@ def test_a_restored_state_folder_stops_and_erases_the_hosts_that_it_has_forgotte
         record.write_bytes(backup)
         assert "could not stop c (" in refusal("cluster", "stop", "--state", record.parent)
         everything = processes_in(tmp_path / "data")
+        revocations.plant(tmp_path / "data/b/node", ["0A"])
         lockstep("cluster", "stop", file, "--erase")
         eventually(lambda: not alive(everything))
         assert not list(tmp_path.glob("data/*"))
+        assert Authority(tmp_path / "lab.state/authority").revoked() == {"0A"}
+        record.unlink()
+        assert "nothing is erased" in refusal("cluster", "stop", file, "--erase")
 
 
 def test_a_host_that_has_left_neither_fails_a_stop_nor_loses_another_clusters_data(
@@ -146,7 +150,7 @@ def test_a_stop_says_what_it_has_not_done(tmp_path, etcd_program, monkeypatch):
         def unanswered(*_):
             raise LockstepError("no controller leads")
 
-        monkeypatch.setattr(launch, "suspend", unanswered)
+        monkeypatch.setattr(stopping, "suspend", unanswered)
         assert launch.stop(tmp_path / "lab.state", warn=(said := []).append)
         assert "No run was brought to rest" in said[0]
 
@@ -174,6 +178,17 @@ def test_a_revoked_user_stays_out_of_a_cluster_in_the_foreground(tmp_path, local
             )
         finally:
             cluster.terminate()
+
+
+def test_a_restored_state_folder_learns_the_revocations_before_an_erase(tmp_path, local):
+    lockstep("user", "add", "ada")
+    shutil.copytree("state/authority", "backup")
+    lockstep("user", "revoke", "ada")
+    eventually(lambda: revocations.stored(tmp_path / "state/nodes/node-000"))
+    shutil.rmtree("state/authority")
+    shutil.copytree("backup", "state/authority")
+    lockstep("cluster", "stop", "--erase", "--state", "state")
+    assert [each.name for each in Authority(tmp_path / "state/authority").retired()] == ["ada"]
 
 
 def test_a_restored_state_folder_revokes_the_credentials_that_it_has_forgotten(tmp_path, local):

@@ -54,7 +54,8 @@ def test_a_forgotten_node_shows_its_risks_to_whoever_asks_for_it():
     story = Story().reach(5)
     ask(client.Pause(RUN))
     story.run_until(lambda: story.record.phase is Phase.PAUSED)
-    for host in (holders := story.holders()):
+    holders = [host for host in story.hosts if host.name not in story.record.keepers]
+    for host in holders:
         host.stop()
     story.wait(10)
     ask(client.Unlist(names := [host.name for host in holders]))

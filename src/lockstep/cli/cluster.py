@@ -21,6 +21,10 @@ from lockstep.cluster.supervisor import lockstep_command
 from lockstep.protocol.client import ClusterStatus
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_HOST_ACTIONS = (
+    *("start", "run", "runs", "check", "examine", "probe"),
+    *("stop", "revoked", "erase", "erase-ledger"),
+)
 _state = click.option(
     "--state",
     type=click.Path(file_okay=False, path_type=Path),
@@ -222,9 +226,7 @@ def watch(first_host: str, any_hosts: bool) -> None:
 @click.argument(
     "action",
     metavar="ACTION",
-    type=click.Choice(
-        ["start", "run", "runs", "check", "examine", "probe", "stop", "erase", "erase-ledger"]
-    ),
+    type=click.Choice(_HOST_ACTIONS),
 )
 @click.argument("share", type=click.File("rb"))
 def one_host(action: str, share: BinaryIO) -> None:
@@ -238,6 +240,7 @@ def one_host(action: str, share: BinaryIO) -> None:
     examine       Print what `lockstep doctor` finds here, as JSON.
     probe         Answer `cluster start`, whose question takes the place of SHARE.
     stop          End them.
+    revoked       Print the revoked serials that its node knows of.
     erase         End them, and delete all that they stored.
     erase-ledger  On a control host, before `erase`: empty an existing etcd's namespace.
     """
@@ -249,6 +252,8 @@ def one_host(action: str, share: BinaryIO) -> None:
         from lockstep.cluster.doctor import examine_share
 
         click.echo(msgspec.json.encode(examine_share(own)))
+    elif action == "revoked":
+        click.echo(" ".join(sorted(host.revoked(own))))
     elif action == "runs":
         click.echo("yes" if host.runs(own) else "no")
     else:

@@ -115,7 +115,9 @@ def draft_for(folder: Path, name: str, draft: str) -> Path:
     """Where to write a file before it gets its `name`. Users link frames/ to other disks."""
     parent = (folder / name).parent
     if parent.is_symlink() or parent.is_mount():
-        return parent / f".{draft}.partial"
+        # A Slurm job that was fenced off may still have the last one open.
+        (path := parent / f".{draft}.partial").unlink(missing_ok=True)
+        return path
     return folder / DRAFTS / draft
 
 

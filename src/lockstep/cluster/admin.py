@@ -11,6 +11,7 @@ from lockstep.client.access import Access
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.cluster import revocations
 from lockstep.errors import LockstepError
+from lockstep.net import tls
 from lockstep.net.authority import Authority, read_identity
 from lockstep.net.credentials import Role
 from lockstep.protocol.client import (
@@ -46,6 +47,21 @@ def state_of(operator: Access) -> Path:
             "only the operator who has that folder can manage users"
         )
     return state
+
+
+def controllers_of(state: Path) -> tuple[tls.Address, ...]:
+    exists = (state / ACCESS_FILE).exists()
+    return access.find(state / ACCESS_FILE).controllers if exists else ()
+
+
+def answers(state: Path) -> bool:
+    """Whether any of the cluster's controllers runs, also if it does not lead."""
+    for address in controllers_of(state):
+        with contextlib.suppress(OSError):
+            credential = access.find(state / ACCESS_FILE).credential
+            tls.connect(credential, *address, Role.CONTROLLER, _LEADER_S).close()
+            return True
+    return False
 
 
 def add_user(state: Path, name: str, out: Path, admin: bool = False) -> None:

@@ -78,6 +78,10 @@ def runs(share: Share) -> bool:
     return _is_own(share) and daemon.holder(folder_of(share)) is not None
 
 
+def revoked(share: Share) -> frozenset[str]:
+    return revocations.stored(folder_of(share) / "node") if _is_own(share) else frozenset()
+
+
 def stop(share: Share) -> None:
     if _is_own(share):
         daemon.stop(folder_of(share))

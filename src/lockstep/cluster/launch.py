@@ -1,4 +1,4 @@
-"""Starts and stops clusters that outlive the command.
+"""Starts clusters that outlive the command.
 
 Each has a state folder on the operator's machine:
 
@@ -19,7 +19,7 @@ import msgspec
 from msgspec import structs
 
 from lockstep.client import access
-from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
+from lockstep.client.leader import Leader, Unreachable
 from lockstep.cluster import (
     allocation,
     daemon,
@@ -29,11 +29,18 @@ from lockstep.cluster import (
     remote,
     revocations,
 )
-from lockstep.cluster.admin import ACCESS_FILE, exchange_revocations, forget_others, suspend
+from lockstep.cluster.admin import (
+    ACCESS_FILE,
+    answers,
+    controllers_of,
+    exchange_revocations,
+    forget_others,
+)
 from lockstep.cluster.hosts import ClusterFile, Share, divide, read_cluster_file
 from lockstep.cluster.launch_record import Launch, recall
 from lockstep.cluster.local import LocalCluster, account_name
 from lockstep.cluster.step import Step
+from lockstep.cluster.stopping import stop as stop
 from lockstep.cluster.supervisor import arguments, last_words
 from lockstep.durable import write_private
 from lockstep.errors import LockstepError
@@ -47,8 +54,6 @@ START_S = 120.0
 _INQUIRE_EVERY_S = 5.0
 _STRAGGLER_S = 60.0
 _NOT_JOINED = "its node has not joined"
-_NOT_KNOWN = "the state folder does not know it: name a cluster file that has it"
-_REACH_S = 5.0
 
 Warn = Callable[[str], None]
 
@@ -71,7 +76,7 @@ def prepare(cluster: ClusterFile, state: Path, warn: Warn = log.warning) -> list
     shares = divide(_keep_control(cluster, state, warn), authority)
     _require_stopped(state, shares)
     controllers = tuple(map(tls.parse_address, shares[0].controllers))
-    if set(controllers) - set(_controllers(state) or controllers) and authority.people()[1:]:
+    if set(controllers) - set(controllers_of(state) or controllers) and authority.people()[1:]:
         warn("The control hosts have changed: write the users' access files again with `user add`.")
     (state / "hosts").mkdir(mode=0o700, exist_ok=True)
     for share in shares:
@@ -95,7 +100,7 @@ def start_hosts(file: Path, state: Path, warn: Warn = log.warning) -> ClusterSta
         rest = "; the other hosts run" if len(failed) < len(launch.shares) else ""
         if rest:
             exchange_revocations(state, patience_s=10)
-        raise LockstepError(f"could not start {_list(failed)}{rest}")
+        raise LockstepError(f"could not start {remote.listed(failed)}{rest}")
     return _await_hosts(launch, state)
 
 
@@ -132,7 +137,7 @@ def start_step(cluster: ClusterFile, step: Step, warn: Warn = log.warning) -> Cl
             late = dict.fromkeys(sorted(missing), _NOT_JOINED) | failed
             failed = late if allocation.can_spare(len(late), len(cluster.hosts)) else failed
         if not allocation.can_spare(len(failed), len(cluster.hosts)):
-            raise LockstepError(f"could not start {_list(failed)}")
+            raise LockstepError(f"could not start {remote.listed(failed)}")
         if step.has_ended:
             raise LockstepError(f"srun ended: {last_words(step.log)}")
         step.failed |= failed
@@ -140,7 +145,7 @@ def start_step(cluster: ClusterFile, step: Step, warn: Warn = log.warning) -> Cl
 
     status = _await_nodes(state, names, check)
     if step.failed:
-        warn(f"The cluster starts without {_list(step.failed)}.")
+        warn(f"The cluster starts without {remote.listed(step.failed)}.")
     return status
 
 
@@ -180,57 +185,6 @@ def run_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> Non
         daemon.watch(state, cluster.check)
 
 
-def stop(
-    state: Path,
-    erase: bool = False,
-    warn: Warn = log.warning,
-    rest: bool = True,
-    file: Path | None = None,
-) -> bool:
-    """False if no cluster was started there. Its runs go on at the next start, unless erased.
-
-    A state folder from a backup may have forgotten hosts, which the cluster's `file` has.
-    """
-    if (launch := recall(state)) is None:
-        return _stop_unlaunched(state, erase, warn)
-    forgotten = _forgotten(launch, state, file, warn)
-    running = set() if launch.slurm else _running_nodes(state)
-    own = [each for each in launch.shares if each.name in launch.cluster.hosts]
-    control = [each for each in own if Role.CONTROLLER in each.credentials]
-    rest = rest and not erase
-    if rest and launch.slurm:
-        _bring_to_rest(state, warn, _REACH_S)  # The job may have only seconds left.
-    elif rest and (launch.running(control) or _answers(state)):
-        _bring_to_rest(state, warn)
-    awake = [each for each in launch.shares if each in own or each.name not in launch.stopped]
-    missed = forgotten.act(forgotten.shares, "stop")
-    if erase and launch.cluster.ledger:
-        launch.act(awake, "stop")
-        _erase_ledger(launch, control)
-    failed = launch.act(launch.shares if erase else awake, "erase" if erase else "stop")
-    if erase:
-        missed |= forgotten.act([s for s in forgotten.shares if s.name not in missed], "erase")
-    running -= {each.name for each in (*launch.shares, *forgotten.shares)} - set(missed)
-    failed |= {name: missed.pop(name, _NOT_KNOWN) for name in sorted(running)}
-    if missed:
-        warn(f"Of the hosts that were not started from here, this did not reach {_list(missed)}.")
-    if former := {
-        name: failed.pop(name) for name in set(failed) - {*launch.cluster.hosts, *running}
-    }:
-        warn(f"Of the hosts that have left the file, this did not reach {_list(former)}.")
-    if launch.slurm and len(failed) < len(own):
-        if failed:
-            warn(f"Slurm did not reach {_list(failed)}. It ends what runs there with the job.")
-        (state / launch_record.FILE).unlink()
-        return True
-    shares = own if erase else launch.shares
-    stopped = [each.name for each in shares if each.name not in failed]
-    structs.replace(launch, shares=shares, stopped=stopped).write(state)
-    if failed:
-        raise LockstepError(f"could not stop {_list(failed)}")
-    return True
-
-
 def make_default(state: Path) -> bool:
     """Lets commands find this cluster by themselves, unless they find another one now."""
     link, target = access.default_path(), state.absolute() / ACCESS_FILE
@@ -245,86 +199,12 @@ def _names(nodes: int) -> set[str]:
     return {f"node-{number:03}" for number in range(nodes)}
 
 
-def _forgotten(launch: Launch, state: Path, file: Path | None, warn: Warn) -> Launch:
-    """The hosts and data folders that the file has, and the record of the last start has not."""
-    try:
-        cluster = read_cluster_file(file) if file and file.exists() else None
-        shares = divide(cluster, Authority(state / "authority")) if cluster else []
-    except LockstepError as error:
-        warn(f"Only the hosts that were started from {state} are stopped, as {error}.")
-        cluster, shares = None, []
-    known = {(each.name, each.data) for each in launch.shares}
-    return Launch(cluster or launch.cluster, [s for s in shares if (s.name, s.data) not in known])
-
-
-def _running_nodes(state: Path) -> set[str]:
-    with contextlib.suppress(LockstepError):
-        if _answers(state):
-            nodes = Leader(access.find(state / ACCESS_FILE), _REACH_S).survey().nodes
-            return {each.member.name for each in nodes if each.state != "silent"}
-    return set()
-
-
-def _stop_unlaunched(state: Path, erase: bool, warn: Warn) -> bool:
-    """A cluster on this machine, or one whose hosts were started without SSH."""
-    is_local = daemon.holder(state) is not None
-    by_hand = not is_local and (state / "hosts").is_dir() and _answers(state)
-    if (is_local or by_hand) and not erase:
-        _bring_to_rest(state, warn)
-    if by_hand:
-        advice = f"run `lockstep cluster host {'erase' if erase else 'stop'} NAME.json` on each"
-        soon = "" if erase else " within two minutes, while the runs are at rest"
-        raise LockstepError(f"the hosts were started without SSH, and still run: {advice}{soon}")
-    was_running = daemon.stop(state)
-    if erase and (state / "ledger.sqlite").exists():
-        local_data.erase(state)
-        for path in state.glob("ledger.sqlite*"):
-            path.unlink()
-    return was_running
-
-
-def _bring_to_rest(state: Path, warn: Warn, patience_s: float = PATIENCE_S) -> None:
-    """A cluster that does not answer is stopped all the same, as by a power cut."""
-    risk = "may wait for any host that stays off"
-    try:
-        for run in suspend(access.find(state / ACCESS_FILE), patience_s):
-            warn(f"Run {run} did not come to rest. It {risk}.")
-    except LockstepError as error:
-        warn(f"No run was brought to rest, as {error}. Each {risk}.")
-
-
-def _erase_ledger(launch: Launch, control: list[Share]) -> None:
-    """Only the control hosts have the files with which to reach an existing etcd."""
-    failed: dict[str, str] = {}
-    for share in control:
-        if not (failure := launch.act([share], "erase-ledger")):
-            return
-        failed |= failure
-    if not all("no data of this cluster" in why for why in failed.values()):
-        raise LockstepError(f"nothing is erased, as the ledger could not be: {_list(failed)}")
-
-
-def _controllers(state: Path) -> tuple[tls.Address, ...]:
-    exists = (state / ACCESS_FILE).exists()
-    return access.find(state / ACCESS_FILE).controllers if exists else ()
-
-
-def _answers(state: Path) -> bool:
-    """Whether any of the cluster's controllers runs, also if it does not lead."""
-    for address in _controllers(state):
-        with contextlib.suppress(OSError):
-            credential = access.find(state / ACCESS_FILE).credential
-            tls.connect(credential, *address, Role.CONTROLLER, _REACH_S).close()
-            return True
-    return False
-
-
 def _keep_control(cluster: ClusterFile, state: Path, warn: Warn) -> ClusterFile:
     """By default a third host is a control host, which the two that run know nothing of."""
-    before = len(_controllers(state))
+    before = len(controllers_of(state))
     if cluster.control or not 0 < before < len(cluster.hosts[:3]):
         return cluster
-    if not (_answers(state) or ((last := recall(state)) and last.running(last.shares))):
+    if not (answers(state) or ((last := recall(state)) and last.running(last.shares))):
         return cluster
     warn(f"{few(cluster.hosts[before:3])} will be a control host only after the next stop.")
     return structs.replace(cluster, control=cluster.hosts[:before])
@@ -363,7 +243,7 @@ def _await_hosts(launch: Launch, state: Path) -> ClusterStatus:
 
     def check(missing: set[str]) -> None:
         if failed := inquire(missing):
-            raise LockstepError(_list(failed))
+            raise LockstepError(remote.listed(failed))
 
     nodes = {share.name for share in launch.shares if Role.NODE in share.credentials}
     return _await_nodes(state, nodes, check)
@@ -380,11 +260,11 @@ def _await_nodes(state: Path, names: set[str], check: Callable[[set[str]], None]
             revocations.exchange(authority, leader, status.revoked)
             refused = {n.member.name: n.reason for n in status.nodes if n.state == "refused"}
             if refused.keys() & names:
-                raise LockstepError(f"the leader refuses {_list(refused)}")
+                raise LockstepError(f"the leader refuses {remote.listed(refused)}")
             missing = names - {node.member.name for node in status.nodes if node.state != "silent"}
             if not missing:
                 return forget_others(leader, status, names)
-            problem = _list(dict.fromkeys(sorted(missing), _NOT_JOINED))
+            problem = remote.listed(dict.fromkeys(sorted(missing), _NOT_JOINED))
         except Unreachable as error:
             problem = str(error)
         expected = len(names)
@@ -394,7 +274,3 @@ def _await_nodes(state: Path, names: set[str], check: Callable[[set[str]], None]
         if time.monotonic() > deadline:
             raise LockstepError(f"after {START_S:.0f} s, {problem}; try `lockstep doctor`")
         time.sleep(0.1)
-
-
-def _list(problems: dict[str, str]) -> str:
-    return few([f"{name} ({problem})" for name, problem in problems.items()])

@@ -5,7 +5,6 @@ STATE.nodes/   each node's data folder
 """
 
 import os
-import shutil
 from pathlib import Path
 
 from lockstep import durable
@@ -37,12 +36,11 @@ def link(state: Path) -> None:
         durable.sync(folder)
 
 
-def erase(state: Path) -> None:
+def folders(state: Path) -> list[Path]:
     """A state folder that was moved away has no say over the data that it has left behind."""
     inside, beside = _places(state)
     is_linked = inside.is_symlink() and _is_beside_a_state_folder(inside.readlink())
-    for folder in (beside if is_linked else inside).glob("node-*/"):
-        shutil.rmtree(folder)
+    return list((beside if is_linked else inside).glob("node-*/"))
 
 
 def _places(state: Path) -> tuple[Path, Path]:

@@ -15,6 +15,7 @@ from lockstep.cluster import daemon
 from lockstep.cluster.hosts import ClusterFile, Host, is_loopback
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.errors import LockstepError
+from lockstep.words import few
 
 _AT_ONCE = 32
 _ACTION_S = 90.0
@@ -163,3 +164,7 @@ def call(command: list[str], given: bytes = b"", timeout_s: float = _ACTION_S) -
     lines = done.stderr.decode(errors="replace").strip().splitlines()
     lines = [line for line in lines if line.startswith("Error: ")] or lines
     return False, lines[-1].removeprefix("Error: ") if lines else f"status {done.returncode}"
+
+
+def listed(problems: dict[str, str]) -> str:
+    return few([f"{name} ({problem})" for name, problem in problems.items()])

@@ -38,6 +38,14 @@ def plant(node_data: Path, serials: Collection[str]) -> None:
     """For a node that is about to start. It refuses them at once, and tells the leader."""
     if serials:
         node_data.mkdir(mode=0o700, parents=True, exist_ok=True)
-        register: Register[frozenset[str]] = Register(LOCAL, node_data / "revoked", frozenset[str])
+        register = _register(node_data)
         if not (known := register.load() or frozenset()).issuperset(serials):
             register.save(known.union(serials), twice=True)
+
+
+def stored(node_data: Path) -> frozenset[str]:
+    return _register(node_data).load() or frozenset()
+
+
+def _register(node_data: Path) -> Register[frozenset[str]]:
+    return Register(LOCAL, node_data / "revoked", frozenset[str])

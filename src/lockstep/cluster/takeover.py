@@ -6,7 +6,7 @@ a run that has ended, and can never give the current one a second history.
 """
 
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
 
 from lockstep.client import folder
@@ -103,10 +103,7 @@ def save(operator: Access, run: Run, checkpoints: Checkpoints, seen: Seen | None
     """
     leader, status, out = Leader(operator), run.status(), checkpoints.out
     try:
-        if not (
-            _follows(leader, status, out)
-            and _shares(leader, status, seen.snapshots if seen else {})
-        ):
+        if not (_follows(leader, status, out) and _shares(leader, status, out, seen or Seen())):
             raise Lacking(_OUT_OF_DATE)
         run.fetch(out, allow_gaps=True)  # With the last snapshot, if the run has finished.
     except (Missing, Incomplete) as error:  # A checkpoint would leave that gap for good.
@@ -160,11 +157,13 @@ def _follows(leader: Leader, status: RunStatus, out: Path) -> bool:
     return _result(leader, status, step).previous == chain
 
 
-def _shares(leader: Leader, status: RunStatus, snapshots: Mapping[int, str]) -> bool:
-    if (step := max(snapshots, default=-1)) < status.record.first_result:
+def _shares(leader: Leader, status: RunStatus, out: Path, seen: Seen) -> bool:
+    """Whether the run has the last snapshot that was seen, if the folder does not tell."""
+    step, record = max(seen.snapshots, default=-1), status.record
+    if step < record.first_result or step <= folder.last_step(out):
         return True
-    is_published = step <= status.record.published
-    return is_published and _result(leader, status, step).snapshot.hex() == snapshots[step]
+    is_published = step <= record.published
+    return is_published and _result(leader, status, step).snapshot.hex() == seen.snapshots[step]
 
 
 def _result(leader: Leader, status: RunStatus, step: int) -> Result:

@@ -1,0 +1,156 @@
+"""Stops and erases the clusters that `launch` has started."""
+
+import contextlib
+import logging
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec import structs
+
+from lockstep.client import access
+from lockstep.client.leader import PATIENCE_S, Leader
+from lockstep.cluster import daemon, launch_record, local_data, remote, revocations
+from lockstep.cluster.admin import ACCESS_FILE, answers, suspend
+from lockstep.cluster.hosts import Share, divide, read_cluster_file
+from lockstep.cluster.launch_record import Launch, recall
+from lockstep.errors import LockstepError
+from lockstep.net.authority import Authority
+from lockstep.net.credentials import Role
+
+_NOT_KNOWN = "the state folder does not know it: name a cluster file that has it"
+_REACH_S = 5.0
+
+Warn = Callable[[str], None]
+
+log = logging.getLogger(__name__)
+
+
+def stop(
+    state: Path,
+    erase: bool = False,
+    warn: Warn = log.warning,
+    rest: bool = True,
+    file: Path | None = None,
+) -> bool:
+    """False if no cluster was started there. Its runs go on at the next start, unless erased.
+
+    A state folder from a backup may have forgotten hosts, which the cluster's `file` has.
+    """
+    if (launch := recall(state)) is None:
+        was_running = _stop_unlaunched(state, erase, warn)
+        if erase and file:
+            raise LockstepError(
+                f"nothing is erased, as {state} has no record of a start: start the cluster "
+                "first, or run `lockstep cluster host erase DATA/NAME/share.json` on each host"
+            )
+        return was_running
+    forgotten = _forgotten(launch, state, file, warn)
+    running = set() if launch.slurm else _running_nodes(state)
+    own = [each for each in launch.shares if each.name in launch.cluster.hosts]
+    control = [each for each in own if Role.CONTROLLER in each.credentials]
+    rest = rest and not erase
+    if rest and launch.slurm:
+        _bring_to_rest(state, warn, _REACH_S)  # The job may have only seconds left.
+    elif rest and (launch.running(control) or answers(state)):
+        _bring_to_rest(state, warn)
+    if erase and not launch.slurm:
+        _learn_revocations(launch, own, state)
+    awake = [each for each in launch.shares if each in own or each.name not in launch.stopped]
+    missed = forgotten.act(forgotten.shares, "stop")
+    if erase and launch.cluster.ledger:
+        launch.act(awake, "stop")
+        _erase_ledger(launch, control)
+    failed = launch.act(launch.shares if erase else awake, "erase" if erase else "stop")
+    if erase:
+        missed |= forgotten.act([s for s in forgotten.shares if s.name not in missed], "erase")
+    running -= {each.name for each in (*launch.shares, *forgotten.shares)} - set(missed)
+    failed |= {name: missed.pop(name, _NOT_KNOWN) for name in sorted(running)}
+    needed = running.union(launch.cluster.hosts)
+    former = {name: failed.pop(name) for name in set(failed) - needed}
+    for hosts, which in ((missed, "were not started from here"), (former, "have left the file")):
+        if hosts:
+            warn(f"Of the hosts that {which}, this did not reach {remote.listed(hosts)}.")
+    if launch.slurm and len(failed) < len(own):
+        if failed:
+            hosts_text = remote.listed(failed)
+            warn(f"Slurm did not reach {hosts_text}. It ends what runs there with the job.")
+        (state / launch_record.FILE).unlink()
+        return True
+    shares = own if erase else launch.shares
+    stopped = [each.name for each in shares if each.name not in failed]
+    structs.replace(launch, shares=shares, stopped=stopped).write(state)
+    if failed:
+        raise LockstepError(f"could not stop {remote.listed(failed)}")
+    return True
+
+
+def _learn_revocations(launch: Launch, shares: list[Share], state: Path) -> None:
+    """The keys outlast an erase, and a state folder from a backup may not know every revocation."""
+    lists = (text for worked, text in launch.ask(shares, "revoked").values() if worked)
+    # A login script may have printed something first.
+    serials = {word for text in lists for line in text.splitlines()[-1:] for word in line.split()}
+    Authority(state / "authority").revoke(serials)
+
+
+def _forgotten(launch: Launch, state: Path, file: Path | None, warn: Warn) -> Launch:
+    """The hosts and data folders that the file has, and the record of the last start has not."""
+    try:
+        cluster = read_cluster_file(file) if file and file.exists() else None
+        shares = divide(cluster, Authority(state / "authority")) if cluster else []
+    except LockstepError as error:
+        warn(f"Only the hosts that were started from {state} are stopped, as {error}.")
+        cluster, shares = None, []
+    known = {(each.name, each.data) for each in launch.shares}
+    return Launch(cluster or launch.cluster, [s for s in shares if (s.name, s.data) not in known])
+
+
+def _running_nodes(state: Path) -> set[str]:
+    with contextlib.suppress(LockstepError):
+        if answers(state):
+            nodes = Leader(access.find(state / ACCESS_FILE), _REACH_S).survey().nodes
+            return {each.member.name for each in nodes if each.state != "silent"}
+    return set()
+
+
+def _stop_unlaunched(state: Path, erase: bool, warn: Warn) -> bool:
+    """A cluster on this machine, or one whose hosts were started without SSH."""
+    is_local = daemon.holder(state) is not None
+    by_hand = not is_local and (state / "hosts").is_dir() and answers(state)
+    if (is_local or by_hand) and not erase:
+        _bring_to_rest(state, warn)
+    if by_hand:
+        advice = f"run `lockstep cluster host {'erase' if erase else 'stop'} NAME.json` on each"
+        soon = "" if erase else " within two minutes, while the runs are at rest"
+        raise LockstepError(f"the hosts were started without SSH, and still run: {advice}{soon}")
+    was_running = daemon.stop(state)
+    if erase and (state / "ledger.sqlite").exists():
+        for folder in local_data.folders(state):
+            Authority(state / "authority").revoke(revocations.stored(folder))
+            shutil.rmtree(folder)
+        for path in state.glob("ledger.sqlite*"):
+            path.unlink()
+    return was_running
+
+
+def _bring_to_rest(state: Path, warn: Warn, patience_s: float = PATIENCE_S) -> None:
+    """A cluster that does not answer is stopped all the same, as by a power cut."""
+    risk = "may wait for any host that stays off"
+    try:
+        for run in suspend(access.find(state / ACCESS_FILE), patience_s):
+            warn(f"Run {run} did not come to rest. It {risk}.")
+    except LockstepError as error:
+        warn(f"No run was brought to rest, as {error}. Each {risk}.")
+
+
+def _erase_ledger(launch: Launch, control: list[Share]) -> None:
+    """Only the control hosts have the files with which to reach an existing etcd."""
+    failed: dict[str, str] = {}
+    for share in control:
+        if not (failure := launch.act([share], "erase-ledger")):
+            return
+        failed |= failure
+    if not all("no data of this cluster" in why for why in failed.values()):
+        raise LockstepError(
+            f"nothing is erased, as the ledger could not be: {remote.listed(failed)}"
+        )
