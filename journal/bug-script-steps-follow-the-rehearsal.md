@@ -1,8 +1,8 @@
 # A script on one node is not always saved step by step
 
 - **Found by** the project's own records, which admitted it.
-- **It showed** as one long last step, as padded steps, and as a `minimize` that is never cut.
-- **Cause.** A program's number of steps is fixed when it starts, and only `run` can pause.
+- **It showed** as one long last step, and as padded steps that repeated the last thermo line.
+- **Cause.** A program's number of steps is fixed when it starts.
 - **Fix.** A step with nothing left to do raises `lockstep.Ended`, and the controller lowers the run's steps once the step before is saved. A script that a result can lengthen starts with 1,000,000 steps, so its time left means nothing.
-  Where a script may end, the commands between two runs are done twice: once to see whether they are its last. A run that an earlier release began keeps its long last step. A `minimize` is still not cut.
-- **Test.** `tests/lammps_app/test_lammps_length.py` and `tests/simulation/test_ending.py`. `test_a_minimisation_is_saved_step_by_step` in `tests/lammps_app/test_lammps_on_one_node.py` is expected to fail.
+  Where a script may end, the commands between two runs are done twice: once to see whether they are its last. A run that an earlier release began keeps its long last step.
+- **Test.** `tests/lammps_app/test_lammps_length.py` and `tests/simulation/test_ending.py`.

@@ -171,7 +171,7 @@ def comparable(name: str, data: bytes) -> bytes:
         header = next((line for line in lines if line and line[0] != b"WARNING:"), [])
         timed = [at for at, word in enumerate(header) if word.decode() in _TIMING]
         for line in lines:
-            if line[:1] != [b"run"]:  # LAMMPS echoes the command for each step.
+            if line[:1] not in ([b"run"], [b"minimize"]):  # LAMMPS echoes it for each step.
                 rows.append(b" ".join(word for at, word in enumerate(line) if at not in timed))
     return b"\n".join(rows)
 

@@ -20,7 +20,7 @@ TIMESTEPS = {
     f"{HALT} 20 error continue; run 50; unfix 2; run 5": [10, 20, 25],
     f"{HALT} 20; run 50 every 25 NULL": [10, 20],
     f"{LONGER}; write_data end.data": [10, 20, 30, 40],
-    f"{LONGER}; minimize 0 0 5 50": [10, 20, 30, 40, 45],
+    f"{LONGER}; minimize 0 0 5 50": [10, 20, 30, 45],
     'run 10; if "$(temp) < 0.99" then "jump SELF end"; run 30; label end': [10],
     "run 10; run $(10+20*(temp<0.99))": [10, 20, 30, 40],
     "run 10; variable i loop $(1+2*(temp<0.99)); label a; run 5; next i; jump SELF a": [

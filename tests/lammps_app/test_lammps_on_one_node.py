@@ -147,9 +147,3 @@ def test_a_script_that_ends_early_has_no_further_steps(tmp_path):
     script = f"{LIQUID}; variable t equal step; fix 2 all halt 1 v_t >= 20; run 50"
     results = lockstep.run_inline(comparing.load(tmp_path, script))
     assert [each["timestep"] for each in results] == [10, 20]
-
-
-@pytest.mark.xfail(strict=True, reason="Only a `run` can be cut into steps.")
-def test_a_minimisation_is_saved_step_by_step(tmp_path):
-    script = f"{LIQUID}; displace_atoms all random 0.2 0.2 0.2 1; minimize 0 0 30 999"
-    assert len([*lockstep.run_inline(comparing.load(tmp_path, script))]) > 1

@@ -36,6 +36,7 @@ class Run(Struct, frozen=True):
     first: int
     last: int
     options: dict[str, str]
+    minimize: str = ""  # The command, if it is that. Its iterations count as timesteps.
 
 
 class Loop(Struct):
@@ -56,6 +57,8 @@ class Cursor(Struct):
     skip_jump: bool = False
     columns: Columns = field(default_factory=Columns)
     loops: list[Loop] = []  # The innermost last. Each has a line `_NEXT_TURN` in `pending`.
+    is_preparing: bool = False  # Its first run is still to come.
+    min_style: str = "cg"
 
     def lines_left(self) -> list[Line]:
         return [*itertools.chain(*self.pending), *(loop.line for loop in self.loops)]
@@ -113,12 +116,12 @@ class Interpreter:
         assert run is not None
         timesteps = min(timesteps, run.last - now)
         options = {k: v for k, v in run.options.items() if k != "pre" or now == run.first}
-        command = " ".join(_words_of(run, options))
+        command = run.minimize or " ".join(_words_of(run, options))
         with blamed_on(run.line):
             atoms.ask_for_energies(self.lammps, now + timesteps)
-            if self.instance.run_part(
-                command, range(run.first, run.last), timesteps, prints_thermo
-            ):
+            is_cg = bool(run.minimize) and self.cursor.min_style == "cg"
+            span = range(run.first, run.last)
+            if self.instance.run_part(command, span, timesteps, prints_thermo, is_cg):
                 self.cursor.run = None
 
     def interpret(self, line: Line) -> None:
@@ -130,7 +133,7 @@ class Interpreter:
                 cursor.loops.append(self._plan_loop(line, plain))
                 cursor.pending[-1].append(line._replace(text=_NEXT_TURN))
             case ["run", *arguments]:
-                self._begin(self._plan_run(line, arguments))
+                self.begin(self._plan_run(line, arguments))
             case ["include", file]:
                 self.include(file)
             case ["jump", file, *label]:
@@ -167,6 +170,8 @@ class Interpreter:
             self._leave_runs()
         amid = None if words[0] == "run" else self._amid
         self.instance.command(" ".join(map(self._passable, words)), amid)
+        if words[0] in ("min_style", "clear"):
+            self.cursor.min_style = unquoted(words[1]) if words[1:] else "cg"
         self.cursor.columns.note([unquoted(word) for word in words])
 
     def read(self, name: str) -> list[Line]:
@@ -196,7 +201,7 @@ class Interpreter:
             raise ProgramError(f"this `run` would end before the present timestep, {now}")
         return Run(line, now, last, values)
 
-    def _begin(self, run: Run) -> None:
+    def begin(self, run: Run) -> None:
         self._leave_runs()
         if run.last > run.first:
             self.cursor.run = run
@@ -231,7 +236,7 @@ class Interpreter:
             dropped = {"pre": not loop.turns, "post": not loop.left}
             options = {key: value for key, value in loop.options.items() if not dropped.get(key)}
             lines.append(mark._replace(text=_AFTER_RUN))
-            self._begin(Run(loop.line, now, last, options))
+            self.begin(Run(loop.line, now, last, options))
             ramp = int(options.get("start", now)), int(options.get("stop", last))
             loop.latest, loop.turns = Span(now, last, *ramp), loop.turns + 1
 

@@ -44,6 +44,8 @@ _SPACINGS = 2.3  # The same range in other units, in mean distances between atom
 _SHOWN_LAST = (*atoms.BLOCKS, "per_atom", "sample", "last report")
 _OPEN_STEPS = 1_000_000
 """The most steps of a script whose length depends on its results. The run ends when it does."""
+_MINIMISED_PER_STEP = 2_000_000
+"""Atoms times iterations. Fewer are quick to repeat, and belong to the step of the next run."""
 _SPREAD = "change what the run's first line names, so that it runs across nodes"
 _MORE_REPLICAS = "run more replicas at once, in [variables]"
 
@@ -102,6 +104,8 @@ def _on_one_node(
     replicas = _replicas(settings, variables, is_open)
     surveys = [each.survey for each in replicas]
     open_at = next(filter(None, (each.open_at for each in surveys if is_open)), None)
+    cut = (each.survey.features.get("minimize") for each in replicas if each.iterations_per_step)
+    open_at = open_at or next(cut, None)
     if open_at and description and settings.steps is None:
         description += (
             f"\nIts length may depend on a result, at {open_at}. So the run counts up to "
@@ -171,7 +175,7 @@ def _on_one_node(
         warm_up=analyses[0].warm_up,
         identity={
             "lammps format": "1",  # Of the run. Each snapshot names its own.
-            **({"open length": "yes"} if open_at else {}),
+            **({"open length": "yes"} if is_open else {}),
             "input": replicas[0].script,
             "timesteps_per_step": str(settings.timesteps_per_step),
             "variables": json.dumps(variables, sort_keys=True),
@@ -194,6 +198,9 @@ def _analyse(step: lockstep.AnalysisStep, analysis: Analysis, follows_atoms: boo
     alone = cast(lockstep.AnalysisStep, solo)
     if STARTS in step.names and step.snapshot(STARTS).value is None:
         solo.hide(STARTS)
+    elif STARTS in step.names:  # The first run has not begun before this step.
+        solo.replace_carried(ORIGINS, None)
+        solo.replace_carried(CHANGES, None)
     solo.publish_all(({} if report.time is None else {"time": report.time}) | report.values)
     if (
         follows_atoms
@@ -243,12 +250,12 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
         _check(survey, settings)
         names |= survey.files
     files = {name: lockstep.input_file(given) for name, given in sorted(names.items())}
-    lengths = [
-        settings.steps or max(each.steps, _OPEN_STEPS if is_open and each.open_at else 1)
-        for each in surveys
-    ]
+    paces = [_iterations_per_step(each, settings) * is_open for each in surveys]
+    most = [_most_steps(each, pace, is_open) for each, pace in zip(surveys, paces, strict=True)]
+    lengths = [settings.steps or each for each in most]
     publishing = max(
-        each.steps + math.ceil(max(0, each.unpublished_bytes) / output_bytes) for each in surveys
+        (steps if pace else each.steps) + math.ceil(max(0, each.unpublished_bytes) / output_bytes)
+        for each, pace, steps in zip(surveys, paces, most, strict=True)
     )
     is_whole = all(each.has_ended for each in surveys)
     return [
@@ -266,9 +273,24 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
             may_stop_early=settings.steps is not None,
             steps=max(*lengths, publishing * is_whole),
             output_bytes=output_bytes,
+            iterations_per_step=pace,
         )
-        for each, survey, length in zip(variables, surveys, lengths, strict=True)
+        for each, survey, length, pace in zip(variables, surveys, lengths, paces, strict=True)
     ]
+
+
+def _iterations_per_step(survey: Survey, settings: Settings) -> int:
+    pace = max(settings.timesteps_per_step, _MINIMISED_PER_STEP // max(1, survey.atoms))
+    may_need_more = survey.iterations > pace or (survey.open_at and "minimize" in survey.features)
+    return pace if may_need_more else 0
+
+
+def _most_steps(survey: Survey, iterations_per_step: int, is_open: bool) -> int:
+    if is_open and survey.open_at:
+        return max(survey.steps, _OPEN_STEPS)
+    if iterations_per_step:
+        return survey.steps + min(survey.iterations // iterations_per_step + 1, _OPEN_STEPS)
+    return max(survey.steps, 1)
 
 
 def _useful_threads(survey: Survey) -> int:

@@ -63,6 +63,7 @@ class Sample(Struct, frozen=True):
 class Survey(Struct):
     steps: int = 0
     has_ended: bool = False  # Within them.
+    iterations: int = 0  # The most, of all minimisations.
     open_at: Line | None = None  # The first line at which a result may make it longer.
     unpublished_bytes: int = 0  # Of written files, after those steps.
     files: dict[str, str] = {}  # From the script's name for a file to the name for `input_file`.
@@ -110,7 +111,7 @@ def _survey(request: Request, variables: dict[str, str]) -> Survey:
             rehearsal.perform(variables, has_omp=False)
         except _NeedsOmp:
             survey.names_omp = True
-            survey.steps = survey.unpublished_bytes = 0
+            survey.steps = survey.unpublished_bytes = survey.iterations = 0
             _Rehearsal(instance, request, survey).perform(variables, has_omp=lammps_has_omp)
         if not lammps_has_omp:
             survey.features["no OPENMP package"] = Line(request.script, 1, "")
@@ -204,6 +205,8 @@ class _Rehearsal(Interpreter):
     def execute(self, words: list[str]) -> None:
         match words:
             case ["minimize", *tolerances, iterations, evaluations] if iterations.isdecimal():
+                limits = (each for each in (iterations, evaluations) if each.isdecimal())
+                self._survey.iterations += min(map(int, limits)) + 1
                 lines = (line for each in self._scripts.values() for line in each)
                 matters = not self._has_skipped and any("upto" in line.text for line in lines)
                 most = matters * _MINIMISED_MAX // max(1, self.lammps.get_natoms())
@@ -300,7 +303,7 @@ class _Rehearsal(Interpreter):
                 return not all(re.match("print|write_", each[0]) for each in branches)
             case ["run", *rest] if "upto" in rest and "minimize" in self._survey.features:
                 return True
-        return is_doubtful and words[0] in (*_FLOW, "run", "reset_timestep")
+        return is_doubtful and words[0] in (*_FLOW, "run", "minimize", "reset_timestep")
 
     def _is_clock_unsure(self) -> bool:
         return self._has_branched or self._has_failed or "fix halt" in self._survey.features

@@ -4,7 +4,7 @@ import contextlib
 import copy
 import math
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -25,15 +25,20 @@ from lockstep.apps.lammps import (
     upgrade,
 )
 from lockstep.apps.lammps.image import Image, Instance, Piece
-from lockstep.apps.lammps.interpreter import Cursor, Interpreter
+from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run
 from lockstep.apps.lammps.rehearsal import Survey
+from lockstep.apps.lammps.script import Line
 from lockstep.apps.md.snapshot import STARTS
 
-FORMAT = 3
+FORMAT = 4
+_ONLY_ADDED_FIELDS = ((2, 4), (3, 4))
 STATE = ("pages", "state", "backlog")
 BLOCKS = (*STATE, "outputs", STARTS, "renumbered", "report", *atoms.BLOCKS, "per_atom")
 
+_MINIMISING = "minimising"
 _THREADS_GROWTH = 4
+_PAUSING = ("cg", "sd", "quickmin")  # Other minimisers keep state on the stack.
+_WITH_FURTHER_FREEDOMS = ("electron", "wavepacket")
 _AHEAD = 2
 _CHECK_EVERY = 100
 """Timesteps: so many are computed twice, at most once in so many."""
@@ -53,6 +58,7 @@ class Replica(Struct, frozen=True):
     may_stop_early: bool
     steps: int  # Any further ones only publish its files.
     output_bytes: int
+    iterations_per_step: int  # Of minimisations. With 0, they are not cut.
     per_atom: tuple[str, ...] = ()  # The script's own values that the analysis uses.
 
 
@@ -78,20 +84,25 @@ class _State(_Head, kw_only=True):
     ahead: list[float] | None  # The fingerprint that the saving instance had, `_AHEAD` later.
 
 
-class _Busy(BaseException):
-    """The script has come to a minimisation."""
-
-
 class _Live(Interpreter):
     seen: list[Any]  # The blocks from `renumbered` on, as of the last run or minimisation.
     renumbered: renumbering.Pairs | None = None
     follows_atoms = False
     wanted: tuple[str, ...] = ()
-    may_minimise = True
+    starts: Any = None  # Where the atoms were when the first run began, if it has just done so.
+    cuts_minimize = False
+    features: Collection[str] = ()
+
+    def interpret(self, line: Line) -> None:
+        self._line = line
+        super().interpret(line)
 
     def execute(self, words: list[str]) -> None:
-        if words[0] == "minimize" and not (self.may_minimise or self.has_halted):
-            raise _Busy
+        is_cut = self.cuts_minimize and words[0] == "minimize" and len(words) == 5
+        if is_cut and words[3].isdecimal() and int(words[3]) and not self.has_halted:
+            first = self.instance.timestep
+            self.begin(Run(self._line, first, first + int(words[3]), {}, " ".join(words)))
+            return
         if self.follows_atoms and words[0] in renumbering.COMMANDS:
             before = renumbering.places_of(self.lammps)
             super().execute(words)
@@ -106,6 +117,22 @@ class _Live(Interpreter):
     def has_halted(self) -> bool:
         """By `fix halt`. LAMMPS then ignores runs."""
         return bool(self.lammps.eval("is_timeout()"))
+
+    def minimise(self, most: int) -> int:
+        """Does so many iterations if it can pause, or else all. Returns how many it has done."""
+        run, begin = self.cursor.run, self.instance.timestep
+        assert run is not None
+        self.run(most if self.can_pause else run.last - begin)
+        self.look()
+        if self.cursor.is_preparing:  # No atom counts as displaced yet.
+            self.starts = atoms.read_starts(self.lammps)
+        return self.instance.timestep - begin
+
+    @property
+    def can_pause(self) -> bool:
+        style, kind = self.cursor.min_style, self.lammps.extract_global("atom_style")
+        has_halt = "fix halt" in self.features  # LAMMPS would ignore the part that cleans up.
+        return style in _PAUSING and kind not in _WITH_FURTHER_FREEDOMS and not has_halt
 
     def look(self) -> None:
         lammps, timestep = self.lammps, self.instance.timestep
@@ -136,15 +163,14 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
             saved, before = before, {**before, **_replay(instance, replica, step, before)}
             remarks = replay.judge(replica.script, saved, before, replica.replay_may_differ)
         live, ahead = _resume(instance, replica, step, before)
-        live.follows_atoms, live.wanted = step > 0, replica.per_atom
+        live.follows_atoms, live.wanted = not live.cursor.is_preparing, replica.per_atom
+        live.starts = live.renumbered = None
         live.seen = _without_atoms((before.get("report") or Report(None, 0, {})).idle(), None)
-        starts = None
-        if step == 0 and live.advance():
-            starts, live.follows_atoms = atoms.read_starts(live.lammps), True
         _run_one_step(live, replica, ahead)
         is_last = step >= replica.last_step
         while is_last and not replica.may_stop_early and live.advance():
             _run_one_step(live, replica, None)  # Its length depends on its results.
+        starts = live.starts
         pieces = [*before.get("backlog", ()), *instance.files.take_pieces()]
         is_between_runs, seen = live.cursor.run is None, live.seen
         state: list[Any] = [None, None]
@@ -155,8 +181,8 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
             if may_end and not is_between_runs:  # Saving has taken it further.
                 instance.load(Image(state[0], (kept := _decoded(state[1])).contents))
                 live.cursor = kept.cursor
-            if may_end and _finishes(live, is_last):  # As after `write_data`.
-                seen, state = live.seen, [None, None]
+            if may_end and _finishes(live, replica, is_last):  # As after `write_data`.
+                seen, starts, state = live.seen, live.starts, [None, None]
                 pieces += instance.files.take_pieces()
     seen[1].values.update(remarks)
     if starts is not None and seen[0] is not None:
@@ -164,16 +190,20 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
     return [*state, *publish(replica, step, pieces), starts, *seen]
 
 
-def _finishes(live: _Live, is_last: bool) -> bool:
+def _finishes(live: _Live, replica: Replica, is_last: bool) -> bool:
     """Does the rest of the script, unless that has timesteps or iterations for a further step."""
-    live.may_minimise = is_last
+    has_had_its_share = _MINIMISING in live.seen[1].values
+    left = 2**62 if is_last else 0 if has_had_its_share else replica.iterations_per_step
     try:
-        while live.advance():
-            if not live.has_halted:
+        while run := live.advance():
+            if not run.minimize:
+                if not live.has_halted:
+                    return False
+                live.run(1)
+            elif left <= 0 or not (live.can_pause or run.last - run.first <= left):
                 return False
-            live.run(1)
-    except _Busy:
-        return False
+            else:
+                left -= live.minimise(left)
     except ProgramError:
         if is_last:
             raise
@@ -190,7 +220,7 @@ def can_load(state: bytes) -> bool:
     head = msgspec.msgpack.decode(state, type=_Head)
     if head.format > FORMAT:
         raise ProgramError(f"the snapshot has format {head.format}: upgrade Lockstep")
-    is_known = head.format == FORMAT or (head.format, FORMAT) == (2, 3)  # That only added fields.
+    is_known = head.format == FORMAT or (head.format, FORMAT) in _ONLY_ADDED_FIELDS
     return is_known and image.fits(head.contents)
 
 
@@ -212,7 +242,7 @@ def _resume(
     if "state" in before:
         state = _decoded(before["state"])
         instance.load(Image(before["pages"], state.contents))
-        return _Live(instance, state.cursor, replica.allowed), state.ahead
+        return _live(instance, state.cursor, replica), state.ahead
     if before:
         live = _start(instance, replica)
         with contextlib.suppress(ProgramError):
@@ -229,10 +259,11 @@ def _from_start(
     if progress and (found := progress.load()):
         done, saved, cursor = found
         instance.load(saved)
-        live = _Live(instance, cursor, replica.allowed)
+        live = _live(instance, cursor, replica)
     else:
         live = _start(instance, replica)
         live.include(replica.script)
+        live.cursor.is_preparing = True
     live.seen = _without_atoms(Report(None, 0, {}), None)
     for step in replay.steps(replica.script, done, steps) if steps else ():
         _run_one_step(live, replica, None)
@@ -261,12 +292,28 @@ def _start(instance: Instance, replica: Replica) -> _Live:
         room = max(cores, min(_THREADS_GROWTH * cores, os.cpu_count() or 1))
         threads = min(threads, room)
     interpreter.start(instance, replica.variables, threads, replica.survey.names_omp)
-    return _Live(instance, Cursor([]), replica.allowed)
+    return _live(instance, Cursor([]), replica)
+
+
+def _live(instance: Instance, cursor: Cursor, replica: Replica) -> _Live:
+    live = _Live(instance, cursor, replica.allowed)
+    live.cuts_minimize, live.features = bool(replica.iterations_per_step), replica.survey.features
+    return live
 
 
 def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> None:
+    iterations = replica.iterations_per_step
     while run := live.advance():
         begin = live.instance.timestep
+        if run.minimize:
+            iterations -= live.minimise(iterations)
+            if iterations > 0:
+                continue
+            live.seen[1].values[_MINIMISING] = True
+            break
+        if live.cursor.is_preparing:
+            live.starts, live.follows_atoms = atoms.read_starts(live.lammps), True
+            live.cursor.is_preparing = False
         if ahead:
             live.run(_AHEAD)
             # Other threads round otherwise, and in a crystal at rest all motion is rounding.
@@ -304,6 +351,7 @@ def _save(live: _Live, replica: Replica) -> list[Any]:
         is_due = (now - run.first - 1) % max(_CHECK_EVERY, replica.timesteps_per_step)
         if (
             is_due < replica.timesteps_per_step
+            and not run.minimize
             and min(run.last - now, replica.timesteps_per_step) >= _AHEAD
         ):
             with contextlib.suppress(ProgramError):  # The next step will report it.

@@ -53,7 +53,13 @@ _MPI_WRAPPED = {"Allreduce": "allreduce", "Type_commit": "commit", "Type_free": 
 _METHODS = {
     "6LAMMPS4initEv": "init",
     "7AtomVec4growEi": "grow",
-    "3Min3runEi": "minimise",
+    "3Min5setupEi": "min_setup",
+    "3Min3runEi": "min_run",
+    "3Min7cleanupEv": "min_cleanup",
+    "3Min9fnorm_sqrEv": "force_norm",
+    "11FixMinimize14request_vectorEi": "min_vector",
+    "6Modify7min_dofEv": "min_freedoms",
+    "6Modify9max_alphaEPd": "max_alpha",
     "6Finish3endEi": "finish",
     "6Thermo6headerEv": "thermo_header",
     f"5Input3oneERK{_STRING}": "command",
@@ -77,7 +83,8 @@ class Part(ctypes.Structure):
     _fields_ = (
         ("timestep", c_void_p),
         *((name, c_int64) for name in ("begin", "end")),
-        *((name, c_int) for name in ("is_first", "is_last", "prints_thermo", "was_entered")),
+        *((name, c_int) for name in ("is_first", "is_last", "prints_thermo", "keeps_direction")),
+        ("was_entered", c_int),
     )
 
 

@@ -187,14 +187,15 @@ class Instance:
                 )
 
     def run_part(
-        self, command: str, span: range, timesteps: int, prints_thermo: bool = False
+        self, command: str, span: range, timesteps: int, prints_thermo: bool, is_cg: bool
     ) -> bool:
-        """Does more timesteps of a `run` command over `span`. Returns whether the run is over."""
+        """Does more of a `run` or `minimize` command over `span`. Returns whether it is over."""
         part, now = self._hooked.part, self.timestep
         part.timestep = ctypes.addressof(self._counter())
         part.begin, part.end = now, now + timesteps
         part.is_first, part.is_last = now == span.start, part.end == span.stop
         part.prints_thermo, part.was_entered = prints_thermo, False
+        part.keeps_direction = is_cg
         self.timestep = span.start
         try:
             self.command(command)

@@ -24,6 +24,8 @@ typedef struct {
     void *lammps, *thermo, *integrator;  // LAMMPS's objects.
     void (*clean_up)(void *);            // The integrator's method.
     void *free[256];
+    double *direction, *box_direction;  // In which the minimiser searches.
+    int box_freedoms;                   // The length of the second.
 } Heap;
 
 typedef struct {
@@ -153,7 +155,7 @@ static struct { int most, now, team; } threads;
 static sem_t turns;
 void (*real_parallel)(void (*)(void *), void *, unsigned, unsigned);
 void (*real_barrier)(void), (*real_loop_end)(void);
-void (*real_grow)(void *, int), (*real_minimise)(void *, int);
+void (*real_grow)(void *, int);
 int *(*real_extract_global)(void *, const char *);
 
 void set_threads(int most, int now) {
@@ -176,7 +178,6 @@ static void on_present_threads(void (*compute)(void *, int), void *self, int tim
 
 // When there is room for more atoms, every style enlarges its arrays the next time it computes.
 void hook_grow(void *self, int atoms) { set_team(threads.most), real_grow(self, atoms); }
-void hook_minimise(void *self, int iterations) { on_present_threads(real_minimise, self, iterations); }
 int hook_max_threads(void) { return threads.team; }
 
 static _Thread_local int depth;  // FFTW nests regions, and a thread needs only one turn.
@@ -253,7 +254,7 @@ int hook_allreduce(void *from, void *to, int n, uintptr_t type, uintptr_t op, ui
 struct {
     int64_t *timestep;  // LAMMPS's counter. NULL outside a part, where nothing is changed.
     int64_t begin, end;
-    int is_first, is_last, prints_thermo;
+    int is_first, is_last, prints_thermo, keeps_direction;
     int was_entered;
 } part;
 
@@ -284,6 +285,56 @@ static void run_part(void (*run)(void *, int), void (*clean)(void *), void *self
 void hook_init(void *self) { if (sets_up()) real_init(heap->lammps = self); }
 void hook_finish(void *self, int flag) { if (cleans_up()) real_finish(self, flag); }
 void hook_thermo_header(void *self) { real_thermo_header(heap->thermo = self); }
+
+// A `minimize` in parts, likewise. Conjugate gradients begin by replacing their search direction
+// with the force, whose norm they then take. A later part puts the direction back at that point.
+
+void (*real_min_setup)(void *, int), (*real_min_run)(void *, int), (*real_min_cleanup)(void *);
+double *(*real_min_vector)(void *, int), (*real_max_alpha)(void *, double *);
+double (*real_force_norm)(void *);
+int (*real_min_freedoms)(void *);
+static double *kept_direction;
+
+static void copy_direction(int is_back) {
+    size_t atoms = 3 * (size_t)*real_extract_global(heap->lammps, "nlocal");
+    double *places[] = {heap->direction, heap->box_direction}, *kept = kept_direction;
+    size_t counts[] = {atoms, heap->box_freedoms};
+    for (int at = 0; at < 2; kept += counts[at++])
+        memcpy(is_back ? places[at] : kept, is_back ? kept : places[at], counts[at] * sizeof *kept);
+}
+
+void hook_min_run(void *self, int iterations) {
+    if (!part.timestep) return on_present_threads(real_min_run, self, iterations);
+    part.was_entered = 1;
+    *part.timestep = part.begin;
+    if (part.keeps_direction && !part.is_first) {
+        size_t count = 3 * (size_t)*real_extract_global(heap->lammps, "nlocal") + heap->box_freedoms;
+        if (!(kept_direction = malloc((count + 1) * sizeof(double)))) abort();
+        copy_direction(0);
+    }
+    on_present_threads(real_min_run, self, part.end - part.begin);
+    // One that has converged sets `nsteps`, the next field, to the iterations that it has done.
+    if (*(int *)(part.timestep + 1) != iterations) part.is_last = 1;
+    if (part.prints_thermo) real_thermo_compute(heap->thermo, 1);
+}
+
+double hook_force_norm(void *self) {
+    if (kept_direction) copy_direction(1), free(kept_direction), kept_direction = NULL;
+    return real_force_norm(self);
+}
+
+double *hook_min_vector(void *self, int number) {
+    double *vector = real_min_vector(self, number);
+    return number == 2 ? heap->direction = vector : vector;
+}
+
+double hook_max_alpha(void *self, double *direction) {
+    return real_max_alpha(self, heap->box_direction = direction);
+}
+
+int hook_min_freedoms(void *self) { return heap->box_freedoms = real_min_freedoms(self); }
+void hook_min_setup(void *self, int flag) { if (sets_up()) real_min_setup(self, flag); }
+void hook_min_cleanup(void *self) { if (cleans_up()) real_min_cleanup(self); }
 
 // Between the parts of `run ... every`, LAMMPS counts as running. Its library takes no command
 // in that state, so the flag is raised only once the command has been accepted.

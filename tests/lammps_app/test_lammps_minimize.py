@@ -1,0 +1,65 @@
+"""A long minimisation on one node is saved step by step, and gives LAMMPS's digits."""
+
+import pytest
+
+import lockstep
+from benchmarks.lammps import differential
+from lockstep.apps.lammps import program
+from tests.lammps_app import comparing
+from tests.lammps_app.test_lammps_on_one_node import LIQUID
+
+pytest.importorskip("lammps")
+
+SHAKEN = f"{LIQUID}; displace_atoms all random 0.1 0.1 0.1 1; neighbor 0.1 bin; thermo 4"
+END = "write_dump all custom end.dump id x y z fx modify format float %.17g"
+SCRIPTS = {
+    "cg": ("dump d all atom 7 a.dump; minimize 0 0 35 999", [10, 20, 30, 35]),
+    "sd": ("min_style sd; minimize 0 0 30 999", [10, 20, 30]),
+    "quickmin": ("min_style quickmin; minimize 0 0 25 999; run 10", [10, 20, 35]),
+    "backtrack": ("min_modify line backtrack; minimize 0 0 25 999", None),
+    "the box": ("fix b all box/relax aniso 0 vmax 0.001; minimize 0 0 35 999", [10, 20, 30, 35]),
+    "after a run": ("run 15; minimize 0 0 25 999", [10, 15, 25, 35, 40]),
+    "many short ones": (
+        "min_style fire; variable i loop 5; label a; minimize 0 0 6 99; next i; jump SELF a",
+        [12, 24, 30],
+    ),
+    "converging": ("minimize 1e-4 0 1000 9999; run 5", None),
+    "out of evaluations": ("minimize 0 0 1000 45", None),
+}
+
+
+@pytest.fixture(autouse=True)
+def any_size(monkeypatch):
+    monkeypatch.setattr(program, "_MINIMISED_PER_STEP", 0)
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_it_is_cut_into_steps(name, machines, tmp_path):
+    script, timesteps = SCRIPTS[name]
+    made = comparing.load(tmp_path, f"{SHAKEN}; {script}; {END}")
+    results = [*machines.results(made)]
+    assert results[0].get("minimising") or script.startswith("run")
+    assert timesteps in (None, [each["timestep"] for each in results])
+    assert all(each["Step"] == each["timestep"] for each in results)
+    theirs = differential.unbroken(tmp_path / "in.test")
+    assert differential.differences(theirs, differential.joined(results)) == []
+
+
+def test_msd_still_counts_from_the_start_of_the_first_run(tmp_path):
+    script = f"{SHAKEN}; minimize 0 0 25 999; compute m all msd; thermo_style custom c_m[4]; run 20"
+    results = [*lockstep.run_inline(comparing.load(tmp_path, script))]
+    expected = [each.get("c_m[4]", 0) for each in results]
+    assert [each["msd"] for each in results] == pytest.approx(expected) and len(results) == 4
+
+
+def test_a_short_one_belongs_to_the_step_of_a_run(tmp_path, monkeypatch):
+    monkeypatch.undo()
+    script = f"{SHAKEN}; minimize 1e-4 0 100000 100000; run 10; minimize 1e-4 0 100000 100000"
+    [result] = lockstep.run_inline(comparing.load(tmp_path, script))
+    assert "minimising" not in result
+
+
+@pytest.mark.xfail(strict=True, reason="These minimisers keep state on the stack.")
+def test_fire_is_cut_into_steps(tmp_path):
+    script = f"{SHAKEN}; min_style fire; minimize 0 0 30 999"
+    assert len([*lockstep.run_inline(comparing.load(tmp_path, script))]) == 3
