@@ -52,6 +52,7 @@ def test_a_forgotten_node_shows_its_risks_to_whoever_asks_for_it():
         return replies[0]
 
     story = Story().reach(5)
+    story.owners[RUN].holds += 1  # Or it would resume the run.
     ask(client.Pause(RUN))
     story.run_until(lambda: story.record.phase is Phase.PAUSED)
     holders = [host for host in story.hosts if host.name not in story.record.keepers]
@@ -59,11 +60,11 @@ def test_a_forgotten_node_shows_its_risks_to_whoever_asks_for_it():
         host.stop()
     story.wait(10)
     ask(client.Unlist(names := [host.name for host in holders]))
-    for name in names * 2:
+    ask(client.Drain(names[0]))  # While the search that this begins lasts, no run waits.
+    for name in names * 15:
         [node] = [each for each in ask(client.Survey(name)).nodes if each.member.name == name]
         assert node.state == "silent" and node.at_risk
-        ask(client.Drain(name))  # The search that this begins used to hide the other node.
-        story.wait(0.5)
+        story.wait(0.2)
 
 
 def test_no_more_cores_are_busy_than_a_run_holds():
