@@ -9,6 +9,7 @@ from tests.model.test_same_program_everywhere import on_a_node, python, unpack
 PARAMS = """
 import threading, types, lockstep
 RATE, TABLE, OBJECT = 1, {"rate": 0}, types.SimpleNamespace(rate=0)
+DATA = lockstep.input_file("data")
 LOCK, HANDLE = threading.Lock(), None
 class Settings:
     rate = 0
@@ -22,16 +23,17 @@ program = lockstep.Program(
 SCRIPT = """
 import pathlib, threading, params
 from tests.model.test_same_program_everywhere import unpack, pack
-file = pathlib.Path('params.py')
+file = pathlib.Path('params.py').resolve()
 edit = lambda old, new: file.write_text(file.read_text().replace(old, new))
 {}
-unpack(params.program, pathlib.Path("node"))
+unpack(params.program, file.parent / "node")
 print(pack(params.program).manifest.other_files)
 """
 
 
 def submitted(folder, change):
     (folder / "params.py").write_text(PARAMS)
+    (folder / "data").touch()
     root = __file__.rpartition("/tests/")[0]
     return python(folder, "-c", f"import sys; sys.path.append({root!r})" + SCRIPT.format(change))
 
@@ -40,6 +42,7 @@ def submitted(folder, change):
     ("change", "rate"),
     [
         ("params.RATE = 5", 5),
+        ("params.RATE = 6; import os; os.mkdir('case'); os.chdir('case')", 6),
         ("params.TABLE['rate'] = params.OBJECT.rate = 2; params.Settings.rate = 10", 15),
         ("params.rate.function.__defaults__ = (3,); params.HANDLE = threading.Lock()", 4),
         (

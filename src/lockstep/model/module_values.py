@@ -18,7 +18,7 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from lockstep.errors import ProgramError
-from lockstep.model import pickling
+from lockstep.model import loading, pickling
 from lockstep.model.afresh import SourceLoader
 from lockstep.model.fingerprint import fingerprint
 from lockstep.model.imports import import_from, top_of
@@ -117,7 +117,7 @@ def _fresh_digests(
 ) -> dict[str, dict[Place, bytes | None]]:
     with tempfile.TemporaryDirectory() as folder:
         answer = Path(folder, "digests")
-        given = pickle.dumps([sys.path, modules, folders, answer])
+        given = pickle.dumps([sys.path, modules, folders, loading.script_inputs, answer])
         command = [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD]
         child = subprocess.run(command, input=given, capture_output=True, check=False)
         if not answer.exists():
@@ -127,7 +127,11 @@ def _fresh_digests(
         return digests
 
 
-def _import_afresh(modules: list[str], folders: Mapping[str, Path], answer: Path) -> None:
+def _import_afresh(
+    modules: list[str], folders: Mapping[str, Path], inputs: dict[str, Path], answer: Path
+) -> None:
+    # As on a node: inputs are found from any working directory, and no module can start a run.
+    loading.origin.inputs, loading.under_way = inputs, True
     import_from(folders)
     cached = SourceFileLoader.get_code
 
