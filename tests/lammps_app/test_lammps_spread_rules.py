@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 import lockstep
+from lockstep.apps.lammps import library
 from lockstep.apps.lammps.spread import (
     comparison,
     definitions,
@@ -285,6 +286,20 @@ def test_centrosymmetry_at_a_face_under_tension_is_that_of_serial_lammps(script,
 def test_the_log_has_the_warnings_of_a_run(tmp_path):
     [result] = lockstep.run_inline(comparing.load(tmp_path, BULK + RUN))
     assert b"WARNING: No fixes with time integration" in result["log.lammps"]
+
+
+@pytest.mark.xfail(strict=True, reason="md does not tell of such densities.")
+def test_the_log_has_a_warning_that_only_later_timesteps_cause(tmp_path):
+    *head, table = (library.potentials_folder() / "Cu_u3.eam").read_text().split("\n", 3)
+    head[2], values = head[2].replace("500", "70", 1), table.split()
+    (tmp_path / "short.eam").write_text("\n".join([*head, *values[:70], *values[500:], ""]))
+    script = f"{NVE}; pair_coeff * * short.eam; fix 2 all deform 1 x scale 0.9 y scale 0.9; run 20"
+    program = comparing.load(tmp_path, script)
+    assert "runs across nodes" in program.description
+    theirs = comparing.differential.unbroken(tmp_path / "in.test").files["log.lammps"]
+    ours = comparing.differential.joined([*lockstep.run_inline(program)]).files["log.lammps"]
+    [warning] = re.findall(rb"WARNING: A per-atom density.*", theirs)
+    assert warning in ours
 
 
 def test_image_flags_that_are_set_after_a_run_are_those_of_lammps(tmp_path):

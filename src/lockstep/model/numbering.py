@@ -27,13 +27,11 @@ _loading: defaultdict[Line, list[Any]] | None = None
 @contextmanager
 def registering() -> Iterator[None]:
     global _loading
-    _loading = made = defaultdict[Line, list[Any]](list)
+    _loading = defaultdict[Line, list[Any]](list)
     try:
         yield
     finally:
         _loading = None
-        _made.update(made)
-        _digest.cache_clear()
 
 
 def register(task: Any) -> Key | None:
@@ -42,6 +40,8 @@ def register(task: Any) -> Key | None:
         return None
     line = task.name, getattr(getattr(task.function, "__code__", None), "co_firstlineno", 0)
     _loading[line].append(task)
+    _made[line] = _loading[line]  # At once, since a program may run another while it loads.
+    _digest.cache_clear()
     return line, len(_loading[line]) - 1
 
 
