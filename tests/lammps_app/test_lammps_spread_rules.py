@@ -291,8 +291,8 @@ def test_the_log_has_the_warnings_of_a_run(tmp_path):
 @pytest.mark.xfail(strict=True, reason="md does not tell of such densities.")
 def test_the_log_has_a_warning_that_only_later_timesteps_cause(tmp_path):
     *head, table = (library.potentials_folder() / "Cu_u3.eam").read_text().split("\n", 3)
-    head[2], values = head[2].replace("500", "70", 1), table.split()
-    (tmp_path / "short.eam").write_text("\n".join([*head, *values[:70], *values[500:], ""]))
+    head[2], values = head[2].replace("500", "90", 1), table.split()
+    (tmp_path / "short.eam").write_text("\n".join([*head, *values[:90], *values[500:], ""]))
     script = f"{NVE}; pair_coeff * * short.eam; fix 2 all deform 1 x scale 0.9 y scale 0.9; run 20"
     program = comparing.load(tmp_path, script)
     assert "runs across nodes" in program.description
