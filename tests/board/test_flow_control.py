@@ -257,3 +257,29 @@ def test_any_program_ends_in_any_order_with_the_same_blocks(seed):
     expected = Nodes(owners, 1 << 40).run(simulate)
     assert expected and tight.run(simulate, draw.choice([greedy, draw.choice])) == expected
     assert not any(board.used for board in tight.boards.values())
+
+
+@pytest.mark.parametrize(
+    "turns",
+    [30, pytest.param(70, marks=pytest.mark.xfail(strict=True, reason="both piles are widened"))],
+)
+def test_a_stream_from_another_partition_leaves_a_sweep_its_room(nodes, turns):
+    def simulate(step):
+        me = step.partition
+
+        def from_to(giver, taker, block):
+            to, sources = [taker] * (me == giver), [giver] * (me == taker)
+            return step.exchange(block, to=to, sources=sources)
+
+        def swept(x, turn):
+            return (add if me else big)(x, *from_to(0, 1, x))
+
+        def fed(x, turn):
+            return add(x, *from_to(2, 1, big(turn, name="big noise") if me == 2 else x))
+
+        x = step.repeat(turns, swept, step.receive("end", 0) if me == 1 else 0)
+        if me == 0:
+            step.send("end", x, 1)
+        step.save("x", step.repeat(ROUNDS, fed, x))
+
+    assert nodes.run(simulate) and nodes.most < MEMORY
