@@ -100,6 +100,26 @@ def test_a_branch_inherits_a_data_files_coefficients(tmp_path):
     assert branch.potential_energy == first.potential_energy
 
 
+@pytest.mark.parametrize(
+    "section",
+    ["Pair Coeffs\n\n1 0.7 0.9\n2 1 1", "PairIJ Coeffs\n\n1 1 0.7 0.9\n1 2 2 1 1.5\n2 2 1 1"],
+)
+def test_a_data_file_has_the_coefficients_that_its_run_took_from_one(tmp_path, section):
+    atoms = (*jostled((4, 4, 4), 1.68), np.arange(256) % 2 + 1, (1, 2))
+    file = tmp_path / write_data(tmp_path / "start.data", *atoms)
+    file.write_text(f"{file.read_text()}\n{section}\n")
+    keys = {"input": file.name, "dt": INSTANT}
+    for name, more in (("own", {"lj": {"sigma": 0.8}}), ("end", {})):
+        command("run", run_file(tmp_path, **keys, **more), "--inline", "--out", tmp_path / name)
+        command("export", tmp_path / name, tmp_path / f"{name}.data")
+    assert "Coeffs" not in (tmp_path / "own.data").read_text()
+    [first], [again] = (run(tmp_path, **keys | {"input": each}) for each in (file.name, "end.data"))
+    theirs = lammps(tmp_path, "pair_style lj/cut 2.5\nread_data end.data")
+    assert (
+        again.potential_energy == first.potential_energy == pytest.approx(theirs.potential_energy)
+    )
+
+
 def test_what_cannot_be_exported_is_named_and_leaves_no_file(alloy, tmp_path):
     assert lockstep.kept_steps(alloy[0]) == [0, 2, 3]
     assert (

@@ -63,12 +63,19 @@ def _data_file(kept: Kept) -> list[Section]:
         *(f"{low} {low + length} {axis}lo {axis}hi" for low, length, axis in sides),
         "\nMasses\n",
         *(f"{kind} {mass}{comments.get(kind, '')}" for kind, mass in enumerate(header.masses, 1)),
+        *_coefficients({} if kept.has_own_potential else dict(header.pairs)),
         "\nAtoms # atomic\n\n",
     ]
     return [
         ("\n".join(heading), lambda a: format_columns(a.ids, a.types, *a.positions.T, *a.images.T)),
         ("\nVelocities\n\n", lambda a: format_columns(a.ids, *a.velocities.T)),
     ]
+
+
+def _coefficients(pairs: dict[tuple[int, int], list[float]]) -> list[str]:
+    is_mixed = any(a != b for a, b in pairs)
+    rows = [" ".join(map(str, [*kinds[: 1 + is_mixed], *pairs[kinds]])) for kinds in sorted(pairs)]
+    return [f"\n{'PairIJ' if is_mixed else 'Pair'} Coeffs # lj/cut\n", *rows] if rows else []
 
 
 def _dump(kept: Kept) -> list[Section]:

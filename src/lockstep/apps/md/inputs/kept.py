@@ -21,6 +21,8 @@ HEADER = "header"
 
 BATCH_ATOMS = 50_000
 
+_POTENTIAL_KEYS = ("lj", "potential files", "pair_style", "force", "potential")
+
 Slice = tuple[int, int, int]
 """A partition, and the first and the last-plus-one of some of its atoms."""
 
@@ -82,6 +84,8 @@ class Kept:
             raise InputError(f'{name} is not a snapshot that a run with app = "md" has kept')
         self._stored = stored
         self.header = msgspec.json.decode(stored.piece(0)[HEADER].tobytes(), type=Header)
+        self.has_own_potential = any(key in stored.identity for key in _POTENTIAL_KEYS)
+        """The run file chose it, so the header's `pairs` were not used."""
         self._blocks = functools.lru_cache(maxsize=1)(self._read)
 
         self.batches: list[list[Slice]] = [[]]
