@@ -16,7 +16,6 @@ if TYPE_CHECKING:
     from lockstep.client.verify import verify as verify
     from lockstep.cluster.background import LocalRun as LocalRun
     from lockstep.cluster.background import run as run
-    from lockstep.errors import Ended as Ended
     from lockstep.errors import LockstepError as LockstepError
     from lockstep.errors import ProgramError as ProgramError
     from lockstep.errors import RunFailed as RunFailed
@@ -51,7 +50,7 @@ _MODULES = {
     "client.snapshots": ["Snapshot", "kept_steps", "read_snapshot"],
     "client.verify": ["verify"],
     "cluster.background": ["LocalRun", "run"],
-    "errors": ["Ended", "LockstepError", "ProgramError", "RunFailed"],
+    "errors": ["LockstepError", "ProgramError", "RunFailed"],
     "model.builder": ["Block"],
     "model.context": ["cores", "empty", "progress", "sleep"],
     "model.listing": ["input_names"],

@@ -92,6 +92,9 @@ RIGHT = {
     "dump d all custom 10 a.dump id; dump e all custom 20 b.dump id v_a; variable i loop 4; "
     'label a; run 5; velocity all scale ${i}00; print "$(temp)" append t.txt; next i; '
     "jump SELF a; run 5",
+    "the pressure tensor with a group's temperature": f"{NVE}; compute t top temp; "
+    "compute p all pressure t; thermo_style custom temp pxx pyz c_p[4]; thermo_modify temp t; "
+    "run 10",
     "a running mean": f"{NVE}; variable mean equal 0; variable i loop 30; label again; run 1; "
     "variable mean equal ${mean}+($(temp)-${mean})/$i; next i; jump SELF again; "
     'print "${mean}" file mean.txt',
@@ -283,9 +286,26 @@ def test_centrosymmetry_at_a_face_under_tension_is_that_of_serial_lammps(script,
     assert comparing.differences(tmp_path, program) == []
 
 
-def test_the_log_has_the_warnings_of_a_run(tmp_path):
-    [result] = lockstep.run_inline(comparing.load(tmp_path, BULK + RUN))
-    assert b"WARNING: No fixes with time integration" in result["log.lammps"]
+@pytest.mark.parametrize(
+    ("script", "count"),
+    [
+        (BULK + RUN, 1),
+        (f"{NVE}{RUN}; velocity all create 9 1; thermo_style one{RUN}", 0),
+        (
+            f"{NVE.replace('create_box 1', 'create_box 2')}; pair_style lj/cut 4; "
+            f"pair_coeff * * 0.4 2.3{RUN}; write_data end.data",
+            1,
+        ),
+    ],
+    ids=["of a run", "of a new LAMMPS", "of a data file"],
+)
+def test_the_log_has_the_warnings_of_a_run(script, count, tmp_path):
+    program = comparing.load(tmp_path, script)
+    assert "runs across nodes" in program.description
+    theirs = comparing.differential.unbroken(tmp_path / "in.test")
+    ours = comparing.differential.joined([*lockstep.run_inline(program)])
+    expected, found = (re.findall(rb"WARNING.*", e.files["log.lammps"]) for e in (theirs, ours))
+    assert found == expected and len(found) == count
 
 
 @pytest.mark.xfail(strict=True, reason="md does not tell of such densities.")

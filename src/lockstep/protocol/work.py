@@ -85,7 +85,7 @@ class Served(Message):
 class Raised(Message):
     error: str  # With the user's own traceback.
     out_of_memory: bool = False
-    is_end: bool = False  # It is `lockstep.Ended`.
+    is_end: bool = False  # It is `errors.Ended`.
 
 
 class Marked(Message):

@@ -35,6 +35,7 @@ from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.md.analysis.shells import with_gap
 from lockstep.apps.md.snapshot import STARTS, VIRIALS, System
+from lockstep.errors import Ended
 
 Value = str | int | float
 _BYTES_PER_ATOM = 80  # The analysis's arrays.
@@ -189,7 +190,7 @@ def _on_one_node(
 @lockstep.task
 def _end_unless(has_work: bool) -> None:
     if not has_work:
-        raise lockstep.Ended
+        raise Ended
 
 
 def _analyse(step: lockstep.AnalysisStep, analysis: Analysis, follows_atoms: bool) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from lockstep.apps.lammps.script import Line
-from lockstep.apps.lammps.spread.plan import Data, Formula, Frame, Run
+from lockstep.apps.lammps.spread.plan import Data, Formula, Frame, Run, Text
 
 _WITNESS = "lockstep.witness."
 _COMPUTED = re.compile(r"type|mass|[fv][xyz]|[cfv]_\w+(\[[\d*]+\])?")
@@ -50,6 +50,13 @@ def dollars(formulas: Iterable[str]) -> str:
     return " ".join(f"$({words}:%.17g)" for words in formulas)
 
 
+class Tables(NamedTuple):
+    """A `write_data`, for which the trial gets LAMMPS's tables and warnings."""
+
+    data: Data
+    warnings: list[Text]  # One for the log, if there is any.
+
+
 class Watched(NamedTuple):
     run: Run
     printed: dict[str, Probe]  # By the id of the fix.
@@ -60,5 +67,5 @@ class Watched(NamedTuple):
     witnesses: list[Witness]
 
 
-Entry = list[str] | Watched | Data | Probe | Shot | Witness
+Entry = list[str] | Watched | Tables | Probe | Shot | Witness
 """What LAMMPS does next in the trial. A list has the words of a command."""

@@ -261,7 +261,7 @@ class Definitions:
         if with_columns:
             found += [["thermo", self.thermo_every[1]]]
             found += [["thermo_modify", *words] for _, words in self.thermo.modifiers]
-        else:
+        elif self.thermo.modifiers:  # Or a later `thermo_style` would warn that they are lost.
             found += [["thermo_modify", "norm", "yes" if vocabulary.normalises else "no"]]
             if vocabulary.thermometer != "thermo_temp":
                 found += [["thermo_modify", "temp", vocabulary.thermometer]]

@@ -15,7 +15,7 @@ from lockstep.apps.lammps.spread import (
     reports,
     timings,
 )
-from lockstep.apps.lammps.spread.checks import Entry, Probe, Shot, Witness
+from lockstep.apps.lammps.spread.checks import Entry, Probe, Shot, Tables, Witness
 from lockstep.apps.lammps.spread.definitions import Definitions
 from lockstep.apps.lammps.spread.fixes import Spacing, Unfit, options
 from lockstep.apps.lammps.spread.formulas import Unknown
@@ -161,9 +161,11 @@ class Gap:
             return self._hand_over(defined.witness(self.line, words))
         self._take_pieces()
         self.written.append(written)
-        return self._script.append(
-            written if isinstance(written, Data) else Shot(self.line, written)
-        )
+        if isinstance(written, Frame):
+            return self._script.append(Shot(self.line, written))
+        warnings = [Text(defined.log, b"")] if defined.log else []
+        self.written += warnings
+        return self._script.append(Tables(written, warnings))
 
     def _run_0(self, words: list[str]) -> None:
         options(words[2:], post="yes no", pre="yes")

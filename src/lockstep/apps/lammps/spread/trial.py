@@ -17,7 +17,7 @@ from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.interpreter import Interpreter
 from lockstep.apps.lammps.script import unquoted, words_of
 from lockstep.apps.lammps.spread import fixes, start
-from lockstep.apps.lammps.spread.checks import Probe, Shot, Watched, Witness, dollars
+from lockstep.apps.lammps.spread.checks import Probe, Shot, Tables, Watched, Witness, dollars
 from lockstep.apps.lammps.spread.plan import (
     Average,
     Data,
@@ -103,8 +103,8 @@ def perform(
             outcomes[-1].expected.append(_dumped(player, entry))
         elif isinstance(entry, Witness):
             outcomes[-1].witnessed.append(_witnessed(lammps, entry))
-        elif isinstance(entry, Data):
-            _copy_tables(player, entry)
+        elif isinstance(entry, Tables):
+            _copy_tables(player, *entry)
         elif entry[0] != "unfix" or lammps.has_id("fix", unquoted(entry[1])):
             for command in _shortened(" ".join(entry)):
                 player.execute(words_of(command))
@@ -236,8 +236,12 @@ def _name_columns(player: Interpreter, run: Run, words: list[str], warnings: lis
     run.columns = {name: formulas[at] for name, at in places.items()}
 
 
-def _copy_tables(player: Interpreter, data: Data) -> None:
+def _copy_tables(player: Interpreter, data: Data, warnings: list[Text]) -> None:
+    player.lammps.command(f"log {_LOG}")
     player.execute(["write_data", _DATA, *data.keywords])
+    player.lammps.command("log none")
+    for each in warnings:
+        each.text = "".join(_WARNING.findall(Path(_LOG).read_text(errors="replace"))).encode()
     found = _HEAD.match(Path(_DATA).read_text(errors="replace"))
     if not found:
         raise Obstacle(f"md cannot write {data.file} as LAMMPS does")

@@ -287,8 +287,7 @@ class Vocabulary:
             case "pressure", [thermometer], []:
                 return self._pressure(thermometer)
             case "pressure", [thermometer], [place] if 1 <= int(place) <= len(_TENSOR):
-                if self._measured_by(thermometer) == "all":
-                    return f"pressure_tensor.{_TENSOR[int(place) - 1]}"
+                return self._component(thermometer, _TENSOR[int(place) - 1])
             case "reduce", [mode, *words], _ if mode in _MODES:
                 inputs, at = self.expanded(words), int(index[0]) - 1 if index else 0
                 if len(index) == (len(inputs) > 1) and 0 <= at < len(inputs):
@@ -329,8 +328,8 @@ class Vocabulary:
             case "enthalpy":
                 work = ["*", self._pressure(felt), "volume"]
                 return self._normalised(["+", total, ["/", work, UNITS[self._units].pressure]])
-            case _ if name[0] == "p" and name[1:] in _TENSOR and self._measured_by(felt) == "all":
-                return f"pressure_tensor.{name[1:]}"
+            case _ if name[0] == "p" and name[1:] in _TENSOR:
+                return self._component(felt, name[1:])
         raise Unknown(name)
 
     def _measured_by(self, thermometer: str) -> str:
@@ -344,6 +343,16 @@ class Vocabulary:
             return "pressure"
         rest = ["-", "kinetic_energy", _of_group(group, "kinetic_energy")]
         return ["-", "pressure", ["/", ["*", rest, 2 / 3 * UNITS[self._units].pressure], "volume"]]
+
+    def _component(self, thermometer: str, axes: str) -> Formula:
+        """Of the pressure tensor, which has the motion of the thermometer's atoms only."""
+        if (group := self._measured_by(thermometer)) == "all":
+            return f"pressure_tensor.{axes}"
+        flux = ["*", "atom.mass", ["*", f"atom.v{axes[0]}", f"atom.v{axes[1]}"]]
+        rest = ["-", self._reduced("sum", "all", flux), self._reduced("sum", group, flux)]
+        units = UNITS[self._units]
+        share = ["/", ["*", rest, units.kinetic * units.pressure], "volume"]
+        return ["-", f"pressure_tensor.{axes}", share]
 
     def _normalised(self, formula: Formula) -> Formula:
         return ["/", formula, "atoms"] if self.normalises else formula
