@@ -100,6 +100,7 @@ class Search(Struct, frozen=True, array_like=True):
     serial: int  # Of the run's homes. For pieces and carried state, of its plan.
     through: int  # The last step that it covered.
     failed: tuple[str, ...]  # Only these sources may still have one of the copies.
+    in_vain: bool = True  # Or else it got them all, and more have come due since.
 
 
 class Lack(Struct, frozen=True, array_like=True):

@@ -22,16 +22,19 @@ class Searches:
         self.repeated: dict[str, Search] = {}  # By run.
         self._last: dict[str, Search] = {}
 
-    def note(self, kept: RunRecord, failed: Iterable[str], stored: bool) -> None:
+    def note(
+        self, kept: RunRecord, failed: Iterable[str], stored: bool, in_vain: bool = True
+    ) -> None:
         """After a pass over all that `kept` makes due. `stored`: all that came is on the disk."""
         if not stored:
             self.forget(kept.id)
             return
-        search = Search(self.serial_of(kept), kept.published, tuple(sorted(failed)))
+        search = Search(self.serial_of(kept), kept.published, tuple(sorted(failed)), in_vain)
         last, self._last[kept.id] = self._last.get(kept.id), search
         if last is not None and last.serial == search.serial:
             either = tuple(sorted({*last.failed, *search.failed}))
-            self.repeated[kept.id] = Search(last.serial, min(last.through, search.through), either)
+            through = min(last.through, search.through)
+            self.repeated[kept.id] = Search(last.serial, through, either, in_vain)
 
     def forget(self, run: str) -> None:
         self.repeated.pop(run, None)

@@ -203,7 +203,8 @@ class HomeRepair(Repair):
                     return True
             if not share.is_due(kept):
                 run.archives[share.kind].shrink()
-        self._searched(kept, links, stored)
+        in_vain = any(share.filled(kept) < kept.published for share in run.shares.values())
+        self.searches.note(kept, (member.name for member in links.failed), stored, in_vain)
         if kept.phase.stopped:
             run.rest(0)
         threads.sleep(_REST_S)

@@ -108,5 +108,6 @@ def _without_results(record: RunRecord, roster: Membership) -> list[str]:
     return [
         name
         for name, disk in disks.items()
-        if record.id in disk.keeper_searches or record.id in disk.home_searches
+        if record.id in disk.keeper_searches
+        or (record.id in disk.home_searches and disk.home_searches[record.id].in_vain)
     ]
