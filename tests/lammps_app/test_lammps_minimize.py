@@ -52,6 +52,19 @@ def test_msd_still_counts_from_the_start_of_the_first_run(tmp_path):
     assert [each["msd"] for each in results] == pytest.approx(expected) and len(results) == 4
 
 
+@pytest.mark.parametrize(
+    "script",
+    [
+        "minimize 0 0 50 999; run 10",
+        "min_style fire; variable i loop 5; label a; minimize 0 0 10 99; next i; jump SELF a",
+        "run 20; minimize 0 0 50 999",
+    ],
+)
+def test_steps_stops_it(script, tmp_path):
+    results = lockstep.run_inline(comparing.load(tmp_path, f"{SHAKEN}; {script}", steps=2))
+    assert [each["timestep"] for each in results] == [10, 20]
+
+
 def test_a_short_one_belongs_to_the_step_of_a_run(tmp_path, monkeypatch):
     monkeypatch.undo()
     script = f"{SHAKEN}; minimize 1e-4 0 100000 100000; run 10; minimize 1e-4 0 100000 100000"

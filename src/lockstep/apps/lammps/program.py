@@ -255,7 +255,8 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
     most = [_most_steps(each, pace, is_open) for each, pace in zip(surveys, paces, strict=True)]
     lengths = [settings.steps or each for each in most]
     publishing = max(
-        (steps if pace else each.steps) + math.ceil(max(0, each.unpublished_bytes) / output_bytes)
+        (steps if pace and not settings.steps else each.steps)
+        + math.ceil(max(0, each.unpublished_bytes) / output_bytes)
         for each, pace, steps in zip(surveys, paces, most, strict=True)
     )
     is_whole = all(each.has_ended for each in surveys)

@@ -193,7 +193,7 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
 def _finishes(live: _Live, replica: Replica, is_last: bool) -> bool:
     """Does the rest of the script, unless that has timesteps or iterations for a further step."""
     has_had_its_share = _MINIMISING in live.seen[1].values
-    left = 2**62 if is_last else 0 if has_had_its_share else replica.iterations_per_step
+    left = 0 if has_had_its_share else replica.iterations_per_step
     try:
         while run := live.advance():
             if not run.minimize:
