@@ -238,7 +238,8 @@ def test_files_may_be_linked_to_another_disk(tmp_path, monkeypatch):
         os, "replace", lambda a, b: replace_within_a_disk(type(out)(a), type(out)(b))
     )
     write(out, results(2))
-    assert len(list(disk.iterdir())) == 2 and lockstep.verify(out).problems == []
+    assert len({each.name for each in disk.iterdir()} - {".lockstep-owner"}) == 2
+    assert lockstep.verify(out).problems == []
 
 
 def test_the_python_client_raises_its_own_errors(tmp_path):
