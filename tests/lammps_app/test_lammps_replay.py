@@ -7,7 +7,7 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import build, image, replay, stepping
+from lockstep.apps.lammps import build, image, program, replay, stepping
 from tests.lammps_app import styles
 
 pytest.importorskip("lammps")
@@ -51,6 +51,14 @@ def test_a_replay_keeps_sums_noise_and_files_exact(text, run, tmp_path, capfd):
 def test_a_replay_that_takes_another_trajectory_stops_the_run(text, run):
     with pytest.raises(lockstep.ProgramError, match=r"another trajectory.*replay_may_differ"):
         run(text, text.replace("langevin 1 2 1 3", "langevin 1 2 1 4"))
+
+
+def test_a_replay_stops_within_a_minimisation(run, tmp_path, monkeypatch):
+    monkeypatch.setattr(program, "_MINIMISED_PER_STEP", 0)
+    results = run(NOISY.replace("run 48", "run 12\nmin_style sd\nminimize 0 0 40 999\nrun 9"))
+    assert results[UPGRADED_AT - 1]["minimising"]
+    expected = differential.unbroken(tmp_path / "in.test")
+    assert differential.differences(expected, differential.joined(results)) == []
 
 
 def test_another_trajectory_can_be_accepted_and_is_marked_in_its_first_step(run):
