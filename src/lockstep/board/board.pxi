@@ -1,6 +1,8 @@
 # The agent's handles on a board, a task and an extent. Once a board is broken, no call changes or
 # finds anything on it.
 
+cdef int64_t BRIEF_BYTES = 256 << 20  # To return a GB takes 0.4 s, in which an agent seems dead.
+
 _FAULTS = {
     BOARD_FULL: "its task graphs take over {board:,} bytes, a limit that `ulimit -v` and `-f` lower",
     ARENA_FULL: "its blocks take over {arena:,} bytes, the most that `ulimit -v` and `-f` allow",
@@ -59,11 +61,10 @@ cdef class Board:
             state.places[row].state = state
 
     def __dealloc__(self):
-        if self.pid == getpid():  # An idle worker may have both mapped for long yet.
-            punch(self.arena_fd, 0, INT64_MAX)
-            punch(self.fd, 0, INT64_MAX)
-            close(self.arena_fd)
-            close(self.fd)
+        cdef struct_stat status
+        if self.pid == getpid():
+            for fd in (self.arena_fd, self.fd):
+                discard_file(fd, not fstat(fd, &status) and 512 * status.st_blocks > BRIEF_BYTES)
         if self.state:
             munmap(self.state, self.size)
 
@@ -306,9 +307,18 @@ cdef class Board:
             arena.trimmed += extent.nbytes
             taken.append((extent.start, extent.nbytes, self.hold(extent)))
         unlock(self.state)
+        if sum([nbytes for _, nbytes, _ in taken]) > BRIEF_BYTES:
+            with suppress(RuntimeError):  # The system allows no more threads.
+                return Thread(target=self._return_pages, args=[taken], daemon=True).start()
+        self._return_pages(taken)
+
+    def _return_pages(self, list taken):
+        cdef Arena *arena = &self.state.arena
+        cdef int64_t start, nbytes
         while taken:
             start, nbytes, held = taken.pop()
-            punch(self.arena_fd, start, nbytes)
+            with nogil:
+                punch(self.arena_fd, start, nbytes)
             del held
             if self.lock():
                 arena.trimmed -= nbytes

@@ -101,7 +101,7 @@ class Board:
         """For a worker that has returned or died. Gives the task that it left unfinished."""
 
     def trim(self) -> None:
-        """Returns the arena's free pages to the system."""
+        """Returns the arena's free pages to the system. Many go in the background."""
 
 class Job:
     """A ready task in the agent's hands."""

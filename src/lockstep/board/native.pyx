@@ -39,7 +39,9 @@ from posix.stat cimport fstat, struct_stat
 from posix.unistd cimport _SC_PAGESIZE, close, getpid, sysconf, write
 
 from array import array
+from contextlib import suppress
 from heapq import heappop, heappush
+from threading import Thread
 
 from xxhash import xxh3_128_digest
 
@@ -90,6 +92,7 @@ cdef extern from "pages.h" nogil:
     void prefetch_to_write(void *)
     bint move_pages(void *, size_t nbytes, void *to)
     void punch(int fd, int64_t start, int64_t nbytes)
+    void discard_file(int fd, bint in_background)
 
 
 cdef extern from "guard.h" nogil:

@@ -1,7 +1,9 @@
 /* Linux's calls on pages and bits, which Cython does not declare. */
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #define leading_zeros __builtin_clzll
 #define trailing_zeros __builtin_ctzll
@@ -20,4 +22,19 @@ static int move_pages(void *from, size_t nbytes, void *to) {
 /* Gives a file's pages back to the system. They read as zeros afterwards. */
 static void punch(int fd, int64_t start, int64_t nbytes) {
     fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start, nbytes);
+}
+
+static void *empty_and_close(void *fd) {
+    punch((intptr_t)fd, 0, INT64_MAX);
+    close((intptr_t)fd);
+    return NULL;
+}
+
+/* Ends a file that others may have mapped for long yet. */
+static void discard_file(intptr_t fd, int in_background) {
+    pthread_t thread;
+    if (in_background && !pthread_create(&thread, NULL, empty_and_close, (void *)fd))
+        pthread_detach(thread);
+    else
+        empty_and_close((void *)fd);
 }
