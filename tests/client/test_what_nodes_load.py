@@ -47,9 +47,9 @@ def test_a_package_elsewhere_finds_the_input_beside_it(tmp_path):
 
 
 def test_a_node_refuses_a_program_that_has_another_identity_there(tmp_path, monkeypatch):
-    text = "VALUE = os.environ.get('SLURM_HEAT', '300')\nMORE = {'identity': {'heat': VALUE}}"
+    text = "VALUE = os.environ.get('HEAT', '300')\nMORE = {'identity': {'heat': VALUE}}"
     with monkeypatch.context() as patch:
-        patch.setenv("SLURM_HEAT", "900")
+        patch.setenv("HEAT", "900")
         unpack(program(tmp_path / "main.py", text), tmp_path / "node")
     with pytest.raises(AssertionError, match="has other heat here than where it was submitted"):
         on_a_node(tmp_path / "node")

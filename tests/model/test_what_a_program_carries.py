@@ -89,20 +89,31 @@ def test_a_scripts_cached_function_travels(tmp_path):
     assert on_a_node(tmp_path / "node")["ways"] == 20365011074
 
 
-def test_the_variables_that_a_program_names_travel(tmp_path, monkeypatch):
+def test_a_node_refuses_a_program_that_has_read_a_variable_which_it_lacks(tmp_path, monkeypatch):
     (path := tmp_path / "main.py").write_text(
         "import os, lockstep\n"
-        "found = [os.environ.get(each) for each in ('RATE', 'HEAT', 'TMPDIR', 'LAB_TOKEN')]\n"
+        "os.environ.setdefault('MODE', 'cpu'), dict(os.environ), os.environ.copy()\n"
+        "found = [os.getenv(each) for each in ('RATE', 'HEAT', 'SCRATCH')]\n"
         "analyse = lambda step: step.publish('found', found)\n"
         "program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)\n"
     )
-    monkeypatch.setenv("RATE", "5"), monkeypatch.setenv("LAB_TOKEN", "mine")
-    unpack(path, tmp_path / "node")
-    version = pack(path).manifest.other_files
-    for name in ("RATE", "HEAT", "TMPDIR", "LAB_TOKEN"):
-        monkeypatch.setenv(name, there := str(tmp_path))
-    assert on_a_node(tmp_path / "node")["found"] == ["5", None, there, there]
-    assert pack(path).manifest.other_files != version
+    with monkeypatch.context() as patch:
+        for name, value in {"RATE": "hunter", "SCRATCH": "a", "MODE": "cpu", "ELSE": "1"}.items():
+            patch.setenv(name, value)
+        unpack(path, tmp_path / "node")
+    assert "hunter" not in (tmp_path / "node/manifest.json").read_text()
+    with pytest.raises(AssertionError, match="reads RATE from the environment"):
+        on_a_node(tmp_path / "node")
+    for name, value in {"RATE": "hunter", "SCRATCH": "b", "HEAT": "3"}.items():
+        monkeypatch.setenv(name, value)
+    assert on_a_node(tmp_path / "node")["found"] == ["hunter", "3", "b"]
+
+
+def test_so_it_does_if_a_module_of_a_program_object_has_read_it(tmp_path):
+    (tmp_path / "lab.py").write_text("import os; RATE = os.environ.get('RATE', 1)")
+    submitted(tmp_path, "import os; os.environ['RATE'] = '5'; import lab; params.lab = lab")
+    with pytest.raises(AssertionError, match="reads RATE from the environment"):
+        on_a_node(tmp_path / "node")
 
 
 @pytest.mark.parametrize("call", ["input_file('start')", "prepared_input('start', lambda *_: 0)"])

@@ -67,7 +67,6 @@ def load(folder: Path) -> Program:
                 "after an upgrade, resume with the program's file"
             )
     parallel.processes_max = 1
-    variables.adopt(manifest.variables)
     homes = dict.fromkeys(map(top_of, manifest.modules), str(Path(manifest.entry).parent))
     import_from(
         {top: folder.resolve() / at for top, at in (homes | manifest.module_folders).items()}
@@ -76,6 +75,7 @@ def load(folder: Path) -> Program:
         inputs = {name: (folder / each.path).resolve() for name, each in manifest.inputs.items()}
         program = loading.load(folder / manifest.entry, inputs, manifest)
     _require_same_meaning(program, manifest, is_older)
+    variables.require_same(manifest.variables, manifest.other_files)
     return program
 
 
@@ -93,8 +93,8 @@ def _require_same_meaning(program: Program, manifest: Manifest, is_older: bool) 
         )
     if changed:
         raise ProgramError(
-            f"the program has other {few(changed)} here than where it was submitted. The time and "
-            "what describes a machine do not travel: read such values from an input_file"
+            f"the program has other {few(changed)} here than where it was submitted. Environment "
+            "variables and the time do not travel: read such values from an input_file"
         )
 
 
@@ -105,7 +105,7 @@ def _identity(program: Program) -> dict[str, str]:
 def pack_file(path: Path, output: IO[bytes], earlier: Manifest | None) -> None:
     """Runs the file in this process, which should not have loaded another program."""
     before = set(sys.modules)
-    with users_errors():
+    with users_errors(), variables.noting_reads() as read:
         program = loading.load(path, earlier=earlier)
         program.check()
     path = loading.place_of(path)
@@ -117,7 +117,8 @@ def pack_file(path: Path, output: IO[bytes], earlier: Manifest | None) -> None:
         for name in set(APP_PACKAGES).intersection(sys.modules):
             imports.add_module(name)
     inputs, fixed = loading.inputs(), loading.fixed_inputs()
-    _pack(output, program, path, path.read_bytes(), imports, inputs, fixed, loading.origin.prepared)
+    prepared = loading.origin.prepared
+    _pack(output, program, path, path.read_bytes(), imports, inputs, fixed, prepared, read)
 
 
 def pack_program(program: Program, output: IO[bytes]) -> None:
@@ -125,7 +126,7 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
     program.check()
     inputs = {name: path for name, path in loading.script_inputs.items() if path.is_file()}
     whole: object = program
-    compared: set[str] = set()
+    compared, read = set[str](), set[str]()
     while True:  # A changed value may refer to further modules.
         pickler = _Pickler(pickled := io.BytesIO(), inputs)
         try:
@@ -137,7 +138,8 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
         if pickler.imports.files.keys() <= compared:
             break
         compared.update(pickler.imports.files)
-        if not (values := module_values.changed(pickler.imports.files)):
+        values, read = module_values.changed(pickler.imports.files)
+        if not values:
             break
         whole = _WithValues(values, program)
     entry = Path.cwd() / _PICKLE_NAME
@@ -146,7 +148,7 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
         meaning = fingerprint(whole, _Pickler(io.BytesIO(), inputs))
     except RecursionError:
         meaning = content
-    _pack(output, program, entry, content, pickler.imports, inputs, fixed, {}, meaning)
+    _pack(output, program, entry, content, pickler.imports, inputs, fixed, {}, read, meaning)
 
 
 def other_files_of(bundle: Path) -> str:
@@ -217,9 +219,10 @@ def _pack(
     inputs: dict[str, Path],
     fixed: set[Path],
     prepared: Mapping[str, tuple[Input, OpenFile | None]],
+    read: set[str],
     meaning: bytes | None = None,
 ) -> None:
-    """`meaning` stands for `content` when versions of the program are compared."""
+    """`read` names variables. `meaning` stands for `content` when versions are compared."""
     if both := inputs.keys() & prepared.keys():
         raise ProgramError(f"{both.pop()} cannot be both an input_file and a prepared_input")
     places = {name: _place(entry.parent, name, path) for name, path in inputs.items()}
@@ -248,8 +251,7 @@ def _pack(
             f"a program and its input files have at most {BUNDLE_BYTES_MAX:,} bytes, not {size:,}"
         )
     digests = {name: digest_of(path) for name, path in sorted(files.items())}
-    named = variables.named_in(imports.codes)
-    set_here = {name: f"{name}={value!a}" for name, value in named.items() if value is not None}
+    other_files = _other_files(meaning or content, digests)
     manifest = Manifest(
         format=BUNDLE_FORMAT,
         entry=inside(entry),
@@ -272,8 +274,8 @@ def _pack(
         module_folders={top: inside(at) for top, at in sorted(homes.items()) if at != entry.parent},
         keep_last=bool(program.keep_last),
         readout={str(name): str(unit) for name, unit in program.readout.items()},
-        variables=named,
-        other_files=_other_files(meaning or content, digests | set_here),
+        variables=variables.digests(read, other_files),
+        other_files=other_files,
     )
     files |= {each.path: Path(file) for each, file in prepared.values() if file}
     done, total = 0, sum(path.stat().st_size for path in files.values())

@@ -26,7 +26,6 @@ class Imports:
 
     def __init__(self) -> None:
         self.files: dict[str, Path] = {}  # By path below a folder of `sys.path`.
-        self.codes: list[CodeType] = []
         self._installed: set[str] = set()
         self._seen: set[str] = set()
         libraries = [sysconfig.get_path("stdlib"), site.getusersitepackages()]
@@ -45,7 +44,6 @@ class Imports:
             self.add_code(code, ".".join(Path(name).parent.parts))
 
     def add_code(self, code: CodeType, package: str) -> None:
-        self.codes.append(code)
         for name, certain in _imported_by(code, package):
             self.add_module(name, required=certain)
 

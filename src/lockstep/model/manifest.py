@@ -48,7 +48,7 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     readout: dict[str, str] = {}
     remedies: dict[str, str] = {}
     module_folders: dict[str, str] = {}  # By top-level module, unless it lies beside the entry.
-    variables: dict[str, str | None] = {}  # Of the environment.
+    variables: dict[str, str] = {}  # Digests of the environment variables that it has read.
     # A digest of all files but the prepared inputs, which tells versions of a program apart.
     other_files: str = ""
 

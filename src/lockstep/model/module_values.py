@@ -18,7 +18,7 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from lockstep.errors import ProgramError
-from lockstep.model import loading, pickling
+from lockstep.model import loading, pickling, variables
 from lockstep.model.afresh import SourceLoader
 from lockstep.model.fingerprint import fingerprint
 from lockstep.model.imports import import_from, top_of
@@ -26,6 +26,7 @@ from lockstep.model.imports import import_from, top_of
 Place = tuple[str, ...]
 """A module's name, and the attributes that lead from it to a value."""
 
+_Fresh = tuple[dict[str, dict[Place, bytes | None]], set[str]]
 _CODE = "__code__"
 _CHILD = (
     "import sys, pickle; sys.path[:], *given = pickle.load(sys.stdin.buffer); "
@@ -33,13 +34,14 @@ _CHILD = (
 )
 
 
-def changed(files: Mapping[str, Path]) -> dict[Place, Any]:
-    """Of those `Imports.files` that are imported: the values that a fresh import would not give."""
+def changed(files: Mapping[str, Path]) -> tuple[dict[Place, Any], set[str]]:
+    """Of those `Imports.files` that are imported: the values that a fresh import would not give,
+    and the environment variables that it reads."""
     modules = {name: file for file in files if (name := _module_of(file)) in sys.modules}
     if not modules:
-        return {}
+        return {}, set()
     folders = {top_of(file): files[file].absolute().parents[file.count("/")] for file in files}
-    fresh, found = _fresh_digests([*modules], folders), {}
+    (fresh, read), found = _fresh_digests([*modules], folders), {}
     empty = {_digest(each) for each in (None, dict[str, Any](), list[Any]())}
     for name, digests in fresh.items():
         for place, value in _values(sys.modules[name], (name,)):
@@ -51,7 +53,7 @@ def changed(files: Mapping[str, Path]) -> dict[Place, Any]:
                 found[place] = value
             elif place in digests and digests[place] not in empty:  # Else it is a cached handle.
                 raise ProgramError(f"{'.'.join(place)} was changed to a value that cannot travel")
-    return found
+    return found, read
 
 
 def restored(values: Mapping[Place, Any], program: Any) -> Any:
@@ -112,9 +114,7 @@ def _digest(value: Any) -> bytes | None:
         return None
 
 
-def _fresh_digests(
-    modules: list[str], folders: Mapping[str, Path]
-) -> dict[str, dict[Place, bytes | None]]:
+def _fresh_digests(modules: list[str], folders: Mapping[str, Path]) -> _Fresh:
     with tempfile.TemporaryDirectory() as folder:
         answer = Path(folder, "digests")
         given = pickle.dumps([sys.path, modules, folders, loading.script_inputs, answer])
@@ -123,8 +123,8 @@ def _fresh_digests(
         if not answer.exists():
             said = child.stderr.decode(errors="replace")[-2000:]
             raise ProgramError(f"the program's modules cannot be imported afresh:\n{said}")
-        digests: dict[str, dict[Place, bytes | None]] = pickle.loads(answer.read_bytes())
-        return digests
+        fresh: _Fresh = pickle.loads(answer.read_bytes())
+        return fresh
 
 
 def _import_afresh(
@@ -140,12 +140,13 @@ def _import_afresh(
         return SourceLoader(name, loader.path).get_code(name) if is_own else cached(loader, name)
 
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
-    for name in modules:
-        with contextlib.suppress(Exception, SystemExit):  # A node that needs it will say why.
-            importlib.import_module(name)
+    with variables.noting_reads() as read:
+        for name in modules:
+            with contextlib.suppress(Exception, SystemExit):  # A node that needs it will say why.
+                importlib.import_module(name)
     found = {
         name: {place: _digest(value) for place, value in _values(sys.modules[name], (name,))}
         for name in modules
         if name in sys.modules
     }
-    answer.write_bytes(pickle.dumps(found))
+    answer.write_bytes(pickle.dumps((found, read)))

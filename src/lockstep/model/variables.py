@@ -1,52 +1,71 @@
-"""The environment variables that a program's own code names travel with it."""
+"""Environment variables do not travel. A node must agree on those that a program has read."""
 
+import hashlib
 import os
 import re
+import sys
 from collections.abc import Iterable, Iterator, Mapping
-from types import CodeType
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
 
+from lockstep.errors import ProgramError
+from lockstep.model.imports import Imports
 from lockstep.protocol.environment import OF_TASKS
+from lockstep.words import few
 
-_READERS = {"environ", "getenv"}
 _OF_A_MACHINE = re.compile(
-    r"_|HOME|HOST(NAME)?|LOGNAME|USER|PWD|SHELL|TE?MP(DIR)?|(.*_)?PATH|.*_VISIBLE_DEVICES"
-    r"|(LD|LOCKSTEP|SLURM|XDG)_.*|PYTHON.*"
+    r"_|HOST(NAME)?|LOGNAME|USER|PWD|SHELL|TE?MP|WORK|LAMMPS_POTENTIALS|.*_VISIBLE_DEVICES"
+    r"|.*(DIR|HOME|PATH|ROOT|SCRATCH)|(LC|LD|LOCKSTEP|SLURM|XDG)_.*|LANG|TERM|DISPLAY|PYTHON.*"
 )
-_SECRET = re.compile(r"TOKEN|SECRET|PASSW|CREDENTIAL|_KEY$")  # An output folder has the bundle.
 
 
-def named_in(codes: Iterable[CodeType]) -> dict[str, str | None]:
-    """Their values here. Any string may be a name, since a helper may look it up."""
-    parts = [part for code in codes for part in _parts(code)]
-    if not any(_READERS.intersection(part.co_names) for part in parts):
-        return {}
-    names = {each for part in parts for each in _strings(part.co_consts) if each.isidentifier()}
+@contextmanager
+def noting_reads() -> Iterator[set[str]]:
+    """Gives the names of those that are set, and that the user's own code looks up meanwhile."""
+    read: set[str] = set()
+    listed: set[str] = set()  # A copy of the whole environment looks each up once.
+    given, is_own = set(os.environ), Imports().is_own
+    plain: Any = type(os.environ)
+
+    class Noting(plain):  # type: ignore[misc]
+        def __iter__(self) -> Iterator[str]:
+            listed.update(names := [*super().__iter__()])
+            return iter(names)
+
+        def __getitem__(self, name: str) -> Any:
+            frame = sys._getframe(1)
+            while frame.f_back and frame.f_globals.get("__name__") in ("os", "collections.abc"):
+                frame = frame.f_back
+            is_ours = frame.f_globals.get("__name__", "").partition(".")[0] == "lockstep"
+            file = frame.f_globals.get("__file__")
+            if name in given and name not in listed and file and not is_ours and is_own(Path(file)):
+                read.add(name)
+            listed.discard(name)
+            return super().__getitem__(name)
+
+    os.environ.__class__ = Noting
+    try:
+        yield read
+    finally:
+        os.environ.__class__ = plain
+
+
+def digests(names: Iterable[str], salt: str) -> dict[str, str]:
+    """A value may be a secret, so each is too short to single it out."""
     return {
-        name: os.environ.get(name)
-        for name in sorted(names - OF_TASKS.keys())
-        if name in os.environ or name.isupper()
-        if not (_OF_A_MACHINE.fullmatch(name) or _SECRET.search(name.upper()))
+        name: hashlib.sha256(ascii((salt, name, os.environ.get(name))).encode()).hexdigest()[:6]
+        for name in sorted(names)
+        if name not in OF_TASKS and not _OF_A_MACHINE.fullmatch(name)
     }
 
 
-def adopt(variables: Mapping[str, str | None]) -> None:
-    for name, value in variables.items():
-        if value is None:
-            os.environ.pop(name, None)
-        else:
-            os.environ[name] = value
-
-
-def _parts(code: CodeType) -> Iterator[CodeType]:
-    yield code
-    for each in code.co_consts:
-        if isinstance(each, CodeType):
-            yield from _parts(each)
-
-
-def _strings(constants: Iterable[object]) -> Iterator[str]:
-    for each in constants:
-        if isinstance(each, str):
-            yield each
-        elif isinstance(each, tuple | frozenset):
-            yield from _strings(each)
+def require_same(submitted: Mapping[str, str], salt: str) -> None:
+    if other := [
+        name for name, here in digests(submitted, salt).items() if here != submitted[name]
+    ]:
+        raise ProgramError(
+            f"the program reads {few(other)} from the environment, which differs here from where "
+            "it was submitted. Environment variables do not travel: read such values from an "
+            "input_file"
+        )
