@@ -23,10 +23,14 @@ def manifest_of(out: Path) -> Manifest | None:
 def steps_of(out: Path, packed: Packed) -> int:
     """The program's, or fewer if the folder has seen it raise `Ended`."""
     before, steps = folder.read_provenance(out), packed.manifest.steps
-    newest = before.versions[-1] if before and before.versions else None
-    if before and newest and newest.manifest and before.steps < newest.manifest.steps:
-        return min(before.steps, steps) if _is_same(out, newest, packed) else steps
+    if before and _has_ended_early(before) and _is_same(out, before.versions[-1], packed):
+        return min(before.steps, steps)
     return steps
+
+
+def _has_ended_early(before: Provenance) -> bool:
+    manifest = before.versions[-1].manifest if before.versions else None
+    return manifest is not None and before.steps < manifest.steps
 
 
 def require_same_run(
@@ -48,7 +52,7 @@ def require_same_run(
         problem = f"the results of another program ({before.name})"
     elif written > spec.steps:
         problem = f"{written:,} steps, more than this program's {spec.steps:,}"
-    elif written < spec.steps:
+    elif written < (before.steps if _has_ended_early(before) else spec.steps):
         return
     elif earlier and (inputs := changed_inputs(earlier, packed.manifest)):
         problem = f"all the steps, made with another version of {few(inputs)}"

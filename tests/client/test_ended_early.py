@@ -1,0 +1,36 @@
+"""The folder of a run that its program has ended before its last step."""
+
+import pytest
+
+import lockstep
+from tests.client.programs import xs
+
+PROGRAM = """
+import lockstep
+from lockstep.errors import Ended
+
+@lockstep.task
+def advance(number):
+    if number == 2:
+        raise Ended
+    return number
+
+def simulate(step):
+    step.save("x", advance(step.number))
+
+def analyse(step):
+    step.publish("x", {scale} * step.number)
+
+program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=1, steps=100)
+"""
+
+
+def test_it_is_finished_for_the_same_program_and_refuses_another(tmp_path):
+    def run(scale):
+        (path := tmp_path / "early.py").write_text(PROGRAM.format(scale=scale))
+        lockstep.run(path, out=tmp_path / "out", nodes=2, cores=1, virtual_cores=True).wait()
+        return xs(tmp_path / "out")
+
+    assert run(1) == run(1) == [0, 1]
+    with pytest.raises(lockstep.LockstepError, match="all the steps of another version"):
+        run(10)
