@@ -223,6 +223,11 @@ def test_no_write_beside_an_array_changes_another_block(size, capsys):
     assert capsys.readouterr().out == "False\n"
 
 
+def test_a_task_may_make_more_arrays_than_a_process_has_mappings():
+    count = lockstep.task(lambda: len([lockstep.empty(6) for _ in range(70_000)]))
+    assert results(lambda step: step.publish("n", count()), partitions=1)[0]["n"] == 70_000
+
+
 def test_a_task_may_read_past_the_end_of_its_array_as_a_vector_does():
     @lockstep.task
     def peek():

@@ -4,6 +4,8 @@
 cdef enum:
     PRIVATE_BYTES = 256 << 10  # To copy so much costs less than to map it.
     PRIVATE_SPARES_MAX = 64
+    PRIVATE_ARRAYS_MAX = 256  # In one task. Linux allows a process 65,530 mappings.
+    ARRAYS_MAX = 1 << 14
     SITE_BITS = 16
 
 cdef bytes CANARY = xxh3_128_digest(b"canary") * (PAGE // 16)

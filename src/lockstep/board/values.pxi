@@ -143,6 +143,8 @@ cdef class Values:
         nbytes = row_bytes * shape[0] if sizes else row_bytes
         if self.seat is None or nbytes < self.copied_below or not dtype.itemsize:
             return None
+        if len(self.arrays.lent_out) >= (ARRAYS_MAX if nbytes > PRIVATE_BYTES else PRIVATE_ARRAYS_MAX):
+            return None
         cdef Span span
         if nbytes <= PRIVATE_BYTES:
             span = self.arrays.private(nbytes, sizes)
