@@ -3,6 +3,7 @@
 - **Found by** a model tester of the clients.
 - **It showed** as a sweep over `params.RATE` in which every run published the file's default, while `run_inline` was right.
 - **Cause.** A `Program` object names the user's modules, and nodes import those from their files.
-- **Fix.** A child process imports them afresh. Every value that differs from that travels, and is set on the nodes. Edited functions and values that cannot be pickled are refused. It costs one more import of those modules for each submission.
-  Values inside a closure, or inside an object that could not be pickled even before the change, are not compared.
-- **Test.** `test_what_a_script_sets_in_its_own_module_travels` in `tests/model/test_what_a_program_carries.py`.
+- **Fix.** A child process imports them afresh, and a program whose modules differ from that is refused. It costs one more import for each submission, and up to ten if something differs.
+  Not compared: names that begin with `_`, values in closures, what cannot be pickled or differs with every import, containers that begin empty, and unset flags that the module sets itself.
+- **Tried in vain.** Sending the differing values gave wrong answers, as a second tester showed: a copy of `random`'s generator, the script's order of a set, and a flag that a library was set up.
+- **Test.** `test_a_module_that_has_changed_since_its_import_is_refused` and the one after it, in `tests/model/test_what_a_program_carries.py`.

@@ -1,5 +1,8 @@
-"""Nodes compute with the values that a program had where it was submitted."""
+"""Nodes compute with the values that a program had at its submission, or it is refused."""
 
+import random
+
+import numpy as np
 import pytest
 
 from lockstep.client.packing import pack
@@ -16,18 +19,28 @@ class Settings:
 @lockstep.task
 def rate(more=0):
     return RATE + TABLE["rate"] + OBJECT.rate + Settings.rate + more
-program = lockstep.Program(
-    simulate=id, analyse=lambda step: step.publish("rate", rate()), partitions=1, steps=1
-)
+"""
+PROCESS = """
+import os, random, sys, lockstep, numpy
+from random import gauss
+from numpy.random import normal
+SPECIES, PID, CACHE, READY, _ready = list({"Cu", "Ni"}), os.getpid(), {}, False, False
+@lockstep.task
+def draw(file=sys.stdout):
+    global READY, _ready
+    before, READY, _ready, CACHE[1] = [READY, _ready, len(CACHE)], True, True, 1
+    random.seed(1), numpy.random.seed(1)
+    return [*before, gauss(), normal()]
 """
 SCRIPT = """
-import pathlib, threading, params
-from tests.model.test_same_program_everywhere import unpack, pack
+import pathlib, lockstep, params
+analyse = lambda step: step.publish('rate', params.rate())
+from tests.model.test_same_program_everywhere import unpack
 file = pathlib.Path('params.py').resolve()
 edit = lambda old, new: file.write_text(file.read_text().replace(old, new))
 {}
-unpack(params.program, file.parent / "node")
-print(pack(params.program).manifest.other_files)
+program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)
+unpack(program, file.parent / "node")
 """
 
 
@@ -39,41 +52,31 @@ def submitted(folder, change):
 
 
 @pytest.mark.parametrize(
-    ("change", "rate"),
+    ("change", "names"),
     [
-        ("params.RATE = 5", 5),
-        ("params.RATE = 6; import os; os.mkdir('case'); os.chdir('case')", 6),
-        ("params.TABLE['rate'] = params.OBJECT.rate = 2; params.Settings.rate = 10", 15),
-        ("params.rate.function.__defaults__ = (3,); params.HANDLE = threading.Lock()", 4),
+        ("params.RATE = 5; import os; os.mkdir('case'); os.chdir('case')", "RATE"),
         (
-            "edit('= 1,', '= 9,')",
-            1,
+            "params.TABLE['rate'] = params.OBJECT.rate = params.Settings.rate = 2",
+            "OBJECT, params.Settings.rate.* params.TABLE",
         ),
+        ("edit('+ more', '- more'); edit('= 1,', '= 9,')", "RATE.* params.rate"),
     ],
 )
-def test_what_a_script_sets_in_its_own_module_travels(tmp_path, change, rate):
-    submitted(tmp_path, change)
-    assert on_a_node(tmp_path / "node")["rate"] == rate
-
-
-def test_each_value_of_a_sweep_is_another_version(tmp_path):
-    first, same, other = (submitted(tmp_path, f"params.RATE = {rate}") for rate in (2, 2, 3))
-    assert first == same != other
-
-
-@pytest.mark.parametrize(
-    ("change", "error"),
-    [
-        ("params.RATE = threading.Lock()", "params.RATE was changed to a value that cannot travel"),
-        (
-            "edit('+ more', '- more')",
-            "has changed since it was imported",
-        ),
-    ],
-)
-def test_a_change_that_cannot_travel_is_refused(tmp_path, change, error):
-    with pytest.raises(AssertionError, match=error):
+def test_a_module_that_has_changed_since_its_import_is_refused(tmp_path, change, names):
+    with pytest.raises(AssertionError, match=f"params.{names} changed since the import"):
         submitted(tmp_path, change)
+
+
+def test_what_only_describes_the_process_is_neither_refused_nor_sent(tmp_path):
+    (tmp_path / "lab.py").write_text(PROCESS)
+    change = (
+        "import io, sys, lockstep, numpy; sys.stdout = io.StringIO(); import lab\n"
+        "numpy.random.seed(0), lab.draw()\n"
+        "analyse = lambda step: step.publish('drawn', lab.draw())"
+    )
+    submitted(tmp_path, change)
+    drawn = [False, False, 0, random.Random(1).gauss(), np.random.RandomState(1).normal()]
+    assert on_a_node(tmp_path / "node")["drawn"] == drawn
 
 
 def test_a_scripts_cached_function_travels(tmp_path):
@@ -82,8 +85,7 @@ def test_a_scripts_cached_function_travels(tmp_path):
         "@functools.cache\n"
         "def ways(n): return 1 if n < 2 else ways(n - 1) + ways(n - 2)\n"
         "count = lockstep.task(lambda: ways(50))\n"
-        "analyse = lambda step: step.publish('ways', count())\n"
-        "params.program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)"
+        "analyse = lambda step: step.publish('ways', count())"
     )
     submitted(tmp_path, script)
     assert on_a_node(tmp_path / "node")["ways"] == 20365011074
@@ -111,7 +113,7 @@ def test_a_node_refuses_a_program_that_has_read_a_variable_which_it_lacks(tmp_pa
 
 def test_so_it_does_if_a_module_of_a_program_object_has_read_it(tmp_path):
     (tmp_path / "lab.py").write_text("import os; RATE = os.environ.get('RATE', 1)")
-    submitted(tmp_path, "import os; os.environ['RATE'] = '5'; import lab; params.lab = lab")
+    submitted(tmp_path, "import os; os.environ['RATE'] = '5'; import lab; analyse = lambda _: lab")
     with pytest.raises(AssertionError, match="reads RATE from the environment"):
         on_a_node(tmp_path / "node")
 

@@ -125,27 +125,17 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
     """What a script or notebook defines goes in by value, and its modules as files."""
     program.check()
     inputs = {name: path for name, path in loading.script_inputs.items() if path.is_file()}
-    whole: object = program
-    compared, read = set[str](), set[str]()
-    while True:  # A changed value may refer to further modules.
-        pickler = _Pickler(pickled := io.BytesIO(), inputs)
-        try:
-            pickler.dump(whole)
-        except Exception as error:
-            raise ProgramError(
-                f"the program holds something that cannot travel: {error}"
-            ) from error
-        if pickler.imports.files.keys() <= compared:
-            break
-        compared.update(pickler.imports.files)
-        values, read = module_values.changed(pickler.imports.files)
-        if not values:
-            break
-        whole = _WithValues(values, program)
+    pickled = io.BytesIO()
+    pickler = _Pickler(pickled, inputs)
+    try:
+        pickler.dump(program)
+    except Exception as error:
+        raise ProgramError(f"the program holds something that cannot travel: {error}") from error
+    read = module_values.require_as_imported(pickler.imports.files)
     entry = Path.cwd() / _PICKLE_NAME
     content, fixed = pickled.getvalue(), loading.script_fixed
     try:
-        meaning = fingerprint(whole, _Pickler(io.BytesIO(), inputs))
+        meaning = fingerprint(program, _Pickler(io.BytesIO(), inputs))
     except RecursionError:
         meaning = content
     _pack(output, program, entry, content, pickler.imports, inputs, fixed, {}, read, meaning)
@@ -177,16 +167,6 @@ def users_errors() -> Iterator[None]:
     except (Exception, SystemExit) as error:
         text = tracebacks.describe(error)
         raise ProgramError(f"the program failed while it loaded:\n{text}") from None
-
-
-class _WithValues:
-    """Is unpickled as the program, once the user's modules have the values that they had here."""
-
-    def __init__(self, values: Mapping[module_values.Place, Any], program: Program) -> None:
-        self._parts = values, program
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return module_values.restored, self._parts
 
 
 class _Pickler(pickling.Pickler):

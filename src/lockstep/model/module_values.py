@@ -1,17 +1,20 @@
-"""Finds what a script has changed in the user's own modules, which nodes import from their files.
+"""Refuses a `Program` object whose own modules are not here as a node will import them.
 
-Only a fresh import can tell, so a child process makes one.
+Only a fresh import can tell, so a child process makes one. No value travels: a difference may as
+well describe this process, and would then be wrong on a node.
 """
 
 import contextlib
+import dis
 import importlib
 import inspect
 import io
+import os
 import pickle
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
@@ -21,60 +24,48 @@ from lockstep.errors import ProgramError
 from lockstep.model import loading, pickling, variables
 from lockstep.model.afresh import SourceLoader
 from lockstep.model.fingerprint import fingerprint
-from lockstep.model.imports import import_from, top_of
+from lockstep.model.imports import Imports, import_from, top_of
+from lockstep.words import few
 
 Place = tuple[str, ...]
 """A module's name, and the attributes that lead from it to a value."""
 
-_Fresh = tuple[dict[str, dict[Place, bytes | None]], set[str]]
+_Fresh = tuple[dict[Place, bytes], set[str]]
 _CODE = "__code__"
+_UNCHANGING = (int, float, complex, str, bytes, tuple, type, FunctionType)
+_IMPORTS_MAX = 10  # The order of a set of two is the same in all of them once in 500 times.
 _CHILD = (
     "import sys, pickle; sys.path[:], *given = pickle.load(sys.stdin.buffer); "
     f"import {__name__} as this; this._import_afresh(*given)"
 )
 
 
-def changed(files: Mapping[str, Path]) -> tuple[dict[Place, Any], set[str]]:
-    """Of those `Imports.files` that are imported: the values that a fresh import would not give,
-    and the environment variables that it reads."""
-    modules = {name: file for file in files if (name := _module_of(file)) in sys.modules}
+def require_as_imported(files: Mapping[str, Path]) -> set[str]:
+    """For `Imports.files`. Returns the environment variables that their import reads."""
+    modules = [name for file in files if (name := _module_of(file)) in sys.modules]
     if not modules:
-        return {}, set()
+        return set()
     folders = {top_of(file): files[file].absolute().parents[file.count("/")] for file in files}
-    (fresh, read), found = _fresh_digests([*modules], folders), {}
-    empty = {_digest(each) for each in (None, dict[str, Any](), list[Any]())}
-    for name, digests in fresh.items():
-        for place, value in _values(sys.modules[name], (name,)):
-            if (digest := _digest(value)) == digests.get(place):
-                continue
-            if place[-1] == _CODE:
-                _require_unedited(files[modules[name]], place, digests)
-            elif digest is not None:
-                found[place] = value
-            elif place in digests and digests[place] not in empty:  # Else it is a cached handle.
-                raise ProgramError(f"{'.'.join(place)} was changed to a value that cannot travel")
-    return found, read
-
-
-def restored(values: Mapping[Place, Any], program: Any) -> Any:
-    """Stored bundles name this function."""
-    for (module, *owners, name), value in values.items():
-        with contextlib.suppress(AttributeError):  # The file no longer has its class.
-            owner = importlib.import_module(module)
-            for each in owners:
-                owner = getattr(owner, each)
-            setattr(owner, name, value)
-    return program
-
-
-def _require_unedited(file: Path, place: Place, digests: Mapping[Place, bytes | None]) -> None:
-    """An import hook may change code as well, as pytest's does, and nodes do without that."""
-    loader = type(getattr(sys.modules[place[0]], "__loader__", None))
-    if loader in (SourceFileLoader, SourceLoader) and place in digests:
+    (fresh, read), ours = _fresh(modules, folders, 0), _digests(modules)
+    changed = [at for at in sorted(fresh) if ours.get(at, fresh[at]) != fresh[at]]
+    changed = [at for at in changed if not _is_rewritten(at)]
+    for seed in range(1, _IMPORTS_MAX):  # Some values differ with every import.
+        again = _fresh(modules, folders, seed)[0] if changed else {}
+        changed = [at for at in changed if again.get(at) == fresh[at]]
+    if changed:
+        names = dict.fromkeys(".".join(p for p in at if not p.startswith("__")) for at in changed)
         raise ProgramError(
-            f"{file} has changed since it was imported, and the nodes would run its new "
-            f"{place[1]}: reload it with importlib.reload, or start Python again"
+            f"{few([*names])} changed since the import, but the nodes import your modules from "
+            "their files. Give such a value to the tasks as an argument, and reload a module that "
+            "you have edited. A name that begins with _ may differ"
         )
+    return read
+
+
+def _is_rewritten(at: Place) -> bool:
+    """Code that an import hook has changed, as pytest's does."""
+    loader = type(getattr(sys.modules[at[0]], "__loader__", None))
+    return at[-1] == _CODE and loader not in (SourceFileLoader, SourceLoader)
 
 
 def _module_of(file: str) -> str:
@@ -82,13 +73,10 @@ def _module_of(file: str) -> str:
 
 
 def _values(owner: Any, at: Place) -> Iterator[tuple[Place, Any]]:
-    """What is pickled by its name here is looked into."""
+    """Classes and functions that were defined here are looked into."""
     for name, value in list(vars(owner).items()):
-        is_submodule = isinstance(value, ModuleType) and value.__name__ == f"{at[0]}.{name}"
-        if not name.isidentifier() or is_submodule:
-            continue
         place = (*at, name)
-        if not name.startswith("__"):
+        if not name.startswith("_") and not isinstance(value, ModuleType):
             yield place, value
         if not isinstance(value, type):
             yield from _of_function(value, place)
@@ -98,28 +86,59 @@ def _values(owner: Any, at: Place) -> Iterator[tuple[Place, Any]]:
 
 def _of_function(value: Any, place: Place) -> Iterator[tuple[Place, Any]]:
     """Tasks and Numba's kernels wrap theirs."""
-    home = place
-    while inspect.getattr_static(value, "__wrapped__", None) and len(place) < len(home) + 8:
-        value, place = value.__wrapped__, (*place, "__wrapped__")
-    if type(value) is FunctionType and (value.__module__, *value.__qualname__.split(".")) == home:
-        for name in (_CODE, "__defaults__", "__kwdefaults__"):
-            yield (*place, name), getattr(value, name)
+    for _ in range(8):
+        value = inspect.getattr_static(value, "__wrapped__", value)
+    if type(value) is FunctionType and (value.__module__, *value.__qualname__.split(".")) == place:
+        yield (*place, _CODE), value.__code__
+        defaults = [*enumerate(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).items()]
+        yield from (((*place, f"__default {key}"), each) for key, each in defaults)
 
 
-def _digest(value: Any) -> bytes | None:
-    """None if it cannot be pickled."""
-    try:
-        return fingerprint(value, pickling.Pickler(io.BytesIO()))
-    except Exception:
-        return None
+class _Namer(pickling.Pickler):
+    """Takes no notice of the state of functions, streams and what installed modules hold."""
+
+    def __init__(self) -> None:
+        super().__init__(io.BytesIO())
+        is_own = Imports().is_own
+        spaces = [vars(each) for each in [*sys.modules.values()] if type(each) is ModuleType]
+        files = ((each, each.get("__file__")) for each in spaces if each.get("__spec__"))
+        installed = (space for space, file in files if not (file and is_own(Path(file))))
+        self._held = {id(value) for space in installed for value in [*space.values()]}
+
+    def is_foreign(self, value: Any) -> bool:
+        is_plain = value is None or isinstance(value, _UNCHANGING)
+        return isinstance(value, io.IOBase) or (id(value) in self._held and not is_plain)
+
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, type | FunctionType):
+            return NotImplemented
+        return "" if self.is_foreign(value) else super().reducer_override(value)
 
 
-def _fresh_digests(modules: list[str], folders: Mapping[str, Path]) -> _Fresh:
+def _digests(modules: Collection[str], skips_unused: bool = False) -> dict[Place, bytes]:
+    """With `skips_unused`, not of the empty caches and unset flags that a module begins with."""
+    namer, found = _Namer(), {}
+    for name in filter(sys.modules.__contains__, modules):
+        values = dict(_values(sys.modules[name], (name,)))
+        codes = (each for each in values.values() if type(each) is CodeType)
+        steps = (step for code in codes for step in dis.get_instructions(code))
+        flags = {step.argval for step in steps if skips_unused and step.opname == "STORE_GLOBAL"}
+        for at, value in values.items():
+            is_cache = skips_unused and isinstance(value, dict | list | set) and not value
+            is_flag = at[-1] in flags and (value is None or value is False)
+            if not (is_cache or is_flag or namer.is_foreign(value)):
+                with contextlib.suppress(Exception):  # It cannot be pickled.
+                    found[at] = fingerprint(value, namer)
+    return found
+
+
+def _fresh(modules: list[str], folders: Mapping[str, Path], seed: int) -> _Fresh:
     with tempfile.TemporaryDirectory() as folder:
         answer = Path(folder, "digests")
         given = pickle.dumps([sys.path, modules, folders, loading.script_inputs, answer])
         command = [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD]
-        child = subprocess.run(command, input=given, capture_output=True, check=False)
+        seeded = os.environ | {"PYTHONHASHSEED": str(seed)}
+        child = subprocess.run(command, input=given, env=seeded, capture_output=True, check=False)
         if not answer.exists():
             said = child.stderr.decode(errors="replace")[-2000:]
             raise ProgramError(f"the program's modules cannot be imported afresh:\n{said}")
@@ -144,9 +163,4 @@ def _import_afresh(
         for name in modules:
             with contextlib.suppress(Exception, SystemExit):  # A node that needs it will say why.
                 importlib.import_module(name)
-    found = {
-        name: {place: _digest(value) for place, value in _values(sys.modules[name], (name,))}
-        for name in modules
-        if name in sys.modules
-    }
-    answer.write_bytes(pickle.dumps((found, read)))
+    answer.write_bytes(pickle.dumps((_digests(modules, skips_unused=True), read)))
