@@ -12,6 +12,8 @@ That left a file that rots while the program is loaded. So a node now holds back
 
 A copy in `/dev/shm` was rejected: it takes the inputs' size in memory, is small in containers, and outlives a killed node. File times were rejected, since rot does not change them.
 
-**Cost.** Each batch of copies, and of returned tasks, waits for one more exchange with the vault and one hash of the program's files from the page cache. Prepared inputs are left out after the first result. A program that keeps changing its own inputs now fails, and names the file.
+**Cost.** Each batch of copies, and of returned tasks, waits for one more exchange with the vault and one hash of the program's files from the page cache. Prepared inputs are left out after the first result. A tester measured 0.1 s a step for an input of 320 MB. A program that keeps changing its own inputs now fails at the third time, and names the file.
+
+**Open.** A tester showed that a bad halo can make a task raise on a healthy node, whose own files pass. The run then fails. Nothing wrong is saved, and `resume` mends the file. The leader would have to ask every owner for a check before it believes a failure.
 
 **Test.** `test_an_unpacked_file_that_has_gone_bad_is_unpacked_again` and the one after it, `tests/simulation/test_rotten_inputs.py` and `tests/faults/test_input_under_a_task.py`.

@@ -82,7 +82,7 @@ def heal(seed, nodes=None, faults=None):
 
 def _cluster(seed, nodes):
     world = World(seed, cores=[])
-    random = world.random
+    random, world.is_random = world.random, True
     count = nodes or random.choice([2, 3, 3, 4, 4, 5, 6, 8])
     sharing = 2 if count >= 4 and random.random() < 0.25 else 1
     load_s = random.choice([0.3, 0.3, 0.3, 12])

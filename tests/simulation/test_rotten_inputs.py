@@ -77,5 +77,16 @@ def test_a_program_that_keeps_changing_its_files_fails_and_names_the_file():
             rot(host)
         return story.record.phase is Phase.FAILED
 
-    story.run_until(has_failed, limit_s=200)
+    story.run_until(has_failed, limit_s=30)
     assert "the file program.py of the program changed on its disk" in story.record.error
+    assert "must not write to its own files" in story.record.error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the node that raised checks")
+def test_a_task_is_not_blamed_while_another_node_has_a_rotten_file():
+    story = Story(nodes=2, costs_s=(4, 0.01), flaw="raises").reach(0)
+    _, other = story.holders()
+    story.run_until(lambda: story.audit.published[RUN] == 1)
+    rot(other)
+    story.run_until(lambda: story.audit.failures[RUN])
+    assert story.audit.failures[RUN][0].totals.recoveries

@@ -29,6 +29,7 @@ class World:
         self.scrambling = 0  # While above 0, grants are delayed, repeated and reordered.
         self.faults_begun = 0
         self.faults = 0  # In effect now.
+        self.is_random = False  # A seed has drawn it, and no story.
         self.brewing = False  # More are to come.
         self.stranded = {}  # By host that was cut off: the runs that it worked for until then.
         self.gone = []  # Machines that were destroyed for good.

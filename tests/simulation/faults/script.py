@@ -40,7 +40,8 @@ def _expect_work(world):
             runs.clear()
         if host.machine not in gone and host is not world.retired and runs.intersection(running):
             world.network.kernel.after(1e-6, host.reported.clear)  # Only later work counts.
-            world.note(Healed, host.name, running, len(world.programs) > 1, simulated)
+            shared = len(world.programs) > 1 or not world.is_random  # Stories set their own.
+            world.note(Healed, host.name, running, shared, simulated)
 
 
 def _has_work(world, run):

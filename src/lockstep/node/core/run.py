@@ -1,6 +1,7 @@
 """One run on one node, across generations: its record, its program, its copies and its attempt."""
 
 import functools
+from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Literal
 
@@ -44,6 +45,8 @@ TRIES_MAX = 4
 """How many workers a task, or the loading of a program, may kill."""
 
 _ERROR_END_CHARS = 16_000
+_ALTERATIONS_MAX = 3
+_READ_ONLY = "A program must not write to its own files: let it copy one, and change the copy."
 
 _News = Inventory | Fatal | Broken | Duplicated
 """What is repeated to a new leader."""
@@ -77,6 +80,7 @@ class Run:
         self._bundle = b""
         self._returning = False  # The run went on without this node, and will take it back.
         self._checks = FileChecks(out)
+        self._alterations = Counter[str]()  # Of the program's files, since the last result.
         self._load_crashes = 0  # Since the last result.
         self._altered_in: int | None = None  # The generation in which a block first changed.
         self._recorded_s = 0.0  # `busy_s` when the last record came.
@@ -120,6 +124,7 @@ class Run:
             self._out.append(AskVault(vault.Survey(record.id, record.generation)))
         if record.published != old.published or not record.phase.active:
             self._load_crashes = 0
+            self._alterations.clear()
             for key in [key for key in self._held if record.is_obsolete(key)]:
                 del self._held[key]
         self._manage_program()
@@ -259,6 +264,11 @@ class Run:
         self._checks.answered(isinstance(reply, vault.Done))
         if isinstance(reply, vault.Failed) and request == self._checks.request:
             altered = reply.cause is vault.Cause.ALTERED  # The program itself may have done it.
+            self._alterations[reply.detail] += altered
+            if self._alterations[reply.detail] >= _ALTERATIONS_MAX:
+                record = self.record
+                error = f"{reply.detail}, on {self._me.name}, again and again\n{_READ_ONLY}"
+                self._announce(Fatal(record.id, record.generation, record.published + 1, error))
             self._distrust_files(f"found that {reply.detail}" if altered else "")
             self._reload()
 

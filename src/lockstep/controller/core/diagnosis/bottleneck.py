@@ -296,7 +296,9 @@ class Bottleneck:
                 return Cause("network-bound", detail, f"{longer}, or use a faster network", gain)
             name = partner if is_far else name
         detail = f"{name} takes long to write its copies"
-        return Cause("disk-bound", detail, f"{longer}, or use a faster disk", gain)
+        return Cause(
+            "disk-bound", detail, f"{longer}, or use a faster disk or smaller input files", gain
+        )
 
     def _sender(self) -> str:
         senders = self._window.senders
