@@ -1,4 +1,6 @@
-# What the corrections of 0.4.0 cost
+# What the corrections cost
+
+## 0.4.0
 
 0.3.0 (26d455b) and 0.4.0 (3170c26) ran in turns, three times each, on an otherwise idle AMD EPYC virtual machine with 32 vCPUs, as 2 × 16 cores.
 Every run is listed, in order. The first turn compiled the kernels, and its machine was short of CPU time.
@@ -11,3 +13,18 @@ Every run is listed, in order. The first turn compiled the kernels, and its mach
 
 Short tasks lose about 2%. Which correction costs that was not measured. SNAP, MEAM and runs on many machines were not measured again.
 The largest cost is that more LAMMPS scripts [stay on one node](../docs/from-lammps.md).
+
+## 0.5.0
+
+0.4.0 (a9d68b5) and dd6365c, shortly before 0.5.0, ran in the same way, after one untimed turn that compiled the kernels. The command for a potential is `python -m benchmarks.md.grain STUDY --quick`.
+
+| Measurement | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Efficiency with tasks of 1 ms | 0.878, 0.886, 0.882 | 0.885, 0.878, 0.883 |
+| SNAP, as a multiple of LAMMPS | 5.50, 6.15, 5.91 | 5.45, 5.25, 5.28 |
+| MEAM | 2.65, 2.75, 2.70 | 2.64, 2.60, 2.60 |
+| Tersoff | 2.09, 2.28, 2.23 | 1.91, 2.06, 1.87 |
+| EAM | 0.96, 0.96, 1.02 | 0.90, 0.90, 0.96 |
+
+`md` loses 4 to 14%. The workers' overhead grew by 0.01 to 0.04 of the cores' time, which fits [arrays that lie apart](bug-far-overrun.md), but the corrections were not timed one by one.
+Runs on many machines were not measured again.

@@ -24,12 +24,13 @@ def finish(world, run, limit_s):
     assert not any(host.interrupted for host in world.hosts)
 
 
+@pytest.mark.parametrize("nodes_min", [1, 2])
 @pytest.mark.parametrize(("cores", "wide"), [(1, False), (3, True)])
-def test_a_hung_task_does_not_stop_another_user_s_run(cores, wide):
+def test_a_hung_task_does_not_stop_another_user_s_run(cores, wide, nodes_min):
     world = World(0, cores=[cores] * 2)
     world.submit("hog", hog(1e6, all_wide=wide), nodes_min=2)
     world.clock.run_for(15)
-    world.submit(RUN, Program(2, 3, lambda *_: 0.2), nodes_min=2)
+    world.submit(RUN, Program(2, 3, lambda *_: 0.2), nodes_min=nodes_min)
     world.clock.run_for(5)
     finish(world, RUN, 300)
 
