@@ -65,6 +65,14 @@ def test_steps_stops_it(script, tmp_path):
     assert [each["timestep"] for each in results] == [10, 20]
 
 
+def test_atoms_that_come_later_do_not_change_where_it_is_cut(tmp_path, monkeypatch):
+    monkeypatch.setattr(program, "_MINIMISED_PER_STEP", 256 * 20)
+    script = f"{SHAKEN}; minimize 0 0 45 999; run 40; replicate 2 1 1; run 10"
+    for keys in ({"steps": 2}, {}):
+        results = lockstep.run_inline(comparing.load(tmp_path, script, **keys))
+        assert [each["timestep"] for each in results][:2] == [20, 40]
+
+
 def test_a_short_one_belongs_to_the_step_of_a_run(tmp_path, monkeypatch):
     monkeypatch.undo()
     script = f"{SHAKEN}; minimize 1e-4 0 100000 100000; run 10; minimize 1e-4 0 100000 100000"

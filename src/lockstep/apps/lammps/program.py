@@ -105,7 +105,7 @@ def _on_one_node(
     replicas = _replicas(settings, variables, is_open)
     surveys = [each.survey for each in replicas]
     open_at = next(filter(None, (each.open_at for each in surveys if is_open)), None)
-    cut = (each.survey.features.get("minimize") for each in replicas if each.iterations_per_step)
+    cut = (e.survey.features.get("minimize") for e in replicas if e.minimised_per_step is not None)
     open_at = open_at or next(cut, None)
     if open_at and description and settings.steps is None:
         description += (
@@ -275,14 +275,17 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
             may_stop_early=settings.steps is not None,
             steps=max(*lengths, publishing * is_whole),
             output_bytes=output_bytes,
-            iterations_per_step=pace,
+            minimised_per_step=_MINIMISED_PER_STEP if pace else None,
         )
         for each, survey, length, pace in zip(variables, surveys, lengths, paces, strict=True)
     ]
 
 
 def _iterations_per_step(survey: Survey, settings: Settings) -> int:
-    pace = max(settings.timesteps_per_step, _MINIMISED_PER_STEP // max(1, survey.atoms))
+    """The fewest, or 0 if its minimisations are too short to be cut."""
+    pace = stepping.iterations_per_step(
+        survey.atoms, settings.timesteps_per_step, _MINIMISED_PER_STEP
+    )
     may_need_more = survey.iterations > pace or (survey.open_at and "minimize" in survey.features)
     return pace if may_need_more else 0
 

@@ -58,7 +58,7 @@ class Replica(Struct, frozen=True):
     may_stop_early: bool
     steps: int  # Any further ones only publish its files.
     output_bytes: int
-    iterations_per_step: int  # Of minimisations. With 0, they are not cut.
+    minimised_per_step: int | None  # Atoms times iterations, if minimisations are cut.
     per_atom: tuple[str, ...] = ()  # The script's own values that the analysis uses.
 
 
@@ -192,23 +192,33 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
 
 def _finishes(live: _Live, replica: Replica, is_last: bool) -> bool:
     """Does the rest of the script, unless that has timesteps or iterations for a further step."""
-    has_had_its_share = _MINIMISING in live.seen[1].values
-    left = 0 if has_had_its_share else replica.iterations_per_step
+    has_had_its_share, done = _MINIMISING in live.seen[1].values, 0
     try:
         while run := live.advance():
             if not run.minimize:
                 if not live.has_halted:
                     return False
                 live.run(1)
-            elif left <= 0 or not (live.can_pause or run.last - run.first <= left):
+                continue
+            left = 0 if has_had_its_share else _iterations(live, replica) - done
+            if left <= 0 or not (live.can_pause or run.last - run.first <= left):
                 return False
-            else:
-                left -= live.minimise(left)
+            done += live.minimise(left)
     except ProgramError:
         if is_last:
             raise
         return False  # The next step will report it.
     return True
+
+
+def iterations_per_step(atoms: int, timesteps_per_step: int, minimised_per_step: int) -> int:
+    return max(timesteps_per_step, minimised_per_step // max(1, atoms))
+
+
+def _iterations(live: _Live, replica: Replica) -> int:
+    """By the atoms that there are now, since `steps` decides how far a rehearsal sees."""
+    count, most = live.lammps.get_natoms(), replica.minimised_per_step or 0
+    return iterations_per_step(count, replica.timesteps_per_step, most)
 
 
 def _decoded(state: bytes) -> _State:
@@ -297,17 +307,18 @@ def _start(instance: Instance, replica: Replica) -> _Live:
 
 def _live(instance: Instance, cursor: Cursor, replica: Replica) -> _Live:
     live = _Live(instance, cursor, replica.allowed)
-    live.cuts_minimize, live.features = bool(replica.iterations_per_step), replica.survey.features
+    live.cuts_minimize = replica.minimised_per_step is not None
+    live.features = replica.survey.features
     return live
 
 
 def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> None:
-    iterations = replica.iterations_per_step
+    iterations = 0
     while run := live.advance():
         begin = live.instance.timestep
         if run.minimize:
-            iterations -= live.minimise(iterations)
-            if iterations > 0:
+            iterations += live.minimise(max(1, (most := _iterations(live, replica)) - iterations))
+            if iterations < most:
                 continue
             live.seen[1].values[_MINIMISING] = True
             break
