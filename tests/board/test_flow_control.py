@@ -159,6 +159,20 @@ def test_later_steps_have_the_room_that_an_earlier_one_needed(nodes):
     assert 0 < stalls[-2] == stalls[-1]
 
 
+@pytest.mark.parametrize("owners", ["a" * 12, "ab" * 6, "a" * 6 + "b" * 6])
+@pytest.mark.parametrize(("tiles", "stalls"), [(20, 0), (40, 8)])
+def test_a_sweep_does_not_stall_for_each_partition(owners, tiles, stalls):
+    def simulate(step):
+        me = step.partition
+        x = add(*(step.receive(tile, me - 1) for tile in range(tiles * (me > 0))))
+        for tile in range(tiles * (me < 11)):
+            step.send(tile, big(x, tile), me + 1)
+        step.save("x", x)
+
+    nodes = Nodes(owners)
+    assert nodes.run(simulate) and nodes.stalls <= stalls
+
+
 def test_a_few_unread_bytes_hold_no_loop_back():
     nodes = Nodes("aaa", 2 * MIB)
     assert nodes.run(lambda step: sweep(step, 2)) and not nodes.stalls

@@ -10,6 +10,8 @@ cdef enum:
     PILE_BYTES_MIN = 1 << 20
     PILE_TASKS_MIN = 2  # One's outputs are being read while the next one's are made.
     SHORTAGE_SHARE = 8  # Of the free memory. A shortage ends at half of that.
+    UNREAD_SHARE = 3  # To wait for readers may stall the run, so that begins later.
+    NAME_MASK = (1 << 24) - 1  # These bits of a pile's key tell other nodes its tasks' name.
     ACKNOWLEDGED_BYTES = 1 << 20  # Less than this is not worth a message.
     UNACKNOWLEDGED_BYTES_MAX = 32 << 20  # For one node. It covers a fast network's round trip.
 
@@ -23,13 +25,21 @@ cdef inline int64_t key_of(int64_t one, int64_t other) noexcept nogil:
     return ((mixed ^ mixed >> 29) + other) * 0xBF58476D1CE4E5B9ULL >> 3 | ADDRESSES
 
 
-cdef Pile *new_pile(State *state, int64_t key) except NULL nogil:
-    """It may be as large as its like in earlier steps had to be."""
+cdef Pile *new_pile(State *state, int64_t key, int64_t name, bint foreign) except NULL nogil:
+    """It may be as large as one of that name has had to be, in any step or partition."""
     cdef Pile *pile = <Pile *>allocate(state, sizeof(Pile))
-    pile.key, pile.users = key, 1
+    pile.key, pile.users = key & ~NAME_MASK | name & NAME_MASK, 1
+    pile.family = key_of(name & NAME_MASK, foreign)
     if state.widened.count:
-        pile.allowed = place_of(&state.widened, key + 1).allowed
+        pile.allowed = place_of(&state.widened, pile.family + 1).allowed
     return pile
+
+
+cdef int64_t name_key(Task *task) noexcept nogil:
+    cdef int64_t key = task.part.side
+    for at in range(task.name_bytes):
+        key = key_of(key, task.name[at])
+    return key >> 32
 
 
 cdef void drop_pile(State *state, Pile *pile) noexcept nogil:
@@ -81,8 +91,10 @@ cdef int fill_output(State *state, Task *task, int index, Block *block) except -
     """Like `fill`."""
     cdef Part *part = task.part
     cdef Kind *kind = task.kind
+    cdef int64_t key
     if not kind.pile:
-        kind.pile = new_pile(state, key_of(2 * part.partition + part.side, kind - part.kinds))
+        key = key_of(2 * part.partition + part.side, kind - part.kinds)
+        kind.pile = new_pile(state, key, name_key(task), False)
     task.output_bytes += block.nbytes
     kind.pile.largest = max(kind.pile.largest, task.output_bytes)
     put_on_pile(state, kind.pile, block)
@@ -122,8 +134,12 @@ cdef inline int64_t window(State *state) noexcept nogil:
     return 2 + 2 * state.rows // state.limited_count
 
 
-cdef inline bint is_unread(Pile *pile) noexcept nogil:
-    return beyond(pile, pile.given_bytes, pile.allowed.given_bytes)
+cdef inline bint waits_for_readers(State *state) noexcept nogil:
+    return state.is_short and state.excess > free_bytes(state) // UNREAD_SHARE
+
+
+cdef inline bint is_unread(State *state, Pile *pile) noexcept nogil:
+    return waits_for_readers(state) and beyond(pile, pile.given_bytes, pile.allowed.given_bytes)
 
 
 cdef int regulate(State *state) except -1 nogil:
@@ -138,7 +154,7 @@ cdef int regulate(State *state) except -1 nogil:
         for _ in range(window(state)):
             if not task:
                 break
-            if task.is_held and not is_unread(task.kind.pile):
+            if task.is_held and not is_unread(state, task.kind.pile):
                 let_go(state, task)
             task = task.newer
         part = part.next_limited
@@ -233,13 +249,13 @@ cdef int on_acknowledged(State *state, Stream *stream, int64_t nbytes) except -1
 cdef int count_arrival(State *state, Stream *stream, Block *block) except -1 nogil:
     cdef bint was_owing = stream.owed >= ACKNOWLEDGED_BYTES
     if not stream.pile:
-        stream.pile = new_pile(state, key_of(stream.key, <int64_t>stream.outbox + stream.mail.side))
+        stream.pile = new_pile(state, key_of(stream.key, <int64_t>stream.outbox), stream.key, True)
     stream.pile.largest = max(stream.pile.largest, block.nbytes)
     put_on_pile(state, stream.pile, block)
     stream.owed += block.nbytes
     if was_owing or stream.owed < ACKNOWLEDGED_BYTES:
         return 0
-    if not piles_up(state, stream.pile):
+    if not (piles_up(state, stream.pile) and waits_for_readers(state)):
         return acknowledge(state, stream)
     stream.next_owing, state.owing = state.owing, stream
     return 0
@@ -248,7 +264,7 @@ cdef int count_arrival(State *state, Stream *stream, Block *block) except -1 nog
 cdef int acknowledge_owed(State *state) except -1 nogil:
     cdef Stream **at = &state.owing
     while at[0]:
-        if state.is_short and at[0].pile.excess:
+        if waits_for_readers(state) and at[0].pile.excess:
             at = &at[0].next_owing
         else:
             acknowledge(state, at[0])
@@ -291,6 +307,7 @@ cdef int64_t hindered(State *state, Hindered how, int64_t more) except -1 nogil:
 
 cdef bint widen_pile(State *state, Pile *pile, bint given, int64_t more) except -1 nogil:
     """False if this visit has met it before."""
+    cdef Allowance *shared
     if pile.visit == state.visit:
         return False
     pile.visit = state.visit
@@ -300,7 +317,9 @@ cdef bint widen_pile(State *state, Pile *pile, bint given, int64_t more) except 
         else:
             pile.allowed.nbytes = pile.nbytes + more
         recount(state, pile)
-        address_of(state, &state.widened, pile.key).allowed = pile.allowed
+        shared = &address_of(state, &state.widened, pile.family).allowed
+        shared.nbytes = max(shared.nbytes, pile.allowed.nbytes)
+        shared.given_bytes = max(shared.given_bytes, pile.allowed.given_bytes)
     return True
 
 

@@ -67,7 +67,7 @@ cdef struct Pile:  # The live blocks that one kind has made, or one stream has b
     int64_t given_bytes  # Of those for other partitions.
     int64_t largest  # What one task or message has added.
     int64_t excess  # Its part of the state's.
-    int64_t key  # The same in each step.
+    int64_t key, family  # Piles of one family share their allowance.
     int64_t visit
     Allowance allowed
 
