@@ -95,24 +95,29 @@ def test_a_node_refuses_a_program_that_has_read_a_variable_which_it_lacks(tmp_pa
     (path := tmp_path / "main.py").write_text(
         "import os, lockstep\n"
         "os.environ.setdefault('MODE', 'cpu'), dict(os.environ), os.environ.copy()\n"
+        "[*os.environ.items()], [*os.environ], os.getenv('KMP_BLOCKTIME')\n"
+        "os.environ.pop('TEMP', 0)\n"
         "found = [os.getenv(each) for each in ('RATE', 'HEAT', 'SCRATCH')]\n"
         "analyse = lambda step: step.publish('found', found)\n"
         "program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)\n"
     )
     with monkeypatch.context() as patch:
-        for name, value in {"RATE": "hunter", "SCRATCH": "a", "MODE": "cpu", "ELSE": "1"}.items():
+        for name, value in {"RATE": "hunter", "SCRATCH": "/a", "MODE": "cpu", "ELSE": "1"}.items():
             patch.setenv(name, value)
+        patch.setenv("TEMP", "300"), patch.setenv("KMP_BLOCKTIME", "1")
         unpack(path, tmp_path / "node")
     assert "hunter" not in (tmp_path / "node/manifest.json").read_text()
-    with pytest.raises(AssertionError, match="reads RATE from the environment"):
+    with pytest.raises(AssertionError, match=r"reads RATE.*TEMP from the environment"):
         on_a_node(tmp_path / "node")
-    for name, value in {"RATE": "hunter", "SCRATCH": "b", "HEAT": "3"}.items():
+    for name, value in {"RATE": "hunter", "TEMP": "300", "SCRATCH": "b", "HEAT": "3"}.items():
         monkeypatch.setenv(name, value)
     assert on_a_node(tmp_path / "node")["found"] == ["hunter", "3", "b"]
 
 
 def test_so_it_does_if_a_module_of_a_program_object_has_read_it(tmp_path):
-    (tmp_path / "lab.py").write_text("import os; RATE = os.environ.get('RATE', 1)")
+    (tmp_path / "lab.py").write_text(
+        "import os; RATE = os.environ.get('RATE', 1); os.environ.setdefault('TABLE', __file__)"
+    )
     submitted(tmp_path, "import os; os.environ['RATE'] = '5'; import lab; analyse = lambda _: lab")
     with pytest.raises(AssertionError, match="reads RATE from the environment"):
         on_a_node(tmp_path / "node")

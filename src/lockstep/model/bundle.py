@@ -66,7 +66,7 @@ def load(folder: Path) -> Program:
                 f"the program was submitted with {name} {wanted}, but this node has {found}: "
                 "after an upgrade, resume with the program's file"
             )
-    parallel.processes_max = 1
+    parallel.processes_max, environment = 1, dict(os.environ)
     homes = dict.fromkeys(map(top_of, manifest.modules), str(Path(manifest.entry).parent))
     import_from(
         {top: folder.resolve() / at for top, at in (homes | manifest.module_folders).items()}
@@ -75,7 +75,7 @@ def load(folder: Path) -> Program:
         inputs = {name: (folder / each.path).resolve() for name, each in manifest.inputs.items()}
         program = loading.load(folder / manifest.entry, inputs, manifest)
     _require_same_meaning(program, manifest, is_older)
-    variables.require_same(manifest.variables, manifest.other_files)
+    variables.require_same(manifest.variables, manifest.other_files, environment)
     return program
 
 
@@ -199,10 +199,10 @@ def _pack(
     inputs: dict[str, Path],
     fixed: set[Path],
     prepared: Mapping[str, tuple[Input, OpenFile | None]],
-    read: set[str],
+    read: Mapping[str, str],
     meaning: bytes | None = None,
 ) -> None:
-    """`read` names variables. `meaning` stands for `content` when versions are compared."""
+    """`read` has variables. `meaning` stands for `content` when versions are compared."""
     if both := inputs.keys() & prepared.keys():
         raise ProgramError(f"{both.pop()} cannot be both an input_file and a prepared_input")
     places = {name: _place(entry.parent, name, path) for name, path in inputs.items()}

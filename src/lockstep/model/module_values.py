@@ -14,7 +14,7 @@ import pickle
 import subprocess
 import sys
 import tempfile
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
@@ -24,13 +24,13 @@ from lockstep.errors import ProgramError
 from lockstep.model import loading, pickling, variables
 from lockstep.model.afresh import SourceLoader
 from lockstep.model.fingerprint import fingerprint
-from lockstep.model.imports import Imports, import_from, top_of
+from lockstep.model.imports import APP_PACKAGES, Imports, import_from, top_of
 from lockstep.words import few
 
 Place = tuple[str, ...]
 """A module's name, and the attributes that lead from it to a value."""
 
-_Fresh = tuple[dict[Place, bytes], set[str]]
+_Fresh = tuple[dict[Place, bytes], dict[str, str]]
 _CODE = "__code__"
 _UNCHANGING = (int, float, complex, str, bytes, tuple, type, FunctionType)
 _IMPORTS_MAX = 10  # The order of a set of two is the same in all of them once in 500 times.
@@ -40,11 +40,11 @@ _CHILD = (
 )
 
 
-def require_as_imported(files: Mapping[str, Path]) -> set[str]:
+def require_as_imported(files: Mapping[str, Path]) -> dict[str, str]:
     """For `Imports.files`. Returns the environment variables that their import reads."""
     modules = [name for file in files if (name := _module_of(file)) in sys.modules]
     if not modules:
-        return set()
+        return {}
     folders = {top_of(file): files[file].absolute().parents[file.count("/")] for file in files}
     (fresh, read), ours = _fresh(modules, folders, 0), _digests(modules)
     changed = [at for at in sorted(fresh) if ours.get(at, fresh[at]) != fresh[at]]
@@ -101,8 +101,7 @@ class _Namer(pickling.Pickler):
         super().__init__(io.BytesIO())
         is_own = Imports().is_own
         spaces = [vars(each) for each in [*sys.modules.values()] if type(each) is ModuleType]
-        files = ((each, each.get("__file__")) for each in spaces if each.get("__spec__"))
-        installed = (space for space, file in files if not (file and is_own(Path(file))))
+        installed = (each for each in spaces if _is_installed(each, is_own))
         self._held = {id(value) for space in installed for value in [*space.values()]}
 
     def is_foreign(self, value: Any) -> bool:
@@ -113,6 +112,12 @@ class _Namer(pickling.Pickler):
         if isinstance(value, type | FunctionType):
             return NotImplemented
         return "" if self.is_foreign(value) else super().reducer_override(value)
+
+
+def _is_installed(space: Mapping[str, Any], is_own: Callable[[Path], bool]) -> bool:
+    top, file = str(space.get("__name__")).partition(".")[0], space.get("__file__")
+    is_users = top == "__main__" or (file and is_own(Path(file)))
+    return top in ("lockstep", *APP_PACKAGES) or not is_users
 
 
 def _digests(modules: Collection[str], skips_unused: bool = False) -> dict[Place, bytes]:
@@ -135,7 +140,8 @@ def _digests(modules: Collection[str], skips_unused: bool = False) -> dict[Place
 def _fresh(modules: list[str], folders: Mapping[str, Path], seed: int) -> _Fresh:
     with tempfile.TemporaryDirectory() as folder:
         answer = Path(folder, "digests")
-        given = pickle.dumps([sys.path, modules, folders, loading.script_inputs, answer])
+        state = loading.script_inputs, variables.inherited()
+        given = pickle.dumps([sys.path, modules, folders, *state, answer])
         command = [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD]
         seeded = os.environ | {"PYTHONHASHSEED": str(seed)}
         child = subprocess.run(command, input=given, env=seeded, capture_output=True, check=False)
@@ -147,7 +153,11 @@ def _fresh(modules: list[str], folders: Mapping[str, Path], seed: int) -> _Fresh
 
 
 def _import_afresh(
-    modules: list[str], folders: Mapping[str, Path], inputs: dict[str, Path], answer: Path
+    modules: list[str],
+    folders: Mapping[str, Path],
+    inputs: dict[str, Path],
+    inherited: set[str],
+    answer: Path,
 ) -> None:
     # As on a node: inputs are found from any working directory, and no module can start a run.
     loading.origin.inputs, loading.under_way = inputs, True
@@ -159,7 +169,7 @@ def _import_afresh(
         return SourceLoader(name, loader.path).get_code(name) if is_own else cached(loader, name)
 
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
-    with variables.noting_reads() as read:
+    with variables.noting_reads(inherited) as read:
         for name in modules:
             with contextlib.suppress(Exception, SystemExit):  # A node that needs it will say why.
                 importlib.import_module(name)
