@@ -92,3 +92,25 @@ def test_a_box_may_shrink_by_any_share_in_one_step(tmp_path, capsys, timesteps, 
     for each in results:
         lengths = np.array([*each.lengths.values()])
         assert error(each.energies, brute_force(each.positions, lengths, 2.5)[1]) < 1e-9
+
+
+def test_last_forces_too_large_to_add_up_exactly_follow_no_domains(tmp_path):
+    random = np.random.default_rng(1)
+    sites = np.indices((18, 18, 18)).reshape(3, -1).T * 3.0 + random.normal(0, 0.05, (18**3, 3))
+    aims = random.normal([1, 0, 0], 0.012, sites[::4].shape)
+    positions = np.vstack([sites, sites[::4] + aims * 1.4])
+    speeds = np.zeros_like(positions)
+    speeds[: len(sites) : 4], speeds[len(sites) :] = aims * 41, -aims * 41
+    name = write_data(tmp_path / "in.data", positions, [54.0] * 3, velocities=speeds)
+    keys = {"input": name, "timesteps_per_step": 2, "grid": [2, 1, 1]}
+    keys["analysis"] = {"frame_every": 0, "dump_every": 1, "dump_columns": ["id", "fx", "vx"]}
+    few, many = (run(tmp_path, **keys, domains=count)[0].dump for count in (2, 128))
+    assert set(few.splitlines()) == set(many.splitlines())
+
+
+def test_first_forces_that_large_get_a_second_try_too(tmp_path, capsys):
+    name = write_data(tmp_path / "in.data", np.array([[14.7, 5, 5], [15.28, 5, 5]]), [30.0] * 3)
+    [ours] = run(tmp_path, input=name, timesteps_per_step=2, grid=[2, 1, 1])
+    assert "timesteps 0 to 0 again" in capsys.readouterr().err
+    theirs = lammps(tmp_path, "read_data in.data\npair_style lj/cut 2.5\npair_coeff * * 1 1", 2)
+    assert error(ours.velocities, theirs.velocities) < 1e-10

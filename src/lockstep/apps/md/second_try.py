@@ -4,11 +4,14 @@ A domain's lists are renewed before the forces are known, and reach a fixed dist
 frame. So a hard collision, or a box that shrinks fast, can outrun them, and the graph has no hop
 in which to mend that. The domains then give up. One task takes all atoms as they were before, and
 renews its lists whenever it must. Whether that happens depends on the atoms alone.
+
+It does the same if the last forces are too large to add up exactly, where the domains must decide
+no digit. At any earlier timestep, such a force has outrun the lists.
 """
 
 import math
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -20,9 +23,9 @@ from lockstep.apps.md.domains import Division
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import Integrator
 from lockstep.apps.md.kernel import Reals
-from lockstep.apps.md.layout import ID
+from lockstep.apps.md.layout import FORCE, ID
 from lockstep.apps.md.neighbour_lists import Lists
-from lockstep.apps.md.timestep import NO_SUMS, Timestep
+from lockstep.apps.md.timestep import NO_SUMS, State, Timestep
 
 _FAN_OUT = 16
 
@@ -30,8 +33,10 @@ _FAN_OUT = 16
 class Outcome(NamedTuple):
     """What the domains leave for one partition. Each part is a block, or a list of them."""
 
-    messages: Any
-    """For its cell. Those of domains that have given up are None."""
+    atoms: Any
+    """Those of its cell."""
+    totals: Any
+    """Their forces and tallies."""
     virials: Any
     """`State.sums` of its own domains."""
     shared: Any
@@ -44,11 +49,13 @@ class SecondTry:
         integrator: Integrator,
         timestep: Timestep,
         unpack: Callable[[list[Any]], Reals],
+        force_max: float,
     ) -> None:
         """`unpack` makes atoms of a piece's blocks, which end with its forces."""
         self._potential, self._integrator = potential, integrator
         self._timestep, self._unpack = timestep, unpack
-        self._again = lockstep.task(self.again)
+        self._force_max, self._again = force_max, lockstep.task(self.again)
+        self._receive = lockstep.task(outputs=3)(self.receive)
 
     def declare(
         self,
@@ -57,14 +64,29 @@ class SecondTry:
         division: Division,
         before: tuple[list[Any], Any],
         span: tuple[Any, int],
-        outcome: Outcome,
+        messages: Any,
+        states: list[State],
     ) -> Outcome:
-        """`before` are the piece's blocks and variables, and `span` its timestep and a count."""
-        failures = step.allsum([_count_missing(outcome.messages)])
-        pieces = step.gather(_if_any(failures, before))
+        """`before` are the piece's blocks and variables, and `span` its timestep and a count.
+
+        The domains have ended in the `states`, and sent the `messages` to the partition's cell.
+        """
+        atoms, totals, has_failed = self._receive(messages)
+        outcome = Outcome(atoms, totals, [each.sums for each in states], states[0].shared)
+        if span[1] <= 1 and not self._integrator.changes_box and self._force_max == math.inf:
+            return outcome  # No list is used twice.
+        pieces = step.gather(_if_any(step.allsum([has_failed]), before))
         own = _scatter(step, key, self._again(pieces, division, *span))
-        packed, virial, shared = _choose(own, *outcome)
-        return Outcome([packed], [virial], shared)
+        atoms, totals, virial, shared = _choose(own, *outcome)
+        return Outcome(atoms, totals, [virial], shared)
+
+    def receive(self, messages: list[Any]) -> tuple[Any, Any, float]:
+        """A cell's atoms and their totals, and 1 if they need a second try."""
+        if any(each is None for each in messages):
+            return None, None, 1.0
+        atoms, width = halo.arrivals(packed := halo.joined(messages)), self._potential.tally_width
+        totals = halo.add_up(packed, width, halo.NO_PARTS, 0, atoms, *halo.NO_ROUTES)
+        return atoms, totals, float(np.abs(totals[:, :FORCE]).max(initial=0) > self._force_max)
 
     def again(
         self, pieces: list[Any], division: Division, first: int, count: int
@@ -72,14 +94,16 @@ class SecondTry:
         """For each partition."""
         if pieces[0] is None:
             return None
-        span = f"timesteps {first + 1} to {first + count}"
+        span = f"timesteps {first} to {first + count}"
         print(f"One core computes {span} again, with new lists.", file=sys.stderr)
         atoms = np.concatenate([self._unpack(blocks) for blocks, _ in pieces])
         order = np.argsort(atoms[:, ID])
-        atoms, forces = atoms[order], np.concatenate([blocks[-1] for blocks, _ in pieces])[order]
+        atoms, shared = atoms[order], pieces[0][1]
         integrator, lists, chart = self._integrator, None, np.empty(0)
-        shared = integrator.start(atoms, forces, first, pieces[0][1])
-        for timestep in range(first + 1, first + count + 1):
+        if count:
+            forces = np.concatenate([blocks[-1] for blocks, _ in pieces])[order]
+            shared = integrator.start(atoms, forces, first, shared)
+        for timestep in range(first + bool(count), first + count + 1):
             lost = integrator.skin_lost(shared)
             if lists is None or anchors.has_strayed(atoms, chart[FRAME, SKIN] - lost):
                 where, cells = division.widened(division.system, lost).undivided()
@@ -95,7 +119,11 @@ class SecondTry:
         assert lists is not None
         virial, _, *messages = self._evaluate(chart, cells, atoms, lists, shared)
         return [
-            Outcome([message], [None if virial is None else virial * (at == 0)], shared)
+            Outcome(
+                *self.receive([message])[:2],
+                [None if virial is None else virial * (at == 0)],
+                shared,
+            )
             for at, message in enumerate(messages)
         ]
 
@@ -116,19 +144,14 @@ class SecondTry:
 
 
 @lockstep.task
-def _count_missing(messages: Sequence[Reals | None]) -> float:
-    return float(sum(each is None for each in messages))
-
-
-@lockstep.task
 def _if_any(failures: float, value: Any) -> Any:
     return value if failures else None
 
 
-@lockstep.task(outputs=3)
+@lockstep.task(outputs=4)
 def _choose(again: list[Outcome] | None, *first: Any) -> tuple[Any, ...]:
-    messages, virials, shared = again[0] if again else first
-    return halo.joined(messages), None if virials[0] is None else sum(virials), shared
+    atoms, totals, virials, shared = again[0] if again else first
+    return atoms, totals, None if virials[0] is None else sum(virials), shared
 
 
 def _scatter(step: lockstep.Step, key: str, items: Any) -> Any:

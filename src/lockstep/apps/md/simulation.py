@@ -42,15 +42,17 @@ Piece = dict[str, Any]
 
 
 class Simulation:
-    def __init__(self, potential: Potential, integrator: Integrator, reports: bool) -> None:
-        """If it `reports`, its pieces have the virial tensor."""
+    def __init__(
+        self, potential: Potential, integrator: Integrator, reports: bool, force_max: float
+    ) -> None:
+        """If it `reports`, its pieces have the virial tensor. Larger forces get a second try."""
         self._potential, self._integrator, self._reports = potential, integrator, reports
         self._timestep = timestep = Timestep(potential, integrator, reports)
         self._advance, self._go_on = lockstep.task(timestep.advance), lockstep.task(timestep.go_on)
         self._measure = lockstep.task(outputs=3)(timestep.measure)
-        self._deal, self._arrive = lockstep.task(self.deal), lockstep.task(outputs=3)(self.arrive)
+        self._deal, self._arrive = lockstep.task(self.deal), lockstep.task(self.arrive)
         self._collect = lockstep.task(self.collect)
-        self._second_try = SecondTry(potential, integrator, timestep, _atoms_of)
+        self._second_try = SecondTry(potential, integrator, timestep, _atoms_of, force_max)
 
     def warm_up(self) -> None:
         parts = (self._timestep, self._potential, self._integrator)
@@ -92,13 +94,11 @@ class Simulation:
 
             state = by_domain(step.repeat(count - 2, body, _flat(state)))
             state = timestep(state, first, count - 1, True)
-        ends_in = [State(*each[:_STATE]) for each in state]
         returned = post.to_cells([each[_STATE:] for each in state])
-        outcome = Outcome(returned, [each.sums for each in ends_in], ends_in[0].shared)
-        if count > 1 or (count and self._integrator.changes_box):  # Else no list is used twice.
-            outcome = self._second_try.declare(
-                step, post.next_hop(), post.division, (blocks, variables), (first, count), outcome
-            )
+        states, span = [State(*each[:_STATE]) for each in state], (first, count)
+        outcome = self._second_try.declare(
+            step, post.next_hop(), post.division, (blocks, variables), span, returned, states
+        )
         return self._declare_return(step, piece, outcome, last if count else None)
 
     def _declare_measuring(
@@ -114,17 +114,17 @@ class Simulation:
     def _declare_return(
         self, step: lockstep.Step, before: Piece, last: Outcome, timestep: Any
     ) -> Piece:
-        returned, piece = last.messages, {}
+        piece, sums = {}, None
         if self._reports:  # It is rounded only as a whole, since a share depends on the domains.
             piece[snapshot.VIRIAL] = _share(step.allsum(last.virials), step.partition)
         if self._integrator.measures:
             shared = None if timestep is None else last.shared
-            atoms, totals, own = self._arrive(returned, piece.get(snapshot.VIRIAL), shared)
-            returned = [atoms, totals, self._total(step, [own])]
+            own = self._arrive(last.atoms, last.totals, piece.get(snapshot.VIRIAL), shared)
+            sums = self._total(step, [own])
         more = [name for name in (snapshot.GROUPS, snapshot.VARIABLES) if name in before]
         more += [snapshot.VIRIALS] * (self._potential.tally_width > TALLY)
         collect = self._collect.options(outputs=len(_PIECE) + len(more))
-        blocks = collect(returned, timestep, last.shared, more)
+        blocks = collect(last.atoms, last.totals, sums, timestep, last.shared, more)
         return piece | dict(zip((*_PIECE, *more), blocks, strict=True))
 
     def _declare_timestep(
@@ -169,20 +169,22 @@ class Simulation:
         leaving = charts.routes(atoms, ANCHOR, chart, overlapping=True)
         return [shared, *halo.send(atoms, halo.NO_PARTS, halo.NO_ROUTES, leaving)]
 
-    def arrive(self, messages: list[Reals], virial: Any, shared: Any) -> tuple[Reals, ...]:
+    def arrive(self, atoms: Reals, totals: Reals, virial: Any, shared: Any) -> Reals:
         """As `Timestep.measure`, for a cell."""
-        atoms, totals = self._unpack(messages)
         virial = None if virial is None else virial[None]
-        return atoms, totals, self._integrator.measure(atoms, totals, _NO_CHART, virial, shared)
+        return self._integrator.measure(atoms, totals, _NO_CHART, virial, shared)
 
     def collect(
-        self, messages: list[Reals], timestep: int | None, shared: Any, more: list[str]
+        self,
+        atoms: Reals,
+        totals: Reals,
+        sums: Any,
+        timestep: int | None,
+        shared: Any,
+        more: list[str],
     ) -> tuple[Any, ...]:
         """The piece. Its atoms are in the order of their ids, so few of its blocks change."""
-        if self._integrator.measures:
-            atoms, totals, sums = messages[0].copy(), *messages[1:]
-        else:
-            (atoms, totals), sums = self._unpack(messages), None
+        atoms = atoms.copy()
         if timestep is None:
             shared = self._integrator.set_up(shared, sums)
         else:
@@ -202,10 +204,6 @@ class Simulation:
             *([shared] if snapshot.VARIABLES in more else []),
             *([totals[:, TALLY:]] if snapshot.VIRIALS in more else []),
         )
-
-    def _unpack(self, messages: list[Reals]) -> tuple[Reals, Reals]:
-        atoms, width = halo.arrivals(packed := halo.joined(messages)), self._potential.tally_width
-        return atoms, halo.add_up(packed, width, halo.NO_PARTS, 0, atoms, *halo.NO_ROUTES)
 
 
 class Post:

@@ -57,11 +57,13 @@ class Staging:
             )
             integrator = Dynamics(system, stage, seed, self._couplings)
         self._integrator = integrator
-        self.simulation = Simulation(potential, integrator, self._reports)
         self._exact_below: float = earlier._exact_below if earlier else 0.0
         """While forces stay below this, the domains decide no digit."""
         if earlier is None and potential.round_exactly(largest := force_max(division, stage.dt)):
             self._exact_below = _HEADROOM * largest
+        is_exact = _is_bounded(stage) and force_max(division, stage.dt) < self._exact_below
+        limit = self._exact_below if is_exact else math.inf
+        self.simulation = Simulation(potential, integrator, self._reports, limit)
         self._has_changed_box: bool = bool(stage.keys.changing_axes)
         self._has_changed_box |= earlier is not None and earlier._has_changed_box
         reach = system.cutoff + division.skin
