@@ -95,6 +95,8 @@ RIGHT = {
     "the pressure tensor with a group's temperature": f"{NVE}; compute t top temp; "
     "compute p all pressure t; thermo_style custom temp pxx pyz c_p[4]; thermo_modify temp t; "
     "run 10",
+    "the force on a group that has just been made": f"{NVE}; run 10; "
+    'region r block 2 3 INF INF INF INF; group g region r; print "$(fcm(g,y))" file f.txt; run 5',
     "a running mean": f"{NVE}; variable mean equal 0; variable i loop 30; label again; run 1; "
     "variable mean equal ${mean}+($(temp)-${mean})/$i; next i; jump SELF again; "
     'print "${mean}" file mean.txt',

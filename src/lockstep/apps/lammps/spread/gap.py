@@ -123,13 +123,13 @@ class Gap:
         vocabulary, text, probe = self._defined.vocabulary, line.text, Probe(line, {})
         if not is_variable and "$" in "".join(words_of(text)[2:]):
             raise Unfit("md cannot choose a file by a result")
+        with vocabulary.without_effect():  # The last run must not sum over a later group.
+            names = formulas.names_in(*(vocabulary.parse(each.formula) for each in taken))
+        is_of_box = all(re.match("lengths|origin|volume|kept", name) for name in names)
+        if self.has_changed and not (is_of_box and "s" not in self._defined.boundary):
+            raise Unfit("md has results only as a run has left them")
         for start, end, words, form in taken[::-1]:
             formula = vocabulary.parse(words)
-            names = formulas.names_in(formula)
-            is_of_box = all(re.match("lengths|origin|volume|kept", name) for name in names)
-            is_kept = is_of_box and "s" not in self._defined.boundary
-            if self.has_changed and not is_kept:
-                raise Unfit("md has results only as a run has left them")
             probe.formulas[words] = value = [formulas.AFTER, len(self._runs) - 1, formula]
             if not is_variable:
                 name = self._defined.marks.add(value, form)

@@ -156,14 +156,14 @@ class Vocabulary:
             with contextlib.suppress(Unknown, Unfit):
                 is_tensor = name[0] == "c" and self.computes[name[2:]].style == "stress/atom"
                 words = self.expanded([f"{name}[*]"]) if is_tensor else [name]
-                with self._without_effect():
+                with self.without_effect():
                     columns = [*map(self._per_atom, words)]
                 if are_the_atoms_own(columns) and "atom.in." not in str(columns):
                     found[name] = ["row", *columns] if is_tensor else columns[0]
         return found
 
     @contextlib.contextmanager
-    def _without_effect(self) -> Iterator[None]:
+    def without_effect(self) -> Iterator[None]:
         kept, self.reductions = self.reductions, []
         try:
             yield
