@@ -11,3 +11,5 @@
 **Fix.** The data lies beside the state folder, and a start moves it there with one rename. The ledger stays behind, and is rebuilt from the nodes. To move such a cluster now takes both folders, and a start refuses a state folder that has left its runs behind.
 
 **Test.** `tests/launch/test_local_data.py`.
+
+**A fault of the fix.** `stop --erase` at first left the runs of a state folder that had been moved away, as a model tester saw. It now erases them.

@@ -21,16 +21,18 @@ def simulate(step):
 def analyse(step):
     step.publish("x", {scale} * step.number)
 
-program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=1, steps=100)
+program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=1, steps={steps})
 """
 
 
-def test_it_is_finished_for_the_same_program_and_refuses_another(tmp_path):
-    def run(scale):
-        (path := tmp_path / "early.py").write_text(PROGRAM.format(scale=scale))
-        lockstep.run(path, out=tmp_path / "out", nodes=2, cores=1, virtual_cores=True).wait()
-        return xs(tmp_path / "out")
+def run(place, scale=1, steps=100):
+    (path := place / "early.py").write_text(PROGRAM.format(scale=scale, steps=steps))
+    lockstep.run(path, out=place / "out", nodes=2, cores=1, virtual_cores=True).wait()
+    return xs(place / "out")
 
-    assert run(1) == run(1) == [0, 1]
+
+def test_it_is_finished_for_the_same_program_and_refuses_another(tmp_path):
+    assert run(tmp_path, steps=2) == [0, 1]  # So the program that finds the end adds no step.
+    assert run(tmp_path) == run(tmp_path) == [0, 1]
     with pytest.raises(lockstep.LockstepError, match="all the steps of another version"):
-        run(10)
+        run(tmp_path, scale=10)

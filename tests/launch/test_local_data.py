@@ -30,6 +30,12 @@ def test_the_runs_outlast_the_state_folder(tmp_path):
     assert not list(tmp_path.glob("state.nodes/*"))
 
 
+def test_an_erase_needs_no_state_folder(tmp_path):
+    (tmp_path / "state.nodes/node-000").mkdir(parents=True)
+    launch.stop(tmp_path / "state", erase=True)
+    assert not list(tmp_path.glob("state.nodes/*"))
+
+
 def test_a_moved_state_folder_does_not_start_without_its_runs(tmp_path):
     (tmp_path / "old/nodes/node-000").mkdir(parents=True)
     local_data.link(tmp_path / "old")

@@ -54,6 +54,8 @@ def require_same_run(
         problem = f"{written:,} steps, more than this program's {spec.steps:,}"
     elif written < (before.steps if _has_ended_early(before) else spec.steps):
         return
+    elif _has_ended_early(before) and _is_same(out, before.versions[-1], packed):
+        return  # It may have had no step to add.
     elif earlier and (inputs := changed_inputs(earlier, packed.manifest)):
         problem = f"all the steps, made with another version of {few(inputs)}"
     elif maker and not _is_same(out, maker, packed):

@@ -40,7 +40,9 @@ def folders(state: Path) -> list[Path]:
     """A state folder that was moved away has no say over the data that it has left behind."""
     inside, beside = _places(state)
     is_linked = inside.is_symlink() and _is_beside_a_state_folder(inside.readlink())
-    return list((beside if is_linked else inside).glob("node-*/"))
+    if is_linked or not inside.exists():
+        return list(beside.glob("node-*/"))
+    return list(inside.glob("node-*/")) if (state / "ledger.sqlite").exists() else []
 
 
 def _places(state: Path) -> tuple[Path, Path]:

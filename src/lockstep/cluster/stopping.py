@@ -124,9 +124,10 @@ def _stop_unlaunched(state: Path, erase: bool, warn: Warn) -> bool:
         soon = "" if erase else " within two minutes, while the runs are at rest"
         raise LockstepError(f"the hosts were started without SSH, and still run: {advice}{soon}")
     was_running = daemon.stop(state)
-    if erase and (state / "ledger.sqlite").exists():
+    if erase:
         for folder in local_data.folders(state):
-            Authority(state / "authority").revoke(revocations.stored(folder))
+            if (state / "authority").is_dir():
+                Authority(state / "authority").revoke(revocations.stored(folder))
             shutil.rmtree(folder)
         for path in state.glob("ledger.sqlite*"):
             path.unlink()
