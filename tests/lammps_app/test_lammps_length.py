@@ -40,6 +40,12 @@ def test_the_steps_are_those_of_the_script(script, tmp_path):
     assert differential.differences(theirs, differential.joined(results)) == []
 
 
+@pytest.mark.xfail(strict=True, reason="LAMMPS tallies no energies where `fix halt` fires.")
+def test_the_step_of_a_halt_has_the_columns_of_that_timestep(tmp_path):
+    *_, last = lockstep.run_inline(comparing.load(tmp_path, f"{LIQUID}; {HALT} 14; run 50"))
+    assert last["Step"] == last["timestep"] == 14
+
+
 def test_more_steps_than_a_script_needs_add_none(tmp_path):
     program = comparing.load(tmp_path, f"{LIQUID}; run 20; print done file a.txt", steps=9)
     first, last = lockstep.run_inline(program)
