@@ -15,7 +15,7 @@ from lockstep.controller.core.runs.stored import RUNS_PREFIX, read_record
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.ledger.interface import Unavailable
 from lockstep.ledger.opening import open_ledger
-from lockstep.protocol.record import Term
+from lockstep.protocol.record import Phase, Term
 from tests.faults import disks
 from tests.promises import history as h
 
@@ -140,6 +140,7 @@ class LedgerWatch:
         self.record = None
         self.published = -1
         self.epoch = 0
+        self.running_at = 0.0  # When the run had last not failed.
         self.witnesses = []  # The disks to ask as well, once the ledger may have forgotten.
         self.ruined = False  # The trial has destroyed a disk's copies.
         self.retracted = -1  # The last step whose result the trial has let the run replace.
@@ -159,6 +160,8 @@ class LedgerWatch:
         if RUNS_PREFIX + self._run not in keys:
             return None
         self.record = record = read_record(keys, self._run)
+        if record.phase is not Phase.FAILED:
+            self.running_at = asked_at
         kept = [disks.published(disk, self._run) for disk in self.witnesses]
         # A result that was lost with a lone machine stays pledged, by its hash, until it is back.
         promised = max([record.published, *record.pledged]) if self.ruined else record.published

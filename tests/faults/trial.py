@@ -173,7 +173,6 @@ class Trial:
         """For a node that is down. Afterwards it is in service again."""
         operator = access.find(self.lab.access)
         self.until(f"the silence of {node}", lambda: self._state_of(node) == "silent")
-        self.note(h.GivenUp(now(), node))
         admin.give_up(operator, node)
         yield
         admin.drain(operator, node, draining=False)
@@ -187,7 +186,7 @@ class Trial:
 
     def resume_without_results(self, step):
         """The user of a run that could not repeat its results lets it replace them."""
-        self.note(h.Retracted(now(), self.run.id, step))
+        self.note(h.Retracted(now(), self.run.id, step, self.ledger.running_at))
         self.ledger.retracted = self.ledger.published
         self.run.resume()
         eventually(lambda: self.record.phase is not Phase.FAILED)
@@ -201,7 +200,6 @@ class Trial:
         self.ledger.witnesses = [self.lab.disk(node) for node in self.lab.nodes]
         for member in self.lab.members:
             self.lab.replace_disk(member, old)
-        self.note(h.LedgerReplaced(now()))
 
     def start_client(self):
         words = ["fetch", self.run.id, self.out, "--follow", "--cluster", self.lab.access]

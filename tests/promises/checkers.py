@@ -197,7 +197,11 @@ def _was_given_up(history, denial):
     events = [each for each in of(history, Seen, Retracted) if each.run == denial.run]
     seen = (each for each in of(events, Seen) if each.line.step >= denial.step)
     seen_at = max(each.at for each in seen if each.at < denial.at)
-    return any(each.step <= denial.step and each.at > seen_at for each in of(events, Retracted))
+    answered_at = max(denial.at, denial.answered_at)
+    return any(
+        each.step <= denial.step and each.at > seen_at and each.running_at <= answered_at
+        for each in of(events, Retracted)
+    )
 
 
 def p3_bounded_lag(history):

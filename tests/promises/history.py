@@ -83,10 +83,6 @@ class Joined(Event, frozen=True):
     step: int
 
 
-class LedgerReplaced(Event, frozen=True):
-    """The test emptied the whole ledger, or put it back to a backup."""
-
-
 class Denied(Event, frozen=True):
     """A reader asked for a result, and was told that it is not published. `at` is when it asked."""
 
@@ -94,12 +90,6 @@ class Denied(Event, frozen=True):
     run: str
     step: int
     answered_at: float = 0.0  # A question may wait through a fault.
-
-
-class GivenUp(Event, frozen=True):
-    """An operator gave a machine up, so the last one may publish results that have one copy."""
-
-    node: str
 
 
 class Retracted(Event, frozen=True):
@@ -110,6 +100,7 @@ class Retracted(Event, frozen=True):
 
     run: str
     step: int
+    running_at: float = 0.0  # It had not stopped yet.
 
 
 class Rewound(Event, frozen=True):
@@ -188,9 +179,7 @@ AnyEvent = (
     | Frontier
     | Seen
     | Joined
-    | LedgerReplaced
     | Denied
-    | GivenUp
     | Retracted
     | ResultDestroyed
     | Rewound

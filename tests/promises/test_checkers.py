@@ -86,7 +86,7 @@ BAD = {
     "it is denied after the loss of a disk": ("P2", [SEEN, h.Destroyed(40, "n9"), DENIED]),
     "its replacement is denied": ("P2", [h.Retracted(30, "r", 0), SEEN, DENIED]),
     "a reader is denied a result": ("P2", [SEEN, h.Denied(35, "bob", "r", 0)]),
-    "it is denied while the ledger is rebuilt": ("P2", [SEEN, h.LedgerReplaced(40), DENIED]),
+    "it is denied before the run stops": ("P2", [SEEN, DENIED, h.Retracted(70, "r", 0, 65)]),
     "new work while cut off": ("P5", [*CUT, h.Worked(9, "n0", "r", 0, 15)]),
     "both programs work, and no result comes": ("P5", [*HEALED, ANALYSED]),
     "a step is there twice": ("P1", [ended(line(0), line(0))]),

@@ -40,6 +40,7 @@ class Audit:
         self.searches = Counter()  # By stopped run: its generations since a fault began or ended.
         self.lost = set()  # The keys whose last good copy a fault destroyed.
         self.ledgers = 0  # How often the ledger was lost or restored.
+        self.replaced_at = -1.0  # The last time.
         self.ledger_of = {}  # By term: the last ledger that had it, counting rebuilds as new ones.
         self.given_up = False  # Whether an operator has given up any node.
         self.tombstones = set()  # The runs that some ledger has called deleted.
@@ -49,6 +50,7 @@ class Audit:
         self._machines = defaultdict(set)  # That have ever had a copy, by key.
         # By run and step, and then by generation: the partitions whose pieces have had two.
         self._doubled = defaultdict(lambda: defaultdict(set))
+        self._first_at = {}  # By the key of each result: when it first reached a disk.
         self._lines = {}  # By the key of each result.
         self._written_to = {}  # By run and mark: the ledger that took that record.
         self._last_in = {}  # By run and ledger.
@@ -68,6 +70,7 @@ class Audit:
 
     def ledger_replaced(self, keys):
         self.ledgers += 1
+        self.replaced_at = self._world.clock.now
         self._lives += 1
         if TERM_KEY in keys:
             self.ledger_of[_TERM.decode(keys[TERM_KEY])] = self._lives
@@ -87,6 +90,7 @@ class Audit:
             where = (host.machine, host.name, copy.digest.hex())
             self._world.note(Stored, key.run, key.step, key.partition, key.generation, *where)
         elif key.kind is Kind.RESULT:
+            self._first_at.setdefault(key, self._world.clock.now)
             self._lines[key] = value_of(host.disk.results[key].blobs["result"])
             assert self._was_saved(key), f"{key} was stored before its step was saved"
 
@@ -120,10 +124,14 @@ class Audit:
             if key in host.disk.files or key in host.disk.results
         }
 
-    def stored_before_its_state(self, run, step):
-        """Whether a result reached a disk, and some of the carried state after it never did."""
+    def stored_before_its_state(self, run, step, until):
+        """Whether a result was stored by then, and some of the carried state after it never was."""
         partitions = range(self.records[run].spec.partitions)
-        made = (key.generation for key in self._lines if (key.run, key.step) == (run, step))
+        made = (
+            key.generation
+            for key, at in self._first_at.items()
+            if (key.run, key.step) == (run, step) and at <= until
+        )
         keys = [
             Key(run, step, Kind.CARRY, p, generation) for generation in made for p in partitions
         ]
@@ -176,7 +184,7 @@ class Audit:
         if record.error != old.error:
             self._check_loss(old, record)
         if old.phase is Phase.FAILED and not record.phase.stopped:
-            self._world.note(Retracted, run, record.published + 1)
+            self._world.note(Retracted, run, record.published + 1, self.changed_at[run])
         if old.phase.stopped and record.generation != old.generation:
             self.searches[run] += 1
             assert self.searches[run] <= _SEARCHES_MAX, f"{run} is searched again and again"

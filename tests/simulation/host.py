@@ -21,6 +21,7 @@ class Host:
         self.load_s = 0.6  # The longest that a program takes to load.
         self.drive = Drive()
         self.agent = None
+        self.started_at = 0.0
         self.outages = 0  # The faults that keep it from starting.
         self.cores_moved = 0
         self.interrupted = 0  # Tasks that ended with their worker.
@@ -44,7 +45,7 @@ class Host:
     def start(self):
         if not self._port or self._world.clock.random.random() < 0.5:
             self._port = next(self._world.ports)
-        self._threads = 0
+        self._threads, self.started_at = 0, self._world.clock.now
         vault = Vault(self._world, self, self._port + 1)
         if vault.opened:
             self.agent = vault.agent = Agent(self._world, self, vault, self._port)

@@ -88,12 +88,17 @@ def test_it_holds_also_if_both_disks_of_another_pair_lose_their_second_copies(no
     story.finish()
 
 
-def test_a_drain_gives_a_silent_node_up_only_if_it_says_so():
+@pytest.mark.parametrize("keeps", [False, True], ids=["replaced as a keeper", "still a keeper"])
+def test_a_drain_gives_a_silent_node_up_only_if_it_says_so(keeps):
     story = fast(nodes=5)
     silent, partner = story.holders()
     story.spawn(story.request(first := client.Drain(silent.name)))
-    story.run_until(lambda: silent.name not in story.record.keepers, every_s=0.001)
+    story.run_until(lambda: story.leader.core.leader.roster.draining, every_s=0.0001)
+    story.run_until(lambda: keeps or silent.name not in story.record.keepers, every_s=0.001)
+    story.ledger.outages += keeps
     ahead_of_the_ledger(story)
+    story.ledger.outages -= keeps
+    assert (silent.name in story.record.keepers) == keeps
     story.begin(faults.destroy_machine, 0, silent)
     story.begin(faults.kill_node, 0, partner)
     partner.disk.erase([key for key in partner.disk.files if key.step > 4])
@@ -101,7 +106,9 @@ def test_a_drain_gives_a_silent_node_up_only_if_it_says_so():
     story.spawn(story.request(first))
     story.wait(30)
     assert silent.name in story.reason and "lockstep drain --give-up" in story.reason
-    assert risks(story, silent) == [f"steps 5 to {story.record.published + 3} in run {RUN}"]
+    published = story.record.published
+    results = f"its share of the results of steps 0 to {published} and " * keeps
+    assert risks(story, silent) == [f"{results}steps 5 to {published + 3} in run {RUN}"]
     story.spawn(story.request(client.Drain(silent.name, give_up=True)))
     story.reach(29)
 

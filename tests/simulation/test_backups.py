@@ -52,9 +52,10 @@ def test_a_restored_ledger_does_not_deny_results_that_were_seen():
     assert status.record.published >= 8 or status.incomplete
 
 
+@pytest.mark.parametrize("nodes", [2, 3])
 @pytest.mark.parametrize("paused", [False, True])
-def test_a_node_that_has_been_off_since_the_backup_does_not_vouch_for_it(paused):
-    story = Story(nodes=3, steps=999).reach(3)
+def test_a_node_that_has_been_off_since_the_backup_does_not_vouch_for_it(paused, nodes):
+    story = Story(nodes=nodes, steps=999).reach(3)
     story.owners[RUN].holds = int(paused)
     if paused:
         order(story, client.Pause(RUN), Phase.PAUSED)

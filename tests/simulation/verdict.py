@@ -118,8 +118,9 @@ def _is_excused(world, record, program):
         step = int(redone[1])
         gone = any(key.run == record.id and key.step >= step for key in world.audit.lost)
         # With no ledger and no witness, that looks like a published result whose state was lost.
-        blind = world.audit.ledgers and world.restarted.issuperset(record.keepers)
-        cut_short = blind and world.audit.stored_before_its_state(record.id, step)
+        audit, restarted_at = world.audit, min(world.host(n).started_at for n in record.keepers)
+        blind = audit.replaced_at >= max([0, *audit.published_at[record.id][:step]])
+        cut_short = blind and audit.stored_before_its_state(record.id, step, restarted_at)
         return not program.deterministic and (gone or cut_short)
     lost = re.match(r"every copy of partition (\d+) of step (\d+)'s (\w+).* is lost", record.error)
     if lost is None:

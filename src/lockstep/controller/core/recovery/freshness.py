@@ -61,9 +61,11 @@ def may_have_published(record: RunRecord, term: Term, roster: Membership) -> lis
         return sorted(ahead)
     agreed = {name for name, mark in marks.items() if mark}
     pairs = plan.layout(record.saved).partner_of.items() if plan.layouts else ()
-    unsure = machines(plan.member[name] for name in voters - agreed if name in plan.member)
+    members = [plan.member[name] for name in voters if name in plan.member]
+    # Of two machines, either may have gone on without the other.
+    outvoted = machines(each for each in members if each.name not in agreed) < 2 < machines(members)
     # Only a resume adds to a finished run, and its results must be had from a last machine too.
-    enough = unsure < 2 or record.phase is Phase.FINISHED or any(map(agreed.issuperset, pairs))
+    enough = outvoted or record.phase is Phase.FINISHED or any(map(agreed.issuperset, pairs))
     return [] if agreed and enough else sorted(voters - heard - roster.given_up)
 
 
