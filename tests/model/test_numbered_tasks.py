@@ -5,6 +5,9 @@ import sys
 
 import pytest
 
+import lockstep
+from lockstep.model import builder, numbering, pickling
+
 SCRIPT = """
 import pickle, sys
 from pathlib import Path
@@ -43,3 +46,29 @@ def test_another_node_finds_the_same_closure(tmp_path, order):
 def test_a_closure_that_cannot_be_compared_runs_only_where_it_was_called(tmp_path):
     assert call(tmp_path, "235", "lock").stdout == "20\n"
     assert "no task <lambda> here" in call(tmp_path, "523", "lock").stderr
+
+
+def test_what_many_tasks_hold_is_walked_once(monkeypatch):
+    walks = []
+
+    class Table:
+        def __reduce__(self):
+            walks.append(self)
+            return list, ([*range(1000)],)
+
+    class Stage:
+        def __init__(self, number, table):
+            self.number, self.table, self.task = number, table, lockstep.task(self.advance)
+
+        def advance(self):
+            return self.number
+
+    for kind in Stage, Table:  # So that they go by their names.
+        kind.__qualname__ = kind.__name__
+        monkeypatch.setitem(globals(), kind.__name__, kind)
+    with numbering.registering():
+        table = Table()
+        tasks = [Stage(number, table).task for number in range(8)]
+    monkeypatch.setattr(builder, "active", object())
+    calls = [pickling.dumps(each, builder.references) for each in tasks]
+    assert [builder.open_call(each, [], 0) for each in calls] == tasks and len(walks) == 1

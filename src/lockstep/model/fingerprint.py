@@ -22,28 +22,45 @@ _NUMBA_TYPES = ("sigs", "locals")
 _CLASS_NOTES = {"__doc__", "__firstlineno__", "__slotnames__", "_abc_impl"}
 
 
-def fingerprint(value: object, pickler: Pickler) -> bytes:
-    """`pickler` has pickled the value, and says what travels by name."""
-    return _Walk(pickler).digest(value)
+Known = dict[int, tuple[object, bytes]]
+"""Digests by `id`. Each entry keeps its value alive, and so its id."""
+
+_WORTH_KNOWING = 100  # Values within one.
+
+
+def fingerprint(value: object, pickler: Pickler, known: Known | None = None) -> bytes:
+    """`pickler` says what travels by name. Calls that share `known` walk large values once."""
+    return _Walk(pickler, {} if known is None else known).digest(value)
 
 
 class _Walk:
-    def __init__(self, pickler: Pickler) -> None:
-        self._pickler = pickler
-        self._seen: dict[int, tuple[object, bytes]] = {}  # It keeps each alive, and so its id.
+    def __init__(self, pickler: Pickler, known: Known) -> None:
+        self._pickler, self._known = pickler, known
+        self._seen: Known = {}
+        self._cyclic: set[int] = set()  # Their digests depend on where the walk began.
+        self._values = self._cycles = 0
 
     def digest(self, value: Any) -> bytes:
-        kind = type(value)
+        kind, self._values = type(value), self._values + 1
         if value is None or kind in (bool, int, float, complex, str, bytes):
             return xxhash.xxh3_128_digest(pickle.dumps(value, 5))
         if kind is pickle.PickleBuffer:
             return xxhash.xxh3_128_digest(value.raw())
+        if id(value) in self._known:
+            return self._known[id(value)][1]
+        self._cycles += id(value) in self._cyclic
         if id(value) not in self._seen:
+            values, cycles = self._values, self._cycles
+            self._cyclic.add(id(value))
             self._seen[id(value)] = value, b"a cycle"
             digests = [self.digest(part) for part in self._parts(value)]
             if kind in (set, frozenset):
                 digests.sort()
             self._seen[id(value)] = value, xxhash.xxh3_128_digest(b"".join(digests) + _tag(kind))
+            if self._cycles == cycles:
+                self._cyclic.remove(id(value))
+                if self._values - values > _WORTH_KNOWING or kind is np.ndarray:
+                    self._known[id(value)] = self._seen[id(value)]
         return self._seen[id(value)][1]
 
     def _parts(self, value: Any) -> Iterable[Any]:

@@ -14,13 +14,14 @@ from contextlib import contextmanager
 from typing import Any
 
 from lockstep.errors import ProgramError
-from lockstep.model.fingerprint import fingerprint
+from lockstep.model.fingerprint import Known, fingerprint
 from lockstep.model.pickling import Pickler
 
 Line = tuple[str, int]
 Key = tuple[Line, int]
 
 _made: dict[Line, list[Any]] = {}
+_known: Known = {}
 _loading: defaultdict[Line, list[Any]] | None = None
 
 
@@ -42,6 +43,7 @@ def register(task: Any) -> Key | None:
     _loading[line].append(task)
     _made[line] = _loading[line]  # At once, since a program may run another while it loads.
     _digest.cache_clear()
+    _known.clear()
     return line, len(_loading[line]) - 1
 
 
@@ -65,10 +67,24 @@ def _find(key: Key, digest: bytes | None, node: tuple[str, int]) -> Any:
     return _made[line][number]
 
 
+class _Unwrapper(Pickler):
+    """A task within a task stands for its function, or its own digest would be asked for."""
+
+    def __init__(self, task: type[Any]) -> None:
+        super().__init__(io.BytesIO())
+        self._task = task
+
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) is self._task:
+            return self._task, (value.function,)
+        return super().reducer_override(value)
+
+
 @functools.cache
 def _digest(key: Key) -> bytes | None:
+    task = _made[key[0]][key[1]]
     try:
-        return fingerprint(_made[key[0]][key[1]].function, Pickler(io.BytesIO()))
+        return fingerprint(task.function, _Unwrapper(type(task)), _known)
     except Exception:
         return None
 
