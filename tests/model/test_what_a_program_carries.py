@@ -14,6 +14,10 @@ import threading, types, lockstep
 RATE, TABLE, OBJECT = 1, {"rate": 0}, types.SimpleNamespace(rate=0)
 DATA = lockstep.input_file("data")
 LOCK, HANDLE = threading.Lock(), None
+FAST = False
+def hurry():
+    global FAST
+    FAST = True
 class Settings:
     rate = 0
 @lockstep.task
@@ -21,14 +25,18 @@ def rate(more=0):
     return RATE + TABLE["rate"] + OBJECT.rate + Settings.rate + more
 """
 PROCESS = """
-import os, random, sys, lockstep, numpy
+import functools, os, random, sys, lockstep, numpy
 from random import gauss
 from numpy.random import normal
-SPECIES, PID, CACHE, READY, _ready = list({"Cu", "Ni"}), os.getpid(), {}, False, False
+SPECIES, PID, CACHE, _ready = list({"Cu", "Ni"}), os.getpid(), {}, False
+ROUND, NAME = numpy.vectorize(round, otypes=[int]), sys.argv[0]
+class Mesh:
+    size = functools.cached_property(lambda _: 1.0)
+MESH = Mesh()
 @lockstep.task
 def draw(file=sys.stdout):
-    global READY, _ready
-    before, READY, _ready, CACHE[1] = [READY, _ready, len(CACHE)], True, True, 1
+    global _ready
+    before, _ready, CACHE[1] = [_ready, len(CACHE)], True, ROUND([MESH.size])
     random.seed(1), numpy.random.seed(1)
     return [*before, gauss(), normal()]
 """
@@ -59,6 +67,7 @@ def submitted(folder, change):
             "params.TABLE['rate'] = params.OBJECT.rate = params.Settings.rate = 2",
             "OBJECT, params.Settings.rate.* params.TABLE",
         ),
+        ("params.hurry()", "FAST"),
         ("edit('+ more', '- more'); edit('= 1,', '= 9,')", "RATE.* params.rate"),
     ],
 )
@@ -75,7 +84,7 @@ def test_what_only_describes_the_process_is_neither_refused_nor_sent(tmp_path):
         "analyse = lambda step: step.publish('drawn', lab.draw())"
     )
     submitted(tmp_path, change)
-    drawn = [False, False, 0, random.Random(1).gauss(), np.random.RandomState(1).normal()]
+    drawn = [False, 0, random.Random(1).gauss(), np.random.RandomState(1).normal()]
     assert on_a_node(tmp_path / "node")["drawn"] == drawn
 
 
@@ -96,7 +105,7 @@ def test_a_node_refuses_a_program_that_has_read_a_variable_which_it_lacks(tmp_pa
         "import os, lockstep\n"
         "os.environ.setdefault('MODE', 'cpu'), dict(os.environ), os.environ.copy()\n"
         "[*os.environ.items()], [*os.environ], os.getenv('KMP_BLOCKTIME')\n"
-        "os.environ.pop('TEMP', 0)\n"
+        "os.environ.pop('TEMP', 0); os.environ['ELSE'] = '2'; os.environ['ELSE']\n"
         "found = [os.getenv(each) for each in ('RATE', 'HEAT', 'SCRATCH')]\n"
         "analyse = lambda step: step.publish('found', found)\n"
         "program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)\n"
@@ -116,7 +125,7 @@ def test_a_node_refuses_a_program_that_has_read_a_variable_which_it_lacks(tmp_pa
 
 def test_so_it_does_if_a_module_of_a_program_object_has_read_it(tmp_path):
     (tmp_path / "lab.py").write_text(
-        "import os; RATE = os.environ.get('RATE', 1); os.environ.setdefault('TABLE', __file__)"
+        "from os import environ as e; e.setdefault('RATE', '1'); e.setdefault('TABLE', __file__)"
     )
     submitted(tmp_path, "import os; os.environ['RATE'] = '5'; import lab; analyse = lambda _: lab")
     with pytest.raises(AssertionError, match="reads RATE from the environment"):

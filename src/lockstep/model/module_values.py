@@ -5,7 +5,7 @@ well describe this process, and would then be wrong on a node.
 """
 
 import contextlib
-import dis
+import functools
 import importlib
 import inspect
 import io
@@ -35,7 +35,7 @@ _CODE = "__code__"
 _UNCHANGING = (int, float, complex, str, bytes, tuple, type, FunctionType)
 _IMPORTS_MAX = 10  # The order of a set of two is the same in all of them once in 500 times.
 _CHILD = (
-    "import sys, pickle; sys.path[:], *given = pickle.load(sys.stdin.buffer); "
+    "import sys, pickle; sys.path[:], sys.argv[:], *given = pickle.load(sys.stdin.buffer); "
     f"import {__name__} as this; this._import_afresh(*given)"
 )
 
@@ -95,7 +95,7 @@ def _of_function(value: Any, place: Place) -> Iterator[tuple[Place, Any]]:
 
 
 class _Namer(pickling.Pickler):
-    """Takes no notice of the state of functions, streams and what installed modules hold."""
+    """Takes no notice of private or cached attributes, streams and what installed modules hold."""
 
     def __init__(self) -> None:
         super().__init__(io.BytesIO())
@@ -111,7 +111,16 @@ class _Namer(pickling.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, type | FunctionType):
             return NotImplemented
-        return "" if self.is_foreign(value) else super().reducer_override(value)
+        if self.is_foreign(value):
+            return ""
+        kind: Any = type(value)
+        state = getattr(value, "__dict__", None)
+        is_plain = state or (state is not None and kind.__reduce__ is object.__reduce__)
+        if not is_plain or isinstance(value, Collection | ModuleType):
+            return super().reducer_override(value)
+        public = (each for each in vars(value).items() if not each[0].startswith("_"))
+        lazy = functools.cached_property
+        return kind, {k: v for k, v in public if not isinstance(getattr(kind, k, None), lazy)}
 
 
 def _is_installed(space: Mapping[str, Any], is_own: Callable[[Path], bool]) -> bool:
@@ -121,17 +130,12 @@ def _is_installed(space: Mapping[str, Any], is_own: Callable[[Path], bool]) -> b
 
 
 def _digests(modules: Collection[str], skips_unused: bool = False) -> dict[Place, bytes]:
-    """With `skips_unused`, not of the empty caches and unset flags that a module begins with."""
+    """With `skips_unused`, not of the empty caches that a module begins with."""
     namer, found = _Namer(), {}
     for name in filter(sys.modules.__contains__, modules):
-        values = dict(_values(sys.modules[name], (name,)))
-        codes = (each for each in values.values() if type(each) is CodeType)
-        steps = (step for code in codes for step in dis.get_instructions(code))
-        flags = {step.argval for step in steps if skips_unused and step.opname == "STORE_GLOBAL"}
-        for at, value in values.items():
+        for at, value in _values(sys.modules[name], (name,)):
             is_cache = skips_unused and isinstance(value, dict | list | set) and not value
-            is_flag = at[-1] in flags and (value is None or value is False)
-            if not (is_cache or is_flag or namer.is_foreign(value)):
+            if not (is_cache or namer.is_foreign(value)):
                 with contextlib.suppress(Exception):  # It cannot be pickled.
                     found[at] = fingerprint(value, namer)
     return found
@@ -140,8 +144,9 @@ def _digests(modules: Collection[str], skips_unused: bool = False) -> dict[Place
 def _fresh(modules: list[str], folders: Mapping[str, Path], seed: int) -> _Fresh:
     with tempfile.TemporaryDirectory() as folder:
         answer = Path(folder, "digests")
-        state = loading.script_inputs, variables.inherited()
-        given = pickle.dumps([sys.path, modules, folders, *state, answer])
+        given = pickle.dumps(
+            [sys.path, sys.argv[:1], modules, folders, loading.script_inputs, answer]
+        )
         command = [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD]
         seeded = os.environ | {"PYTHONHASHSEED": str(seed)}
         child = subprocess.run(command, input=given, env=seeded, capture_output=True, check=False)
@@ -156,7 +161,6 @@ def _import_afresh(
     modules: list[str],
     folders: Mapping[str, Path],
     inputs: dict[str, Path],
-    inherited: set[str],
     answer: Path,
 ) -> None:
     # As on a node: inputs are found from any working directory, and no module can start a run.
@@ -169,7 +173,7 @@ def _import_afresh(
         return SourceLoader(name, loader.path).get_code(name) if is_own else cached(loader, name)
 
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
-    with variables.noting_reads(inherited) as read:
+    with variables.noting_reads() as read:
         for name in modules:
             with contextlib.suppress(Exception, SystemExit):  # A node that needs it will say why.
                 importlib.import_module(name)

@@ -4,7 +4,7 @@ import hashlib
 import os
 import re
 import sys
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -23,11 +23,8 @@ _PASSING_ON = ("os", "collections.abc", __name__)
 
 
 @contextmanager
-def noting_reads(inherited: Collection[str] | None = None) -> Iterator[dict[str, str]]:
-    """Gives those that are set, and that the user's own code looks up by name meanwhile.
-
-    One that is not `inherited` may be left from an earlier `setdefault` of that same code.
-    """
+def noting_reads() -> Iterator[dict[str, str]]:
+    """Gives those that are set, and that the user's own code looks up by name meanwhile."""
     read: dict[str, str] = {}
     given, is_own = dict(os.environ), Imports().is_own
     plain: Any = type(os.environ)
@@ -40,10 +37,13 @@ def noting_reads(inherited: Collection[str] | None = None) -> Iterator[dict[str,
             return super().keys()
 
         def setdefault(self, name: str, value: str) -> Any:
-            if inherited is not None and name not in inherited:
-                given.pop(name, None)
-                read.pop(name, None)
+            if given.get(name) == value:  # An earlier import may have left it.
+                del given[name]
             return plain.setdefault(self, name, value)
+
+        def __setitem__(self, name: str, value: str) -> None:
+            given.pop(name, None)
+            super().__setitem__(name, value)
 
         def __getitem__(self, name: str) -> Any:
             frame = sys._getframe(1)
@@ -62,12 +62,6 @@ def noting_reads(inherited: Collection[str] | None = None) -> Iterator[dict[str,
         yield read
     finally:
         os.environ.__class__ = plain
-
-
-def inherited() -> set[str]:
-    """The names that this process was started with."""
-    entries = Path("/proc/self/environ").read_bytes().split(b"\0")
-    return {os.fsdecode(each.partition(b"=")[0]) for each in entries}
 
 
 def digests(read: Mapping[str, str], salt: str) -> dict[str, str]:
