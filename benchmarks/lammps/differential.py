@@ -76,7 +76,9 @@ def _run_plain(script: Path, answer: Any) -> None:
     library.remove_mpi_segments()
     try:
         lammps.file(script.name)
-        thermo = lammps.last_thermo() or {}
+        thermo, timestep = lammps.last_thermo() or {}, lammps.extract_global("ntimestep")
+        if thermo and lammps.last_thermo_step < timestep and lammps.eval("is_timeout()"):
+            thermo = {"timestep": timestep}  # `fix halt` has ended the run between two lines.
         lammps.close()
         answer.send(thermo)
     except Exception as error:

@@ -40,10 +40,21 @@ def test_the_steps_are_those_of_the_script(script, tmp_path):
     assert differential.differences(theirs, differential.joined(results)) == []
 
 
-@pytest.mark.xfail(strict=True, reason="LAMMPS tallies no energies where `fix halt` fires.")
-def test_the_step_of_a_halt_has_the_columns_of_that_timestep(tmp_path):
-    *_, last = lockstep.run_inline(comparing.load(tmp_path, f"{LIQUID}; {HALT} 14; run 50"))
-    assert last["Step"] == last["timestep"] == 14
+@pytest.mark.parametrize("at", [14, 20])
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "; run 50",
+        "; run 50; run 30; minimize 0 0 5 50; write_data end.data",
+        " error continue; run 50; unfix 2; run 5",
+        "; run 50 every 25 NULL",
+    ],
+)
+def test_the_step_of_a_halt_has_the_columns_of_that_timestep(tmp_path, at, rest):
+    *_, whole = lockstep.run_inline(comparing.load(tmp_path, f"{LIQUID}; run {at}"))
+    _, halted, *_ = lockstep.run_inline(comparing.load(tmp_path, f"{LIQUID}; {HALT} {at}{rest}"))
+    columns = ("timestep", "Step", "Temp", "E_pair", "TotEng", "Press")
+    assert [halted[name] for name in columns] == [whole[name] for name in columns]
 
 
 def test_more_steps_than_a_script_needs_add_none(tmp_path):

@@ -92,6 +92,17 @@ class _Live(Interpreter):
     starts: Any = None  # Where the atoms were when the first run began, if it has just done so.
     cuts_minimize = False
     features: Collection[str] = ()
+    halted_run: Run | None = None  # If `fix halt` has ended one in this step.
+
+    def run(self, timesteps: int, prints_thermo: bool = False) -> None:
+        run, now = self.cursor.run, self.instance.timestep
+        may_halt = run is not None and not run.minimize and "fix halt" in self.features
+        for timestep in range(now + timesteps, now, -1) if may_halt else ():
+            atoms.ask_for_energies(self.lammps, timestep)  # Any of them may be its last.
+        super().run(timesteps, prints_thermo)
+        if may_halt and self.instance.timestep > now:
+            has_ended_early = self.cursor.run is None and run and self.instance.timestep < run.last
+            self.halted_run = run if has_ended_early or self.has_halted else None
 
     def interpret(self, line: Line) -> None:
         self._line = line
@@ -99,7 +110,8 @@ class _Live(Interpreter):
 
     def execute(self, words: list[str]) -> None:
         is_cut = self.cuts_minimize and words[0] == "minimize" and len(words) == 5
-        if is_cut and words[3].isdecimal() and int(words[3]) and not self.has_halted:
+        is_ignored = words[0] in ("run", "minimize") and self.has_halted
+        if is_cut and words[3].isdecimal() and int(words[3]) and not is_ignored:
             first = self.instance.timestep
             self.begin(Run(self._line, first, first + int(words[3]), {}, " ".join(words)))
             return
@@ -110,7 +122,7 @@ class _Live(Interpreter):
             self.renumbered = renumbering.follow(self.renumbered, before, after)
         else:
             super().execute(words)
-        if words[0] in ("run", "minimize"):
+        if words[0] in ("run", "minimize") and not is_ignored:
             self.look()
 
     @property
@@ -173,6 +185,8 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
         starts = live.starts
         pieces = [*before.get("backlog", ()), *instance.files.take_pieces()]
         is_between_runs, seen = live.cursor.run is None, live.seen
+        if live.halted_run:
+            _look_at_halt(live, replica)
         state: list[Any] = [None, None]
         if not is_between_runs or any(live.cursor.pending):
             may_end = replica.survey.may_be_shorter or step + 1 >= replica.survey.steps
@@ -370,15 +384,31 @@ def _save(live: _Live, replica: Replica) -> list[Any]:
                 ahead = _fingerprint(live)
             if not has_thermo:
                 instance.load(saved)
-        if not has_thermo:
-            live.cursor.run = run
-            # It fails if a column is an average that has no value now. The last line then stays.
-            with contextlib.suppress(ProgramError):
-                live.lammps.clearstep_compute()
-                live.run(0, prints_thermo=True)
-                live.seen[1].values.update(live.thermo())
+        if not has_thermo and not live.has_halted:
+            _compute_columns(live, run)
     state = _State(FORMAT, saved.contents, cursor=cursor, ahead=ahead)
     return [saved.pages, msgspec.msgpack.encode(state)]
+
+
+def _look_at_halt(live: _Live, replica: Replica) -> None:
+    """LAMMPS prints no line where `fix halt` fires, so a copy of it computes that timestep's."""
+    instance, cursor, run = live.instance, copy.copy(live.cursor), live.halted_run
+    if run and live.lammps.last_thermo_step != instance.timestep:
+        saved = instance.save(_read_later(live, replica))
+        instance.command("timer timeout off")
+        _compute_columns(live, run)
+        instance.load(saved)
+        live.cursor = cursor
+
+
+def _compute_columns(live: _Live, run: Run) -> None:
+    """It prints a line, so the instance must be thrown away afterwards."""
+    live.cursor.run = run
+    # It fails if a column is an average that has no value now. The last line then stays.
+    with contextlib.suppress(ProgramError):
+        live.lammps.clearstep_compute()
+        live.run(0, prints_thermo=True)
+        live.seen[1].values.update(live.thermo())
 
 
 def _read_later(live: _Live, replica: Replica) -> Callable[[list[str]], set[str]]:
