@@ -67,8 +67,14 @@ def test_another_trajectory_can_be_accepted_and_is_marked_in_its_first_step(run)
     assert [each["timestep"] for each in results] == [12, 24, 36, 48, 60]
 
 
-@pytest.mark.parametrize(("damage", "steps"), [(b"", 2), (b"rot", 4)])
-def test_a_replay_that_was_cut_off_goes_on(damage, steps, run, tmp_path, monkeypatch):
+BEGINS_AGAIN = pytest.mark.xfail(strict=True, reason="Only the user's cache has its progress.")
+
+
+@pytest.mark.parametrize(
+    ("damage", "home", "steps"),
+    [(b"", "cache", 2), (b"rot", "cache", 4), pytest.param(b"", "other", 2, marks=BEGINS_AGAIN)],
+)
+def test_a_replay_that_was_cut_off_goes_on(damage, home, steps, run, tmp_path, monkeypatch):
     def take_step(*arguments, real=stepping.take_step):
         if arguments[1] != UPGRADED_AT:
             return real(*arguments)
@@ -81,6 +87,7 @@ def test_a_replay_that_was_cut_off_goes_on(damage, steps, run, tmp_path, monkeyp
                 file.seek(5000)
                 file.write(damage)
             done.reset_mock(side_effect=True)
+            monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / home))
             blocks = real(*arguments)
         assert done.call_count == steps and not kept.exists()
         return blocks
