@@ -17,6 +17,9 @@ Path("p.py").write_text('''
 import sys, threading, lockstep
 
 def make(factor, held):
+    if sys.argv[2] == "hidden":
+        (box := threading.local()).factor = factor
+        return lockstep.task(lambda x: box.factor * x)
     return lockstep.task(lambda x: held and factor * x)
 
 held = threading.Lock() if sys.argv[2] == "lock" else True
@@ -37,15 +40,16 @@ def call(folder, order, held):
     return subprocess.run(command, cwd=folder, capture_output=True, text=True, process_group=0)
 
 
+@pytest.mark.parametrize("held", ["plain", "lock"])
 @pytest.mark.parametrize("order", ["235", "523", "352"])
-def test_another_node_finds_the_same_closure(tmp_path, order):
-    assert call(tmp_path, "235", "plain").stdout == "20\n"
-    assert call(tmp_path, order, "plain").stdout == "20\n"
+def test_another_node_finds_the_same_closure(tmp_path, order, held):
+    assert call(tmp_path, "235", held).stdout == "20\n"
+    assert call(tmp_path, order, held).stdout == "20\n"
 
 
 def test_a_closure_that_cannot_be_compared_runs_only_where_it_was_called(tmp_path):
-    assert call(tmp_path, "235", "lock").stdout == "20\n"
-    assert "no task <lambda> here" in call(tmp_path, "523", "lock").stderr
+    assert call(tmp_path, "235", "hidden").stdout == "20\n"
+    assert "no task <lambda> here" in call(tmp_path, "523", "hidden").stderr
 
 
 def test_what_many_tasks_hold_is_walked_once(monkeypatch):
@@ -72,3 +76,11 @@ def test_what_many_tasks_hold_is_walked_once(monkeypatch):
     monkeypatch.setattr(builder, "active", object())
     calls = [pickling.dumps(each, builder.references) for each in tasks]
     assert [builder.open_call(each, [], 0) for each in calls] == tasks and len(walks) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node trusts the tasks' order")
+def test_a_worker_that_loads_for_itself_runs_no_other_closure(tmp_path):
+    for order in "235", "523":
+        command = [sys.executable, "-c", SCRIPT, order, "hidden"]
+        done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+        assert done.stdout in ("20\n", "")

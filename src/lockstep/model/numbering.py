@@ -11,6 +11,8 @@ import socket
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
+from types import FunctionType
 from typing import Any
 
 from lockstep.errors import ProgramError
@@ -43,6 +45,7 @@ def register(task: Any) -> Key | None:
     _loading[line].append(task)
     _made[line] = _loading[line]  # At once, since a program may run another while it loads.
     _digest.cache_clear()
+    _by_digest.cache_clear()
     _known.clear()
     return line, len(_loading[line]) - 1
 
@@ -59,16 +62,23 @@ def _only(line: Line) -> Any:
 
 def _find(key: Key, digest: bytes | None, node: tuple[str, int]) -> Any:
     line, number = key
-    for each in (number, *range(len(_made[line]))):
-        if digest is not None and _digest((line, each)) == digest:
-            return _made[line][each]
-    if node != _node():  # A shipped task that fails goes back to its own node.
+    alike = _by_digest(line).get(digest, [number]) if digest else [number]
+    is_known = digest and len(alike) == 1 and _digest((line, alike[0])) == digest
+    if not is_known and node != _node():  # A shipped task that fails goes back to its own node.
         raise ProgramError(f"no task {line[0]} here is known to be the one that was called")
-    return _made[line][number]
+    return _made[line][number if number in alike else alike[0]]
+
+
+@functools.cache
+def _by_digest(line: Line) -> dict[bytes | None, list[int]]:
+    found = defaultdict[bytes | None, list[int]](list)
+    for number in range(len(_made[line])):
+        found[_digest((line, number))].append(number)
+    return dict(found)
 
 
 class _Unwrapper(Pickler):
-    """A task within a task stands for its function, or its own digest would be asked for."""
+    """Gives the walk what is the same in every load of the program."""
 
     def __init__(self, task: type[Any]) -> None:
         super().__init__(io.BytesIO())
@@ -76,8 +86,17 @@ class _Unwrapper(Pickler):
 
     def reducer_override(self, value: Any) -> Any:
         if type(value) is self._task:
-            return self._task, (value.function,)
-        return super().reducer_override(value)
+            return self._task, (value.function,)  # Or its own digest would be asked for.
+        if isinstance(value, Path) and value.is_relative_to(Path.cwd()):  # In this node's bundle.
+            return Path, value.relative_to(Path.cwd()).parts
+        reduced, kind = super().reducer_override(value), type(value)
+        is_special = isinstance(value, type | FunctionType) or kind in self.dispatch_table
+        if reduced is not NotImplemented or is_special:
+            return reduced
+        try:
+            return value.__reduce_ex__(5)
+        except Exception:  # A lock or a C function. The rest may still tell the tasks apart.
+            return str, (getattr(value, "__name__", None),)
 
 
 @functools.cache
