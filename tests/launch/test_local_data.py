@@ -60,3 +60,47 @@ def test_a_link_of_the_operators_own_stays(tmp_path):
     (tmp_path / "state/nodes").symlink_to(tmp_path / "disk")
     local_data.link(tmp_path / "state")
     assert (tmp_path / "state/nodes").readlink() == tmp_path / "disk"
+
+
+@pytest.mark.parametrize("erased", ["state", "copy"])
+def test_nothing_is_erased_under_a_cluster_that_runs(erased, tmp_path):
+    state, moved = tmp_path / "state", tmp_path / "moved"
+    if erased == "copy":
+        for folder in (state, tmp_path / "disk"):
+            folder.mkdir()
+        (state / "nodes").symlink_to(tmp_path / "disk")
+    launch.start_local(state, 2, 1, virtual=True)
+    state.rename(moved)
+    try:
+        if erased == "copy":
+            shutil.copytree(moved, tmp_path / erased, symlinks=True)
+        with pytest.raises(lockstep.LockstepError, match="still runs on"):
+            launch.stop(tmp_path / erased, erase=True)
+        assert len(list(moved.glob("nodes/node-*/runs"))) == 2
+        with pytest.raises(lockstep.LockstepError, match="still runs on"):
+            launch.start_local(tmp_path / erased, 2, 1, virtual=True)
+    finally:
+        launch.stop(moved, rest=False)
+        launch.stop(tmp_path / erased)
+
+
+def test_an_erase_leaves_what_no_node_has_made(tmp_path):
+    (notes := tmp_path / "state.nodes/node-001/notes.txt").parent.mkdir(parents=True)
+    notes.touch()
+    launch.stop(tmp_path / "state", erase=True)
+    assert notes.exists()
+
+
+def test_an_erase_that_says_it_erased_nothing_has_erased_nothing(tmp_path):
+    (node := tmp_path / "state.nodes/node-000").mkdir(parents=True)
+    with pytest.raises(lockstep.LockstepError, match="nothing is erased"):
+        launch.stop(tmp_path / "state", erase=True, file=tmp_path / "lab.toml")
+    assert node.exists()
+
+
+def test_an_erase_names_the_runs_that_a_moved_state_folder_has_left(tmp_path):
+    (tmp_path / "old/nodes/node-000").mkdir(parents=True)
+    local_data.link(tmp_path / "old")
+    warnings = []
+    launch.stop((tmp_path / "old").rename(tmp_path / "new"), erase=True, warn=warnings.append)
+    assert "old.nodes" in warnings[0] and (tmp_path / "old.nodes/node-000").exists()

@@ -25,13 +25,7 @@ _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 def claim(folder: Path) -> Iterator[None]:
     """Keeps every other launcher out of the folder. An error is left there for `trouble`."""
     make_private(folder)
-    with (folder / "lock").open("a") as lock:
-        # Whoever asks for the holder takes the lock for an instant.
-        if not _until(lambda: _try_lock(lock.fileno(), fcntl.LOCK_EX, folder), 0.2):
-            raise LockstepError(f"another cluster is already running in {folder}")
-        lock.truncate(0)
-        with contextlib.suppress(OSError):  # On a full disk, the lock still counts.
-            os.write(lock.fileno(), f"{socket.gethostname()} {os.getpid()}".encode())
+    with hold(folder, f"another cluster is already running in {folder}"):
         for name in ("ready", FAILURE):
             (folder / name).unlink(missing_ok=True)
         try:
@@ -40,6 +34,19 @@ def claim(folder: Path) -> Iterator[None]:
             with contextlib.suppress(OSError):
                 (folder / FAILURE).write_text(str(error))
             raise
+
+
+@contextlib.contextmanager
+def hold(folder: Path, refusal: str) -> Iterator[None]:
+    """Makes this process the folder's `holder`."""
+    with (folder / "lock").open("a") as lock:
+        # Whoever asks for the holder takes the lock for an instant.
+        if not _until(lambda: _try_lock(lock.fileno(), fcntl.LOCK_EX, folder), 0.2):
+            raise LockstepError(refusal)
+        lock.truncate(0)
+        with contextlib.suppress(OSError):  # On a full disk, the lock still counts.
+            os.write(lock.fileno(), f"{socket.gethostname()} {os.getpid()}".encode())
+        yield
 
 
 def make_private(folder: Path) -> None:

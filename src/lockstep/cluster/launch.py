@@ -172,15 +172,17 @@ def run_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> Non
         (_, first), (_, second) = access.find(state / ACCESS_FILE).controllers
         ports = (first, second)
     cluster = LocalCluster(state, nodes, cores, virtual, ports=ports)
-    with daemon.claim(state):
-        local_data.link(state)
-        revoked = Authority(state / "authority").revoked()
-        for folder in {
-            *cluster.folders.glob("node-*/"),
-            *(cluster.folders / n for n in _names(nodes)),
-        }:
-            revocations.plant(folder, revoked)
-    with cluster:
+    with contextlib.ExitStack() as held:
+        with daemon.claim(state):
+            local_data.link(state)
+            held.enter_context(local_data.hold(cluster.folders))
+            revoked = Authority(state / "authority").revoked()
+            for folder in {
+                *cluster.folders.glob("node-*/"),
+                *(cluster.folders / n for n in _names(nodes)),
+            }:
+                revocations.plant(folder, revoked)
+        held.enter_context(cluster)
         access.write(state / ACCESS_FILE, cluster.controllers, cluster.credential.path.read_bytes())
         daemon.watch(state, cluster.check)
 

@@ -1,15 +1,19 @@
 """The nodes' data of a cluster on one machine, which outlasts the state folder with its keys.
 
 STATE/nodes    a link to STATE.nodes
-STATE.nodes/   each node's data folder
+STATE.nodes/   each node's data folder, and the lock of whoever uses them
 """
 
 import os
+import shutil
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 from lockstep import durable
-from lockstep.cluster import daemon
+from lockstep.cluster import daemon, revocations
 from lockstep.errors import LockstepError
+from lockstep.net.authority import Authority
 
 
 def link(state: Path) -> None:
@@ -36,13 +40,45 @@ def link(state: Path) -> None:
         durable.sync(folder)
 
 
-def folders(state: Path) -> list[Path]:
+def hold(data: Path) -> AbstractContextManager[None]:
+    """The state folder's lock does not cover the data: that folder may be moved, or copied."""
+    data.mkdir(parents=True, exist_ok=True)
+    return daemon.hold(
+        data,
+        f"a cluster still runs on {data.resolve()}, and its state folder is elsewhere or gone: "
+        f"stop it with `--state` naming that folder, or end the process that {data / 'lock'} names",
+    )
+
+
+def erase(state: Path, warn: Callable[[str], None]) -> None:
+    """Deletes the runs and the ledger of a cluster that has stopped."""
+    if (data := _own_data(state, warn)) and data.is_dir():
+        with hold(data):
+            for folder in filter(_is_a_nodes, data.glob("node-*/")):
+                if (state / "authority").is_dir():
+                    Authority(state / "authority").revoke(revocations.stored(folder))
+                shutil.rmtree(folder)
+            (data / "lock").unlink()
+    for path in state.glob("ledger.sqlite*"):
+        path.unlink()
+
+
+def _own_data(state: Path, warn: Callable[[str], None]) -> Path | None:
     """A state folder that was moved away has no say over the data that it has left behind."""
     inside, beside = _places(state)
-    is_linked = inside.is_symlink() and _is_beside_a_state_folder(inside.readlink())
-    if is_linked or not inside.exists():
-        return list(beside.glob("node-*/"))
-    return list(inside.glob("node-*/")) if (state / "ledger.sqlite").exists() else []
+    if inside.is_symlink() and _is_beside_a_state_folder(target := inside.readlink()):
+        if target != beside and not beside.exists() and target.exists():
+            warn(f"The runs in {target} are not erased, as {state} was moved or copied from there.")
+        return beside
+    if not inside.exists():
+        return beside
+    return inside if (state / "ledger.sqlite").exists() else None
+
+
+def _is_a_nodes(folder: Path) -> bool:
+    """A node that has never run has only the list of revoked credentials."""
+    names = {each.name for each in folder.iterdir()}
+    return names >= {"records", "runs"} or all(name.startswith("revoked") for name in names)
 
 
 def _places(state: Path) -> tuple[Path, Path]:

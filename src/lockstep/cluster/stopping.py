@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import shutil
 from collections.abc import Callable
 from pathlib import Path
 
@@ -10,7 +9,7 @@ from msgspec import structs
 
 from lockstep.client import access
 from lockstep.client.leader import PATIENCE_S, Leader
-from lockstep.cluster import daemon, launch_record, local_data, remote, revocations
+from lockstep.cluster import daemon, launch_record, local_data, remote
 from lockstep.cluster.admin import ACCESS_FILE, answers, suspend
 from lockstep.cluster.hosts import Share, divide, read_cluster_file
 from lockstep.cluster.launch_record import Launch, recall
@@ -44,6 +43,8 @@ def stop(
                 f"nothing is erased, as {state} has no record of a start: start the cluster "
                 "first, or run `lockstep cluster host erase DATA/NAME/share.json` on each host"
             )
+        if erase:
+            local_data.erase(state, warn)
         return was_running
     forgotten = _forgotten(launch, state, file, warn)
     running = set() if launch.slurm else _running_nodes(state)
@@ -123,15 +124,7 @@ def _stop_unlaunched(state: Path, erase: bool, warn: Warn) -> bool:
         advice = f"run `lockstep cluster host {'erase' if erase else 'stop'} NAME.json` on each"
         soon = "" if erase else " within two minutes, while the runs are at rest"
         raise LockstepError(f"the hosts were started without SSH, and still run: {advice}{soon}")
-    was_running = daemon.stop(state)
-    if erase:
-        for folder in local_data.folders(state):
-            if (state / "authority").is_dir():
-                Authority(state / "authority").revoke(revocations.stored(folder))
-            shutil.rmtree(folder)
-        for path in state.glob("ledger.sqlite*"):
-            path.unlink()
-    return was_running
+    return daemon.stop(state)
 
 
 def _bring_to_rest(state: Path, warn: Warn, patience_s: float = PATIENCE_S) -> None:
