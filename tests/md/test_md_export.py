@@ -120,6 +120,20 @@ def test_a_data_file_has_the_coefficients_that_its_run_took_from_one(tmp_path, s
     )
 
 
+@pytest.mark.parametrize(
+    "more", [{"lj": {"mix": "arithmetic"}}, {"lj": {}}, {"type_names": ["A", "B", "C"]}]
+)
+def test_keys_that_give_no_coefficients_leave_those_of_the_data_file(tmp_path, more):
+    atoms = (*jostled((4, 4, 4), 1.68), np.arange(256) % 2 + 1, (1, 2))
+    file = tmp_path / write_data(tmp_path / "start.data", *atoms)
+    file.write_text(f"{file.read_text()}\nPair Coeffs\n\n1 0.7 0.9\n2 1 1\n")
+    keys = {"input": file.name, "dt": INSTANT} | more
+    command("run", run_file(tmp_path, **keys), "--inline", "--out", tmp_path / "out")
+    command("export", tmp_path / "out", tmp_path / "end.data")
+    [first], [again] = (run(tmp_path, **keys | {"input": each}) for each in (file.name, "end.data"))
+    assert again.potential_energy == first.potential_energy
+
+
 def test_what_cannot_be_exported_is_named_and_leaves_no_file(alloy, tmp_path):
     assert lockstep.kept_steps(alloy[0]) == [0, 2, 3]
     assert (

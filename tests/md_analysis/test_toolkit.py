@@ -188,6 +188,38 @@ def test_swapped_elements_are_refused(tmp_path, text, keys):
         first_atoms(tmp_path, text, "in.data" if text == DATA else "in.xyz", **keys)
 
 
+CU_NI_ZR = {"type_names": ["Cu", "Ni", "Zr"], "masses": [63.546, 58.693, 91.224]}
+CU_ZR = SILICA.replace("Si", "Zr").replace("\nO", "\nCu")
+
+
+@pytest.mark.parametrize(
+    ("keys", "types"),
+    [
+        (CU_NI_ZR, [3, 1, 1]),
+        ({"masses": CU_NI_ZR["masses"]}, [3, 1, 1]),
+        ({"masses": [59, 91, 64]}, [2, 3, 3]),
+        ({"masses": [1, 1, 1]}, [2, 1, 1]),
+    ],
+)
+def test_an_element_that_the_file_lacks_keeps_its_number(tmp_path, keys, types):
+    assert first_atoms(tmp_path, CU_ZR, **keys).types.tolist() == types
+
+
+def test_masses_that_leave_a_type_open_are_refused(tmp_path):
+    with pytest.raises(lockstep.ProgramError, match=r"give make_system\(\) the type_names"):
+        first_atoms(tmp_path, CU_ZR, masses=[63.546, 58.693, 100])
+
+
+@pytest.mark.parametrize("masses", ["1 63.546\n2 91.224", "1 63.546 # Cu\n2 91.224 # Zr"])
+@pytest.mark.parametrize("keys", [CU_NI_ZR, {"masses": CU_NI_ZR["masses"]}])
+def test_numbers_that_skip_an_absent_element_are_refused(tmp_path, masses, keys):
+    text = DATA.replace("1 15.999\n2 28.085", masses)
+    with pytest.raises(lockstep.ProgramError, match=r"type 2 is (Zr|Ni)"):
+        first_atoms(tmp_path, text, "in.data", **keys)
+    last = {key: [each[0], each[2], each[1]] for key, each in keys.items()}
+    assert first_atoms(tmp_path, text, "in.data", **last).types.tolist() == [1, 2]
+
+
 def test_velocities_that_a_file_does_not_settle_are_not_made_up(tmp_path):
     assert np.isnan(first_atoms(tmp_path, DATA, "in.data").velocities).all()
     with pytest.raises(lockstep.ProgramError, match="set velocity_units"):

@@ -135,13 +135,21 @@ def _check_names(
 
 def check_masses(who: str, masses: Mapping[int, float], elements: Mapping[int, str]) -> None:
     """A mass may be any isotope's or made up, but two types never have each other's by design."""
-    weighed = _elements_of(masses) | _rounded(masses, elements)
+    weighed = weigh(masses, elements)
+    unweighed = {element for kind, element in elements.items() if kind not in masses}
     for kind, element in elements.items():
-        if weighed.get(kind, element) != element and _is_elsewhere(element, weighed, elements):
+        if weighed.get(kind, element) != element and (
+            _is_elsewhere(element, weighed, elements) or weighed[kind] in unweighed
+        ):
             raise ProgramError(
                 f"type {kind} is {element}, but {who} gives it the mass of {weighed[kind]}; put "
                 "the potential's elements, the masses and the types' names in one order"
             )
+
+
+def weigh(masses: Mapping[int, float], elements: Mapping[int, str]) -> dict[int, str]:
+    """The elements that have these masses, with a preference for those of the run."""
+    return _elements_of(masses) | _rounded(masses, elements)
 
 
 def _rounded(masses: Mapping[int, float], elements: Mapping[int, str]) -> dict[int, str]:

@@ -63,7 +63,7 @@ def _data_file(kept: Kept) -> list[Section]:
         *(f"{low} {low + length} {axis}lo {axis}hi" for low, length, axis in sides),
         "\nMasses\n",
         *(f"{kind} {mass}{comments.get(kind, '')}" for kind, mass in enumerate(header.masses, 1)),
-        *_coefficients({} if kept.has_own_potential else dict(header.pairs)),
+        *_coefficients({} if kept.has_own_potential else dict(header.pairs), len(header.masses)),
         "\nAtoms # atomic\n\n",
     ]
     return [
@@ -72,10 +72,15 @@ def _data_file(kept: Kept) -> list[Section]:
     ]
 
 
-def _coefficients(pairs: dict[tuple[int, int], list[float]]) -> list[str]:
-    is_mixed = any(a != b for a, b in pairs)
-    rows = [" ".join(map(str, [*kinds[: 1 + is_mixed], *pairs[kinds]])) for kinds in sorted(pairs)]
-    return [f"\n{'PairIJ' if is_mixed else 'Pair'} Coeffs # lj/cut\n", *rows] if rows else []
+def _coefficients(pairs: dict[tuple[int, int], list[float]], types: int) -> list[str]:
+    """Each type needs a line, also one that `type_names` has added and no atom has."""
+    is_mixed, kinds = any(a != b for a, b in pairs), range(1, types + 1)
+    rows = (
+        " ".join(map(str, [*(a, b)[: 1 + is_mixed], *pairs.get((a, b), (1.0, 1.0))]))
+        for a in kinds
+        for b in (kinds[a - 1 :] if is_mixed else [a])
+    )
+    return [f"\n{'PairIJ' if is_mixed else 'Pair'} Coeffs # lj/cut\n", *rows] if pairs else []
 
 
 def _dump(kept: Kept) -> list[Section]:

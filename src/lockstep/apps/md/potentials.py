@@ -124,7 +124,7 @@ def _pair_style(settings: keys.Settings, source: Source, units: str) -> Choice:
 def _lennard_jones(settings: keys.Settings, source: Source, units: str) -> LennardJones:
     table, count = settings.lj or keys.LennardJones(), source.types
     given = {pair.types: [pair.epsilon, pair.sigma, pair.cutoff] for pair in table.pairs}
-    if table.epsilon is None and table.sigma is None and not table.pairs:
+    if not table.has_coefficients:
         if source.pair_style not in (None, "lj/cut"):
             raise ProgramError(
                 f"{settings.input} has coefficients for the pair style {source.pair_style}, which "

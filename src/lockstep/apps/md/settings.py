@@ -62,6 +62,10 @@ class LennardJones(Table, frozen=True, kw_only=True):
     mix: Literal["geometric", "arithmetic"] = "geometric"
     pairs: tuple[Pair, ...] = ()
 
+    @property
+    def has_coefficients(self) -> bool:
+        return self.epsilon is not None or self.sigma is not None or bool(self.pairs)
+
 
 class Settings(Table, frozen=True, kw_only=True):
     steps: Count | None = None

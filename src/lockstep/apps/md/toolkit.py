@@ -65,13 +65,11 @@ class Input:
     def _as_in(self, system: System) -> Configuration:
         """With the system's order of the types, as `md` would number them."""
         source, masses = copy.deepcopy(self._source), dict(enumerate(system.masses, 1))
-        labels = {by_label(name): name for name in source.type_names.values()}
-        weighed = [labels.get(by_mass(mass) or "", "") for mass in system.masses]
         if system.type_names != tuple(map(str, masses)):
             if len(masses) > 1:
                 source.name_types(system.type_names)
-        elif not source.numbered and sorted(weighed) == sorted(source.type_names.values()):
-            source.name_types(weighed)
+        else:
+            _number_by_masses(source, masses)
         named = {kind: by_label(name) for kind, name in source.type_names.items()}
         named = {kind: named.get(kind) or by_mass(mass) for kind, mass in masses.items()}
         found = {kind: name for kind, name in named.items() if name}
@@ -80,6 +78,27 @@ class Input:
         if not self._has_units:
             source.name_velocity_units(None, system.units)
         return source
+
+
+def _number_by_masses(source: Configuration, masses: dict[int, float]) -> None:
+    """The system may have elements that the file lacks."""
+    ours = {kind: by_label(name) or "" for kind, name in source.type_names.items()}
+    ours = {kind: element for kind, element in ours.items() if element}
+    labels = {element: source.type_names[kind] for kind, element in ours.items()}
+    exact = {kind: name for kind, mass in masses.items() if (name := by_mass(mass))}
+    rounded = elements.weigh(masses, ours)
+    # Nickel's exact mass is no rounded one of cobalt, if another type has that.
+    weighed = {k: name for k, name in rounded.items() if name not in exact.values()} | exact
+    names = [labels.get(weighed.get(kind, ""), "") for kind in masses]
+    if not source.numbered and {*source.type_names.values()} <= {*names}:
+        source.name_types(names)
+        return
+    for kind, element in ours.items():
+        if len(masses) > source.types and weighed.get(kind, element) != element:
+            raise ProgramError(
+                f"type {kind} is {element} in the input, but make_system() has more types, and "
+                f"gives it the mass of {weighed[kind]}; give make_system() the type_names"
+            )
 
 
 def _masses_in(source: Configuration) -> dict[int, float]:

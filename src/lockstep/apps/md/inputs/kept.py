@@ -14,6 +14,7 @@ from lockstep.apps.md.box import Box
 from lockstep.apps.md.inputs.source import Atoms, Source
 from lockstep.apps.md.inputs.table import InputError
 from lockstep.apps.md.kernel import Reals
+from lockstep.apps.md.settings import LennardJones
 from lockstep.apps.md.snapshot import System, Vector, periodic_axes
 
 HEADER = "header"
@@ -21,7 +22,7 @@ HEADER = "header"
 
 BATCH_ATOMS = 50_000
 
-_POTENTIAL_KEYS = ("lj", "potential files", "pair_style", "force", "potential")
+_POTENTIAL_KEYS = ("potential files", "pair_style", "force", "potential")
 
 Slice = tuple[int, int, int]
 """A partition, and the first and the last-plus-one of some of its atoms."""
@@ -84,8 +85,6 @@ class Kept:
             raise InputError(f'{name} is not a snapshot that a run with app = "md" has kept')
         self._stored = stored
         self.header = msgspec.json.decode(stored.piece(0)[HEADER].tobytes(), type=Header)
-        self.has_own_potential = any(key in stored.identity for key in _POTENTIAL_KEYS)
-        """The run file chose it, so the header's `pairs` were not used."""
         self._blocks = functools.lru_cache(maxsize=1)(self._read)
 
         self.batches: list[list[Slice]] = [[]]
@@ -99,6 +98,17 @@ class Kept:
                 end = min(count, first + len(self.batches) * BATCH_ATOMS - self.count)
                 self.batches[-1].append((partition, first, end))
                 self.count, first = self.count + end - first, end
+
+    @property
+    def has_own_potential(self) -> bool:
+        """The run file chose it, so the header's `pairs` were not used."""
+        identity = self._stored.identity
+        table = identity.get("lj", "{}")
+        return (
+            any(key in identity for key in _POTENTIAL_KEYS)
+            or table.startswith("sha256:")  # Only coefficients make it that long.
+            or msgspec.json.decode(table, type=LennardJones).has_coefficients
+        )
 
     def atoms(self, batch: list[Slice]) -> Atoms:
         parts = [

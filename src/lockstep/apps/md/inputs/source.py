@@ -76,10 +76,13 @@ class Source:
         if len(names) < self.types:
             raise ProgramError(f"type_names lists {len(names)} names for {self.types} types")
         before, new = self.type_names if self.numbered else {}, dict(enumerate(names, 1))
+        # An earlier release may have let a run begin whose type took the name of an added one.
+        added = [] if self.is_resumed else [new[kind] for kind in new.keys() - before.keys()]
         moved = [
             kind
             for kind, name in before.items()
-            if name != new[kind] and name in names and new[kind] in before.values()
+            if name != new[kind]
+            and (name in added or (name in names and new[kind] in before.values()))
         ]
         if moved:
             raise ProgramError(
