@@ -1,7 +1,11 @@
-# A factory's task that held a C function was taken for another, or never shipped
+# A factory's task that held a handle was taken for another, or never shipped
 
 - **Found by** a model tester of the digests by which a call names such a task.
-- **It showed** as wrong results where each worker loads the program and makes its tasks in another order, and as idle nodes elsewhere.
-- **Cause.** One value that cannot be pickled left the task without a digest, and an input's path made the digest differ on each node.
-- **Fix.** Such a value counts by its type and name, and a path by its place in the bundle. **Open:** tasks that differ only inside such values are still taken by their order on their own node.
-- **Test.** `test_another_node_finds_the_same_closure` in `tests/model/test_numbered_tasks.py`. Its last test shows what is open.
+- **It showed** as wrong results in every step where each worker loads the program and makes its tasks in another order, such as that in which threads end, and as idle nodes elsewhere.
+- **Cause.** A digest cannot see into a C pointer, and differs between loads if the task holds a path, a process's id or a cache that has been used. The node then trusted the tasks' order.
+- **Fix.** A value that cannot be pickled counts by its type and name, and a path by its place in the bundle. The digests are taken once, as the program has loaded.
+  A call also says under which keys the program keeps the task, and which plain values its factory had. If digest and keys name different tasks, the call is refused.
+  It costs each load one pass over what such tasks hold, and over the containers in their modules. The first fix had only the digests, and left tasks that differ inside a pointer.
+- **Open.** Workers that load for themselves still go by the order if nothing else differs: the tasks are in a list, and hold and were made from handles alone.
+  A refusal would stop every such program, although nearly all make them in a fixed order.
+- **Test.** `tests/model/test_numbered_tasks.py`. Its last test shows what is open.

@@ -1,5 +1,6 @@
 """A call means the same closure in a process that made the program's tasks in another order."""
 
+import os
 import subprocess
 import sys
 
@@ -11,45 +12,104 @@ from lockstep.model import builder, numbering, pickling
 SCRIPT = """
 import pickle, sys
 from pathlib import Path
-from lockstep.model import builder, loading, pickling
+from lockstep.model import builder, loading, numbering, pickling
 
-Path("p.py").write_text('''
-import sys, threading, lockstep
-
-def make(factor, held):
-    if sys.argv[2] == "hidden":
-        (box := threading.local()).factor = factor
-        return lockstep.task(lambda x: box.factor * x)
-    return lockstep.task(lambda x: held and factor * x)
-
-held = threading.Lock() if sys.argv[2] == "lock" else True
-SCALES = {n: make(int(n), held) for n in sys.argv[1]}
-program = lockstep.Program(simulate=print, analyse=print, partitions=1, steps=1)
-''')
 loading.load(Path("p.py"))
-if not Path("call").exists():
+numbering.settle(Path.cwd(), loading.MODULE_NAME)
+task = sys.modules["lockstep_program"].pick("2")
+if not Path("../call").exists():
+    task(1)
     builder.active = object()
-    task = sys.modules["lockstep_program"].SCALES["2"]
-    Path("call").write_bytes(pickling.dumps(task, builder.references))
-print(pickle.loads(Path("call").read_bytes()).function(10))
+    Path("../call").write_bytes(pickling.dumps(task, builder.references))
+print(pickle.loads(Path("../call").read_bytes()).function(10))
 """
+PROGRAM = """
+import os, sys, threading, lockstep
+from pathlib import Path
+
+ORDER, HANDLES = [*sys.argv[1]], threading.local()
+HANDLES.factors = []
+
+def hide(n):
+    (box := threading.local()).factor = int(n)
+    return box
+
+def around(box):
+    return lockstep.task(lambda x: box.factor * x)
+
+def holding(n, held):
+    return lockstep.task(lambda x: (held, int(n) * x)[1])
+
+def plain(n): return holding(n, None)
+def lock(n): return holding(n, threading.Lock())
+def path(n): return holding(n, [Path("p.py").resolve(), str(Path("p.py").resolve())])
+def noisy(n): return holding(n, os.getpid())
+def hidden(n): return around(hide(n))
+
+def cached(n):
+    cache = {{}}
+    return lockstep.task(lambda x: cache.setdefault(x, int(n) * x))
+
+def handle(n):
+    at = len(HANDLES.factors)
+    HANDLES.factors.append(int(n))
+    return lockstep.task(lambda x: HANDLES.factors[at] * x)
+
+{kept}
+program = lockstep.Program(simulate=print, analyse=print, partitions=1, steps=1)
+"""
+BY_NAME = "TASKS = {{}}\nfor n in ORDER: TASKS[n] = last = {}(n)\npick = TASKS.get"
+IN_A_LIST = "TASKS = [*map({}, ORDER)]\npick = lambda n: TASKS[ORDER.index(n)]"
+BY_NUMBER = "TASKS = {{int(n): {}(n) for n in ORDER}}\npick = lambda n: TASKS[int(n)]"
+GIVEN_A_BOX = "TASKS = dict(zip({}, map(around, map(hide, ORDER))))\npick = lambda n: TASKS[{}]"
 
 
-def call(folder, order, held):
-    command = [sys.executable, "-c", SCRIPT, order, held]
-    return subprocess.run(command, cwd=folder, capture_output=True, text=True, process_group=0)
+def answer(folder, kept, node, order):
+    """What a second load makes of the call that a load on node "a" has made of its task "2"."""
+    for here, made in ("a", "235"), (node, order):
+        (folder / here).mkdir(exist_ok=True)
+        (folder / here / "p.py").write_text(PROGRAM.format(kept=kept))
+        command, seeded = [sys.executable, "-c", SCRIPT, made], os.environ | {"PYTHONHASHSEED": "0"}
+        done = subprocess.run(
+            command, cwd=folder / here, env=seeded, capture_output=True, text=True, process_group=0
+        )
+        assert made != "235" or here != "a" or done.stdout == "20\n", done.stderr
+    return "refused" if "no task <lambda> here" in done.stderr else int(done.stdout)
 
 
-@pytest.mark.parametrize("held", ["plain", "lock"])
-@pytest.mark.parametrize("order", ["235", "523", "352"])
-def test_another_node_finds_the_same_closure(tmp_path, order, held):
-    assert call(tmp_path, "235", held).stdout == "20\n"
-    assert call(tmp_path, order, held).stdout == "20\n"
+@pytest.mark.parametrize(
+    "kept",
+    [
+        *(IN_A_LIST.format(each) for each in ("plain", "lock", "path", "cached")),
+        *(BY_NAME.format(each) for each in ("plain", "noisy", "hidden")),
+    ],
+)
+def test_another_node_finds_the_same_closure(tmp_path, kept):
+    assert answer(tmp_path, kept, "b", "523") == 20
 
 
-def test_a_closure_that_cannot_be_compared_runs_only_where_it_was_called(tmp_path):
-    assert call(tmp_path, "235", "hidden").stdout == "20\n"
-    assert "no task <lambda> here" in call(tmp_path, "523", "hidden").stderr
+@pytest.mark.parametrize("kept", [IN_A_LIST.format("hidden"), IN_A_LIST.format("noisy")])
+def test_a_closure_that_cannot_be_compared_runs_only_where_it_was_called(tmp_path, kept):
+    assert answer(tmp_path, kept, "b", "523") == "refused"
+
+
+@pytest.mark.parametrize("order", ["235", "352"])
+@pytest.mark.parametrize(
+    "kept",
+    [
+        IN_A_LIST.format("hidden"),
+        BY_NUMBER.format("noisy"),
+        GIVEN_A_BOX.format("ORDER", "n"),
+        GIVEN_A_BOX.format("map(int, ORDER)", "int(n)"),
+    ],
+)
+def test_a_worker_that_loads_for_itself_runs_the_same_closure(tmp_path, kept, order):
+    assert answer(tmp_path, kept, "a", order) == 20
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_handle_that_means_another_thing_in_each_load_misleads_nobody(tmp_path, node):
+    assert answer(tmp_path, BY_NAME.format("handle"), node, "523") == "refused"
 
 
 def test_what_many_tasks_hold_is_walked_once(monkeypatch):
@@ -78,9 +138,7 @@ def test_what_many_tasks_hold_is_walked_once(monkeypatch):
     assert [builder.open_call(each, [], 0) for each in calls] == tasks and len(walks) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node trusts the tasks' order")
-def test_a_worker_that_loads_for_itself_runs_no_other_closure(tmp_path):
-    for order in "235", "523":
-        command = [sys.executable, "-c", SCRIPT, order, "hidden"]
-        done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
-        assert done.stdout in ("20\n", "")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only their order tells them apart")
+def test_a_worker_that_loads_for_itself_runs_no_other_closure_from_a_list(tmp_path):
+    kept = GIVEN_A_BOX.format("range(3)", "ORDER.index(n)")
+    assert answer(tmp_path, kept, "a", "523") in (20, "refused")

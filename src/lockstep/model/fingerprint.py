@@ -28,20 +28,27 @@ Known = dict[int, tuple[object, bytes]]
 _WORTH_KNOWING = 100  # Values within one.
 
 
-def fingerprint(value: object, pickler: Pickler, known: Known | None = None) -> bytes:
-    """`pickler` says what travels by name. Calls that share `known` walk large values once."""
-    return _Walk(pickler, {} if known is None else known).digest(value)
+def fingerprint(
+    value: object, pickler: Pickler, known: Known | None = None, folder: str = ""
+) -> bytes:
+    """`pickler` says what travels by name. Calls that share `known` walk large values once.
+
+    A path within `folder` counts by its place there.
+    """
+    return _Walk(pickler, {} if known is None else known, folder).digest(value)
 
 
 class _Walk:
-    def __init__(self, pickler: Pickler, known: Known) -> None:
-        self._pickler, self._known = pickler, known
+    def __init__(self, pickler: Pickler, known: Known, folder: str) -> None:
+        self._pickler, self._known, self._folder = pickler, known, folder
         self._seen: Known = {}
         self._cyclic: set[int] = set()  # Their digests depend on where the walk began.
         self._values = self._cycles = 0
 
     def digest(self, value: Any) -> bytes:
         kind, self._values = type(value), self._values + 1
+        if kind is str:
+            value = value.removeprefix(self._folder)
         if value is None or kind in (bool, int, float, complex, str, bytes):
             return xxhash.xxh3_128_digest(pickle.dumps(value, 5))
         if kind is pickle.PickleBuffer:

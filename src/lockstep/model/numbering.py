@@ -1,36 +1,55 @@
 """Lets a call name a task that loading the program made, even one that cannot be pickled.
 
-Tasks from one line of code are numbered as they are made. Another process may make them in another
-order, such as that of a folder's files, so a call also has a digest of what its task holds.
+Tasks from one line of code are numbered as they are made. Another load may make them in another
+order, such as that of a folder's files or of threads that end. So a call also says what its task
+holds, where the program keeps it, and what its factory was given. Any of these may differ between
+loads too, and then the others decide.
 """
 
 import functools
 import io
-import os
 import socket
-from collections import defaultdict
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
-from types import FunctionType
+from dataclasses import dataclass, field
+from pathlib import Path, PosixPath
+from types import FrameType, FunctionType
 from typing import Any
 
 from lockstep.errors import ProgramError
+from lockstep.model import places
 from lockstep.model.fingerprint import Known, fingerprint
 from lockstep.model.pickling import Pickler
+from lockstep.model.places import Place
 
 Line = tuple[str, int]
 Key = tuple[Line, int]
+Mark = bytes | Place | int | None
+"""A digest of what a task holds, its place, or its origin. None if it is not known."""
+
+_PLAIN = (str, int, float, PosixPath)
 
 _made: dict[Line, list[Any]] = {}
-_known: Known = {}
-_loading: defaultdict[Line, list[Any]] | None = None
+_origins: dict[Line, list[int]] = {}
+_loading: set[Line] | None = None
+_bundle: Path | None = None
+_module = ""
+
+
+@dataclass
+class _Marks:
+    """Of the tasks from one line."""
+
+    digests: list[bytes | None]
+    places: dict[int, Place] = field(default_factory=dict)
+    numbers: dict[Mark, set[int]] = field(default_factory=dict)
 
 
 @contextmanager
 def registering() -> Iterator[None]:
     global _loading
-    _loading = defaultdict[Line, list[Any]](list)
+    _loading = set()
     try:
         yield
     finally:
@@ -42,17 +61,33 @@ def register(task: Any) -> Key | None:
     if _loading is None:
         return None
     line = task.name, getattr(getattr(task.function, "__code__", None), "co_firstlineno", 0)
-    _loading[line].append(task)
-    _made[line] = _loading[line]  # At once, since a program may run another while it loads.
-    _digest.cache_clear()
-    _by_digest.cache_clear()
-    _known.clear()
-    return line, len(_loading[line]) - 1
+    if line not in _loading:  # At once, since a program may run another while it loads.
+        _loading.add(line)
+        _made[line], _origins[line] = [], []
+    _made[line].append(task)
+    _origins[line].append(_origin(sys._getframe(1)))
+    _marks.cache_clear()
+    return line, len(_made[line]) - 1
+
+
+def settle(bundle: Path, module: str) -> None:
+    """On a node, before any task can fill a cache. Forked workers then agree on every mark.
+
+    `module` is the name of the program's own.
+    """
+    global _bundle, _module
+    _bundle, _module = bundle.resolve(), module
+    _marks.cache_clear()
+    _marks()
 
 
 def reduce(key: Key) -> tuple[Any, ...]:
-    line, _ = key
-    return (_only, (line,)) if len(_made[line]) == 1 else (_find, (key, _digest(key), _node()))
+    line, number = key
+    if len(_made[line]) == 1:
+        return _only, (line,)
+    marks = _marks()[line]
+    found_by = marks.digests[number], marks.places.get(number), _origins[line][number]
+    return _find, (key, *found_by, _node())
 
 
 def _only(line: Line) -> Any:
@@ -60,21 +95,51 @@ def _only(line: Line) -> Any:
     return task
 
 
-def _find(key: Key, digest: bytes | None, node: tuple[str, int]) -> Any:
+def _find(key: Key, digest: bytes | None, place: Place | None, origin: int, node: str) -> Any:
     line, number = key
-    alike = _by_digest(line).get(digest, [number]) if digest else [number]
-    is_known = digest and len(alike) == 1 and _digest((line, alike[0])) == digest
-    if not is_known and node != _node():  # A shipped task that fails goes back to its own node.
-        raise ProgramError(f"no task {line[0]} here is known to be the one that was called")
-    return _made[line][number if number in alike else alike[0]]
+    marks = _marks()[line]
+    alike, there = marks.numbers.get(digest), marks.numbers.get(place)
+    named = there if place and places.is_named(place) else None
+    left = alike & named if alike and named else alike or named or set(range(len(_made[line])))
+    is_known = (alike or named) and len(left) == 1
+    if not is_known and node == _node():  # These may tell only an order, which is a node's own.
+        for hint in marks.numbers.get(origin), there, {number}:
+            left = left & (hint or set()) or left
+        is_known = len(left) == 1
+    if not is_known:  # A shipped task that fails goes back to its own node.
+        raise ProgramError(
+            f"no task {line[0]} here is known to be the one that was called, since each load of "
+            "the program makes them differently: make them in a fixed order"
+        )
+    return _made[line][min(left)]
 
 
 @functools.cache
-def _by_digest(line: Line) -> dict[bytes | None, list[int]]:
-    found = defaultdict[bytes | None, list[int]](list)
-    for number in range(len(_made[line])):
-        found[_digest((line, number))].append(number)
-    return dict(found)
+def _marks() -> dict[Line, _Marks]:
+    lines = {line: tasks for line, tasks in _made.items() if len(tasks) > 1}
+    everyone = [task for tasks in lines.values() for task in tasks]
+    if not everyone:
+        return {}
+    names = {_module, *(task.__module__ for task in everyone)}
+    modules = [sys.modules[name] for name in sorted(names & sys.modules.keys())]
+    variables = [each for each in places.find(modules, {*map(id, everyone)}) if len(each) > 1]
+    unwrapper, known, found = _Unwrapper(type(everyone[0])), Known(), {}
+    for line, tasks in lines.items():
+        digests = [_digest(task, unwrapper, known) for task in tasks]
+        found[line] = marks = _Marks(digests)
+        numbers = {id(task): number for number, task in enumerate(tasks)}
+        for number, digest in enumerate(digests):
+            marks.numbers.setdefault(_origins[line][number], set()).add(number)
+            if digest:
+                marks.numbers.setdefault(digest, set()).add(number)
+        for variable in variables:
+            kept = {place: numbers[task] for place, task in variable.items() if task in numbers}
+            # A variable with only some of them may be what a loop has left behind.
+            for place, number in kept.items() if len(kept) == len(tasks) else ():
+                marks.numbers[place] = {number}
+                if number not in marks.places or places.is_named(place):
+                    marks.places[number] = place
+    return found
 
 
 class _Unwrapper(Pickler):
@@ -87,8 +152,8 @@ class _Unwrapper(Pickler):
     def reducer_override(self, value: Any) -> Any:
         if type(value) is self._task:
             return self._task, (value.function,)  # Or its own digest would be asked for.
-        if isinstance(value, Path) and value.is_relative_to(Path.cwd()):  # In this node's bundle.
-            return Path, value.relative_to(Path.cwd()).parts
+        if isinstance(value, Path):
+            return Path, (str(value),)
         reduced, kind = super().reducer_override(value), type(value)
         is_special = isinstance(value, type | FunctionType) or kind in self.dispatch_table
         if reduced is not NotImplemented or is_special:
@@ -99,15 +164,21 @@ class _Unwrapper(Pickler):
             return str, (getattr(value, "__name__", None),)
 
 
-@functools.cache
-def _digest(key: Key) -> bytes | None:
-    task = _made[key[0]][key[1]]
+def _digest(task: Any, unwrapper: _Unwrapper, known: Known) -> bytes | None:
     try:
-        return fingerprint(task.function, _Unwrapper(type(task)), _known)
+        return fingerprint(task.function, unwrapper, known, str(_bundle or ""))
     except Exception:
         return None
 
 
-def _node() -> tuple[str, int]:
-    """A run's workers on one node are one process group."""
-    return socket.gethostname(), os.getpgrp()
+def _origin(frame: FrameType | None) -> int:
+    """A hash of the plain variables of the functions that are making a task."""
+    values = []
+    while frame and frame.f_locals is not frame.f_globals:
+        values += [each for each in frame.f_locals.values() if type(each) in _PLAIN]
+        frame = frame.f_back
+    return hash(tuple(values))  # Workers have a fixed seed for it.
+
+
+def _node() -> str:
+    return f"{socket.gethostname()}:{_bundle}"

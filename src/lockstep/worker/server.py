@@ -15,7 +15,8 @@ from pathlib import Path
 
 from lockstep import linux
 from lockstep.errors import LockstepError
-from lockstep.model import bundle
+from lockstep.model import bundle, numbering
+from lockstep.model.own_classes import MODULE_NAME
 from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
@@ -54,6 +55,7 @@ def _load(folder: Path) -> Program:
     os.chdir(bundle.entry_of(folder).parent)  # Users open a file beside it by its bare name.
     sys.dont_write_bytecode = True  # No check covers it, and it would run in place of the source.
     program = bundle.load(folder)
+    numbering.settle(folder, MODULE_NAME)
     with bundle.users_errors():
         program.warm_up()
     return program
