@@ -90,6 +90,11 @@ LOOPS = {
     "a new clock": f'run 5; run 40 upto every 15 "reset_timestep 0" {ADD}',
     "a run within": f'run 30 every 15 "run 12 every 6 NULL" "minimize 0 0 2 9" {ADD}',
     "no timesteps, after a halt": f"{HALT} v_now > 12; run 30; run 0 every 5 'print a file a.txt'",
+    "the time after a minimisation": 'run 45 every 15 "minimize 0 0 4 99" '
+    '"print $(time) append a.txt"; print $(time) append a.txt',
+    "fixes that miss their set-up": "fix 2 all setforce 0 NULL NULL; fix 3 all langevin 1 2 1 7; "
+    f'run 45 every 15 "run 3" {ADD}; run 5',
+    "no set-up after a minimisation": f'run 45 pre no every 15 "minimize 0 0 4 99" {ADD}',
     "comments": 'run 30 every 15 "# next turn" ""; if "1" then "# nothing" "run 5 # more"',
     "a quoted label": 'run 12; jump SELF "b"; run 7; label "b"; run 15',
     "the shorter list": "variable a index 1 2 3; variable b index 4 5; label t; run 11; next a b; "

@@ -92,6 +92,9 @@ RIGHT = {
     "dump d all custom 10 a.dump id; dump e all custom 20 b.dump id v_a; variable i loop 4; "
     'label a; run 5; velocity all scale ${i}00; print "$(temp)" append t.txt; next i; '
     "jump SELF a; run 5",
+    "a temperature that a threshold of the last frame keeps": f"{NVE}; variable a atom temp; "
+    "dump d all custom 10 a.dump id; dump_modify d thresh v_a > 0; run 10; "
+    'velocity all scale 100; print "$(temp)" file t.txt; run 5',
     "the pressure tensor with a group's temperature": f"{NVE}; compute t top temp; "
     "compute p all pressure t; thermo_style custom temp pxx pyz c_p[4]; thermo_modify temp t; "
     "run 10",

@@ -22,10 +22,10 @@ _CLEARANCE = 1e-4  # Of a length, as LAMMPS leaves it at an `s` face.
 class _AsOfMd:
     """One replica, with what md reads of a snapshot."""
 
-    partitions, identity = 1, ("md format",)
+    partitions = 1
 
     def __init__(self, path: Path, blocks: Mapping[str, Any]) -> None:
-        self.path, self._blocks = path, blocks
+        self.path, self.identity, self._blocks = path, {"md format": ""}, blocks
 
     def piece(self, _: int) -> Mapping[str, Any]:
         return self._blocks

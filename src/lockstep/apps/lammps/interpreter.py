@@ -37,6 +37,7 @@ class Run(Struct, frozen=True):
     last: int
     options: dict[str, str]
     minimize: str = ""  # The command, if it is that. Its iterations count as timesteps.
+    is_unflagged: bool = False  # A turn of a `Loop` that LAMMPS no longer counts as going on.
 
 
 class Loop(Struct):
@@ -121,7 +122,9 @@ class Interpreter:
             atoms.ask_for_energies(self.lammps, now + timesteps)
             is_cg = bool(run.minimize) and self.cursor.min_style == "cg"
             span = range(run.first, run.last)
-            if self.instance.run_part(command, span, timesteps, prints_thermo, is_cg):
+            if self.instance.run_part(
+                command, span, timesteps, prints_thermo, is_cg, run.is_unflagged
+            ):
                 self.cursor.run = None
 
     def interpret(self, line: Line) -> None:
@@ -236,9 +239,11 @@ class Interpreter:
             dropped = {"pre": not loop.turns, "post": not loop.left}
             options = {key: value for key, value in loop.options.items() if not dropped.get(key)}
             lines.append(mark._replace(text=_AFTER_RUN))
-            self.begin(Run(loop.line, now, last, options))
+            is_unflagged = bool(loop.turns) and loop.latest is None
+            self.begin(Run(loop.line, now, last, options, is_unflagged=is_unflagged))
             ramp = int(options.get("start", now)), int(options.get("stop", last))
-            loop.latest, loop.turns = Span(now, last, *ramp), loop.turns + 1
+            loop.latest = None if is_unflagged else Span(now, last, *ramp)
+            loop.turns += 1
 
     def _choose(self, words: list[str]) -> list[str]:
         """The commands of the branch that LAMMPS takes."""

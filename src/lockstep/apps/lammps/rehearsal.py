@@ -38,6 +38,7 @@ _MISTAKE = (
 """In LAMMPS's messages: the script is wrong whatever its results, or wherever its atoms are."""
 _FLOW = ("if", "jump", "include")
 _STATELESS = ("variable", "print", "next", *_FLOW)
+_WITHIN_EVERY = "run within every"  # LAMMPS then sets up no fix, and threads need one that is.
 _latest_line = mmap.mmap(-1, 300)  # It outlives a crash of the child process.
 
 
@@ -226,6 +227,8 @@ class _Rehearsal(Interpreter):
         options = [f"{key} {run.options[key]}" for key in ("start", "stop") if key in run.options]
         is_new = (key := (run.line, self.lammps.get_natoms())) not in self._rehearsed
         self._rehearsed.add(key)
+        if run.is_unflagged:
+            survey.keywords.setdefault(_WITHIN_EVERY, run.line)
         with blamed_on(run.line):
             if is_new:  # Setting up each turn of a loop would take long, and tell little.
                 self._set_up(["run", "0", *options, "post", "no"])
@@ -358,6 +361,8 @@ class _Rehearsal(Interpreter):
             for keyword in commands.keywords_of(words, self.lammps):
                 self._survey.keywords.setdefault(keyword, self._line)
         match words:
+            case ["run", *rest] if any(re.search(r"\b(run|minimize)\s", each) for each in rest):
+                self._survey.keywords.setdefault(_WITHIN_EVERY, self._line)
             case ["compute", name, _, style, *_]:
                 self._computes[name] = style
             case ["fix_modify", _, *rest] if "temp" in rest[:-1]:  # Threads remove its bias.

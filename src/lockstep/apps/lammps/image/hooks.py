@@ -84,7 +84,7 @@ class Part(ctypes.Structure):
         ("timestep", c_void_p),
         *((name, c_int64) for name in ("begin", "end")),
         *((name, c_int) for name in ("is_first", "is_last", "prints_thermo", "keeps_direction")),
-        ("was_entered", c_int),
+        *((name, c_int) for name in ("is_unflagged", "was_entered")),
     )
 
 

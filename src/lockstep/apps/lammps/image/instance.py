@@ -187,7 +187,13 @@ class Instance:
                 )
 
     def run_part(
-        self, command: str, span: range, timesteps: int, prints_thermo: bool, is_cg: bool
+        self,
+        command: str,
+        span: range,
+        timesteps: int,
+        prints_thermo: bool,
+        is_cg: bool,
+        is_unflagged: bool,
     ) -> bool:
         """Does more of a `run` or `minimize` command over `span`. Returns whether it is over."""
         part, now = self._hooked.part, self.timestep
@@ -196,6 +202,8 @@ class Instance:
         part.is_first, part.is_last = now == span.start, part.end == span.stop
         part.prints_thermo, part.was_entered = prints_thermo, False
         part.keeps_direction = is_cg
+        # On threads it is a fix that clears the forces, so that one must be set up.
+        part.is_unflagged = is_unflagged and self._threads_max == 1
         self.timestep = span.start
         try:
             self.command(command)

@@ -254,7 +254,7 @@ int hook_allreduce(void *from, void *to, int n, uintptr_t type, uintptr_t op, ui
 struct {
     int64_t *timestep;  // LAMMPS's counter. NULL outside a part, where nothing is changed.
     int64_t begin, end;
-    int is_first, is_last, prints_thermo, keeps_direction;
+    int is_first, is_last, prints_thermo, keeps_direction, is_unflagged;
     int was_entered;
 } part;
 
@@ -263,6 +263,12 @@ void (*real_thermo_header)(void *), (*real_thermo_compute)(void *, int);
 
 static int sets_up(void) { return !part.timestep || part.is_first; }
 static int cleans_up(void) { return !part.timestep || part.is_last; }
+
+// A run or `minimize` among the commands of `run ... every` clears `whichflag` for all later turns,
+// which then set up neither the integrator nor the fixes. The flag is two fields after the counter.
+static void unflag(void) {
+    if (part.timestep && part.is_unflagged) ((int *)(part.timestep + 1))[1] = 0;
+}
 
 // For a run that `fix halt` ends exactly where a part ends: LAMMPS ignores the next part.
 void clean_up(void) {
@@ -275,6 +281,7 @@ void clean_up(void) {
 static void run_part(void (*run)(void *, int), void (*clean)(void *), void *self, int timesteps) {
     if (!part.timestep) return run(self, timesteps);
     heap->integrator = self, heap->clean_up = clean;
+    unflag();
     part.was_entered = 1;
     *part.timestep = part.begin;
     on_present_threads(run, self, part.end - part.begin);
@@ -282,7 +289,7 @@ static void run_part(void (*run)(void *, int), void (*clean)(void *), void *self
     if (part.prints_thermo) real_thermo_compute(heap->thermo, 1);
 }
 
-void hook_init(void *self) { if (sets_up()) real_init(heap->lammps = self); }
+void hook_init(void *self) { if (sets_up()) unflag(), real_init(heap->lammps = self); }
 void hook_finish(void *self, int flag) { if (cleans_up()) real_finish(self, flag); }
 void hook_thermo_header(void *self) { real_thermo_header(heap->thermo = self); }
 

@@ -54,7 +54,8 @@ class Gap:
         self._last_frame: str | None = None
         for name, dump in defined.dumps.items():
             if dump.written_at == player.instance.timestep and dump.words[4:]:
-                computed = [word for word in dump.words[4:] if word[:2] in ("c_", "v_")]
+                used = [*dump.words[4:], *dump.modifiers]  # A `thresh` is computed too.
+                computed = [word for word in used if word[:2] in ("c_", "v_")]
                 self._last_frame = " ".join([dump.words[0], *computed])
             more = ["append", "yes"]
             if dump.written_at is not None:

@@ -1,0 +1,7 @@
+# `run ... every` went on otherwise than LAMMPS after a `minimize` or a `run` among its commands
+
+- **Found by** a model tester of LAMMPS scripts.
+- **It showed** as a time of 0.25 in place of 0.3. Fixes such as `setforce` and `langevin` also gave other trajectories.
+- **Cause.** Such a command clears LAMMPS's flag that a run is going on, and the later turns then set up neither the integrator nor the fixes. Lockstep issued each turn as a run of its own, which raises the flag.
+- **Fix.** Those turns run with the flag cleared. On threads that gave wrong forces, because a fix clears them there, so such a script runs on one thread.
+- **Test.** `the time after a minimisation` and `fixes that miss their set-up` in `tests/lammps_app/test_lammps_files_and_loops.py`, and "a run within `every`" in `tests/lammps_app/keywords.py`.
