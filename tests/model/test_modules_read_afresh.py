@@ -43,3 +43,22 @@ def test_a_sweep_that_rewrites_a_module_gets_each_value(tmp_path, tracer):
     environment = os.environ | {"PYTHONDONTWRITEBYTECODE": "", "PYTHONPYCACHEPREFIX": ""}
     said = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, env=environment)
     assert said.split() == [b"1", b"2", b"3", b"4"]
+
+
+def test_programs_that_take_turns_under_a_debugger_keep_their_own_tasks_and_modules(tmp_path):
+    model = MODEL.replace('"x", RATE)', '"x", [rate(), TIMES[1]()])').replace("steps=1", "steps=3")
+    tasks = (
+        "TIMES = [lockstep.task(lambda n=n: n * RATE) for n in (2, 3)]\n"
+        "@lockstep.task\ndef rate(): import params; return params.RATE\n"
+    )
+    for rate in "12":
+        (tmp_path / rate).mkdir()
+        (tmp_path / rate / "model.py").write_text(model + tasks)
+        (tmp_path / rate / "params.py").write_text(f"RATE = {rate}")
+    script = (
+        "import sys, lockstep; sys.settrace(lambda *_: None)\n"
+        "for a, b in zip(*(lockstep.run_inline(f'{n}/model.py') for n in '12')):\n"
+        "    print(a['x'], b['x'])"
+    )
+    said = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True)
+    assert said.splitlines() == ["[1, 3] [2, 6]"] * 3

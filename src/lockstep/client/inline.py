@@ -17,7 +17,7 @@ from lockstep.client.folder import Provenance, values_of
 from lockstep.client.output import Output
 from lockstep.client.packing import run_name
 from lockstep.errors import Ended, LockstepError, ProgramError
-from lockstep.model import context, loading
+from lockstep.model import afresh, context, loading, numbering
 from lockstep.model.pairing import check_pairing
 from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
@@ -93,10 +93,17 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
 
 def inline_results(program: Program | str | os.PathLike[str]) -> Generator[Result, None, None]:
     """The same results that a cluster would publish."""
-    if not isinstance(program, Program):
-        program = loading.load(Path(program))
-    program.check()
-    yield from _Runner(program).results()
+    if isinstance(program, Program):
+        program.check()
+        yield from _Runner(program).results()
+        return
+    results = inline_results(loading.load(Path(program)))
+    path, origin = Path(program).resolve(), loading.origin
+    with contextlib.closing(results):
+        for result in results:
+            with afresh.set_aside(path, origin.folder), numbering.set_aside():
+                yield result  # The caller may run another file before it asks for the next.
+            loading.origin = origin
 
 
 class _Runner(context.Context):

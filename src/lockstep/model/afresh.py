@@ -2,7 +2,8 @@
 
 import importlib
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
@@ -20,6 +21,7 @@ class SourceLoader(SourceFileLoader):
 class _Finder:
     def __init__(self) -> None:
         self.folder: str | None = None  # What the last program added to `sys.path`.
+        self.loads = 0
         self._is_own = Imports().is_own
 
     def find_spec(
@@ -43,16 +45,31 @@ def begin(path: Path, folder: Path) -> None:
     if (earlier := _finder.folder) in sys.path:
         sys.path.remove(earlier)
         for name, module in list(sys.modules.items()):
-            loader = getattr(module, "__dict__", {}).get("__loader__")
-            if isinstance(loader, SourceLoader) and Path(loader.path).is_relative_to(earlier):
+            if (source := _source_of(module)) and source.is_relative_to(earlier):
                 del sys.modules[name]
-    _finder.folder = str(folder)
+    _finder.folder, _finder.loads = str(folder), _finder.loads + 1
     sys.path.insert(0, _finder.folder)
     importlib.invalidate_caches()
     # A module of the same name from elsewhere hides what the right one imports.
     while stale := _own_modules(path) & sys.modules.keys():
         for name in stale:
             del sys.modules[name]
+
+
+@contextmanager
+def set_aside(path: Path, folder: Path) -> Iterator[None]:
+    """Gives a loaded program its modules back, if another has been loaded meanwhile."""
+    loads = _finder.loads
+    own = {name: module for name, module in sys.modules.copy().items() if _source_of(module)}
+    yield
+    if _finder.loads != loads:
+        begin(path, folder)
+        sys.modules.update(own)
+
+
+def _source_of(module: object) -> Path | None:
+    loader = getattr(module, "__dict__", {}).get("__loader__")
+    return Path(loader.path) if isinstance(loader, SourceLoader) else None
 
 
 def _own_modules(path: Path) -> set[str]:

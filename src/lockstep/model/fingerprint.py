@@ -35,10 +35,10 @@ def fingerprint(
 
     A path within `folder` counts by its place there.
     """
-    return _Walk(pickler, {} if known is None else known, folder).digest(value)
+    return Walk(pickler, {} if known is None else known, folder).digest(value)
 
 
-class _Walk:
+class Walk:
     def __init__(self, pickler: Pickler, known: Known, folder: str) -> None:
         self._pickler, self._known, self._folder = pickler, known, folder
         self._seen: Known = {}
@@ -60,7 +60,7 @@ class _Walk:
             values, cycles = self._values, self._cycles
             self._cyclic.add(id(value))
             self._seen[id(value)] = value, b"a cycle"
-            digests = [self.digest(part) for part in self._parts(value)]
+            digests = [self.digest(part) for part in self.parts(value)]
             if kind in (set, frozenset):
                 digests.sort()
             self._seen[id(value)] = value, xxhash.xxh3_128_digest(b"".join(digests) + _tag(kind))
@@ -70,7 +70,7 @@ class _Walk:
                     self._known[id(value)] = self._seen[id(value)]
         return self._seen[id(value)][1]
 
-    def _parts(self, value: Any) -> Iterable[Any]:
+    def parts(self, value: Any) -> Iterable[Any]:
         kind = type(value)
         if kind in (list, tuple, set, frozenset):
             return list(value)

@@ -90,21 +90,21 @@ class _Travelled:
     """Finds modules before `sys.path` can, which may name the user's folders as they are now."""
 
     def __init__(self) -> None:
-        self.folders: Mapping[str, Path] = {}
+        self.folders: Mapping[str, Path | str] = {}
 
     def find_spec(self, name: str, *_: object, **__: object) -> ModuleSpec | None:
         if name not in self.folders:
             return None
         spec = PathFinder.find_spec(name, [str(self.folders[name])])
         if spec is not None and spec.origin is None:  # A namespace would go on to `sys.path`.
-            spec.submodule_search_locations = [str(self.folders[name] / name)]
+            spec.submodule_search_locations = [f"{self.folders[name]}/{name}"]
         return spec
 
 
 _travelled = _Travelled()
 
 
-def import_from(folders: Mapping[str, Path]) -> None:
+def import_from(folders: Mapping[str, Path | str]) -> None:
     """From now on, each of these top-level modules comes from its folder."""
     _travelled.folders = folders
     if _travelled not in sys.meta_path:

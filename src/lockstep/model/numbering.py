@@ -81,6 +81,17 @@ def settle(bundle: Path, module: str) -> None:
     _marks()
 
 
+@contextmanager
+def set_aside() -> Iterator[None]:
+    """Other programs may be loaded meanwhile."""
+    made, origins = dict(_made), dict(_origins)
+    yield
+    if any(_made[line] is not tasks for line, tasks in made.items()):
+        _made.update(made)
+        _origins.update(origins)
+        _marks.cache_clear()
+
+
 def reduce(key: Key) -> tuple[Any, ...]:
     line, number = key
     if len(_made[line]) == 1:

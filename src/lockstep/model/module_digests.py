@@ -1,0 +1,167 @@
+"""Digests of the settings in the user's modules, without what only describes one process."""
+
+import contextlib
+import functools
+import inspect
+import io
+import itertools
+import sys
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from pathlib import Path
+from types import FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from lockstep.model import pickling
+from lockstep.model.fingerprint import Known, Walk
+from lockstep.model.imports import APP_PACKAGES, Imports
+
+Place = tuple[str, ...]
+"""A module's name, and the attributes that lead from it to a value."""
+
+Holders = list[list[tuple[str, str]]]
+"""For each value that installed modules hold: those modules, and its names in them."""
+
+CODE = "__code__"
+
+_UNCHANGING = (int, float, complex, str, bytes, tuple, type, FunctionType)
+_MEMBERS_MAX, _DEPTH_MAX = 100, 2
+
+
+def of(
+    modules: Collection[str], holders: Holders | None = None
+) -> tuple[dict[Place, bytes], Holders]:
+    """A fresh import finds the `holders`, and skips the empty caches that a module begins with."""
+    is_fresh, found, known = holders is None, {}, Known()
+    namer = _Namer(holders := _holders() if holders is None else holders)
+    for name in filter(sys.modules.__contains__, modules):
+        for at, value in _values(sys.modules[name], (name,)):
+            is_cache = is_fresh and isinstance(value, dict | list | set) and not value
+            if not (is_cache or isinstance(value, io.IOBase)):
+                for place, part in namer.with_members(at, value):
+                    with contextlib.suppress(Exception):  # It cannot be pickled.
+                        found[place] = _Walk(namer, known, "").digest(part)
+    return found, holders
+
+
+def _values(owner: Any, at: Place) -> Iterator[tuple[Place, Any]]:
+    """Classes and functions that were defined here are looked into."""
+    own = dict(vars(owner))
+    for base in owner.__mro__[1:] if isinstance(owner, type) else ():
+        inherited = (name for name in vars(base) if not (name in own or name.startswith("_")))
+        yield from (((*at, name), "inherited") for name in inherited)
+    for name, value in own.items():
+        place = (*at, name)
+        if not name.startswith("_"):
+            # A module may stand in place of None once it has been needed.
+            yield (*place, "__module") if isinstance(value, ModuleType) else place, value
+        if not isinstance(value, type):
+            yield from _of_function(value, place)
+        elif (value.__module__, *value.__qualname__.split(".")) == place:
+            yield from _values(value, place)
+
+
+def _of_function(value: Any, place: Place) -> Iterator[tuple[Place, Any]]:
+    """Tasks and Numba's kernels wrap theirs."""
+    for _ in range(8):
+        value = inspect.getattr_static(value, "__wrapped__", value)
+    if type(value) is FunctionType and (value.__module__, *value.__qualname__.split(".")) == place:
+        yield (*place, CODE), value.__code__
+        defaults = [*enumerate(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).items()]
+        yield from (((*place, f"__default {key}"), each) for key, each in defaults)
+
+
+class _Walk(Walk):
+    def __init__(self, namer: "_Namer", known: Known, folder: str) -> None:
+        super().__init__(namer, known, folder)
+        self._names = namer.names
+
+    def parts(self, value: Any) -> Iterable[Any]:
+        if id(value) in self._names:
+            return [self._names[id(value)]]
+        if type(value) is FunctionType and "<" in value.__qualname__:  # Others share its name.
+            cells = inspect.getclosurevars(value).nonlocals.values()
+            held = (*cells, *(value.__defaults__ or ()))
+            fixed = [
+                each for each in held if isinstance(each, (*_UNCHANGING, np.ndarray, np.generic))
+            ]
+            return [value.__module__, value.__code__, fixed]
+        return super().parts(value)
+
+
+class _Namer(pickling.Pickler):
+    """Takes no notice of private or cached attributes, streams and what installed modules hold."""
+
+    def __init__(self, holders: Holders) -> None:
+        super().__init__(io.BytesIO())
+        self.names: dict[int, tuple[str, str]] = {}
+        for each in holders:
+            for module, name in each:
+                value = getattr(sys.modules.get(module), "__dict__", {}).get(name)
+                if _may_change(value):
+                    self.names.setdefault(id(value), each[0])
+
+    def with_members(self, at: Place, value: Any, depth: int = 0) -> Iterator[tuple[Place, Any]]:
+        """A lock or the time of day in one member must not hide a change of another."""
+        yield at, value
+        if depth < _DEPTH_MAX and id(value) not in self.names and _may_change(value):
+            for key, member in [*itertools.islice(self._members(value).items(), _MEMBERS_MAX)]:
+                if isinstance(key, str | int) and not isinstance(member, io.IOBase):
+                    yield from self.with_members((*at, f"__{key!r}"), member, depth + 1)
+
+    def _members(self, value: Any) -> dict[Any, Any]:
+        with contextlib.suppress(Exception):
+            state = value if isinstance(value, dict) else self.reducer_override(value)[2]
+            return state if isinstance(state, dict) else {}
+        return {}
+
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, type | FunctionType):
+            return NotImplemented
+        if isinstance(value, io.IOBase):
+            return ""
+        kind: Any = type(value)
+        if not hasattr(value, "__dict__") or isinstance(value, Collection | ModuleType):
+            return super().reducer_override(value)
+        if kind.__reduce__ is object.__reduce__ and kind.__reduce_ex__ is object.__reduce_ex__:
+            return kind, (), _public(value, vars(value))
+        if (reduced := super().reducer_override(value)) is NotImplemented:
+            reduced = self.dispatch_table.get(kind, lambda each: each.__reduce_ex__(5))(value)
+        if isinstance(reduced, tuple) and len(reduced) > 2 and isinstance(reduced[2], dict):
+            return *reduced[:2], _public(value, reduced[2])
+        return reduced
+
+
+def _public(value: Any, state: Mapping[Any, Any]) -> dict[str, Any]:
+    """A private attribute counts through the property of its name, which fills it if it is lazy."""
+    found = {}
+    for key, member in [*state.items()]:
+        name = str(key).rpartition("__")[2].lstrip("_") if str(key).startswith("_") else str(key)
+        described = getattr(type(value), name, None)
+        if name == key and not isinstance(described, functools.cached_property):
+            found[name] = member
+        elif isinstance(described, property):
+            with contextlib.suppress(Exception):
+                found[name] = getattr(value, name)
+    return dict(sorted(found.items()))
+
+
+def _may_change(value: Any) -> bool:
+    return not (value is None or isinstance(value, (*_UNCHANGING, ModuleType, io.IOBase)))
+
+
+def _holders() -> Holders:
+    is_own, found = Imports().is_own, dict[int, list[tuple[str, str]]]()
+    for module, each in sorted(sys.modules.copy().items()):
+        if type(each) is ModuleType and _is_installed(vars(each), is_own):
+            for name, value in [*vars(each).items()]:
+                if _may_change(value):
+                    found.setdefault(id(value), []).append((module, name))
+    return [sorted(each) for each in found.values()]
+
+
+def _is_installed(space: Mapping[str, Any], is_own: Callable[[Path], bool]) -> bool:
+    top, file = str(space.get("__name__")).partition(".")[0], space.get("__file__")
+    is_users = top == "__main__" or (file and is_own(Path(file)))
+    return top in ("lockstep", *APP_PACKAGES) or not is_users

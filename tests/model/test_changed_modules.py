@@ -1,0 +1,85 @@
+"""A `Program` object is refused if, and only if, its script has changed a module's setting."""
+
+from tests.model.test_same_program_everywhere import python
+
+PARAMS = """
+import enum, logging, math, os, re, threading, time, types
+import numpy as np, scipy.stats, scipy.interpolate
+import registry, one, other
+Mode = enum.Enum("Mode", "NVE NVT")
+MODE, SHAPE, EXP, FILTER, FLAG, XP = Mode.NVE, np.sin, math.exp, None, re.I, np
+HERE, log, LAZY = os.path.dirname(__file__), logging.getLogger(__name__), None
+LOCKED = types.SimpleNamespace(lock=threading.Lock(), rate=1)
+STAMPED = {"at": time.time(), "rate": 1}
+LAW, NORM, PATHS = scipy.stats.norm(1, 2), scipy.stats.norm, __import__("sys").path
+CURVE = scipy.interpolate.CubicSpline([0, 1, 2], [0, 1, 4])
+class Gas:
+    mass = 1
+class Argon(Gas):
+    def __init__(self, heat=1):
+        self._heat, self._table, self._calls = heat, None, 0
+    heat = property(lambda self: self._heat, lambda self, heat: setattr(self, "_heat", heat))
+    @property
+    def table(self):
+        self._table, self._calls = self._table or [1], self._calls + 1
+        return self._table
+SET, OTHER = Argon(), Argon()
+def spring(k):
+    seen = {}
+    return lambda x: seen.setdefault(x, k * x)
+FORCE = spring(1)
+"""
+SCRIPT = """
+import pathlib, sys
+sys.path += ["./lib", {root!r}]
+import logging, math, re, numpy as np, lockstep, other, params
+from tests.model.test_same_program_everywhere import unpack
+{change}
+program = lockstep.Program(simulate=id, analyse=lambda _: params, partitions=1, steps=1)
+try:
+    unpack(program, pathlib.Path("node"))
+except lockstep.ProgramError as error:
+    print(error)
+"""
+
+
+def refusal(folder, change):
+    (lib := folder / "lib").mkdir()
+    (lib / "params.py").write_text(PARAMS)
+    (lib / "registry.py").write_text("ALL = {}")
+    for name in "one", "other":
+        (lib / f"{name}.py").write_text("import registry; registry.ALL[__name__] = 1")
+    # A message names only the first few, and two imports do for what varies here.
+    whole = "from lockstep.model import module_values; module_values.few = ', '.join\n"
+    whole += "module_values._IMPORTS_MAX = 2\n"
+    root = __file__.rpartition("/tests/")[0]
+    return python(folder, "-c", SCRIPT.format(root=root, change=whole + change))
+
+
+def test_every_kind_of_setting_counts(tmp_path):
+    changes = {
+        "MODE": " = params.Mode.NVT",
+        "SHAPE": " = np.cos",
+        "EXP": " = math.expm1",
+        "FILTER": " = np.abs",
+        "FLAG": " = re.M",
+        "XP": " = math",
+        "Argon.mass": " = 40",
+        "SET": ".heat = 5",
+        "OTHER": " = params.Argon(2)",
+        "LOCKED": ".rate = 2",
+        "STAMPED": "['rate'] = 2",
+        "FORCE": " = params.spring(2)",
+        "LAW": " = params.NORM(1, 3)",
+    }
+    said = refusal(tmp_path, "\n".join(f"params.{name}{how}" for name, how in changes.items()))
+    named = said.partition(" changed since the import")[0].split(", ")
+    assert sorted(named) == sorted(f"params.{name}" for name in changes)
+
+
+def test_a_module_that_has_only_been_used_is_not_refused(tmp_path):
+    use = (
+        "params.log.setLevel('INFO'); params.LAZY = math; params.SET.table; params.FORCE(2)\n"
+        "params.LAW.rvs(3), params.LAW.pdf(0), params.NORM.cdf(1), params.CURVE(0.5)"
+    )
+    assert not refusal(tmp_path, use).strip()
