@@ -254,6 +254,24 @@ def test_types_and_images_need_not_be_handed_back(way):
     assert results[-1]["dump"].split()[-1] == b"2"
 
 
+def test_an_atom_that_a_neighbour_had_keeps_its_type_and_images():
+    system = toolkit.make_system(
+        lengths=(6, 6, 6), atoms=1, grid=(3, 1, 1), cutoff=2, masses=[1, 2]
+    )
+    analysis = toolkit.make_analysis(system, frame_every=0, dump_every=1, dump_columns=["type"])
+
+    def simulate(step):
+        count = int(step.partition == 0)
+        places = np.tile([(0.5 + 2.5 * step.number) % 6, 1, 1], (count, 1))
+        more = {} if step.number and count else {"types": [2] * count, "images": 0 * places}
+        toolkit.save_atoms(step, system, ids=[7] * count, positions=places, **more)
+
+    program = lockstep.Program(simulate=simulate, analyse=analysis.declare, partitions=3, steps=8)
+    results = list(lockstep.run_inline(program))
+    assert [each["msd"] for each in results] == [(2.5 * n) ** 2 for n in range(8)]
+    assert {each["dump"].split()[-1] for each in results} == {b"2"}
+
+
 def test_atomic_numbers_name_the_elements(tmp_path):
     text = SILICA.replace("species:S", "Z:I").replace("Si", "14").replace("\nO", "\n8")
     keys = {"type_names": ["O", "Si"], "masses": [16, 28]}

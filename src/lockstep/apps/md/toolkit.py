@@ -185,23 +185,41 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
         raise ProgramError(f"save_atoms() needs {' and '.join(sorted(missing))}")
     check_partitions(step, system)
     names = sorted({*arrays, snapshot.TYPES, snapshot.IMAGES})
-    recalls = not {snapshot.TYPES, snapshot.IMAGES} <= arrays.keys() and {*step.names} >= _RECALLED
-    before = {name: step.previous(name) for name in sorted(_RECALLED)} if recalls else None
+    around, before = Around(system.grid, step.partition), []
+    # A caller may keep atoms that the step before has handed to a neighbour. All partitions take
+    # part in the exchanges, whichever arrays each of them gives.
+    if {*step.names} >= _RECALLED:
+        ids = () if {snapshot.TYPES, snapshot.IMAGES} <= arrays.keys() else arrays[snapshot.IDS]
+        own = {name: step.previous(name) for name in sorted(_RECALLED)}
+        asked = around.swap(step, find_strangers(ids, own[snapshot.IDS]))
+        before = [*around.swap(step, look_up(own, asked)), own]
     staying, leaving = sort_out(arrays, before, system, step.partition)
-    offers = Around(system.grid, step.partition).swap(step, leaving)
+    offers = around.swap(step, leaving)
     blocks = take_in.options(outputs=len(names))(staying, offers, step.partition)
     for name, block in zip(names, blocks, strict=True):
         step.save(name, block)
 
 
+@lockstep.task
+def find_strangers(ids: Any, known: Array) -> Array:
+    return np.setdiff1d(np.asarray(ids, np.int64), known)
+
+
+@lockstep.task
+def look_up(own: Arrays, asked: list[Array]) -> Arrays:
+    rows = np.isin(own[snapshot.IDS], np.concatenate([np.zeros(0, np.int64), *asked]))
+    return {name: each[rows] for name, each in own.items()}
+
+
 @lockstep.task(outputs=2)
 def sort_out(
-    given: Arrays, before: Arrays | None, system: System, partition: int
+    given: Arrays, before: list[Arrays], system: System, partition: int
 ) -> tuple[Arrays, tuple[Array, Arrays]]:
     """The atoms that stay, and those that leave together with their new partitions."""
     arrays = _completed(given, system)
-    if before is not None:
-        _recall(arrays, given.keys(), before, system)
+    for known in before:
+        if len(known[snapshot.IDS]) and not {snapshot.TYPES, snapshot.IMAGES} <= given.keys():
+            _recall(arrays, given.keys(), known, system)
     arrays[snapshot.POSITIONS], laps, homes = _wrapped(arrays[snapshot.POSITIONS], system)
     arrays[snapshot.IMAGES] = arrays[snapshot.IMAGES] + laps
     is_far = ~np.isin(homes, [partition, *system.grid(partition, system.grid.size)])
