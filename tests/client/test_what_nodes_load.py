@@ -55,6 +55,19 @@ def test_a_node_refuses_a_program_that_has_another_identity_there(tmp_path, monk
         on_a_node(tmp_path / "node")
 
 
+def test_a_node_reads_no_input_that_has_not_travelled(tmp_path, monkeypatch):
+    for folder, heat in ("hot", "900"), ("cold", "300"), ("mirror", "900"):
+        write(tmp_path / folder / "heat.txt", heat)
+    text = "VALUE = lockstep.input_file(os.environ['DATA_DIR'] + '/heat.txt').read_text()"
+    monkeypatch.setenv("DATA_DIR", str(tmp_path / "hot"))
+    unpack(program(tmp_path / "main.py", text), tmp_path / "node")
+    monkeypatch.setenv("DATA_DIR", str(tmp_path / "mirror"))
+    assert on_a_node(tmp_path / "node")["value"] == "900"
+    monkeypatch.setenv("DATA_DIR", str(tmp_path / "cold"))
+    with pytest.raises(AssertionError, match=r"cold/heat\.txt has not travelled"):
+        on_a_node(tmp_path / "node")
+
+
 def test_two_inputs_stay_apart_if_a_link_leads_out_of_the_folder(tmp_path):
     write(tmp_path / "study/x.txt", "own"), write(tmp_path / "other/x.txt", "other")
     (tmp_path / "other/inner").mkdir()

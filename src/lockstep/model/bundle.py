@@ -199,7 +199,7 @@ def _pack(
     inputs: dict[str, Path],
     fixed: set[Path],
     prepared: Mapping[str, tuple[Input, OpenFile | None]],
-    read: Mapping[str, str],
+    read: variables.Reads,
     meaning: bytes | None = None,
 ) -> None:
     """`read` has variables. `meaning` stands for `content` when versions are compared."""

@@ -15,7 +15,7 @@ from types import ModuleType
 from lockstep.errors import ProgramError
 from lockstep.model import afresh, builder, context
 from lockstep.model.imports import Imports
-from lockstep.model.manifest import Input, Manifest
+from lockstep.model.manifest import Input, Manifest, digest_of
 from lockstep.model.numbering import registering
 from lockstep.model.own_classes import MODULE_NAME as MODULE_NAME
 from lockstep.model.own_classes import load_program
@@ -73,7 +73,7 @@ def input_file(
 def _input_file(name: str, may_change: bool) -> Path:
     if under_way:
         if name not in origin.inputs:
-            origin.inputs[name] = find(origin.folder, name)
+            origin.inputs[name] = _as_submitted(name, find(origin.folder, name))
         if not may_change:
             origin.fixed.add(origin.inputs[name])
         return origin.inputs[name]
@@ -89,6 +89,23 @@ def _input_file(name: str, may_change: bool) -> Path:
     if not may_change:
         script_fixed.add(found)
     return found
+
+
+def _as_submitted(name: str, found: Path) -> Path:
+    """A node may have another name for a file, and may see the disk that the user sees."""
+    # A run of an earlier release must go on with the files that its nodes have read so far.
+    if not (origin.has_travelled and origin.earlier and (earlier_release() or ()) >= (0, 5)):
+        return found
+    if found.is_relative_to(origin.folder.parents[origin.earlier.entry.count("/") - 1]):
+        return found
+    copies = [(each, origin.inputs[key]) for key, each in origin.earlier.inputs.items()]
+    for each, copy in copies:
+        if each.bytes == found.stat().st_size and each.xxh3_128 == digest_of(found):
+            return found if each.prepared else copy
+    raise ProgramError(
+        f"the input file {name} has not travelled with the run, so the program named another one "
+        "where it was submitted. Its name must not depend on the environment or the time"
+    )
 
 
 def earlier_identity() -> dict[str, str]:

@@ -21,12 +21,15 @@ _OF_A_MACHINE = re.compile(
 _OF_A_FOLDER = re.compile(r"TE?MP|WORK|LAMMPS_POTENTIALS|.*(DIR|HOME|PATH|ROOT|SCRATCH)")
 _PASSING_ON = ("os", "collections.abc", __name__)
 
+Reads = dict[str, set[str | None]]
+"""For each variable, the values that come to what the program has read. None is for unset."""
+
 
 @contextmanager
-def noting_reads() -> Iterator[dict[str, str]]:
-    """Gives those that are set, and that the user's own code looks up by name meanwhile."""
-    read: dict[str, str] = {}
-    given, is_own = dict(os.environ), Imports().is_own
+def noting_reads() -> Iterator[Reads]:
+    """Gives those that the user's own code looks up by name meanwhile, and has not set itself."""
+    read: Reads = {}
+    given, assigned, is_own = dict(os.environ), set[str](), Imports().is_own
     plain: Any = type(os.environ)
 
     class Noting(plain):  # type: ignore[misc]
@@ -37,12 +40,14 @@ def noting_reads() -> Iterator[dict[str, str]]:
             return super().keys()
 
         def setdefault(self, name: str, value: str) -> Any:
-            if given.get(name) == value:  # An earlier import may have left it.
-                del given[name]
-            return plain.setdefault(self, name, value)
+            is_first, found = name not in read, plain.setdefault(self, name, value)
+            if is_first and name in read and found == value:  # An earlier import may have left it.
+                read[name] = {None, value}
+                assigned.add(name)
+            return found
 
         def __setitem__(self, name: str, value: str) -> None:
-            given.pop(name, None)
+            assigned.add(name)
             super().__setitem__(name, value)
 
         def __getitem__(self, name: str) -> Any:
@@ -53,8 +58,8 @@ def noting_reads() -> Iterator[dict[str, str]]:
                 frame = frame.f_back
             is_ours = frame.f_globals.get("__name__", "").partition(".")[0] == "lockstep"
             file = frame.f_globals.get("__file__")
-            if name in given and file and not (is_copy or is_ours) and is_own(Path(file)):
-                read[name] = given[name]
+            if file and not (name in assigned or is_copy or is_ours) and is_own(Path(file)):
+                read.setdefault(name, {given.get(name)})
             return super().__getitem__(name)
 
     os.environ.__class__ = Noting
@@ -64,28 +69,32 @@ def noting_reads() -> Iterator[dict[str, str]]:
         os.environ.__class__ = plain
 
 
-def digests(read: Mapping[str, str], salt: str) -> dict[str, str]:
+def digests(read: Reads, salt: str) -> dict[str, str]:
     return {
-        name: _digest(name, value, salt)
-        for name, value in sorted(read.items())
+        name: " ".join(sorted(_digest(name, value, salt) for value in values))
+        for name, values in sorted(read.items())
         if name not in OF_TASKS and not _OF_A_MACHINE.fullmatch(name)
-        if not (_OF_A_FOLDER.fullmatch(name) and "/" in value)
+        if not any(_is_folder(name, value) for value in values)
     }
 
 
 def require_same(submitted: Mapping[str, str], salt: str, before: Mapping[str, str]) -> None:
     """Once the program has loaded, which may have set or removed some of those from `before`."""
-    other = [
-        name
-        for name, digest in submitted.items()
-        if all(_digest(name, each.get(name), salt) != digest for each in (before, os.environ))
-    ]
-    if other:
+
+    def agrees(name: str, value: str | None) -> bool:
+        return _digest(name, None if _is_folder(name, value) else value, salt) in submitted[name]
+
+    environments = before, os.environ
+    if other := [n for n in submitted if not any(agrees(n, each.get(n)) for each in environments)]:
         raise ProgramError(
             f"the program reads {few(other)} from the environment, which differs here from where "
             "it was submitted. Environment variables do not travel: read such values from an "
             "input_file"
         )
+
+
+def _is_folder(name: str, value: str | None) -> bool:
+    return "/" in (value or "") and bool(_OF_A_FOLDER.fullmatch(name))
 
 
 def _digest(name: str, value: str | None, salt: str) -> str:

@@ -1,0 +1,8 @@
+# A variable that only the nodes had changed the results
+
+- **Found by** a model tester of the clients.
+- **It showed** as 900 from a cluster that was started after `export RATE=900`, and the default of 300 from `--inline`, with exit 0.
+- **Cause.** The manifest noted only the variables that were set at the submission.
+- **Fix.** It also notes those that the program looked up in vain. A node that has one refuses the program, unless the variable describes a machine or has the value of the program's own `setdefault`.
+  A program that means to read a node's variable must now do so in a task.
+- **Test.** `test_so_it_does_if_only_the_node_has_the_variable` in `tests/model/test_what_a_program_carries.py`.
