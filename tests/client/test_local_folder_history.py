@@ -12,7 +12,7 @@ import pytest
 from msgspec import structs
 
 import lockstep
-from lockstep.client import folder
+from lockstep.client import folder, snapshots
 from lockstep.client.folder import NamedGap
 from lockstep.client.output import Output
 from lockstep.client.packing import Packed, pack
@@ -240,6 +240,23 @@ def test_files_may_be_linked_to_another_disk(tmp_path, monkeypatch):
     write(out, results(2))
     assert len({each.name for each in disk.iterdir()} - {".lockstep-owner"}) == 2
     assert lockstep.verify(out).problems == []
+
+
+def test_of_two_folders_that_begin_with_the_same_links_only_one_writes(tmp_path):
+    first, second = tmp_path / "first", tmp_path / "second"
+    for name in ("files", "snapshots"):
+        (tmp_path / name).mkdir()
+        for out in (first, second):
+            out.mkdir(exist_ok=True)
+            (out / name).symlink_to(tmp_path / name)
+    with Output(first) as output:
+        write(second, results(2))
+        before = {each: each.stat().st_ino for each in (tmp_path / "files").iterdir()}
+        with pytest.raises(lockstep.LockstepError, match=f"leads to the files of {second}"):
+            output.append([*results(1)])
+        with pytest.raises(lockstep.LockstepError, match=f"leads to the files of {second}"):
+            snapshots.writing(first, 0).__enter__()
+    assert {each: each.stat().st_ino for each in (tmp_path / "files").iterdir()} == before
 
 
 def test_the_python_client_raises_its_own_errors(tmp_path):

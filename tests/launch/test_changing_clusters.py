@@ -73,8 +73,18 @@ def test_a_restored_state_folder_stops_and_erases_the_hosts_that_it_has_forgotte
         backup = record.read_bytes()
         file.write_text(with_c)
         lockstep("cluster", "start", file)
+        knowing = json.loads(record.read_bytes())
         record.write_bytes(backup)
         assert "could not stop c (" in refusal("cluster", "stop", "--state", record.parent)
+        # A backup from a time when c had left the file, and was stopped.
+        knowing |= {"cluster": json.loads(backup)["cluster"], "stopped": ["c"]}
+        record.write_text(json.dumps(knowing))
+        on_c = processes_in(tmp_path / "data/c")
+        assert on_c
+        lockstep("cluster", "stop", file)
+        eventually(lambda: not alive(on_c))
+        lockstep("cluster", "start", file)
+        record.write_bytes(backup)
         everything = processes_in(tmp_path / "data")
         revocations.plant(tmp_path / "data/b/node", ["0A"])
         lockstep("cluster", "stop", file, "--erase")
@@ -169,13 +179,16 @@ def local(tmp_path, monkeypatch):
 def test_a_revoked_user_stays_out_of_a_cluster_in_the_foreground(tmp_path, local):
     lockstep("user", "add", "ada")
     lockstep("user", "revoke", "ada")
+    lockstep("user", "add", "bob")
     lockstep("cluster", "stop", "--erase", "--state", "state")
+    # As `user revoke` leaves a state folder that has forgotten bob's credential.
+    (tmp_path / "state/authority/user-bob.pem").unlink()
+    revocations.note_wish(Authority(tmp_path / "state/authority"), "bob")
     with subprocess.Popen([*lockstep_command(), *map(str, local), "--foreground"]) as cluster:
         try:
             eventually(lambda: "node-001" in lockstep("status", "--json", check=False).stdout, 240)
-            eventually(
-                lambda: "revoked" in lockstep("list", "--cluster=ada.pem", check=False).stderr
-            )
+            for option in ("--cluster=ada.pem", "--cluster=bob.pem"):
+                eventually(lambda o=option: "revoked" in lockstep("list", o, check=False).stderr)
         finally:
             cluster.terminate()
 

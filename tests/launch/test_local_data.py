@@ -54,12 +54,16 @@ def test_a_backup_with_runs_of_its_own_replaces_none(tmp_path):
         local_data.link(tmp_path / "state")
 
 
-def test_a_link_of_the_operators_own_stays(tmp_path):
-    for name in ("state", "disk"):
-        (tmp_path / name).mkdir()
-    (tmp_path / "state/nodes").symlink_to(tmp_path / "disk")
+@pytest.mark.parametrize("target", ["disk", "disk/state.nodes"])
+def test_a_link_of_the_operators_own_stays(tmp_path, target):
+    for name in ("state", f"{target}/node-000"):
+        (tmp_path / name).mkdir(parents=True)
+    (tmp_path / "state/nodes").symlink_to(tmp_path / target)
     local_data.link(tmp_path / "state")
-    assert (tmp_path / "state/nodes").readlink() == tmp_path / "disk"
+    assert (tmp_path / "state/nodes").readlink() == tmp_path / target
+    (tmp_path / "state/ledger.sqlite").touch()
+    launch.stop(tmp_path / "state", erase=True)
+    assert not list((tmp_path / target).iterdir())
 
 
 @pytest.mark.parametrize("erased", ["state", "copy"])

@@ -231,22 +231,27 @@ class Output:
         for name, _ in files:
             if not folder.FILE_NAME.fullmatch(name):
                 raise LockstepError(f"a result names the file {name!r}, which is not allowed")
-        self.require_in_place()
+        parents = {(self.path / name).parent for name, _ in files}
+        self._require_places(parents)
         drafts = [folder.draft_for(self.path, name, str(n)) for n, (name, _) in enumerate(files)]
         for draft, (_, data) in zip(drafts, files, strict=True):
             durable.begin_file(draft, data)
-        parents = {(self.path / name).parent for name, _ in files}
         for parent in parents:
             if not parent.exists():
                 parent.mkdir()
                 durable.sync(self.path)
         for draft in drafts:
             durable.sync(draft)
-        self.require_in_place()
+        self._require_places(parents)
         for draft, (name, _) in zip(drafts, files, strict=True):
             draft.replace(self.path / name)
         for parent in parents:
             durable.sync(parent)
+
+    def _require_places(self, places: Iterable[Path]) -> None:
+        self.require_in_place()
+        for place in places:
+            linked_files.require_own(place)
 
     def _extend(self, name: str, lines: list[bytes]) -> None:
         self.require_in_place()

@@ -14,7 +14,7 @@ import xxhash
 from msgspec import Struct
 
 from lockstep import durable
-from lockstep.client import folder
+from lockstep.client import folder, linked_files
 from lockstep.client.file_errors import own_errors
 from lockstep.errors import LockstepError, check_format
 from lockstep.net.checked_files import copy_head, read_chunks, read_manifest
@@ -245,6 +245,7 @@ def writing(out: Path, step: int, stopped: bool = False) -> Iterator[Writer]:
     One that lacks pieces gets another suffix, and a note that says why.
     """
     path = path_of(out, step, stopped)
+    linked_files.require_own(path.parent)
     draft = folder.draft_for(out, f"{folder.SNAPSHOTS}/{path.name}", "snapshot")
     note, incomplete = path.with_suffix(_LOST), path.with_suffix(_INCOMPLETE)
     file = draft.open("wb")
@@ -259,6 +260,7 @@ def writing(out: Path, step: int, stopped: bool = False) -> Iterator[Writer]:
         if not is_own():
             raise LockstepError(f"{out} was moved or removed while Lockstep wrote to it")
         durable.sync(draft)
+        linked_files.require_own(path.parent)
         if not path.parent.exists():
             path.parent.mkdir()
             durable.sync(out)

@@ -176,12 +176,9 @@ def run_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> Non
         with daemon.claim(state):
             local_data.link(state)
             held.enter_context(local_data.hold(cluster.folders))
-            revoked = Authority(state / "authority").revoked()
-            for folder in {
-                *cluster.folders.glob("node-*/"),
-                *(cluster.folders / n for n in _names(nodes)),
-            }:
-                revocations.plant(folder, revoked)
+            folders = {*cluster.folders.glob("node-*/")}
+            folders.update(cluster.folders / name for name in _names(nodes))
+            revocations.exchange_with_disks(Authority(state / "authority"), folders)
         held.enter_context(cluster)
         access.write(state / ACCESS_FILE, cluster.controllers, cluster.credential.path.read_bytes())
         daemon.watch(state, cluster.check)

@@ -15,12 +15,14 @@ from lockstep.cluster import daemon, revocations
 from lockstep.errors import LockstepError
 from lockstep.net.authority import Authority
 
+_OURS = "/."  # It ends the text of a link that Lockstep has made, and of hardly any other.
+
 
 def link(state: Path) -> None:
     """For whoever has claimed the state folder. Releases before 0.5.0 kept the data inside it."""
     inside, beside = _places(state)
     if inside.is_symlink():
-        if not _is_beside_a_state_folder(target := inside.readlink()):
+        if not (target := _own_target(inside)):
             return  # The operator keeps the data elsewhere.
         if target != beside and not beside.exists():
             raise LockstepError(
@@ -35,7 +37,7 @@ def link(state: Path) -> None:
             raise LockstepError(f"both {inside} and {beside} hold runs: move one of them away")
         inside.rename(beside)
     daemon.make_private(beside)
-    inside.symlink_to(beside)
+    inside.symlink_to(f"{beside}{_OURS}")
     for folder in (beside.parent, state):
         durable.sync(folder)
 
@@ -66,7 +68,7 @@ def erase(state: Path, warn: Callable[[str], None]) -> None:
 def _own_data(state: Path, warn: Callable[[str], None]) -> Path | None:
     """A state folder that was moved away has no say over the data that it has left behind."""
     inside, beside = _places(state)
-    if inside.is_symlink() and _is_beside_a_state_folder(target := inside.readlink()):
+    if target := _own_target(inside):
         if target != beside and not beside.exists() and target.exists():
             warn(f"The runs in {target} are not erased, as {state} was moved or copied from there.")
         return beside
@@ -85,8 +87,9 @@ def _places(state: Path) -> tuple[Path, Path]:
     return state / "nodes", Path(f"{state.resolve()}.nodes")
 
 
-def _is_beside_a_state_folder(target: Path) -> bool:
-    return target.suffix == ".nodes"
+def _own_target(link: Path) -> Path | None:
+    text = os.readlink(link) if link.is_symlink() else ""  # noqa: PTH115 (a Path drops the dot)
+    return Path(text) if text.endswith(f".nodes{_OURS}") else None
 
 
 def _can_be_moved(folder: Path) -> bool:

@@ -25,13 +25,16 @@ def is_pending(authority: Authority, name: str) -> bool:
 
 def exchange(authority: Authority, leader: Leader, known: Collection[str]) -> None:
     """`known` is the leader's list. Either side may have been restored from a backup."""
-    authority.revoke(known)
-    for wish in authority.folder.glob(f"{_WISH}*"):
-        name = wish.name.removeprefix(_WISH)
-        authority.revoke([authority.next_serial(name), earlier_serials(name)])
-        wish.unlink(missing_ok=True)
+    _learn(authority, known)
     for serial in sorted(authority.revoked().difference(known)):
         leader.call(Revoke(serial))
+
+
+def exchange_with_disks(authority: Authority, node_data: Collection[Path]) -> None:
+    """The same for a cluster that is about to start, and has all its nodes on this machine."""
+    _learn(authority, set[str]().union(*map(stored, node_data)))
+    for folder in node_data:
+        plant(folder, authority.revoked())
 
 
 def plant(node_data: Path, serials: Collection[str]) -> None:
@@ -45,6 +48,14 @@ def plant(node_data: Path, serials: Collection[str]) -> None:
 
 def stored(node_data: Path) -> frozenset[str]:
     return _register(node_data).load() or frozenset()
+
+
+def _learn(authority: Authority, known: Collection[str]) -> None:
+    authority.revoke(known)
+    for wish in authority.folder.glob(f"{_WISH}*"):
+        name = wish.name.removeprefix(_WISH)
+        authority.revoke([authority.next_serial(name), earlier_serials(name)])
+        wish.unlink(missing_ok=True)
 
 
 def _register(node_data: Path) -> Register[frozenset[str]]:

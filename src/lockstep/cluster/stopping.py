@@ -57,7 +57,9 @@ def stop(
         _bring_to_rest(state, warn)
     if erase and not launch.slurm:
         _learn_revocations(launch, own, state)
-    awake = [each for each in launch.shares if each in own or each.name not in launch.stopped]
+    # A record from a backup may call a host stopped that has been started since.
+    asleep = set(launch.stopped).difference(launch.cluster.hosts, forgotten.cluster.hosts, running)
+    awake = [each for each in launch.shares if each.name not in asleep]
     missed = forgotten.act(forgotten.shares, "stop")
     if erase and launch.cluster.ledger:
         launch.act(awake, "stop")

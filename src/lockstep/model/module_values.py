@@ -23,7 +23,7 @@ from lockstep.model.imports import import_from, top_of
 from lockstep.model.module_digests import CODE, Holders, Place
 from lockstep.words import few
 
-_Fresh = tuple[dict[Place, bytes], Holders, dict[str, str]]
+_Fresh = tuple[dict[Place, bytes], Holders, variables.Reads]
 _IMPORTS_MAX = 10  # The order of a set of two is the same in all of them once in 500 times.
 _CHILD = (
     "import sys, pickle; sys.path[:], sys.argv[:], *given = pickle.load(sys.stdin.buffer); "
@@ -31,7 +31,7 @@ _CHILD = (
 )
 
 
-def require_as_imported(files: Mapping[str, Path]) -> dict[str, str]:
+def require_as_imported(files: Mapping[str, Path]) -> variables.Reads:
     """For `Imports.files`. Returns the environment variables that their import reads."""
     modules = [name for file in files if (name := _module_of(file)) in sys.modules]
     if not modules:
