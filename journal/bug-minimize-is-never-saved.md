@@ -3,7 +3,8 @@
 - **Found by** the project's own records, which admitted it.
 - **It showed** as one step for a minimisation of any length, which a fault or the end of a batch job began again.
 - **Cause.** Only `run` could pause, and a run's number of steps was fixed.
-- **Fix.** On one node, `minimize` is issued in parts, as `run` is. `sd` and `quickmin` keep all their state in the heap, and `cg` loses only its search direction, which a hook puts back. The results are LAMMPS's to the last bit.
+- **Fix.** On one node, `minimize` is issued in parts, as `run` is. `sd`, `quickmin` and `fire` keep all their state in the heap, and `cg` loses only its search direction, which a hook puts back. The results are LAMMPS's to the last bit.
+  If `fix halt` fires in a part's last iteration, LAMMPS would ignore the next part, so the hook itself begins the iteration that ends the search.
   Short minimisations stay in the step of the next run, so most scripts keep their steps. Progress is counted against the most iterations that the script allows.
-- **Still open.** `fire` and `hftn` keep state on the stack: `fire` would zero its velocities at each pause. They are cut only between commands. A spread script minimises before its run begins, or within one task, and saves nothing meanwhile.
-- **Test.** `tests/lammps_app/test_lammps_minimize.py`, in which `test_fire_is_cut_into_steps` is expected to fail.
+- **Still open.** `hftn` keeps state on the stack, and `fire` with `integrator leapfrog` sets its velocities at each entry, which gave other energies when it was tried. They are cut only between commands. A spread script minimises before its run begins, or within one task, and saves nothing meanwhile.
+- **Test.** `tests/lammps_app/test_lammps_minimize.py`, in which `test_hftn_is_cut_into_steps` is expected to fail.

@@ -16,11 +16,25 @@ SCRIPTS = {
     "cg": ("dump d all atom 7 a.dump; minimize 0 0 35 999", [10, 20, 30, 35]),
     "sd": ("min_style sd; minimize 0 0 30 999", [10, 20, 30]),
     "quickmin": ("min_style quickmin; minimize 0 0 25 999; run 10", [10, 20, 35]),
+    "fire": ("min_style fire; minimize 0 0 45 999; run 10", [10, 20, 30, 40, 55]),
+    "fire, converging": ("min_style fire; min_modify abcfire yes; minimize 1e-5 0 999 999", None),
+    "fire by Verlet": ("min_style fire; min_modify integrator verlet; minimize 0 0 25 99", None),
+    "fire by leaps": ("min_style fire; min_modify integrator leapfrog; minimize 0 0 25 99", [25]),
+    **{
+        f"{style}, halted at {at}, {how}": (
+            f"min_style {style}; variable now equal step; fix h all halt 1 v_now == {at} "
+            f"error {how}; dump d all atom 7 a.dump; minimize 0 0 50 999; run 5",
+            None,
+        )
+        for style, at in (("cg", 20), ("cg", 23), ("fire", 20))
+        for how in ("soft", "continue")
+    },
     "backtrack": ("min_modify line backtrack; minimize 0 0 25 999", None),
     "the box": ("fix b all box/relax aniso 0 vmax 0.001; minimize 0 0 35 999", [10, 20, 30, 35]),
     "after a run": ("run 15; minimize 0 0 25 999", [10, 15, 25, 35, 40]),
     "many short ones": (
-        "min_style fire; variable i loop 5; label a; minimize 0 0 6 99; next i; jump SELF a",
+        "min_style fire; min_modify integrator leapfrog; "
+        "variable i loop 5; label a; minimize 0 0 6 99; next i; jump SELF a",
         [12, 24, 30],
     ),
     "converging": ("minimize 1e-4 0 1000 9999; run 5", None),
@@ -56,8 +70,10 @@ def test_msd_still_counts_from_the_start_of_the_first_run(tmp_path):
     "script",
     [
         "minimize 0 0 50 999; run 10",
-        "min_style fire; variable i loop 5; label a; minimize 0 0 10 99; next i; jump SELF a",
+        "min_style fire; min_modify integrator leapfrog; "
+        "variable i loop 5; label a; minimize 0 0 10 99; next i; jump SELF a",
         "run 20; minimize 0 0 50 999",
+        "variable now equal step; fix h all halt 1 v_now > 40; minimize 0 0 50 999",
     ],
 )
 def test_steps_stops_it(script, tmp_path):
@@ -80,7 +96,7 @@ def test_a_short_one_belongs_to_the_step_of_a_run(tmp_path, monkeypatch):
     assert "minimising" not in result
 
 
-@pytest.mark.xfail(strict=True, reason="These minimisers keep state on the stack.")
-def test_fire_is_cut_into_steps(tmp_path):
-    script = f"{SHAKEN}; min_style fire; minimize 0 0 30 999"
+@pytest.mark.xfail(strict=True, reason="It keeps state on the stack.")
+def test_hftn_is_cut_into_steps(tmp_path):
+    script = f"{SHAKEN}; min_style hftn; minimize 0 0 30 99999"
     assert len([*lockstep.run_inline(comparing.load(tmp_path, script))]) == 3

@@ -28,6 +28,7 @@ from lockstep.apps.lammps.script import (
 COMMANDS_MAX = 1_000_000
 """Between two runs. More is taken for a loop that never ends."""
 _OPTIONS = {"start": r"\+?\d+", "stop": r"\+?\d+", "pre": r"\w+", "post": r"\w+"}
+_FIRE = ("fire", "fire leapfrog")  # The second sets all velocities whenever it is entered.
 _NEXT_TURN, _AFTER_RUN = "# next turn", "# after run"  # In place of commands, in a `Loop`.
 
 
@@ -175,7 +176,11 @@ class Interpreter:
         self.instance.command(" ".join(map(self._passable, words)), amid)
         if words[0] in ("min_style", "clear"):
             self.cursor.min_style = unquoted(words[1]) if words[1:] else "cg"
-        self.cursor.columns.note([unquoted(word) for word in words])
+        plain = [unquoted(word) for word in words]
+        for key, value in itertools.pairwise(plain) if plain[0] == "min_modify" else ():
+            if key == "integrator" and self.cursor.min_style in _FIRE:
+                self.cursor.min_style = _FIRE[value == "leapfrog"]
+        self.cursor.columns.note(plain)
 
     def read(self, name: str) -> list[Line]:
         path = self.instance.files.find(name)

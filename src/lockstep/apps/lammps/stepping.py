@@ -37,7 +37,7 @@ BLOCKS = (*STATE, "outputs", STARTS, "renumbered", "report", *atoms.BLOCKS, "per
 
 _MINIMISING = "minimising"
 _THREADS_GROWTH = 4
-_PAUSING = ("cg", "sd", "quickmin")  # Other minimisers keep state on the stack.
+_PAUSING = ("cg", "sd", "quickmin", "fire")  # Other minimisers keep state on the stack.
 _WITH_FURTHER_FREEDOMS = ("electron", "wavepacket")
 _AHEAD = 2
 _CHECK_EVERY = 100
@@ -143,8 +143,7 @@ class _Live(Interpreter):
     @property
     def can_pause(self) -> bool:
         style, kind = self.cursor.min_style, self.lammps.extract_global("atom_style")
-        has_halt = "fix halt" in self.features  # LAMMPS would ignore the part that cleans up.
-        return style in _PAUSING and kind not in _WITH_FURTHER_FREEDOMS and not has_halt
+        return style in _PAUSING and kind not in _WITH_FURTHER_FREEDOMS
 
     def look(self) -> None:
         lammps, timestep = self.lammps, self.instance.timestep

@@ -73,6 +73,7 @@ _CALLED = {
     "_ZN9LAMMPS_NS6Thermo7computeEi": "thermo_compute",
     "_ZN9LAMMPS_NS6FinishC1EPNS_6LAMMPSE": "construct_finish",
     "lammps_extract_global": "extract_global",
+    "lammps_eval": "evaluate",
 }
 _CONSTRUCT_STREAMS = "_ZNSt8ios_base4InitC1Ev"
 

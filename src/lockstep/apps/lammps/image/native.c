@@ -298,7 +298,7 @@ void hook_thermo_header(void *self) { real_thermo_header(heap->thermo = self); }
 
 void (*real_min_setup)(void *, int), (*real_min_run)(void *, int), (*real_min_cleanup)(void *);
 double *(*real_min_vector)(void *, int), (*real_max_alpha)(void *, double *);
-double (*real_force_norm)(void *);
+double (*real_force_norm)(void *), (*real_evaluate)(void *, const char *);
 int (*real_min_freedoms)(void *);
 static double *kept_direction;
 
@@ -322,6 +322,9 @@ void hook_min_run(void *self, int iterations) {
     on_present_threads(real_min_run, self, part.end - part.begin);
     // One that has converged sets `nsteps`, the next field, to the iterations that it has done.
     if (*(int *)(part.timestep + 1) != iterations) part.is_last = 1;
+    // After `fix halt` LAMMPS would ignore the next part, whose first iteration ends the search.
+    if (!part.is_last && real_evaluate(heap->lammps, "is_timeout()"))
+        on_present_threads(real_min_run, self, 1), part.is_last = 1;
     if (part.prints_thermo) real_thermo_compute(heap->thermo, 1);
 }
 
