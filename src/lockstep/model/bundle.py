@@ -15,6 +15,7 @@ from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import IO, Any
 
+import cloudpickle
 import msgspec
 import xxhash
 
@@ -125,6 +126,7 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
     """What a script or notebook defines goes in by value, and its modules as files."""
     program.check()
     inputs = {name: path for name, path in loading.script_inputs.items() if path.is_file()}
+    cloudpickle.register_pickle_by_value(sys.modules["__main__"])  # It may have another name.
     pickled = io.BytesIO()
     pickler = _Pickler(pickled, inputs)
     try:

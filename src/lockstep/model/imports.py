@@ -13,6 +13,8 @@ from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import CodeType
 
+from lockstep.model.pickling import SCRIPT
+
 APP_PACKAGES = ("lammps", "numba", "numpy")
 """They count as installed wherever they lie: a site's `module load` puts them on `PYTHONPATH`."""
 
@@ -50,7 +52,7 @@ class Imports:
     def add_module(self, name: str, required: bool = True) -> None:
         """An installed module that is not `required` is left out."""
         top = name.partition(".")[0]
-        if name in self._seen or top in ("", "lockstep", "__main__", *sys.builtin_module_names):
+        if name in self._seen or top in ("", "lockstep", *SCRIPT, *sys.builtin_module_names):
             return
         places = _places(name)
         if top in APP_PACKAGES or not any(map(self.is_own, places or _places(top))):

@@ -163,5 +163,5 @@ def _holders() -> Holders:
 
 def _is_installed(space: Mapping[str, Any], is_own: Callable[[Path], bool]) -> bool:
     top, file = str(space.get("__name__")).partition(".")[0], space.get("__file__")
-    is_users = top == "__main__" or (file and is_own(Path(file)))
+    is_users = top in pickling.SCRIPT or (file and is_own(Path(file)))
     return top in ("lockstep", *APP_PACKAGES) or not is_users

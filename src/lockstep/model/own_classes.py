@@ -16,6 +16,7 @@ from typing import Any
 import cloudpickle
 
 from lockstep.errors import LockstepError
+from lockstep.model.pickling import SCRIPT
 from lockstep.model.program import Program
 
 MODULE_NAME = "lockstep_program"
@@ -29,7 +30,7 @@ def load_program(data: bytes) -> Program:
     unpickler = pickle.Unpickler(io.BytesIO(data))
     program: Program = unpickler.load()
     made: Iterable[object] = unpickler.memo.copy().values()
-    classes = {each for each in made if isinstance(each, type) and each.__module__ == "__main__"}
+    classes = {each for each in made if isinstance(each, type) and each.__module__ in SCRIPT}
     names = [each.__name__ for each in classes]
     _of_script.clear()
     _of_script.update({each.__name__: each for each in classes if names.count(each.__name__) == 1})
@@ -72,7 +73,7 @@ def _begin_class(make: Any, copies: list[type], present: dict[int, type], *parts
 def _successor(old: type) -> type | None:
     """The script's class of that name, unless the stored one is one that a task has made."""
     new = _of_script.get(old.__name__)
-    if new is None or new is old or old.__module__ != "__main__":
+    if new is None or new is old or old.__module__ not in SCRIPT:
         return None
     if homes := _homes(old):
         return new if homes <= {old.__name__, *_homes(new)} else None
@@ -91,7 +92,7 @@ def _homes(kind: type) -> set[str]:
 def reduce(value: object) -> tuple[Any, ...] | None:
     """For a pickler of blocks. None unless a class of the value's name came with the program."""
     if not (
-        isinstance(value, type) and value.__module__ == "__main__" and value.__name__ in _of_script
+        isinstance(value, type) and value.__module__ in SCRIPT and value.__name__ in _of_script
     ):
         return None
     if _of_script[value.__name__] is value:

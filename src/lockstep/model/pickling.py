@@ -11,6 +11,9 @@ from typing import Any
 
 import cloudpickle
 
+SCRIPT = ("__main__", "__mp_main__")
+"""A script's module, also in a process that `multiprocessing` has spawned."""
+
 _PLAIN = b"!"
 _CACHED = type(functools.cache(id))  # It pickles by its name, even where that leads nowhere.
 _OWN, *_OTHERS = cloudpickle.Pickler.dispatch_table.maps
@@ -37,7 +40,7 @@ def _has_name(value: Any) -> bool:
     found = sys.modules.get(value.__module__)
     for part in getattr(value, "__qualname__", "").split("."):
         found = getattr(found, part, None)
-    return found is value and value.__module__ != "__main__"
+    return found is value and value.__module__ not in SCRIPT
 
 
 class NamingPickler(cloudpickle.Pickler):  # type: ignore[misc]

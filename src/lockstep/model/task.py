@@ -9,6 +9,7 @@ from typing import Any, overload
 from lockstep.errors import ProgramError
 from lockstep.model import builder, numbering
 from lockstep.model.builder import Block
+from lockstep.model.pickling import SCRIPT
 
 
 class Task:
@@ -59,7 +60,7 @@ class Task:
         name = getattr(self, "__qualname__", "")
         importable = getattr(sys.modules.get(self.__module__), name, None) is self
         in_call = builder.active is not None
-        if importable and (in_call or self.__module__ != "__main__"):
+        if importable and (in_call or self.__module__ not in SCRIPT):
             return name
         if in_call and self._key is not None:
             return numbering.reduce(self._key)

@@ -48,12 +48,14 @@ def noting_reads() -> Iterator[Reads]:
 
         def __setitem__(self, name: str, value: str) -> None:
             assigned.add(name)
+            if sys._getframe(1).f_code.co_name == "update" and given.get(name) == value:
+                assigned.remove(name)  # A copy is being put back.
             super().__setitem__(name, value)
 
         def __getitem__(self, name: str) -> Any:
             frame = sys._getframe(1)
             is_copy = (frame.f_code, frame.f_lasti) == self.copier
-            is_copy |= frame.f_code.co_name == "__iter__"
+            is_copy |= frame.f_code.co_name in ("__iter__", "popitem")  # As in `clear`.
             while frame.f_back and frame.f_globals.get("__name__") in _PASSING_ON:
                 frame = frame.f_back
             is_ours = frame.f_globals.get("__name__", "").partition(".")[0] == "lockstep"
