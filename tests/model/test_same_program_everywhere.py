@@ -178,3 +178,15 @@ def test_a_record_array_names_numpys_class(tmp_path):
         "print(b'cloudpickle' in bytes(parts[0]))"
     )
     assert python(tmp_path, "-c", code) == "False\n"
+
+
+def test_an_inline_run_ends_quietly_although_a_task_has_kept_an_array(tmp_path):
+    (tmp_path / "main.py").write_text(
+        "import lockstep\nKEPT = []\n"
+        "keep = lockstep.task(lambda: KEPT.append(lockstep.empty(300_000)))\n"
+        "simulate = lambda step: step.save('x', keep())\n"
+        "program = lockstep.Program(simulate=simulate, analyse=id, partitions=1, steps=1)\n"
+    )
+    command = [sys.executable, "-m", "lockstep", "run", "main.py", "--inline"]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True)
+    assert "Error" not in done.stderr

@@ -10,6 +10,7 @@ cdef enum:
 
 cdef bytes CANARY = xxh3_128_digest(b"canary") * (PAGE // 16)
 cdef list free_sites = []  # A heap.
+cdef object add_to_heap = heappush  # At exit, the module's names go before a kept array does.
 cdef size_t site_count = 0
 
 
@@ -30,7 +31,7 @@ cdef class Site:
 
     def __dealloc__(self):
         if free_sites is not None:
-            heappush(free_sites, self.number)
+            add_to_heap(free_sites, self.number)
 
 
 @cython.final
