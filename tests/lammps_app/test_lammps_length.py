@@ -23,6 +23,16 @@ TIMESTEPS = {
     f"{LONGER}; minimize 0 0 5 50": [10, 20, 30, 45],
     'run 10; if "$(temp) < 0.99" then "jump SELF end"; run 30; label end': [10],
     "run 10; run $(10+20*(temp<0.99))": [10, 20, 30, 40],
+    "run 10; run $(10 + 20 * (temp < 0.99))": [10, 20, 30, 40],
+    "run 10; run $(30 - 20 * (temp < 0.99)); write_data end.data": [10, 20],
+    'label a; run 10; if "$(2 * temp) > 1.98" then "jump SELF a"': [10],
+    "variable n equal 10+20*(v_t<0.99); variable t equal temp; run 10; run $n": [10, 20, 30, 40],
+    "variable t equal 10+20*(temp<0.99); variable n format t %.0f; run 10; run $n": [
+        *(10, 20, 30, 40)
+    ],
+    'run 10; print "run $(10+20*(temp<0.99))" file more.in; include more.in': [10, 20, 30, 40],
+    'label a; run 10; print "variable t equal $(temp)" file t.in; include t.in; '
+    'if "$t > 0.99" then "jump SELF a"; write_data end.data': [10],
     "run 10; variable i loop $(1+2*(temp<0.99)); label a; run 5; next i; jump SELF a": [
         *(10, 15, 20, 25)
     ],

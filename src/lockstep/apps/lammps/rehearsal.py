@@ -13,7 +13,7 @@ from msgspec import Struct, field
 
 from lockstep import ProgramError
 from lockstep.apps.lammps import atoms, children, commands, image, interpreter, outputs, per_atom
-from lockstep.apps.lammps.file_names import FileNames
+from lockstep.apps.lammps.file_names import FileNames, Patterns
 from lockstep.apps.lammps.inputs import Inputs
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.result_dependence import Foresight
@@ -133,6 +133,7 @@ class _Rehearsal(Interpreter):
         super().__init__(instance, Cursor([]), request.allowed)
         self._request, self._survey, self._foresight = request, survey, Foresight(True)
         self._scripts: dict[str, list[Line]] = {}
+        self._is_printed: dict[str, bool] = {}  # By the script itself, for each of those.
         self._restarts: dict[int, tuple[int, list[str]]] = {}  # By the number of their names.
         self._read = survey.names.read()
         self._line = Line(request.script, 1, "")
@@ -165,6 +166,9 @@ class _Rehearsal(Interpreter):
 
     def read(self, name: str) -> list[Line]:
         self._scripts[name] = super().read(name)
+        if self._has_skipped and name not in self._is_printed:
+            lines = self._survey.names.printed(Patterns([image.plain_name(name)]))
+            self._is_printed[name] = any(lines)
         return self._scripts[name]
 
     def interpret(self, line: Line) -> None:
@@ -174,7 +178,9 @@ class _Rehearsal(Interpreter):
             return None
         if words[0] == "next":
             self._turns.clear()
-        depends = self._foresight.depends_on_results(line.text)
+        depends = self._foresight.depends_on_results(
+            line.text, self._is_printed.get(line.file, False)
+        )
         is_doubtful = self._doubt.depends_on_results(line.text)
         if not self._has_skipped:
             return super().interpret(line)

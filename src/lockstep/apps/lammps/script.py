@@ -9,6 +9,14 @@ from typing import NamedTuple
 QUOTED = r'""".*?"""|"[^"]*"|\'[^\']*\''
 _WORD = re.compile(rf"{QUOTED}|\S+", re.DOTALL)
 _BEFORE_COMMENT = re.compile(rf"(?:{QUOTED}|[^#])*", re.DOTALL)
+_DOLLAR = r"\$(?:\{(?P<long>[^}]*)\}|(?P<short>[^({])|\()"
+
+
+class Substitution(NamedTuple):
+    start: int
+    end: int
+    formula: str
+    format: str
 
 
 class Line(NamedTuple):
@@ -64,6 +72,21 @@ def commands_in(text: str) -> Iterator[list[str]]:
     yield from filter(None, [words])
     for each in inner:
         yield from commands_in(without_comment(each))
+
+
+def substitutions(text: str, in_quotes: bool) -> Iterator[Substitution]:
+    """Each `$x`, `${name}` and `$(formula:format)`. Only some commands look within quotes."""
+    pattern = re.compile(_DOLLAR if in_quotes else f"{QUOTED}|{_DOLLAR}", re.DOTALL)
+    end = 0
+    while match := pattern.search(text, end):
+        start, end = match.span()
+        if name := match["long"] or match["short"]:
+            yield Substitution(start, end, f"v_{name}", "%.15g")
+        elif match[0] == "$(":
+            while text.count("(", start, end) > text.count(")", start, end) and end < len(text):
+                end += 1
+            formula, _, given = text[start + 2 : end - 1].partition(":")
+            yield Substitution(start, end, formula, given or "%.20g")
 
 
 def unquoted(word: str) -> str:

@@ -3,14 +3,12 @@
 import ast
 import math
 import operator
-import re
 from collections.abc import Callable, Iterator, Mapping
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
 from lockstep import ProgramError
-from lockstep.apps.lammps.script import QUOTED
 from lockstep.apps.lammps.spread.plan import Formula
 
 AFTER = "after"
@@ -62,18 +60,10 @@ _OPERATORS: dict[str, Any] = {
     "!=": np.not_equal,
     **_FUNCTIONS,
 }
-_DOLLAR = r"\$(?:\{(?P<long>[^}]*)\}|(?P<short>[^({])|\()"
 
 
 class Unknown(Exception):
     """Names what `md` does not compute."""
-
-
-class Substitution(NamedTuple):
-    start: int
-    end: int
-    formula: str
-    format: str
 
 
 def parse(text: str, lookup: Lookup) -> Formula:
@@ -156,18 +146,3 @@ def parts(formula: Formula) -> Iterator[Formula]:
 
 def names_in(*formulas: Formula) -> set[str]:
     return {part for each in formulas for part in parts(each) if isinstance(part, str)}
-
-
-def substitutions(text: str, in_quotes: bool) -> Iterator[Substitution]:
-    """Each `$x`, `${name}` and `$(formula:format)`. Only some commands look within quotes."""
-    pattern = re.compile(_DOLLAR if in_quotes else f"{QUOTED}|{_DOLLAR}", re.DOTALL)
-    end = 0
-    while match := pattern.search(text, end):
-        start, end = match.span()
-        if name := match["long"] or match["short"]:
-            yield Substitution(start, end, f"v_{name}", "%.15g")
-        elif match[0] == "$(":
-            while text.count("(", start, end) > text.count(")", start, end) and end < len(text):
-                end += 1
-            formula, _, given = text[start + 2 : end - 1].partition(":")
-            yield Substitution(start, end, formula, given or "%.20g")

@@ -5,7 +5,14 @@ import re
 from typing import Any
 
 from lockstep.apps.lammps.interpreter import Interpreter
-from lockstep.apps.lammps.script import Line, command_of, unquoted, words_of
+from lockstep.apps.lammps.script import (
+    Line,
+    Substitution,
+    command_of,
+    substitutions,
+    unquoted,
+    words_of,
+)
 from lockstep.apps.lammps.spread import (
     definitions,
     fixes,
@@ -92,7 +99,7 @@ class Gap:
             raise Unfit("md cannot read back a file that has results")
         if words[0] == "if":  # Its branches come later, as lines of their own.
             text = " ".join(words[at + 1] for at, w in enumerate(words[:-1]) if w in ("if", "elif"))
-        found = formulas.substitutions(text, in_quotes=words[0] in ("if", "print"))
+        found = substitutions(text, in_quotes=words[0] in ("if", "print"))
         if not (taken := [each for each in found if not vocabulary.is_foreseen(each.formula)]):
             return False
         is_variable = words[0] == "variable" and words[2:3] == ["equal"] and "$" not in words[1]
@@ -119,7 +126,7 @@ class Gap:
         return True
 
     def _with_results(
-        self, line: Line, taken: list[formulas.Substitution], is_variable: bool
+        self, line: Line, taken: list[Substitution], is_variable: bool
     ) -> tuple[Probe, str]:
         vocabulary, text, probe = self._defined.vocabulary, line.text, Probe(line, {})
         if not is_variable and "$" in "".join(words_of(text)[2:]):

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from lockstep.apps.lammps.image import local_name
-from lockstep.apps.lammps.script import Line
+from lockstep.apps.lammps.script import Line, substitutions
 from lockstep.apps.lammps.spread import formulas
 from lockstep.apps.lammps.spread.atom_files import WHOLE
 from lockstep.apps.lammps.spread.fixes import YES, Fix, Unfit, keywords, number, options
@@ -259,7 +259,7 @@ def printed(
     """What it writes, and the formulas in that, by the script's words for them."""
     (every, text, *rest), found = fix.arguments, {}
     given = dict(keywords(rest, dict.fromkeys(("file", "append", "screen", "title"), 1)))
-    for start, end, formula, form in [*formulas.substitutions(text, in_quotes=True)][::-1]:
+    for start, end, formula, form in [*substitutions(text, in_quotes=True)][::-1]:
         if text[start + 1] != "(" and formula[2:] not in vocabulary.variables:  # A constant.
             value = vocabulary.lammps.expand(text[start:end])
         else:
