@@ -95,6 +95,8 @@ LOOPS = {
     "fixes that miss their set-up": "fix 2 all setforce 0 NULL NULL; fix 3 all langevin 1 2 1 7; "
     f'run 45 every 15 "run 3" {ADD}; run 5',
     "no set-up after a minimisation": f'run 45 pre no every 15 "minimize 0 0 4 99" {ADD}',
+    "runs that begin amid an average of chunks": "compute c all chunk/atom bin/1d x lower 2; "
+    "fix 2 all ave/chunk 5 2 20 c vx file a.txt; run 15; run 20; run 20",
     "comments": 'run 30 every 15 "# next turn" ""; if "1" then "# nothing" "run 5 # more"',
     "a quoted label": 'run 12; jump SELF "b"; run 7; label "b"; run 15',
     "the shorter list": "variable a index 1 2 3; variable b index 4 5; label t; run 11; next a b; "

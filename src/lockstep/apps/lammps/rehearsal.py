@@ -32,8 +32,9 @@ _IN_RESTARTS = ("atom", "pair", "bond", "angle", "dihedral", "improper")  # Styl
 _NO_FILE = "Cannot open|[Ff]ile .* does not exist|no restart file"
 _WRONG_NAME = "Unknown|Unrecognized|Could not find|not exist"
 _MISTAKE = (
-    f"{_WRONG_NAME}|Illegal|Expected|Incorrect|Invalid|Cannot use|[Mm]ust |requires|compatible|"
-    "not set|missing argument|syntax"
+    f"{_WRONG_NAME}|Illegal|Expected|Incorrect|Invalid|Cannot use|[Mm]ust |requires|"
+    "not set|missing argument|syntax|"
+    "compatible(?! ways)"  # A fix that has skipped samples still holds its lock on the chunks.
 )
 """In LAMMPS's messages: the script is wrong whatever its results, or wherever its atoms are."""
 _FLOW = ("if", "jump", "include")
