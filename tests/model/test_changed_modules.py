@@ -43,9 +43,9 @@ except lockstep.ProgramError as error:
 """
 
 
-def refusal(folder, change):
+def refusal(folder, change, params=PARAMS):
     (lib := folder / "lib").mkdir()
-    (lib / "params.py").write_text(PARAMS)
+    (lib / "params.py").write_text(params)
     (lib / "registry.py").write_text("ALL = {}")
     for name in "one", "other":
         (lib / f"{name}.py").write_text("import registry; registry.ALL[__name__] = 1")
@@ -83,3 +83,19 @@ def test_a_module_that_has_only_been_used_is_not_refused(tmp_path):
         "params.LAW.rvs(3), params.LAW.pdf(0), params.NORM.cdf(1), params.CURVE(0.5)"
     )
     assert not refusal(tmp_path, use).strip()
+
+
+def test_the_check_leaves_the_files_alone_that_an_import_writes_or_removes(tmp_path):
+    params = (
+        "import logging, os, pathlib, shutil, tempfile, numpy as np\n"
+        "shutil.rmtree('old', ignore_errors=True); os.makedirs('old', exist_ok=True)\n"
+        "TABLE, LOG = open('table', 'w', buffering=1), logging.FileHandler('log', 'w')\n"
+        "pathlib.Path(__file__).with_name('note').write_text('')\n"
+        "os.close(os.open('raw', os.O_WRONLY | os.O_CREAT | os.O_TRUNC))\n"
+        "with tempfile.TemporaryFile() as file: np.save(file, [1]), np.save('grid', [2])\n"
+        "RATE = int(np.load('grid.npy')[0])"
+    )
+    names = ["table", "log", "lib/note", "raw", "old/result", "grid.npy"]
+    use = f"params.RATE = 5\nfor name in {names}: pathlib.Path(name).write_text('kept')"
+    assert refusal(tmp_path, use, params).startswith("params.RATE changed")
+    assert [(tmp_path / name).read_text() for name in names] == ["kept"] * len(names)

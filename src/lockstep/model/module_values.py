@@ -17,7 +17,7 @@ from pathlib import Path
 from types import CodeType
 
 from lockstep.errors import ProgramError
-from lockstep.model import loading, module_digests, variables
+from lockstep.model import dry_run, loading, module_digests, variables
 from lockstep.model.afresh import SourceLoader
 from lockstep.model.imports import import_from, top_of
 from lockstep.model.module_digests import CODE, Holders, Place
@@ -100,6 +100,7 @@ def _import_afresh(
     # As on a node: inputs are found from any working directory, and no module can start a run.
     loading.origin.inputs, loading.under_way = inputs, True
     import_from(folders)
+    dry_run.divert_writes(answer.parent)
     cached = SourceFileLoader.get_code
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
