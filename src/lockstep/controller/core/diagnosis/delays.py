@@ -43,7 +43,7 @@ def long_task(record: RunRecord, accounts: Accounts, nodes: Nodes, now: float) -
 def held_cores(record: RunRecord, accounts: Accounts, nodes: Nodes) -> str:
     """Another run's task on a core that this run was granted, and has a task ready for."""
     for name, node in nodes.items():
-        others = [task for task in node.report.long_tasks if task.run != record.id]
+        others = [task for task in node.report.long_tasks if task.cores and task.run != record.id]
         meter, split = accounts.meters.get(name), accounts.splits.get(name)
         if others and meter and any(gauge.ready for gauge in meter.gauges):
             held = sum(task.cores for task in others)
