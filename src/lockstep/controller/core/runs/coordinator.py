@@ -24,7 +24,7 @@ from lockstep.controller.core.recovery.round import InventoryRound, describe
 from lockstep.controller.core.recovery.suspension import Suspension
 from lockstep.controller.core.repair import retention
 from lockstep.controller.core.repair.stopped_runs import Repairer
-from lockstep.controller.core.runs import edits, invariants
+from lockstep.controller.core.runs import crews, edits, invariants
 from lockstep.controller.core.runs.broadcast import Broadcaster
 from lockstep.controller.core.runs.setbacks import Setbacks
 from lockstep.controller.core.runs.stalls import StallWatch
@@ -307,29 +307,19 @@ class Coordinator:
         record = structs.replace(
             self._next_generation(record), phase=Phase.RECOVERING, quiescent=record.at_rest
         )
-        return self.planner.amend(record, finishing={}, **self._crew_changes(record))
-
-    def _crew_up(self) -> tuple[str, ...]:
-        return tuple(name for name in self.crew if name in self._roster.up)
-
-    def _follow_roster(self, record: RunRecord) -> RunRecord:
-        same = self._crew_up() == record.plan.crew
-        return self.planner.amend(record, **({} if same else self._crew_changes(record)))
-
-    def _crew_changes(self, record: RunRecord) -> dict[str, tuple[str, ...]]:
-        plan, crew = record.plan, self._crew_up()
-        # A node that leaves for a drain may be cut off too, and is then owed its seat.
-        draining = self._roster.draining if plan.layouts else ()
-        lost = (name for name in plan.crew if name not in self._roster.up or name in draining)
-        return {"crew": crew, "away": tuple(sorted({*plan.away, *lost}.difference(crew)))}
+        return self.planner.amend(
+            record, finishing={}, **crews.changes(record, self.crew, self._roster)
+        )
 
     def _recover(self, record: RunRecord, now: float) -> RunRecord:
-        roster, crew = self._roster, self._crew_up()
+        roster, crew = self._roster, crews.present(self.crew, self._roster)
         if self._generation.inherited:  # It may have run already, if the ledger was put back.
             return self._recovering(record)
         if self._checked != roster.changes or crew != record.plan.crew:
             self._checked = roster.changes
-            if (followed := self._follow_roster(record)) is not record:
+            if (
+                followed := crews.follow(record, self.crew, self._roster, self.planner)
+            ) is not record:
                 return followed
         inquiry = self._generation.inquiry
         found = inquiry.conclude(record, self.audience.nodes, now)
@@ -338,7 +328,7 @@ class Coordinator:
             for name in inquiry.awaited:
                 roster.swap_ends(name)
             return inquiry.fail(record, found) if inquiry.hopeless else record
-        self.waiting = self._unready(crew)
+        self.waiting = crews.unready(crew, self.accounts)
         if self.waiting:
             return record
         if not self.accounts.admitted:
@@ -356,15 +346,6 @@ class Coordinator:
         record = structs.replace(record, phase=Phase.RUNNING, saving=not record.live)
         return self.suspension.withhold_credit(record, now)
 
-    def _unready(self, crew: Sequence[str]) -> str:
-        if not crew:
-            return "waiting for a node with cores"
-        loading = [] if self.accounts.admitted else [n for n in crew if not self._loaded(n)]
-        return f"loading the program on {few(loading)}" if loading else ""
-
-    def _loaded(self, node: str) -> bool:
-        return node in self.accounts.meters and self.accounts.meters[node].loaded
-
     def _run(self, record: RunRecord, now: float) -> RunRecord:
         if ended := self._end_if_done(record):
             return ended
@@ -381,8 +362,8 @@ class Coordinator:
             self._generation.followed = self.crew
             if self._roster.draining.intersection(record.keepers):
                 record = self.planner.with_keepers(record, record.plan.crew)
-            record = self._follow_roster(record)
-        record = self._let_finish(record)
+            record = crews.follow(record, self.crew, self._roster, self.planner)
+        record = crews.let_finish(self.record, record, self._roster, self.accounts, self.planner)
         try:
             record = self._advance(record, now)
         except Mismatch as mismatch:
@@ -391,22 +372,6 @@ class Coordinator:
         if ended := self._end_if_done(record):
             self.accounts.close(now)
         return ended or record
-
-    def _let_finish(self, record: RunRecord) -> RunRecord:
-        """A node that leaves the crew keeps its program until the tasks that it has are done."""
-        plan, old = record.plan, self.record.plan
-
-        def is_busy(name: str, revision: int, step: int) -> bool:
-            if name in plan.crew or name not in self._roster.up or record.published >= step:
-                return False
-            meter = self.accounts.meters.get(name)
-            informed = meter is not None and meter.revision >= revision
-            return not (meter and informed) or any(g.running or g.ready for g in meter.gauges)
-
-        left = () if plan.crew is old.crew else set(old.crew).difference(plan.crew)
-        leaving = dict.fromkeys(sorted(left), (record.revision + 1, record.last_credited))
-        busy = {name: at for name, at in (plan.finishing | leaving).items() if is_busy(name, *at)}
-        return record if busy == plan.finishing else self.planner.amend(record, finishing=busy)
 
     def _loss(self, record: RunRecord, now: float) -> str:
         for name in sorted(record.plan.holders.union(record.writes_to)):
@@ -441,7 +406,11 @@ class Coordinator:
 
     def _place(self, record: RunRecord) -> RunRecord:
         up, plan = self._roster.up, record.plan
-        ready = [n for n in plan.crew if n in up and (self._loaded(n) or n in plan.owners)]
+        ready = [
+            n
+            for n in plan.crew
+            if n in up and (crews.has_loaded(n, self.accounts) or n in plan.owners)
+        ]
         # A new leader plans only once it has heard from every holder.
         placed = self.planner.after_progress(
             self.record, record, ready if self._checked >= 0 else []

@@ -1,0 +1,61 @@
+"""Keeps a plan's crew in step with the one that the queue wants, and with the nodes that are up."""
+
+from collections.abc import Sequence
+
+from lockstep.controller.core.membership.nodes import Membership
+from lockstep.controller.core.metrics.totals import Accounts
+from lockstep.controller.core.placement.planner import Planner
+from lockstep.protocol.record import RunRecord
+from lockstep.words import few
+
+
+def present(wanted: Sequence[str], roster: Membership) -> tuple[str, ...]:
+    return tuple(name for name in wanted if name in roster.up)
+
+
+def follow(
+    record: RunRecord, wanted: Sequence[str], roster: Membership, planner: Planner
+) -> RunRecord:
+    same = present(wanted, roster) == record.plan.crew
+    return planner.amend(record, **({} if same else changes(record, wanted, roster)))
+
+
+def changes(
+    record: RunRecord, wanted: Sequence[str], roster: Membership
+) -> dict[str, tuple[str, ...]]:
+    plan, crew = record.plan, present(wanted, roster)
+    # A node that leaves for a drain may be cut off too, and is then owed its seat.
+    draining = roster.draining if plan.layouts else ()
+    lost = (name for name in plan.crew if name not in roster.up or name in draining)
+    return {"crew": crew, "away": tuple(sorted({*plan.away, *lost}.difference(crew)))}
+
+
+def unready(crew: Sequence[str], accounts: Accounts) -> str:
+    """Why an attempt cannot begin on these nodes yet, if so."""
+    if not crew:
+        return "waiting for a node with cores"
+    loading = [] if accounts.admitted else [n for n in crew if not has_loaded(n, accounts)]
+    return f"loading the program on {few(loading)}" if loading else ""
+
+
+def has_loaded(node: str, accounts: Accounts) -> bool:
+    return node in accounts.meters and accounts.meters[node].loaded
+
+
+def let_finish(
+    before: RunRecord, record: RunRecord, roster: Membership, accounts: Accounts, planner: Planner
+) -> RunRecord:
+    """A node that leaves the crew keeps its program until the tasks that it has are done."""
+    plan, old = record.plan, before.plan
+
+    def is_busy(name: str, revision: int, step: int) -> bool:
+        if name in plan.crew or name not in roster.up or record.published >= step:
+            return False
+        meter = accounts.meters.get(name)
+        informed = meter is not None and meter.revision >= revision
+        return not (meter and informed) or any(g.running or g.ready for g in meter.gauges)
+
+    left = () if plan.crew is old.crew else set(old.crew).difference(plan.crew)
+    leaving = dict.fromkeys(sorted(left), (record.revision + 1, record.last_credited))
+    busy = {name: at for name, at in (plan.finishing | leaving).items() if is_busy(name, *at)}
+    return record if busy == plan.finishing else planner.amend(record, finishing=busy)
