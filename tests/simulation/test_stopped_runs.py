@@ -183,3 +183,21 @@ def test_the_status_never_calls_a_run_whole_that_is_not(stop, also):
             reason = summary.reason(leader.docket.runs[RUN], leader.roster, story.clock.now)
             silent += [round(story.clock.now, 2)] * (not reason)
     assert not silent, f"no word for {len(silent) * 0.05:.2f} s, from {silent[0]} to {silent[-1]}"
+
+
+def test_nodes_that_restart_in_turn_do_not_put_off_the_copies_of_a_dead_one():
+    story = Story(nodes=6).reach(4)
+    story.owners[RUN].alive = False
+    story.spawn(story.request(client.Cancel(RUN)))
+    story.wait(2)
+    dead = story.holders()[0]
+    layout = story.record.plan.layouts[-1]
+    pairs = [set(layout.holders(each)) for each in range(6)]
+    apart = [h for h in story.hosts if not any({h.name, dead.name} <= pair for pair in pairs)]
+    first = apart[0]
+    second = next(h for h in apart if not any({h.name, first.name} <= pair for pair in pairs))
+    dead.stop()
+    for turn in range(12):
+        story.spawn(faults.kill_node(story, 4.5, (first, second)[turn % 2]), 2.4 * turn + 0.01)
+    story.wait(25)
+    assert dead.name not in story.record.plan.holders

@@ -144,8 +144,10 @@ class Repairer:
                 self._round = None
 
     def _may_return(self, names: Iterable[str], now: float) -> bool:
+        """The longest absence counts, or nodes that go in turn would put off all repair."""
         absent = (name for name in names if name not in self._roster.up)
-        return any(self._roster.absent_s(name, now) < GRACE_S for name in absent)
+        longest_s = max((self._roster.absent_s(name, now) for name in absent), default=GRACE_S)
+        return longest_s < GRACE_S
 
     def _tend_keepers(self, record: RunRecord, now: float) -> RunRecord:
         roster, planner = self._roster, self._planner

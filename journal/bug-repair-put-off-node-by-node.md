@@ -1,0 +1,7 @@
+# Nodes that went in turn put off a stopped run's repair
+
+- **Found by** a model reader of the controller.
+- **It showed** in the simulation. While one of a run's nodes went every 3 s, a dead node's copies were not made again for over 30 s. The search for a cancelled run's saved steps waits on the same condition.
+- **Cause.** The leader waited while any absent node had been away for under 5 s, so each one renewed the wait for all.
+- **Fix.** The longest absence counts. A node that is away only for a moment can so lose its copies to another, if a second one has been gone for long.
+- **Test.** `test_nodes_that_restart_in_turn_do_not_put_off_the_copies_of_a_dead_one`.
