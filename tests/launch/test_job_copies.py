@@ -309,6 +309,30 @@ def test_a_host_that_once_failed_gives_the_run_no_second_history(site, monkeypat
     assert [json.loads(line)["state"] for line in batch.lines()[: len(states)]] == states
 
 
+@pytest.mark.skipif(len(usable_cpus()) < 3, reason="needs three cores")
+def test_a_host_that_failed_when_no_job_watched_is_known_to_be_behind(site, monkeypatch):
+    """Nothing marks it as the first host, and of the two that went on, one has lost its disk."""
+    batch = Batch(site, partitions=1)
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
+    process = begin(batch, 100_000, "--checkpoint-every=1000")
+    eventually(lambda: batch.lines() or process.poll() is not None, 240)
+    [run] = connect(next(site.glob("my out.jobs/*/access.pem"))).runs()
+    failed = run.status().record.plan.layouts[-1].holders(0)[0]
+    kill([psutil.Process(process.pid)])
+    kill_host(site, failed, slurm_knows=False)
+    published = run.status().record.published
+    eventually(lambda: run.status().record.published > published + 8, 240)
+    kill(processes_in(site))
+    (site / f"{failed}-is-down").unlink()
+    emptied = min({"n1", "n2", "n3"} - {failed})
+    shutil.rmtree(next(batch.data.glob(f"*/{emptied}")))
+
+    monkeypatch.setenv("SLURM_JOB_NODELIST", f"{failed},{emptied}")
+    before = batch.lines()
+    assert begin(batch, published + 20, restarts=1).wait(240) == 1, batch.said()
+    assert "the copies are out of date" in batch.said() and batch.lines() == before
+
+
 def test_a_takeover_leaves_alone_another_jobs_folder_of_the_same_name(site, monkeypatch):
     """Slurm uses its ids again."""
     ours, theirs = Batch(site), Batch(site)

@@ -14,10 +14,11 @@ import msgspec
 from lockstep.cli.live import LiveLine
 from lockstep.cli.options import changed_inputs_option, cluster_option
 from lockstep.client import access
-from lockstep.cluster import admin, allocation, host, launch, probe, sentinel
+from lockstep.cluster import admin, allocation, attempts, host, launch, probe, sentinel
 from lockstep.cluster.hosts import read_cluster_file, read_share
 from lockstep.cluster.slurm import use_own_ids
 from lockstep.cluster.supervisor import lockstep_command
+from lockstep.net.credentials import Role
 from lockstep.protocol.client import ClusterStatus
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -229,7 +230,8 @@ def watch(first_host: str, any_hosts: bool) -> None:
     type=click.Choice(_HOST_ACTIONS),
 )
 @click.argument("share", type=click.File("rb"))
-def one_host(action: str, share: BinaryIO) -> None:
+@click.option("--note-attempts", "state", type=click.Path(path_type=Path), hidden=True)
+def one_host(action: str, share: BinaryIO, state: Path | None) -> None:
     """Act on this host's SHARE of a cluster, a file from `cluster prepare`.
 
     \b
@@ -248,6 +250,8 @@ def one_host(action: str, share: BinaryIO) -> None:
         click.echo(msgspec.json.encode(probe.answer(probe.read(share.read()))))
         return
     own = read_share(share.read())
+    if state and Role.CONTROLLER in own.credentials:
+        attempts.keep_noting(state)
     if action == "examine":
         from lockstep.cluster.doctor import examine_share
 

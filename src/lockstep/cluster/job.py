@@ -129,7 +129,7 @@ class Job:
         if elsewhere and elsewhere.may_have_gone_on and not has_lines and elsewhere.ask_slurm():
             return False
         if hosts.holders and (has_lines or not (elsewhere and elsewhere.may_have_gone_on_unseen)):
-            hosts = self._take_over(unfinished, packed, hosts, path / "takeover", earlier)
+            hosts = self._take_over(unfinished, packed, hosts, path / starts.TAKEOVER, earlier)
         last = snapshots.path_of(self.out, continuing.steps_of(self.out, packed) - 1)
         lacks_last = packed.spec().keep_last and not last.exists()
         lacks_results = earlier and earlier.note.holders and folder.read_gaps(self.out)
@@ -168,7 +168,7 @@ class Job:
         on_claim: Callable[[], None],
     ) -> RunRecord:
         """`on_claim` is called once the folder is the new run's, which ends the one before."""
-        step, erase = Step(state.path, self.ending.ask), True
+        step, erase = Step(state.path, self.ending.ask, is_jobs=True), True
         try:
             status = launch.start_step(hosts.cluster, step, self.say)
             self.announce(status, state.path)
@@ -234,7 +234,7 @@ class Job:
             continuing.require_same_inputs(before, packed.manifest)
         self.say(f"The job takes over the copies of run {id} on {few(list(hosts.holders))}.")
         cluster = hosts.on_left_data()
-        step, erase = Step(state, self.ending.ask), False
+        step, erase = Step(state, self.ending.ask, is_jobs=True), False
         holders = set(earlier.note.holders if earlier else ())
         hold = earlier.hold if earlier else lambda _: None
         try:

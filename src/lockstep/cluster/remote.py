@@ -65,10 +65,10 @@ def begin_on(name: str, arguments: list[str], log: Path) -> subprocess.Popen[byt
 
 
 def begin_slurm_step(
-    python: str, names: list[str], shares: Path, log: Path
+    python: str, names: list[str], shares: Path, log: Path, options: list[str]
 ) -> subprocess.Popen[bytes]:
     """One step holds all hosts, and stays: Slurm ends whatever a step leaves behind."""
-    command = [*lockstep_command(python), "cluster", "host", "run"]
+    command = [*lockstep_command(python), "cluster", "host", "run", *options]
     script = f'exec {shlex.join(command)} {shlex.quote(str(shares))}/"$SLURMD_NODENAME".json'
     outlast_a_host = ["--no-kill", "--kill-on-bad-exit=0", "--wait=0"]
     # Under OOMKillStep, one worker's death would end every host. Only a new srun has the option.

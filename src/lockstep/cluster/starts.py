@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from lockstep import durable
-from lockstep.cluster import launch_record
+from lockstep.cluster import attempts, launch_record
 from lockstep.cluster.hosts import Share, read_share
 from lockstep.cluster.left_data import LeftData
 from lockstep.errors import LockstepError, check_format
@@ -20,6 +20,7 @@ from lockstep.protocol.record import RunRecord
 
 NOTE_FORMAT = 1
 SAVED_FORMAT = 1
+TAKEOVER = "takeover"
 _NOTE = "job.json"
 _SAVED = "saved.json"
 
@@ -68,11 +69,17 @@ class State:
         self.change(holders=tuple(sorted(holders)))
 
     def seen(self) -> Seen:
+        """With the attempts that only the hosts have seen, also in later jobs' takeovers."""
+        seen, takeovers = self._seen_by_jobs(), self.path.parent.glob(f"*/{TAKEOVER}")
+        attempt = attempts.last([self.path, *takeovers], self.note.run)
+        return structs.replace(seen, attempt=max(seen.attempt, attempt))
+
+    def _seen_by_jobs(self) -> Seen:
         return _load(self.path / _SAVED, Seen(), SAVED_FORMAT)
 
     def note_progress(self, record: RunRecord) -> None:
         """What is noted of a step stays, since a takeover's disks may be out of date."""
-        before, live = self.seen(), {each.step: each.digest.hex() for each in record.live}
+        before, live = self._seen_by_jobs(), {each.step: each.digest.hex() for each in record.live}
         kept = {
             step: each for step, each in before.snapshots.items() if step >= min(live, default=0)
         }
@@ -115,7 +122,7 @@ def left_data(jobs: Path, run: str) -> LeftData:
     shares: list[Share] = []
     for state in earlier(jobs):
         shares += itertools.islice(_shares_in(state.path), 1)  # They all have the same folder.
-        shares += _shares_in(state.path / "takeover")
+        shares += _shares_in(state.path / TAKEOVER)
     return LeftData(
         sorted({each.data for each in shares}), sorted({each.cluster for each in shares}), run
     )

@@ -20,12 +20,15 @@ class Step:
     Slurm ends a step at the start of a grace time, and if a host dies while it is launched.
     """
 
-    def __init__(self, state: Path, on_end: Callable[[], object] = lambda: None) -> None:
+    def __init__(
+        self, state: Path, on_end: Callable[[], object] = lambda: None, is_jobs: bool = False
+    ) -> None:
         self.log = state / "srun.log"
         self.state = state
         self.failed: dict[str, str] = {}  # By host: why it is left out from now on.
         self.has_ended = False  # For good.
         self._on_end = on_end
+        self._options = [f"--note-attempts={state.absolute()}"] * is_jobs
         self._lock = threading.Lock()
         self._closed = False
 
@@ -56,4 +59,5 @@ class Step:
         with self._lock:
             if self._closed or not names:
                 return None
-            return remote.begin_slurm_step(python, names, self.state.absolute() / "hosts", self.log)
+            shares = self.state.absolute() / "hosts"
+            return remote.begin_slurm_step(python, names, shares, self.log, self._options)
