@@ -155,6 +155,16 @@ def test_forgotten_homes_withhold_nothing(loss):
         loss.check_survivors()
 
 
+def test_silent_homes_are_not_forgotten_with_the_ledger(loss):
+    lab = loss.lab
+    with lab.down(*loss.pair):
+        with lab.down(*lab.controllers, *lab.members):
+            lab.replace_disk(*lab.members, old=False)
+        eventually(lambda: lab.cluster.status().runs)
+        loss.fetch_fails("may be on .* --allow-gaps")
+        assert folder.last_step(loss.out) == loss.steps[0] - 1
+
+
 def empty_the_homes(loss):
     with loss.lab.down(*loss.pair):
         await_states(loss, "silent")

@@ -1,6 +1,7 @@
 """A ledger, and disks, that are lost or put back under readers, leaders and users' orders."""
 
 import pytest
+from msgspec import structs
 
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
@@ -74,6 +75,40 @@ def test_a_node_that_has_been_off_since_the_backup_does_not_vouch_for_it(paused,
         host.restart()
     story.wait(15)
     assert status_of(story).record.published >= 20 and not status_of(story).incomplete
+
+
+@pytest.mark.parametrize("nodes", [2, 3])
+def test_a_backup_does_not_deny_the_steps_that_a_later_resume_added(nodes):
+    story = Story(nodes=nodes, steps=4).reach(3)
+    story.wait(2)
+    backup, (stale, *current) = dict(story.ledger.keys), story.hosts
+    stale.stop()
+    current.append(story.add_node("machine-3", 2))
+    spec = structs.replace(story.record.spec, steps=8, nodes_min=2)
+    story.spawn(story.request(client.Resume(RUN, spec)))
+    story.reach(7)
+    for host in current:
+        host.stop()
+    restore(story, backup)
+    stale.restart()
+    story.wait(15)
+    status = status_of(story)
+    assert "node-1" in status.incomplete and "may know" in status.reason
+    for host in current:
+        host.restart()
+    story.wait(15)
+    assert status_of(story).record.published == 7 and not status_of(story).incomplete
+
+
+@pytest.mark.parametrize("nodes", [3, 4, 6])
+def test_one_machine_that_stays_off_leaves_no_doubt_about_a_finished_run(nodes):
+    for number in range(nodes):
+        story = Story(nodes=nodes, steps=4).reach(3)
+        story.wait(2)
+        story.hosts[number].stop()
+        story.begin(faults.kill_controllers, 1)
+        story.wait(7)
+        assert not status_of(story).incomplete
 
 
 @pytest.mark.parametrize("dead", [0, 1])

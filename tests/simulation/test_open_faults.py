@@ -3,13 +3,10 @@
 import functools
 
 import pytest
-from msgspec import structs
 
-from lockstep.protocol import client
 from lockstep.protocol.record import Phase
-from tests.simulation import faults, resting
+from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
-from tests.simulation.test_backups import restore
 from tests.simulation.test_draining_after_losses import ask, status_of
 from tests.simulation.test_forks import forked
 from tests.simulation.test_unstarted_runs import cancel
@@ -30,24 +27,6 @@ def test_results_are_not_replaced_when_ledger_and_keepers_go_back_together():
         story.begin(faults.old_disk, 1, host, image)
     story.wait(15)
     assert story.audit.failures[RUN]
-
-
-@open_fault(reason="one node vouches for a finished run, or a last machine could not be read")
-def test_a_backup_does_not_deny_the_steps_that_a_later_resume_added():
-    story = Story(nodes=3, steps=4).reach(3)
-    story.wait(2)
-    backup, (stale, *current) = dict(story.ledger.keys), story.hosts
-    stale.stop()
-    spec = structs.replace(story.record.spec, steps=8, nodes_min=2)
-    story.spawn(story.request(client.Resume(RUN, spec)))
-    story.reach(7)
-    for host in current:
-        host.stop()
-    restore(story, backup)
-    stale.restart()
-    story.wait(15)
-    [status] = resting.cluster_status(story).runs
-    assert status.incomplete or status.record.published == 7
 
 
 def is_drained(story, host):

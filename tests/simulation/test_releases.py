@@ -44,3 +44,19 @@ def test_a_release_is_its_source_and_not_only_its_version(tmp_path):
         (copy / name).write_text((copy / name).read_text() + "FIELD = 1\n")
         assert release(copy) != before
         assert release(copy).startswith(f"{lockstep.__version__}+")
+
+
+def test_a_node_of_another_release_hears_of_revocations(monkeypatch):
+    story = Story(steps=999).reach(3)
+    host = story.host("node-3")
+    host.stop()
+    story.spawn(story.request(client.Revoke("AA")))
+    story.wait(2)
+    monkeypatch.setattr(controller, "VERSION", "0.2.0")
+    host.restart()
+    story.wait(3)
+    assert story.leader.core.leader.roster.refusal(host.name)
+    assert host.agent.node._revoked == {"AA"}
+    story.spawn(story.request(client.Revoke("BB")))
+    story.wait(2)
+    assert host.agent.node._revoked == {"AA", "BB"}

@@ -36,6 +36,10 @@ class _Behind(Unavailable):
     """A store has not heard that the step is published, so it may well have the result."""
 
 
+class Unconfirmed(LockstepError):
+    """The reader has all that the ledger knows of, which may not be all that was published."""
+
+
 def unpack(packed: bytes) -> Result:
     if (found := result.unpack(packed)).format != RESULT_FORMAT:
         raise LockstepError(f"the results have format {found.format}: upgrade Lockstep")
@@ -140,7 +144,9 @@ class Feed:
             if batch or waits or not trouble:
                 stalled_at = time.monotonic()
             elif time.monotonic() - stalled_at > PATIENCE_S:
-                raise (gaps.Missing(gap) if (gap := self._gap) else LockstepError(trouble))
+                if gap := self._gap:
+                    raise gaps.Missing(gap)
+                raise (LockstepError if self._store_trouble else Unconfirmed)(trouble)
 
     def _guard(self, work: Callable[[], None]) -> None:
         try:

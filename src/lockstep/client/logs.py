@@ -1,8 +1,9 @@
 """Reads the logs that each node keeps of a run, which `protocol.bulk.LOGS` names."""
 
+import logging
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from urllib.parse import quote, unquote
 
@@ -10,9 +11,34 @@ from lockstep.client.leader import Leader, warn_of_wait
 from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol.client import Inspect
 from lockstep.protocol.record import Member
+from lockstep.words import few
 
 _POLL_S = 0.5
 _NODE_TIMEOUT_S = 3.0
+
+
+def read_log(leader: Leader, run: str, log: str, follow: bool) -> Iterator[tuple[str, bytes]]:
+    """Runs of whole lines, each with its node's name. To `follow`, until the run stops."""
+    reader = LogReader(leader, run, log)
+    yield from reader.read(follow)
+    _warn_of(reader.silent, run)
+
+
+def save_logs(leader: Leader, run: str, logs: Iterable[str], folder: Path) -> None:
+    silent: set[str] = set()
+    for log in logs:
+        (reader := LogReader(leader, run, log)).save(folder)
+        silent |= reader.silent
+    _warn_of(silent, run)
+
+
+def _warn_of(silent: set[str], run: str) -> None:
+    if silent:
+        logging.getLogger(__name__).warning(
+            "%s did not answer, so anything logged there for run %s is left out.",
+            few(sorted(silent)),
+            run,
+        )
 
 
 class LogReader:
@@ -23,14 +49,14 @@ class LogReader:
         self._rests: dict[str, bytes] = {}
 
     def read(self, follow: bool = False) -> Iterator[tuple[str, bytes]]:
-        """Runs of whole lines, each with its node's name. To `follow`, until the run stops."""
         leader = self._leader
         while True:
-            stopped = leader.ask(Inspect(self._run)).record.phase.stopped
+            record = leader.ask(Inspect(self._run)).record
+            self.silent |= record.plan.workers.union(record.plan.away)  # Some may not be listed.
             leader = leader.patient(warn_of_wait) if follow else leader
             for node in leader.survey().nodes:
                 yield from self._read_node(node.member)
-            if stopped or not follow:
+            if record.phase.stopped or not follow:
                 break
             time.sleep(_POLL_S)
         yield from ((name, rest + b"\n") for name, rest in self._rests.items() if rest)
@@ -59,7 +85,7 @@ class LogReader:
                         yield name, lines + newline
             self.silent.discard(name)
         except Unavailable:
-            pass  # It never worked for this run.
+            self.silent.discard(name)  # It never worked for this run.
         except OSError:
             self.silent.add(name)
 

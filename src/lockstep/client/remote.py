@@ -1,5 +1,6 @@
 """A running cluster and its runs, from Python. The command line is a thin layer over this."""
 
+import functools
 import logging
 import math
 import operator
@@ -17,10 +18,10 @@ from lockstep import durable
 from lockstep.client import access, checkpoint, collect, continuing, exports, folder, stores
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import Collector, Incomplete, Observer
-from lockstep.client.feed import TICK_S, Feed
+from lockstep.client.feed import TICK_S, Feed, Unconfirmed
 from lockstep.client.file_errors import own_errors
 from lockstep.client.leader import Leader, Unreachable, warn_of_wait
-from lockstep.client.logs import LogReader
+from lockstep.client.logs import read_log, save_logs
 from lockstep.client.output import InUse, Output
 from lockstep.client.packing import Packed, Source, differences, pack
 from lockstep.errors import LockstepError
@@ -136,7 +137,9 @@ class Run:
         """To `follow` ends with the run, and raises `RunFailed` if that is before its last step."""
         status = self.status()
         with Feed(self._leader, status, max(start, status.record.first_result), None) as feed:
+            warn = _warn_of_doubt()
             for batch in feed.batches(follow):
+                warn(feed.status)
                 yield from (folder.values_of(each) for each, _ in batch)
         if follow:
             collect.require_finished(feed.status.record)
@@ -144,7 +147,13 @@ class Run:
     def wait(self) -> RunStatus:
         """Returns when the run has finished. Raises `RunFailed` if it stops before."""
         self.status()  # Only one who has found the run waits for a leader without end.
-        status = Run(self._leader.patient(warn_of_wait), self.id)._until(lambda r: r.phase.stopped)
+        warn = _warn_of_doubt()
+
+        def has_stopped(status: RunStatus) -> bool:
+            warn(status)
+            return status.record.phase.stopped and not status.incomplete
+
+        status = Run(self._leader.patient(warn_of_wait), self.id)._until(has_stopped)
         collect.require_finished(status.record)
         return status
 
@@ -171,10 +180,19 @@ class Run:
         with Output(Path(out)) as output:
             collect.adopt(self._leader, output, status, start)
             collector = Collector(self._leader, status, output, follow, allow_gaps)
-            collector.collect(observe, stop=lambda: False)
-            try:
+
+            def keep_last() -> None:
                 if snapshot_of_stop or collector.phase is Phase.FINISHED:
                     collector.keep_last(collector.leader)
+
+            try:
+                collector.collect(observe, stop=lambda: False)
+            except Unconfirmed as doubt:
+                with suppress(Incomplete):  # This may be the last chance, on a last machine.
+                    keep_last()
+                raise LockstepError(f"{doubt}. All that the ledger knows is in {out}") from None
+            try:
+                keep_last()
             except Incomplete:
                 collector.summarise()
                 raise
@@ -185,7 +203,7 @@ class Run:
     def pause(self, wait: bool = True) -> RunStatus:
         """Stops the run once the steps under way are published."""
         status = self._leader.ask(ask.Pause(self.id))
-        return self._until(lambda record: record.phase.stopped) if wait else status
+        return self._until(lambda now: now.record.phase.stopped) if wait else status
 
     def cancel(self) -> RunStatus:
         """Stops the run at once. What it saved is kept, so it can be resumed."""
@@ -204,7 +222,7 @@ class Run:
         if program is None and policy is None:
             if record.phase.active and record.stop_after is not None:  # It would stop regardless.
                 log.warning("Run %s is about to stop, and is resumed once it has.", self.id)
-                self._until(lambda now: now.stop_after is None or now.phase.stopped)
+                self._until(lambda now: now.record.stop_after is None or now.record.phase.stopped)
             return self._leader.ask(ask.Resume(self.id))
         old = record.spec
         spec = structs.replace(old, policy=Policy.parse(policy) if policy else old.policy)
@@ -237,7 +255,7 @@ class Run:
 
     def logs(self, follow: bool = False) -> Iterator[tuple[str, str]]:
         """What its tasks printed: a node's name and one line at a time."""
-        for node, lines in LogReader(self._leader, self.id, "output").read(follow):
+        for node, lines in read_log(self._leader, self.id, "output", follow):
             yield from ((node, line) for line in lines.decode(errors="replace").splitlines())
 
     @own_errors()
@@ -295,7 +313,7 @@ class Run:
         record = self._halt()
         while record.reach > record.published and record.phase is not Phase.FAILED:
             self.resume()  # A saved step is never simulated again, so it is published first.
-            self._until(lambda record: record.phase is Phase.RUNNING or record.phase.stopped)
+            self._until(lambda now: now.record.phase is Phase.RUNNING or now.record.phase.stopped)
             record = self._halt()
             if record.degraded and record.saved == record.published:
                 log.warning("step %d waits for a second machine, and is left out", record.saved + 1)
@@ -352,19 +370,29 @@ class Run:
             status = self.pause()
         return record
 
-    def _until(self, reached: Callable[[RunRecord], bool]) -> RunStatus:
-        while not reached((status := self.status()).record):
+    def _until(self, reached: Callable[[RunStatus], bool]) -> RunStatus:
+        while not reached(status := self.status()):
             for update in self._leader.watch(self.id):
-                if reached(update.record):
+                if reached(update):
                     break
         return status
 
     @contextmanager
     def _saved(self, *names: str) -> Iterator[Path]:
         with tempfile.TemporaryDirectory() as logs:
-            for name in names:
-                LogReader(self._leader, self.id, name).save(Path(logs))
+            save_logs(self._leader, self.id, names, Path(logs))
             yield Path(logs)
+
+
+def _warn_of_doubt() -> Callable[[RunStatus], None]:
+    """Says once why a run that seems to have stopped is still waited for."""
+    warn = functools.cache(warn_of_wait)
+
+    def hear(status: RunStatus) -> None:
+        if status.record.phase.stopped and status.incomplete:
+            warn(status.incomplete)
+
+    return hear
 
 
 def _check_start(start: int, record: RunRecord, follow: bool) -> None:

@@ -13,7 +13,7 @@ from lockstep.client.collect import Collector, Observer, Progress
 from lockstep.client.file_errors import own_errors
 from lockstep.client.folder import LocalShape
 from lockstep.client.leader import Leader
-from lockstep.client.logs import LogReader
+from lockstep.client.logs import save_logs
 from lockstep.client.output import Output
 from lockstep.client.packing import Packed, Source, differences, packing
 from lockstep.client.remote import Run
@@ -253,5 +253,5 @@ def _wind_up(leader: Leader, collector: Collector, out: Path) -> None:
     with suppress(LockstepError):
         if not collector.status.record.phase.stopped:
             collector.status = leader.ask(Cancel(run))
-        for log in LOGS if collector.status.record.spec.trace else set(LOGS) - set(TRACE_LOGS):
-            LogReader(leader, run, log).save(out / folder.LOGS)
+        logs = LOGS if collector.status.record.spec.trace else set(LOGS) - set(TRACE_LOGS)
+        save_logs(leader, run, logs, out / folder.LOGS)

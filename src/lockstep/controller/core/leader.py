@@ -62,6 +62,7 @@ class Leader:
                     self.docket.touch(run)
             case control.Recalled(record=record) if not self._tombstones.covers(record):
                 run = self.docket.runs.get(record.id) or self.docket.add(record, None, now)
+                self._census.recall(record.plan.members)
                 run.on_recalled(node.member.name, record)
                 self.docket.touch(run)
             case control.Reached(peer=peer):
@@ -94,9 +95,9 @@ class Leader:
         if not self.roster.join(link, hello, now):
             self.office.out.append(Close(link))
             return
+        self._settings.greet(hello)
         if self.roster.refusal(name):
             return
-        self._settings.greet(hello)
         self._tombstones.greet(hello)
         for run_id, theirs in hello.marks.items():
             if run_id not in self.docket.runs or theirs > self.docket.runs[run_id].record.mark:

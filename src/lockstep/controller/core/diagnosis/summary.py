@@ -39,7 +39,7 @@ def _state(run: Coordinator, roster: Membership, now: float) -> str:
             trouble = _halted(run, roster, nodes, now) or shortage.lost_result(record, roster)
             return trouble or _delay(run, nodes, now) or _bottleneck(run, roster, nodes)
     error = record.error.partition("\n")[0].rstrip(":")
-    return error or shortage.lost_result(record, roster) or run.unmended
+    return error or shortage.lost_result(record, roster) or run.unmended or run.incomplete
 
 
 def _halted(run: Coordinator, roster: Membership, nodes: dict[str, NodeState], now: float) -> str:

@@ -56,6 +56,8 @@ class Settings:
     def greet(self, hello: Hello) -> None:
         """Takes back what a node remembers and the ledger has lost, and tells it the rest."""
         self._brief(hello.member.name, _Stored())
+        if self._roster.refusal(hello.member.name):
+            return
         self._edits.append((lambda stored: _merged(stored, hello.revoked, hello.drains), _ignore))
 
     def tick(self, now: float) -> None:

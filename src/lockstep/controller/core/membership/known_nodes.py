@@ -12,6 +12,7 @@ from msgspec import Struct
 from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.errors import LockstepError
+from lockstep.protocol.record import Member
 
 CENSUS_KEY = "nodes"
 CENSUS_FORMAT = 1
@@ -45,6 +46,11 @@ class KnownNodes:
             if not node.silent:
                 self._nodes[name] = Known(node.member.machine, node.cores)
         return self._nodes
+
+    def recall(self, members: Iterable[Member]) -> None:
+        """A ledger that has lost a run's record may have lost its nodes, whom nobody forgot."""
+        for each in members:
+            self._nodes.setdefault(each.name, Known(each.machine, 0))
 
     def forget(self, names: Iterable[str], done: Callable[[float], None]) -> None:
         """A node that is alive, or comes back, is counted again."""

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import LinkId, Note, Tell
-from lockstep.protocol.control import REPORT_EVERY_S, Disk, Hello, Probe, Report, ToNode
+from lockstep.protocol.control import REPORT_EVERY_S, Disk, Hello, Probe, Report, Revoked, ToNode
 from lockstep.protocol.record import Member
 
 SILENCE_S = 2.5
@@ -109,7 +109,13 @@ class Membership:
         return willing if machines(willing.values()) > 1 else members
 
     def tell(self, name: str, message: ToNode) -> None:
-        if (node := self.nodes.get(name)) and node.link is not None and not self.refusal(name):
+        """A node that is refused still serves its copies, so it must know whom to turn away."""
+        node = self.nodes.get(name)
+        if (
+            node
+            and node.link is not None
+            and (isinstance(message, Revoked) or not self.refusal(name))
+        ):
             self._office.out.append(Tell(node.link, message))
 
     def join(self, link: LinkId, hello: Hello, now: float) -> bool:
@@ -147,7 +153,7 @@ class Membership:
         self._expected = max(self._expected, nodes)
 
     def refusal(self, name: str) -> str:
-        """A node of another release is listed, but is neither told nor believed anything."""
+        """A node of another release is listed, but gets no orders and is not believed."""
         if (found := self.nodes[name].hello.version) == self._version:
             return ""
         return (

@@ -11,7 +11,7 @@ from enum import Enum, auto
 
 from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.recovery.inventories import Inventories
-from lockstep.protocol.record import Kind, Phase, RunRecord, Term
+from lockstep.protocol.record import Kind, RunRecord, Term
 
 
 class Freshness(Enum):
@@ -64,8 +64,7 @@ def may_have_published(record: RunRecord, term: Term, roster: Membership) -> lis
     members = [plan.member[name] for name in voters if name in plan.member]
     # Of two machines, either may have gone on without the other.
     outvoted = machines(each for each in members if each.name not in agreed) < 2 < machines(members)
-    # Only a resume adds to a finished run, and its results must be had from a last machine too.
-    enough = outvoted or record.phase is Phase.FINISHED or any(map(agreed.issuperset, pairs))
+    enough = outvoted or any(map(agreed.issuperset, pairs))
     return [] if agreed and enough else sorted(voters - heard - roster.given_up)
 
 
