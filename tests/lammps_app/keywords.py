@@ -104,7 +104,6 @@ IGNORED = {
         "* * lj/cut 0.01 2",
         after="pair_modify pair lj/cut compute no",
     ),
-    "a run within `every`": script(f'{BONDED}; fix 1 all nve; run 30 every 10 "run 3"'),
     "bonds alone": script(f"{BONDED}; fix 1 all nve; pair_modify compute no"),
     "no pairs": script(f"{BONDED}; fix 1 all nve".replace("pair_", "# pair_")),
     "after a halt": script(

@@ -33,6 +33,14 @@ TIMESTEPS = {
     'run 10; print "run $(10+20*(temp<0.99))" file more.in; include more.in': [10, 20, 30, 40],
     'label a; run 10; print "variable t equal $(temp)" file t.in; include t.in; '
     'if "$t > 0.99" then "jump SELF a"; write_data end.data': [10],
+    "run 10; variable i index 2; variable t$i equal $(temp); run $(10+20*(v_t2<0.99))": [
+        *(10, 20, 30, 40)
+    ],
+    "run 10; variable i index 2; variable t2 equal temp; variable n equal 10+20*(v_t$i<0.99); "
+    "run $n": [10, 20, 30, 40],
+    "variable w index temp; variable n equal 10+20*($w<0.99); run 10; run $n": [10, 20, 30, 40],
+    "fix 2 all print 10 'variable t equal $(temp*(step==10)+(step!=10))' file t.in screen no; "
+    "run 10; unfix 2; include t.in; run $(10+20*(v_t<0.99))": [10, 20, 30, 40],
     "run 10; variable i loop $(1+2*(temp<0.99)); label a; run 5; next i; jump SELF a": [
         *(10, 15, 20, 25)
     ],

@@ -7,6 +7,7 @@ from lockstep.apps.lammps import commands, program, rehearsal
 from tests.lammps_app import styles
 from tests.lammps_app.keywords import IGNORED, KEYWORDS
 from tests.lammps_app.rarer_styles import RARER
+from tests.lammps_app.test_lammps_on_one_node import LIQUID
 
 pytest.importorskip("lammps")
 
@@ -41,6 +42,16 @@ def test_a_setting_that_threads_would_ignore_runs_on_one(name, machines, tmp_pat
     path = write(tmp_path, IGNORED[name])
     found = differential.joined(machines.run(path, cores=[3], timesteps_per_step=10))
     assert differential.differences(differential.unbroken(path), found, 1e-11) == []
+
+
+@pytest.mark.parametrize("command", ["run 3", "minimize 0 0 3 99"])
+def test_a_run_within_every_goes_on_threads_as_on_one(command, machines, tmp_path):
+    fixes = "fix hold all setforce 0 NULL NULL; thermo_style custom step time temp pe press"
+    path = write(tmp_path, f'{LIQUID}; {fixes}; run 30 every 10 "{command}"'.replace("; ", "\n"))
+    results = machines.run(path, cores=(3, 2), timesteps_per_step=10, threads=3)
+    assert results[0]["threads"] == 3
+    found = differential.joined(results)
+    assert differential.differences(differential.unbroken(path), found, 1e-8) == []
 
 
 def test_a_style_from_a_restart_file_counts_against_threads(machines, tmp_path, monkeypatch):

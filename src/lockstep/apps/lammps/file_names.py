@@ -105,6 +105,11 @@ class FileNames(Struct):
         commands = (each for each in _commands(self._all()) if each[:2] == ["shell", "mkdir"])
         return self._patterns(word for each in commands for word in each[2:])
 
+    def reported(self) -> Patterns:
+        """The files into which `print` and fixes write."""
+        commands = (each for each in _commands(self._all()) if each[0] in ("print", "fix"))
+        return self._patterns(word for each in commands for word in _after_keywords(each))
+
     def written(self) -> Patterns:
         words = []
         for each in _commands(self._all()):

@@ -13,7 +13,7 @@ from msgspec import Struct, field
 
 from lockstep import ProgramError
 from lockstep.apps.lammps import atoms, children, commands, image, interpreter, outputs, per_atom
-from lockstep.apps.lammps.file_names import FileNames, Patterns
+from lockstep.apps.lammps.file_names import FileNames
 from lockstep.apps.lammps.inputs import Inputs
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.result_dependence import Foresight
@@ -39,7 +39,6 @@ _MISTAKE = (
 """In LAMMPS's messages: the script is wrong whatever its results, or wherever its atoms are."""
 _FLOW = ("if", "jump", "include")
 _STATELESS = ("variable", "print", "next", *_FLOW)
-_WITHIN_EVERY = "run within every"  # LAMMPS then sets up no fix, and threads need one that is.
 _latest_line = mmap.mmap(-1, 300)  # It outlives a crash of the child process.
 
 
@@ -150,6 +149,8 @@ class _Rehearsal(Interpreter):
     def perform(self, variables: dict[str, str], has_omp: bool) -> None:
         request, survey = self._request, self._survey
         interpreter.start(self.instance, variables, 1, has_omp)
+        for each in (self._foresight, self._doubt):
+            each.texts |= variables
         self.include(PurePath(request.script).name)
         for _ in range(RUNS_MAX):
             run = self.advance()
@@ -168,8 +169,7 @@ class _Rehearsal(Interpreter):
     def read(self, name: str) -> list[Line]:
         self._scripts[name] = super().read(name)
         if self._has_skipped and name not in self._is_printed:
-            lines = self._survey.names.printed(Patterns([image.plain_name(name)]))
-            self._is_printed[name] = any(lines)
+            self._is_printed[name] = name in self._survey.names.reported()
         return self._scripts[name]
 
     def interpret(self, line: Line) -> None:
@@ -234,8 +234,6 @@ class _Rehearsal(Interpreter):
         options = [f"{key} {run.options[key]}" for key in ("start", "stop") if key in run.options]
         is_new = (key := (run.line, self.lammps.get_natoms())) not in self._rehearsed
         self._rehearsed.add(key)
-        if run.is_unflagged:
-            survey.keywords.setdefault(_WITHIN_EVERY, run.line)
         with blamed_on(run.line):
             if is_new:  # Setting up each turn of a loop would take long, and tell little.
                 self._set_up(["run", "0", *options, "post", "no"])
@@ -368,8 +366,6 @@ class _Rehearsal(Interpreter):
             for keyword in commands.keywords_of(words, self.lammps):
                 self._survey.keywords.setdefault(keyword, self._line)
         match words:
-            case ["run", *rest] if any(re.search(r"\b(run|minimize)\s", each) for each in rest):
-                self._survey.keywords.setdefault(_WITHIN_EVERY, self._line)
             case ["compute", name, _, style, *_]:
                 self._computes[name] = style
             case ["fix_modify", _, *rest] if "temp" in rest[:-1]:  # Threads remove its bias.

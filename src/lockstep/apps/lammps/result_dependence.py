@@ -1,10 +1,12 @@
 """Tells which lines of a script depend on the results of its dynamics."""
 
 import re
+from collections.abc import Collection
+from fnmatch import fnmatchcase
 
 from lockstep.apps.lammps.script import substitutions, unquoted, words_of
 
-_VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\w)|\bv_(\w+)")
+_SUBSTITUTED = re.compile(r"\$\{(\w+)\}|\$(\w)|\$\([\w:%.+-]*\)")
 NAME = re.compile(r"(?<![\w.%$\{])[A-Za-z]\w*")
 FORESEEN = {
     *("PI", "version", "on", "off", "true", "false", "yes", "no", "sqrt"),
@@ -19,8 +21,9 @@ class Foresight:
         """A hopeful one takes the clock as known, and files as inputs."""
         self._foreseen = FORESEEN | (CLOCK if is_hopeful else set())
         self._is_hopeful = is_hopeful
-        self._unforeseen: set[str] = set()  # Variables.
+        self._unforeseen: set[str] = set()  # Variables. In a name, `*` stands for a substitution.
         self._uses: dict[str, set[str]] = {}  # Those that each evaluates whenever it is asked for.
+        self.texts: dict[str, str] = {}  # All that a variable may put into a formula.
 
     def depends_on_results(self, text: str, is_printed: bool = False) -> bool:
         """Give it every line in turn. One that the script has printed may hold any result."""
@@ -30,23 +33,61 @@ class Foresight:
             text = " ".join(words[at + 1] for at, w in enumerate(words[:-1]) if w in ("if", "elif"))
         formulas = [each.formula for each in substitutions(text, in_quotes=True)]
         lasting = words[3:] if is_variable and words[2] in ("equal", "vector", "atom") else []
+        lasting = self._with_texts(lasting)
         if is_variable and words[2] == "format":
             lasting = [f"v_{name}" for name in words[3:4]]
         names = {name for name in NAME.findall(" ".join(formulas + lasting)) if name[:2] != "v_"}
         used = self._reached(_variables_in(" ".join([text, *lasting])))
-        depends = is_printed or bool(names - self._foreseen or used & self._unforeseen)
+        depends = is_printed or bool(names - self._foreseen or _among(self._unforeseen, used))
         if is_variable:
+            name = _SUBSTITUTED.sub("*", words[1])
             depends |= words[2] == "file" and not self._is_hopeful
-            (self._unforeseen.add if depends else self._unforeseen.discard)(words[1])
-            self._uses[words[1]] = {*re.findall(r"\bv_(\w+)", " ".join(lasting))}
+            if depends:
+                self._unforeseen.add(name)
+            elif "*" not in name:
+                self._unforeseen.discard(name)
+            self._uses[name] = _evaluated_by(" ".join(lasting))
+            if words[2] in ("index", "string"):
+                self.texts[name] = " ".join({*self.texts.get(name, "").split(), *words[3:]})
         return depends
+
+    def _with_texts(self, words: list[str]) -> list[str]:
+        found: dict[str, str] = {}
+        while more := {
+            name
+            for groups in _SUBSTITUTED.findall(" ".join([*words, *found.values()]))
+            if (name := "".join(groups)) in self.texts and name not in found
+        }:
+            found |= {name: self.texts[name] for name in more}
+        return [*words, *found.values()]
 
     def _reached(self, variables: set[str]) -> set[str]:
         """A formula may name a variable that is defined, or defined anew, only later."""
-        while more := {used for each in variables for used in self._uses.get(each, ())} - variables:
+        while (
+            more := {used for each in _among(self._uses, variables) for used in self._uses[each]}
+            - variables
+        ):
             variables = variables | more
         return variables
 
 
 def _variables_in(text: str) -> set[str]:
-    return {"".join(groups) for groups in _VARIABLE.findall(text)}
+    return {"".join(groups) for groups in _SUBSTITUTED.findall(text)} - {""} | {
+        *re.findall(r"\bv_(\w+)", text),
+        *_evaluated_by(text),
+    }
+
+
+def _evaluated_by(text: str) -> set[str]:
+    return {*re.findall(r"\bv_([\w*]+)", _SUBSTITUTED.sub("*", text.replace("*", " ")))}
+
+
+def _among(known: Collection[str], names: set[str]) -> set[str]:
+    """Those that may be one of the names."""
+    return {
+        each
+        for each in known
+        for name in names
+        if each == name
+        or ("*" in each + name and (fnmatchcase(each, name) or fnmatchcase(name, each)))
+    }

@@ -60,6 +60,7 @@ _METHODS = {
     "11FixMinimize14request_vectorEi": "min_vector",
     "6Modify7min_dofEv": "min_freedoms",
     "6Modify9max_alphaEPd": "max_alpha",
+    "6Modify15setup_pre_forceEi": "pre_force",
     "6Finish3endEi": "finish",
     "6Thermo6headerEv": "thermo_header",
     f"5Input3oneERK{_STRING}": "command",
@@ -75,6 +76,7 @@ _CALLED = {
     "lammps_extract_global": "extract_global",
     "lammps_eval": "evaluate",
 }
+_CALLED_OF_OMP = {"_ZN9LAMMPS_NS6FixOMP9pre_forceEi": "omp_clear"}
 _CONSTRUCT_STREAMS = "_ZNSt8ios_base4InitC1Ev"
 
 
@@ -153,7 +155,8 @@ class Hooked:
                     f"{self.path} cannot be paused within a run: build it without "
                     '-Bsymbolic and link-time optimisation, or pip install "lammps[mpi]>=2025.7.22"'
                 )
-        for symbol, name in _CALLED.items():
+        has_omp = self._wrap(self._lammps, "_ZN9LAMMPS_NS6FixOMP4initEv", "omp_init")
+        for symbol, name in (_CALLED | (_CALLED_OF_OMP if has_omp else {})).items():
             function = self._lammps.function(self._original[symbol])
             c_void_p.in_dll(self.native, f"real_{name}").value = address_of(function)
 

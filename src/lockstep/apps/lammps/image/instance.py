@@ -201,9 +201,7 @@ class Instance:
         part.begin, part.end = now, now + timesteps
         part.is_first, part.is_last = now == span.start, part.end == span.stop
         part.prints_thermo, part.was_entered = prints_thermo, False
-        part.keeps_direction = is_cg
-        # On threads it is a fix that clears the forces, so that one must be set up.
-        part.is_unflagged = is_unflagged and self._threads_max == 1
+        part.keeps_direction, part.is_unflagged = is_cg, is_unflagged
         self.timestep = span.start
         try:
             self.command(command)

@@ -289,7 +289,21 @@ static void run_part(void (*run)(void *, int), void (*clean)(void *), void *self
     if (part.prints_thermo) real_thermo_compute(heap->thermo, 1);
 }
 
-void hook_init(void *self) { if (sets_up()) unflag(), real_init(heap->lammps = self); }
+// On threads it is `fix omp` that clears the forces, so that fix is set up even then.
+static void *omp_fix;
+void (*real_omp_init)(void *), (*real_omp_clear)(void *, int), (*real_pre_force)(void *, int);
+void hook_omp_init(void *self) { real_omp_init(omp_fix = self); }
+
+void hook_pre_force(void *self, int flag) {
+    if (part.timestep && part.is_unflagged && omp_fix && threads.most > 1)
+        real_omp_clear(omp_fix, flag);
+    real_pre_force(self, flag);
+}
+
+void hook_init(void *self) {
+    if (sets_up()) omp_fix = NULL, unflag(), real_init(heap->lammps = self);
+}
+
 void hook_finish(void *self, int flag) { if (cleans_up()) real_finish(self, flag); }
 void hook_thermo_header(void *self) { real_thermo_header(heap->thermo = self); }
 
