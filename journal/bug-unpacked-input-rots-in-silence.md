@@ -14,6 +14,7 @@ A copy in `/dev/shm` was rejected: it takes the inputs' size in memory, is small
 
 **Cost.** Each batch of copies, and of returned tasks, waits for one more exchange with the vault and one hash of the program's files from the page cache. Prepared inputs are left out after the first result. A tester measured 0.1 s a step for an input of 320 MB. A program that keeps changing its own inputs now fails at the third time, and names the file.
 
-**Open.** A tester showed that a bad halo can make a task raise on a healthy node, whose own files pass. The run then fails. Nothing wrong is saved, and `resume` mends the file. The leader would have to ask every owner for a check before it believes a failure.
+**Found later.** A tester showed that a bad halo can make a task raise on a healthy node, whose own files pass. The run then failed, or finished early if the task raised `Ended`.
+So the leader now believes neither until every holder has checked its files. That costs each failure and early end one check, and up to half a second for the next reports.
 
 **Test.** `test_an_unpacked_file_that_has_gone_bad_is_unpacked_again` and the one after it, `tests/simulation/test_rotten_inputs.py` and `tests/faults/test_input_under_a_task.py`.

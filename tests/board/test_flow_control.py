@@ -9,8 +9,9 @@ import pytest
 
 from lockstep.board import pack
 from lockstep.node.boards import shared_board
-from lockstep.node.core.scheduling.partition_graph import Flow, Part
+from lockstep.node.core.scheduling.partition_graph import Flow, Part, waits_on
 from lockstep.protocol.graph import Blob, Side
+from lockstep.protocol.knots import held_in_knots
 from tests.board.test_board import USAGE, WorkerHandle, declared, mix, open_queue, placed, post
 from tests.model.small import add, same
 
@@ -40,9 +41,10 @@ class Nodes:
     def run(self, simulate, choose=greedy):
         """One step. Returns what each partition has saved, or None in a deadlock."""
         step, owners, ready, saved = next(self.steps), self.owners, [], {}
-        graphs = declared(simulate, len(owners))
+        graphs, self.flows = declared(simulate, len(owners)), []
         for node, board in self.boards.items():
             flow = Flow(board, Side.SIMULATION, step, node, owners.count(node), owners.__getitem__)
+            self.flows.append(flow)
             for at in (at for at, owner in enumerate(owners) if owner == node):
                 Part(flow, at, pack(graphs[at]), {"x": Blob(b"1", -1, 0, 0)}).post(sys.maxsize)
         while len(saved) < len(owners):
@@ -84,8 +86,9 @@ class Nodes:
     def widen(self):
         assert not sum(board.in_flight() for board in self.boards.values())
         held = max(board.held() for board in self.boards.values())
+        only = held_in_knots([waits_on(flow.board, flow.parts.values()) for flow in self.flows])
         for board in self.boards.values():
-            board.widen(held)
+            board.widen(held, only)
         self.stalls += 1
         return held
 
@@ -273,11 +276,11 @@ def test_any_program_ends_in_any_order_with_the_same_blocks(seed):
     assert not any(board.used for board in tight.boards.values())
 
 
-@pytest.mark.parametrize(
-    "turns",
-    [30, pytest.param(70, marks=pytest.mark.xfail(strict=True, reason="both piles are widened"))],
-)
+@pytest.mark.parametrize("turns", [30, 70, 88])
 def test_a_stream_from_another_partition_leaves_a_sweep_its_room(nodes, turns):
+    for board in nodes.boards.values() if turns > 70 else ():  # As in a second attempt.
+        board.economise()
+
     def simulate(step):
         me = step.partition
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from lockstep.protocol.record import Phase
+from lockstep.protocol.work import Raised
 from tests.simulation.disk import ROOT
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
@@ -82,7 +83,6 @@ def test_a_program_that_keeps_changing_its_files_fails_and_names_the_file():
     assert "must not write to its own files" in story.record.error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the node that raised checks")
 def test_a_task_is_not_blamed_while_another_node_has_a_rotten_file():
     story = Story(nodes=2, costs_s=(4, 0.01), flaw="raises").reach(0)
     _, other = story.holders()
@@ -90,3 +90,20 @@ def test_a_task_is_not_blamed_while_another_node_has_a_rotten_file():
     rot(other)
     story.run_until(lambda: story.audit.failures[RUN])
     assert story.audit.failures[RUN][0].totals.recoveries
+
+
+@pytest.mark.parametrize("is_end", [False, True])
+def test_a_task_that_a_bad_halo_misleads_neither_fails_nor_ends_the_run(monkeypatch, is_end):
+    story = Story(nodes=2, costs_s=(4, 0.01), flaw="raises", steps=5).reach(0)
+    _, other = story.holders()
+    story.run_until(lambda: story.audit.published[RUN] == 1)
+    reply, generation = Pool._reply, story.record.generation
+
+    def raising(pool, worker, message):
+        reply(pool, worker, Raised("", is_end=is_end) if isinstance(message, Raised) else message)
+
+    monkeypatch.setattr(Pool, "_reply", raising)
+    rot(other)
+    story.run_until(lambda: story.record.generation > generation or story.record.phase.stopped)
+    record = story.record
+    assert (record.phase, record.error, record.spec.steps) == (Phase.RECOVERING, "", 5)

@@ -40,10 +40,22 @@ def sweep(step):
         step.send("end", last, 1)
     return last
 
+def sweep_beside_a_stream(step, turns):
+    def from_to(giver, taker, value, *after):
+        me = step.partition
+        block = make.options(after=after)(value) if me == giver else value
+        return step.exchange(block, to=[taker] * (me == giver), sources=[giver] * (me == taker))
+
+    first = step.receive("end", 0) if step.partition == 1 else use(0.0, seconds=0.5)
+    x = step.repeat(turns, lambda x, turn: use(x, *from_to(0, 1, turn, x)), first)
+    if step.partition == 0:
+        step.send("end", x, 1)
+    return step.repeat(120, lambda x, turn: use(x, *from_to(2, 1, turn)), x)
+
 program = lockstep.Program(
     simulate=lambda step: step.save("x", {}(step)),
     analyse=lambda step: step.publish("x", step.gather(step.snapshot("x"))),
-    partitions=2,
+    partitions=globals().get('PARTITIONS', 2),
     steps=2,
 )
 """
@@ -60,3 +72,13 @@ def test_it_ends_without_a_recovery(tmp_path, monkeypatch, name, expected):
     run = lockstep.run(tmp_path / "main.py", out=tmp_path / "out", **options)
     assert [each["x"] for each in run] == [expected] * 2
     assert run.wait()["recoveries"] == 0
+
+
+@pytest.mark.parametrize("turns", [33, 43])
+def test_a_sweep_that_fits_ends_although_a_stream_would_fill_the_rest(tmp_path, monkeypatch, turns):
+    monkeypatch.setattr(local, "block_memory_bytes", lambda: 200_000_000)
+    program = PROGRAM.format(f"(lambda step: sweep_beside_a_stream(step, {turns}))")
+    (tmp_path / "main.py").write_text("PARTITIONS = 3" + program.replace("steps=2", "steps=1"))
+    options = {"nodes": 2, "cores": 2, "virtual_cores": True}
+    run = lockstep.run(tmp_path / "main.py", out=tmp_path / "out", **options)
+    assert [each["x"] for each in run] == [[0, sum(range(turns)) + sum(range(120)), 0]]

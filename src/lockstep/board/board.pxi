@@ -199,21 +199,36 @@ cdef class Board:
             unlock(self.state)
         return total
 
+    def economise(self):
+        self.state.is_thrifty = True
+
     def held(self):
         if not self.lock():
             return NOTHING_HELD
         try:
-            if hindered(self.state, UNREAD, 0):
+            if hindered(self.state, UNREAD, 0, NULL):
                 return UNREAD
-            return RUNNING_AHEAD if hindered(self.state, RUNNING_AHEAD, 0) else NOTHING_HELD
+            return RUNNING_AHEAD if hindered(self.state, RUNNING_AHEAD, 0, NULL) else NOTHING_HELD
         finally:
             unlock(self.state)
 
-    def widen(self, int held):
+    def held_givers(self):
+        cdef bytearray givers = bytearray([CHOSEN]) * PARTITIONS_MAX
+        if self.lock():
+            try:
+                hindered(self.state, UNREAD, 0, givers)
+            finally:
+                unlock(self.state)
+        return [at for at in range(PARTITIONS_MAX) if givers[at] == MET]
+
+    def widen(self, int held, only=()):
+        cdef bytearray givers = bytearray([SKIPPED if only else CHOSEN]) * PARTITIONS_MAX
+        for partition in only:
+            givers[partition] = CHOSEN
         if self.lock():
             try:
                 if held in (RUNNING_AHEAD, UNREAD):
-                    widen_piles(self.state, <Hindered>held)
+                    widen_piles(self.state, <Hindered>held, givers)
                 follow_up(self.state)
             except Broken:
                 pass

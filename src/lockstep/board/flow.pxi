@@ -4,13 +4,14 @@
 # whose pile grows is limited: its tasks start only among their partition's first unfinished ones,
 # and only while what they have given out is being read. A node that gets such blocks stops
 # acknowledging them, so they pile up at their maker. If the whole run then stands still, the
-# leader has the piles widened. See journal/memory-back-pressure.md.
+# leader has the piles widened that it waits for. See journal/memory-back-pressure.md.
 
 cdef enum:
     PILE_BYTES_MIN = 1 << 20
     PILE_TASKS_MIN = 2  # One's outputs are being read while the next one's are made.
     SHORTAGE_SHARE = 8  # Of the free memory. A shortage ends at half of that.
-    UNREAD_SHARE = 3  # To wait for readers may stall the run, so that begins later.
+    UNREAD_SHARE = 4  # To wait for readers may stall the run, so that begins later.
+    THRIFT = 8  # On a thrifty board, both shares are so many times smaller.
     NAME_MASK = (1 << 24) - 1  # These bits of a pile's key tell other nodes its tasks' name.
     ACKNOWLEDGED_BYTES = 1 << 20  # Less than this is not worth a message.
     UNACKNOWLEDGED_BYTES_MAX = 32 << 20  # For one node. It covers a fast network's round trip.
@@ -80,8 +81,12 @@ cdef inline int64_t free_bytes(State *state) noexcept nogil:
     return max(0, state.arena.limit - state.arena.used + state.arena.trimmed)
 
 
+cdef inline int64_t room_for_piles(State *state) noexcept nogil:
+    return free_bytes(state) // (THRIFT if state.is_thrifty else 1)
+
+
 cdef inline bint piles_up(State *state, Pile *pile) noexcept nogil:
-    state.is_short |= state.excess > free_bytes(state) // SHORTAGE_SHARE
+    state.is_short |= state.excess > room_for_piles(state) // SHORTAGE_SHARE
     return state.is_short and pile.excess
 
 
@@ -95,6 +100,7 @@ cdef int fill_output(State *state, Task *task, int index, Block *block) except -
     if not kind.pile:
         key = key_of(2 * part.partition + part.side, kind - part.kinds)
         kind.pile = new_pile(state, key, name_key(task), False)
+        kind.pile.giver = part.partition + 1
     task.output_bytes += block.nbytes
     kind.pile.largest = max(kind.pile.largest, task.output_bytes)
     put_on_pile(state, kind.pile, block)
@@ -135,7 +141,7 @@ cdef inline int64_t window(State *state) noexcept nogil:
 
 
 cdef inline bint waits_for_readers(State *state) noexcept nogil:
-    return state.is_short and state.excess > free_bytes(state) // UNREAD_SHARE
+    return state.is_short and state.excess > room_for_piles(state) // UNREAD_SHARE
 
 
 cdef inline bint is_unread(State *state, Pile *pile) noexcept nogil:
@@ -148,7 +154,7 @@ cdef int regulate(State *state) except -1 nogil:
         return 0
     cdef Part *part = state.limited
     cdef Task *task
-    state.is_short = state.excess > free_bytes(state) // (2 * SHORTAGE_SHARE)
+    state.is_short = state.excess > room_for_piles(state) // (2 * SHORTAGE_SHARE)
     while part and state.is_short:
         task = part.oldest
         for _ in range(window(state)):
@@ -250,6 +256,7 @@ cdef int count_arrival(State *state, Stream *stream, Block *block) except -1 nog
     cdef bint was_owing = stream.owed >= ACKNOWLEDGED_BYTES
     if not stream.pile:
         stream.pile = new_pile(state, key_of(stream.key, <int64_t>stream.outbox), stream.key, True)
+        stream.pile.giver = 0 if stream.key else -1
     stream.pile.largest = max(stream.pile.largest, block.nbytes)
     put_on_pile(state, stream.pile, block)
     stream.owed += block.nbytes
@@ -282,21 +289,28 @@ cdef int acknowledge(State *state, Stream *stream) except -1 nogil:
 
 # When the whole run stands still.
 
-cdef int64_t hindered(State *state, Hindered how, int64_t more) except -1 nogil:
-    """Counts the piles that hold something back in this way, and allows each so many more bytes."""
+cdef enum Choice:  # One byte for each partition.
+    SKIPPED, CHOSEN, MET
+
+
+cdef int64_t hindered(State *state, Hindered how, int64_t more, char *givers) except -1 nogil:
+    """Counts the piles that hold something back in this way, and allows each so many more bytes.
+
+    Unless `givers` is NULL, it skips the piles of some, and notes whose it has met.
+    """
     cdef Part *part = state.limited
     cdef Stream *stream = state.owing if how == UNREAD else NULL
     cdef int64_t count = 0, at
     cdef Task *task
     state.visit += 1
     while stream:
-        count += widen_pile(state, stream.pile, False, more)
+        count += widen_pile(state, stream.pile, False, more, givers)
         stream = stream.next_owing
     while part:
         task, at = part.oldest, 0
         while task and (how == RUNNING_AHEAD or at < window(state)):
             if task.is_held:
-                count += widen_pile(state, task.kind.pile, how == UNREAD, more)
+                count += widen_pile(state, task.kind.pile, how == UNREAD, more, givers)
                 task.kind.is_limited &= not (more and how == RUNNING_AHEAD)
             task, at = task.newer, at + 1
         if more:
@@ -305,11 +319,17 @@ cdef int64_t hindered(State *state, Hindered how, int64_t more) except -1 nogil:
     return count
 
 
-cdef bint widen_pile(State *state, Pile *pile, bint given, int64_t more) except -1 nogil:
-    """False if this visit has met it before."""
+cdef bint widen_pile(
+    State *state, Pile *pile, bint given, int64_t more, char *givers
+) except -1 nogil:
+    """False if it is skipped, or this visit has met it before."""
     cdef Allowance *shared
     if pile.visit == state.visit:
         return False
+    if givers and 0 < pile.giver <= PARTITIONS_MAX:
+        if givers[pile.giver - 1] == SKIPPED:
+            return False
+        givers[pile.giver - 1] = MET
     pile.visit = state.visit
     if more:
         if given:
@@ -323,9 +343,48 @@ cdef bint widen_pile(State *state, Pile *pile, bint given, int64_t more) except 
     return True
 
 
-cdef int widen_piles(State *state, Hindered how) except -1 nogil:
+cdef int widen_piles(State *state, Hindered how, char *givers) except -1 nogil:
     """They share a quarter of the free memory, since most of them may not need it."""
-    cdef int64_t count = hindered(state, how, 0)
+    cdef int64_t count = hindered(state, how, 0, givers)
     if count:
-        hindered(state, how, 1 + free_bytes(state) // (4 * count))
+        hindered(state, how, 1 + free_bytes(state) // (4 * count), givers)
+    return 0
+
+
+cdef tuple waits_of(State *state, Part *part):
+    """From which partitions a block would ready a task, and whose piled blocks it has yet to read."""
+    cdef Task *task = part.oldest
+    cdef Mail *mail = state.mail
+    cdef Address *address
+    cdef Cell *cell
+    cdef int64_t at, foreign
+    cdef dict sources = {key: source for key, _, source in imports_of(part)}
+    cdef set awaited = set(), unread = set()
+    while task:
+        foreign = 0
+        for at in range(task.edge_count):
+            cell = task.edges[at].cell
+            if cell != NULL and cell.key != 0:
+                foreign += not cell.block
+                note_unread(cell, sources, unread)
+        for at in range(task.edge_count if foreign and foreign == task.missing else 0):
+            cell = task.edges[at].cell
+            if cell != NULL and not cell.block and cell.key in sources:
+                awaited.add(sources[cell.key])
+        task = task.newer
+    while mail and (mail.side != part.side or mail.step != part.step):
+        mail = mail.next
+    for key in sources if mail and mail.room else ():  # For turns that are yet to be posted.
+        address = place_of(mail, key)
+        for at in range(address.room):
+            if address.boxes[at].cell:
+                note_unread(address.boxes[at].cell, sources, unread)
+    return sorted(awaited), sorted(unread)
+
+
+cdef int note_unread(Cell *cell, dict sources, set unread) except -1:
+    cdef Block *block = cell.block.whole if cell.block and cell.block.whole else cell.block
+    if block and block.pile and block.pile.nbytes > PILE_BYTES_MIN and cell.key in sources:
+        unread.add(sources[cell.key])
+        block.pile.giver = block.pile.giver or <int64_t>sources[cell.key] + 1
     return 0

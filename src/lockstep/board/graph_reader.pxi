@@ -241,15 +241,18 @@ cdef int post_turn(State *state, Part *part, Loop *loop) except -1 nogil:
     return 0
 
 
-cdef object import_of(Part *part, int64_t key):
-    """The label and source of the import with this key, or None. The words have been checked."""
+cdef list imports_of(Part *part, int64_t only=0):
+    """The key, label and source of each, or of the one with a key. The words have been checked."""
+    cdef list found = []
     cdef int64_t *at = part.words
-    cdef int64_t index
+    cdef int64_t index, key
     while at < part.words + part.word_count:
         if at[0] == IMPORT:
             for index in range(at[5]):
-                if at[2] + at[6 + index] + 1 == key:
-                    return (part.text + at[3])[: at[4]].decode(errors="replace"), at[6 + index]
+                key = at[2] + at[6 + index] + 1
+                if not only or key == only:
+                    label = (part.text + at[3])[: at[4]].decode(errors="replace")
+                    found.append((key, label, at[6 + index]))
             at += 6 + at[5]
         elif at[0] == TASK:
             at += 13 + at[10] + at[11] + at[12]
@@ -257,4 +260,4 @@ cdef object import_of(Part *part, int64_t key):
             at += 7 + 2 * at[4]
         else:
             at += 4 if at[0] == EXPORT else 5
-    return None
+    return found

@@ -10,6 +10,7 @@ cdef enum:
     SPARES = 16  # Extents that a row keeps ready.
     SPARES_A_TASK = 8
     TURNS_POSTED = 4  # Of one loop. Tasks that need nothing would else fill the memory ahead of it.
+    PARTITIONS_MAX = 65_536
     KEY_DEPTH_MAX = 10_000  # Links in a row, well within a thread's stack.
     BATCH_BYTES = 48 << 10  # For one sender. It takes about as long as waking another does.
 
@@ -68,6 +69,7 @@ cdef struct Pile:  # The live blocks that one kind has made, or one stream has b
     int64_t largest  # What one task or message has added.
     int64_t excess  # Its part of the state's.
     int64_t key, family  # Piles of one family share their allowance.
+    int64_t giver  # Its partition, plus one. 0 until that is known, and -1 if it may be several.
     int64_t visit
     Allowance allowed
 
@@ -292,6 +294,7 @@ cdef struct State:  # Its places follow it.
     Mail *mail
     int64_t excess  # Bytes by which piles exceed what they may always take.
     bint is_short  # Of memory, for that excess.
+    bint is_thrifty  # An earlier attempt has run out of memory.
     bint recalls  # The agent may have tasks that are now to be held.
     Part *limited
     int64_t limited_count, visit

@@ -1,5 +1,5 @@
 import select
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 from lockstep.protocol.arena import Source
@@ -71,11 +71,20 @@ class Board:
     def in_flight(self) -> int:
         """Blocks of open steps that were sent to other nodes, less those received."""
 
+    def economise(self) -> None:
+        """Holds piles back sooner, since what a pile has taken cannot go to one that needs it."""
+
     def held(self) -> int:
         """0 unless flow control holds something back. A stall likelier waits for a higher one."""
 
-    def widen(self, held: int) -> None:
-        """Gives more memory, also in later steps, to what is held back in this way."""
+    def held_givers(self) -> list[int]:
+        """The partitions that are held back for their readers. Call `waits` first."""
+
+    def widen(self, held: int, only: Sequence[int] = ()) -> None:
+        """Gives more memory, also in later steps, to what is held back in this way.
+
+        With `only`, not to the piles that are known to be of other partitions.
+        """
 
     def make_room(self, blobs: Iterable[Blob]) -> bool:
         """Sets each one's offset and hold to fresh bytes. False if the board is broken."""
@@ -156,6 +165,9 @@ class PostedGraph:
 
     def blocked(self) -> tuple[str, str, int] | None:
         """The first task that waits for another partition, the block's label, and its source."""
+
+    def waits(self) -> tuple[list[int], list[int]]:
+        """From which partitions a block would ready a task, and whose piled blocks are unread."""
 
     def close(self) -> dict[int, Blob] | None:
         """Once it has ended: its kept blocks and its result, by slot."""

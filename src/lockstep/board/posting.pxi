@@ -105,9 +105,17 @@ cdef class PostedGraph:
                 for index in range(task.edge_count):
                     cell = task.edges[index].cell
                     if cell != NULL and cell.key != 0 and not cell.block:
-                        found = import_of(self.part, cell.key)
-                        return found and (name_of(task), *found)
+                        found = imports_of(self.part, cell.key)
+                        return (name_of(task), *found[0][1:]) if found else None
                 task = task.newer
+        finally:
+            unlock(self.board.state)
+
+    def waits(self):
+        if self.given is not None or not self.lock():
+            return [], []
+        try:
+            return waits_of(self.board.state, self.part)
         finally:
             unlock(self.board.state)
 

@@ -21,10 +21,11 @@ from lockstep.model import afresh, context, loading, numbering
 from lockstep.model.pairing import check_pairing
 from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
-from lockstep.node.core.scheduling.partition_graph import Flow, Part
+from lockstep.node.core.scheduling.partition_graph import Flow, Part, waits_on
 from lockstep.node.cpus import memory_bytes
 from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side
+from lockstep.protocol.knots import held_in_knots
 from lockstep.protocol.record import Key, Kind
 from lockstep.protocol.result import Result, hash_of, pack, unpack
 from lockstep.worker import execute
@@ -169,7 +170,8 @@ class _Runner(context.Context):
                 if not (job := ready.pop()).hold():
                     job.finish(self._run(job))
             elif held := self._board.held():
-                self._board.widen(held)
+                waits = waits_on(self._board, flow.parts.values())
+                self._board.widen(held, held_in_knots([waits]))
             else:
                 break
         if self._board.broken:

@@ -8,6 +8,7 @@ from msgspec import Struct
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.drains import Drains
 from lockstep.protocol.graph import Side, add_digests
+from lockstep.protocol.knots import Waits
 from lockstep.protocol.layout import pack_indices
 from lockstep.protocol.record import Copy, Key, Kind, Mark, Member, RunRecord, Term
 from lockstep.protocol.result import Kept, Receipt
@@ -92,6 +93,8 @@ class Meter(Struct, frozen=True, array_like=True):
     processor: str = ""  # The type that computes for the run here.
     spent: Spent | None = None  # None without an attempt.
     held: int = 0  # While it is stuck: `Board.held`.
+    waits: Waits | None = None  # While it is stuck, once a `Widen` has asked for it.
+    inspected: list[int] = []  # The steps of each `Inspect` that has found its files good.
 
 
 class Search(Struct, frozen=True, array_like=True):
@@ -231,6 +234,7 @@ class Fatal(Message, frozen=True):
     step: int
     error: str
     is_end: bool = False  # No failure: the program says that it has only those steps.
+    has_inputs: bool = False  # Which another node may have computed from a bad file.
 
 
 class Broken(Message, frozen=True):
@@ -323,7 +327,16 @@ class Widen(Command, frozen=True):
 
     run: str
     generation: int
-    held: int  # The highest that any of its nodes has reported.
+    held: int  # The highest that any of its nodes has reported. 0 only asks for their `Waits`.
+    only: list[int] = []  # The partitions whose piles it waits for, if that is known.
+
+
+class Inspect(Command, frozen=True):
+    """The program has failed in this step, so the node is to check its files."""
+
+    run: str
+    generation: int
+    step: int
 
 
 class Probe(Command, frozen=True):
@@ -344,4 +357,16 @@ class Forget(Command, frozen=True):
     deletions: Deletions
 
 
-ToNode = Leading | Grant | Order | Recall | Duplicate | Widen | Probe | Revoked | Drained | Forget
+ToNode = (
+    Leading
+    | Grant
+    | Order
+    | Recall
+    | Duplicate
+    | Widen
+    | Inspect
+    | Probe
+    | Revoked
+    | Drained
+    | Forget
+)

@@ -311,9 +311,9 @@ class Node:
             case control.Duplicate(run=run) if run in self.runs:
                 self.runs[run].duplicate(command)
             case control.Widen(run=run) if run in self.runs:
-                board, record = self.runs[run].board, self.runs[run].record
-                if board and command.generation == record.generation:
-                    board.widen(command.held)
+                self.runs[run].widen(command)
+            case control.Inspect(run=run) if run in self.runs:
+                self.runs[run].inspect(command)
             case control.Probe(peer=peer):
                 self._out.append(ProbePeer(peer))
             case control.Forget():
@@ -398,9 +398,11 @@ class Node:
         record, attempt, loaded = run.record, run.attempt, run.program == "loaded"
         head = (record.id, record.generation, loaded)
         processor = self._hardware.processor if loaded else ""
+        inspected = sorted(run.inspected)
         if attempt is None:
             idle = (Gauge(), Gauge())
-            return Meter(*head, record.saved, idle, Counters(), 0, None, record.revision, processor)
+            state = (*head, record.saved, idle, Counters(), 0, None, record.revision, processor)
+            return Meter(*state, inspected=inspected)
         running = [self.table.running[record.id, side] for side in Side]
         speed = self.speedometer.share
         gauges = (
@@ -418,8 +420,9 @@ class Node:
         simulated = attempt.simulation.computed_through()
         in_flight = attempt.board.in_flight() + attempt.handovers.in_flight
         held = 0 if stuck is None else attempt.board.held()
-        tail = (record.revision, processor, self._spent(run, now))
-        return Meter(*head, simulated, gauges, counters, in_flight, stuck, *tail, held=held)
+        waits = None if stuck is None else run.waits()
+        figures = (*head, simulated, gauges, counters, in_flight, stuck, record.revision, processor)
+        return Meter(*figures, self._spent(run, now), held, waits, inspected)
 
     def _spent(self, run: Run, now: float) -> Spent:
         """The node's runs count equal parts of its services' time."""

@@ -24,6 +24,7 @@ from lockstep.node.core.replication.file_checks import FileChecks
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.repair import Duplication, Rebuild
 from lockstep.node.core.scheduling.memo import Memo
+from lockstep.node.core.scheduling.partition_graph import waits_on
 from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask, Unfolding
 from lockstep.node.core.stealing.shipping import Ring
 from lockstep.protocol import vault
@@ -35,9 +36,12 @@ from lockstep.protocol.control import (
     Fatal,
     FromNode,
     Holding,
+    Inspect,
     Inventory,
+    Widen,
 )
 from lockstep.protocol.graph import START, Side
+from lockstep.protocol.knots import Waits
 from lockstep.protocol.peer import PeerMessage, Returned
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
 
@@ -70,6 +74,7 @@ class Run:
         self.memo = Memo(hardware.memory_bytes)
         self.program: Literal["absent", "unpacking", "loading", "loaded"] = "absent"
         self.busy_s = self.paused_s = 0.0
+        self.inspected: set[int] = set()  # For its meter.
         self._me = me
         self._hardware = hardware
         self._out = out
@@ -87,6 +92,8 @@ class Run:
         self._rebuild: Rebuild | None = None
         self._duplication: Duplication | None = None
         self._surveyed = False
+        self._tells_waits = False  # They can be long, and few runs need them.
+        self._crowded_in: int | None = None  # The generation in which piles first took all memory.
         self._held: dict[Key, Copy] = {}
         self._unlisted = False  # A copy has come since the last inventory.
         self._early: list[tuple[str, PeerMessage]] = []
@@ -106,11 +113,11 @@ class Run:
         self._out.append(AskVault(vault.KeepRecord(record)))
         if fresh or not record.phase.active:
             self.attempt, self._rebuild, self._surveyed, self._news = None, None, False, []
-            self.board, self._failures = None, []
+            self.board, self._failures, self.inspected = None, [], set()
             self._checks.end_attempt()
             self.busy_s = self.paused_s = 0.0
         if record.phase.stopped:
-            self._altered_in = None
+            self._altered_in, self._crowded_in, self._tells_waits = None, None, False
             self._lookahead = MemoryWindow(self._hardware.memory_bytes)
         if not record.phase.active or record.spec != old.spec:
             self.memo = Memo(self._hardware.memory_bytes)
@@ -189,6 +196,22 @@ class Run:
         record = self.record
         if order.generation == record.generation and not record.phase.active:
             self._duplication = Duplication(record, order, self._out)
+
+    def widen(self, order: Widen) -> None:
+        self._tells_waits |= not order.held
+        if self.board and order.generation == self.record.generation:
+            self.board.widen(order.held, order.only)
+
+    def waits(self) -> Waits | None:
+        if not (self.attempt and self._tells_waits):
+            return None
+        flows = (stage.flow for each in self.attempt.pipelines for stage in each.stages.values())
+        return waits_on(self.attempt.board, [part for f in flows for part in f.parts.values()])
+
+    def inspect(self, order: Inspect) -> None:
+        if order.generation == self.record.generation:
+            self._checks.vouch(functools.partial(self.inspected.add, order.step))
+            self._checks.ask()
 
     def on_link_broken(self, peer: Member, now: float) -> None:
         if self.attempt:
@@ -327,6 +350,15 @@ class Run:
             cause = "ran out of memory, and will simulate fewer steps ahead of the analysis"
             self._announce(Broken(self.record.id, self.record.generation, cause=cause))
             return
+        if (
+            out_of_memory
+            and self._tells_waits
+            and self._crowded_in in (None, self.record.generation)
+        ):
+            self._crowded_in = self.record.generation
+            cause = "ran out of memory, and will keep fewer unread blocks"
+            self._announce(Broken(self.record.id, self.record.generation, cause=cause))
+            return
         if isinstance(item, Unfolding):
             verb = "simulate" if item.lane.side is Side.SIMULATION else "analyse"
             what, partition = f"{'start' if item.step == START else verb}()", item.partition
@@ -336,16 +368,18 @@ class Run:
         when = "at the start" if item.step == START else f"in step {item.step}"
         where = f"{when}, partition {partition}, on {self._me.name}"
         is_end = is_end and item.lane.side is Side.SIMULATION and item.step > 0
-        self.fail(item.step, f"{what} failed {where}:\n{error}", is_end)
+        self.fail(item.step, f"{what} failed {where}:\n{error}", is_end, has_inputs=True)
 
-    def fail(self, step: int, error: str, is_end: bool = False) -> None:
+    def fail(self, step: int, error: str, is_end: bool = False, has_inputs: bool = False) -> None:
         """A program reads its files from this disk, so the disk is heard before it is blamed."""
         if len(error) > 2 * _ERROR_END_CHARS:  # It goes into the ledger.
             error = f"{error[:_ERROR_END_CHARS]}\n[...]\n{error[-_ERROR_END_CHARS:]}"
         known = (each for each in (*self._news, *self._failures) if isinstance(each, Fatal))
         if all(step < each.step for each in known):
             record = self.record
-            self._failures.append(Fatal(record.id, record.generation, step, error, is_end))
+            self._failures.append(
+                Fatal(record.id, record.generation, step, error, is_end, has_inputs)
+            )
             self._out.append(AskVault(vault.Check(self._failures[-1])))
 
     def on_checked(self, failure: Fatal, reply: vault.Reply) -> None:
@@ -438,6 +472,8 @@ class Run:
         elif record.phase is Phase.RUNNING and self._surveyed:
             start = structs.replace(record, saved=record.reach)  # Adopted steps are not redone.
             self.board = self.board or self._hardware.make_board(len(self._hardware.cpus))
+            if self._crowded_in is not None:
+                self.board.economise()
             self.memo.begin_attempt(self.board)
             self.attempt = Attempt(
                 self._me.name,

@@ -26,12 +26,13 @@ from lockstep.controller.core.repair import retention
 from lockstep.controller.core.repair.stopped_runs import Repairer
 from lockstep.controller.core.runs import crews, edits, invariants
 from lockstep.controller.core.runs.broadcast import Broadcaster
+from lockstep.controller.core.runs.failures import Failures
 from lockstep.controller.core.runs.setbacks import Setbacks
 from lockstep.controller.core.runs.stalls import StallWatch
 from lockstep.controller.core.runs.stored import RecordEntry
 from lockstep.controller.core.sharing import queue
-from lockstep.protocol import lineage
-from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress, Widen
+from lockstep.protocol import control, lineage
+from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
 from lockstep.words import few
@@ -46,6 +47,7 @@ class _Generation:
 
     inquiry: InventoryRound
     steps: Steps = field(default_factory=Steps)
+    failures: Failures = field(default_factory=Failures)
     inherited: Mark | None = None  # How the ledger had it, if another leader began it.
     trouble: str = ""  # Why it must end.
     own_trouble: bool = False  # No fault of a node or a link explains it.
@@ -175,11 +177,11 @@ class Coordinator:
                 self.accounts.caught_up(node, message.unrecorded_s)
                 self.accounts.spend(node, message.spent, now)
                 self._generation.steps.add(record, node, message, now)
-            case Fatal(is_end=True):
-                known = self._generation.ends_before or message.step
-                self._generation.ends_before = min(known, message.step)
-            case Fatal() if record.phase.active:
-                self.edit(functools.partial(edits.fail, message))
+            case Fatal(has_inputs=True) if record.phase.active:
+                self._generation.failures.add(message, record.plan.holders)
+                self._generation.failures.ask(now, self._inspect)
+            case Fatal():
+                self._believe(message)
             case Broken() if record.phase.active:
                 self._on_broken(node, message, now)
 
@@ -190,11 +192,15 @@ class Coordinator:
     def on_meter(self, node: str, meter: Meter, now: float) -> None:
         if meter.generation == self.record.generation:
             self.accounts.metered(node, meter, len(self.record.plan.workers), now)
+            for failure in self._generation.failures.inspected(node, meter.inspected):
+                self._believe(failure)
 
     def tick(self, now: float) -> None:
         self._entry.tick(now)
         working = self.record.phase is Phase.RUNNING and not self.record.quiescent
-        if working and not self._generation.trouble:
+        if self.record.phase.active and self._generation.failures.in_doubt:
+            self._generation.failures.ask(now, self._inspect)
+        elif working and not self._generation.trouble:
             story = self._stalls.check(self.record, self.accounts.meters, now, self._widen)
             if story:
                 self._suspect(f"the program cannot go on:\n{story}")
@@ -430,12 +436,21 @@ class Coordinator:
         phase = Phase.FAILED if record.error else Phase.FINISHED if finished else Phase.PAUSED
         return structs.replace(record, phase=phase)
 
-    def _widen(self, held: int) -> None:
-        record = self.record
+    def _believe(self, failure: Fatal) -> None:
+        if failure.is_end:
+            known = self._generation.ends_before or failure.step
+            self._generation.ends_before = min(known, failure.step)
+        elif self.record.phase.active:
+            self.edit(functools.partial(edits.fail, failure))
+
+    def _inspect(self, node: str, step: int) -> None:
+        epoch, record = self._office.term.epoch, self.record
+        self._roster.tell(node, control.Inspect(epoch, record.id, record.generation, step))
+
+    def _widen(self, held: int, only: list[int]) -> None:
+        epoch, record = self._office.term.epoch, self.record
         for name in sorted(record.plan.holders):
-            self._roster.tell(
-                name, Widen(self._office.term.epoch, record.id, record.generation, held)
-            )
+            self._roster.tell(name, control.Widen(epoch, record.id, record.generation, held, only))
 
     def _suspect(self, error: str) -> None:
         """A recovery mends what the system got wrong. If that fails, the program is wrong."""

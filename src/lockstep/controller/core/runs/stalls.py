@@ -6,6 +6,7 @@ It waits for what flow control holds back, or else for a missing block, or in a 
 from collections.abc import Callable, Mapping
 
 from lockstep.protocol.control import REPORT_EVERY_S, Meter
+from lockstep.protocol.knots import UNREAD, held_in_knots
 from lockstep.protocol.record import RunRecord
 
 STALL_S = 2.0
@@ -25,14 +26,14 @@ class StallWatch:
         record: RunRecord,
         meters: Mapping[str, Meter],
         now: float,
-        widen: Callable[[int], None],
+        widen: Callable[[int, list[int]], None],
     ) -> str:
         """What waits for what, once nothing has changed for `STALL_S` and nothing is held back."""
         # The analysis of a step that is not saved may wait for a second machine, which is no stall.
         if now < self._check_at or (record.degraded and record.published >= record.saved):
             return ""
         self._check_at = now + _CHECK_EVERY_S
-        stories, in_flight, busy_s, held = [], 0, 0.0, 0
+        stories, waits, in_flight, busy_s, held = [], [], 0, 0.0, 0
         for name in sorted(record.plan.holders):
             meter = meters.get(name)
             if meter is None or meter.stuck is None or meter.revision != record.revision:
@@ -41,6 +42,7 @@ class StallWatch:
             stories += meter.stuck.splitlines()
             in_flight += meter.in_flight
             busy_s += meter.counters.busy_s
+            waits.append(meter.waits)
             held = max(held, meter.held)
         state = (record.revision, in_flight, busy_s, held)
         if self._since is None or self._since[0] != state or in_flight:
@@ -49,7 +51,10 @@ class StallWatch:
             return ""
         self._since = None
         if held:
-            widen(held)
+            if held == UNREAD and None in waits:
+                widen(0, [])
+            else:
+                widen(held, held_in_knots([*filter(None, waits)]))
             return ""
         # The simulation's waits come first: the analysis usually waits because of them.
         return "\n".join(

@@ -1,7 +1,8 @@
 """Holds back what tasks have made, until the program's files are known to have been good.
 
 A task may read them at any time, so only a check that began after its end speaks for it. A step
-needs a piece from each of its owners, so what they sent each other meanwhile needs no check.
+needs a piece from each of its owners, so what they sent each other meanwhile needs no check, unless
+a task fails on it.
 """
 
 from collections.abc import Callable
@@ -27,6 +28,13 @@ class FileChecks:
 
     def after(self, then: Callable[[], None]) -> None:
         self._waiting.append(then)
+
+    def vouch(self, then: Callable[[], None]) -> None:
+        """Like `after`, for a node that may have loaded no program."""
+        if self.request or self._failed:
+            self.after(then)
+        else:
+            then()
 
     def ask(self) -> None:
         if self._waiting and self.request and not (self._asked or self._failed):

@@ -1,6 +1,6 @@
 """Puts the graphs of one program's step on the board, and says in what order their tasks run."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from lockstep.board import Board, PostedGraph
 from lockstep.protocol.graph import (
@@ -14,6 +14,7 @@ from lockstep.protocol.graph import (
     Side,
     digest_of,
 )
+from lockstep.protocol.knots import Waits
 
 
 def _tail_of(graph: Packed, partition: int, border: bool) -> int:
@@ -75,6 +76,11 @@ class Part:
         """The first block from another partition that one of its tasks waits for."""
         blocked = self.posting.blocked()
         return blocked and "task {} waits for {} from partition {}".format(*blocked)
+
+
+def waits_on(board: Board, parts: Iterable[Part]) -> Waits:
+    graphs = [(part.partition, *part.posting.waits()) for part in parts]
+    return Waits(graphs, board.held_givers())
 
 
 class Flow:
