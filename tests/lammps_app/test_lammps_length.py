@@ -69,7 +69,8 @@ def test_the_steps_are_those_of_the_script(script, tmp_path):
     ],
 )
 def test_the_step_of_a_halt_has_the_columns_of_that_timestep(tmp_path, at, rest):
-    *_, whole = lockstep.run_inline(comparing.load(tmp_path, f"{LIQUID}; run {at}"))
+    comparing.load(tmp_path, f"{LIQUID}; run {at}")
+    whole = {"timestep": at} | differential.unbroken(tmp_path / "in.test").thermo
     _, halted, *_ = lockstep.run_inline(comparing.load(tmp_path, f"{LIQUID}; {HALT} {at}{rest}"))
     columns = ("timestep", "Step", "Temp", "E_pair", "TotEng", "Press")
     assert [halted[name] for name in columns] == [whole[name] for name in columns]
