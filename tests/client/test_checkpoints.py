@@ -96,3 +96,24 @@ def test_submit_moves_the_steps_after_its_checkpoint_aside(cluster, cli, run_fil
     assert f"Steps {step + 1} to " in process.communicate(timeout=180)[1]
     verdict = lockstep.verify(out)
     assert (process.returncode, verdict.steps, verdict.problems) == (0, step + 3, [])
+
+
+def test_a_later_checkpoint_of_a_history_that_was_put_back_does_not_pass_for_a_new_one(
+    cluster, tmp_path
+):
+    put_back, lost = cluster.submit(PROGRAM), cluster.submit(PROGRAM)
+    next(iter(put_back))
+    earlier = put_back.pause().record
+    next(lost.results(earlier.published + 1))
+    before = lost.pause().record
+    lost.resume()
+    next(lost.results(before.published + 1))
+    later = lost.checkpoint(saved := tmp_path / "saved", tmp_path / "old")
+    head = json.loads((later / "checkpoint.json").read_text())
+    del head["checksum"]
+    (later / "checkpoint.json").write_text(json.dumps(head | {"run": put_back.id}))
+    with pytest.raises(lockstep.LockstepError, match="choose another folder"):
+        put_back.checkpoint(saved, tmp_path / "new")
+    (later / "checkpoint.json").write_text(json.dumps(head))
+    # A writer that has waited for the folder's lock may find a later step of the same history.
+    assert checkpoint.write(lost._leader, before, saved, lambda step: None).path == later

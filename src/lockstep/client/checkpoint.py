@@ -35,7 +35,7 @@ from lockstep.locks import flock
 from lockstep.net.checked_files import read_chunks, read_manifest
 from lockstep.net.vault_client import Unavailable
 from lockstep.protocol.bulk import Damaged
-from lockstep.protocol.client import Hold, Inspect, Origin
+from lockstep.protocol.client import Hold, Inspect, Origin, RunStatus
 from lockstep.protocol.graph import add_digests
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import Key, Kind, Member, RunRecord, RunSpec, SavedStep
@@ -182,8 +182,7 @@ def _write_held(
             raise LockstepError(f"run {run} is {phase}, and has yet to publish step {held.step}")
         time.sleep(TICK_S)
         status = next(leader.watch(run))
-    with Feed(leader, status, held.step, None) as feed:
-        _, chain = next(filter(None, feed.batches(follow=False)))[0]
+    chain = _chain_at(leader, status, held.step)
     record = structs.replace(status.record, live=(held,), plan=plan)
     return _write(leader, record, Origin(held.step, held.digest, chain), folder, ready)
 
@@ -193,7 +192,7 @@ def _write(
 ) -> Checkpoint:
     """The caller holds the folder's lock."""
     head = Head(run=record.id, spec=record.spec, origin=origin)
-    if existing := _existing(folder, head):
+    if existing := _existing(leader, folder, head):
         ready(existing.head.origin.step)
         return existing
     target = folder / f"step-{origin.step:06d}"
@@ -224,7 +223,7 @@ def _write(
     return Checkpoint(target, head)
 
 
-def _existing(folder: Path, head: Head) -> Checkpoint | None:
+def _existing(leader: Leader, folder: Path, head: Head) -> Checkpoint | None:
     """A sound one that makes this one needless. Without it, all from its step on must go."""
     for path in saved_in(folder):
         with suppress(Damaged):
@@ -234,6 +233,11 @@ def _existing(folder: Path, head: Head) -> Checkpoint | None:
                 break  # The run has another program now.
             if found.head.origin == head.origin or (found.head.run == head.run and step > ours):
                 found.check()
+                if step > ours and not _has_published(leader, head.run, found.head.origin):
+                    raise LockstepError(
+                        f"run {head.run} was put back to before {path}, and has not come to that "
+                        "state again: choose another folder"
+                    )
                 return found
             if step >= ours or changed_names(
                 found.head.spec.identity, head.spec.identity, step + 1
@@ -241,6 +245,19 @@ def _existing(folder: Path, head: Head) -> Checkpoint | None:
                 raise LockstepError(f"{path} is from another run: choose another folder")
             break
     return None
+
+
+def _has_published(leader: Leader, run: str, origin: Origin) -> bool:
+    """A result that was lost counts, as it must come out the same again."""
+    status = leader.ask(Inspect(run))
+    if origin.step > status.record.published:
+        return status.record.pledged.get(origin.step) == origin.chain
+    return _chain_at(leader, status, origin.step) == origin.chain
+
+
+def _chain_at(leader: Leader, status: RunStatus, step: int) -> bytes:
+    with Feed(leader, status, step, None) as feed:
+        return next(filter(None, feed.batches(follow=False)))[0][1]
 
 
 def _fate(path: Path) -> str:
