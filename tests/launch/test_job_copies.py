@@ -12,6 +12,7 @@ import pytest
 
 from lockstep import connect
 from lockstep.cluster import escort, slurm, starts, takeover
+from lockstep.cluster.elsewhere import Elsewhere
 from lockstep.cluster.left_data import Left
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.errors import LockstepError
@@ -276,6 +277,32 @@ def test_a_job_asks_slurm_for_the_holders_before_it_computes_anything(site, monk
     asked = run_chain(batch, **program)
     assert asked.returncode == 0 and "The cluster is up" not in asked.stdout, asked.stderr
     assert (site / "requests").read_text().endswith("ReqNodeList=n1,n2\n")
+
+
+@pytest.mark.parametrize(
+    ("fields", "asked"),
+    [
+        ({"MinMemoryNode": "1G"}, "n1,n2"),
+        ({"MinMemoryNode": "1G", "ExcNodeList": "n1"}, "n2"),
+        ({"MinMemoryNode": "1G", "Partition": "other"}, None),
+        ({"MinMemoryNode": "1G", "Features": "gpu"}, None),
+        ({"MinMemoryNode": "9G"}, None),
+    ],
+)
+def test_a_job_asks_only_for_hosts_that_it_can_be_given(site, monkeypatch, fields, asked):
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4")
+    show_idle_hosts(site, "n1", "n2")
+    sinfo = site / "bin/sinfo"
+    sinfo.write_text(sinfo.read_text().replace(" in *--states", " in *=other*) ;; *--states", 1))
+    describe_job(site, MinMemoryNode="1G")
+    (jobs := site / "jobs").mkdir()
+    earlier = starts.State.make(jobs / "1.0")
+    earlier.change(holders=("n1", "n2"), needs=slurm.Start.this().state().needs)
+    describe_job(site, **fields)
+    requests = []
+    monkeypatch.setattr(slurm.Start, "requeue", lambda _, hosts: requests.append(",".join(hosts)))
+    Elsewhere(earlier, {"n1", "n2"}, site, print).ask_slurm()
+    assert requests == [asked] * bool(asked)
 
 
 @pytest.mark.skipif(len(usable_cpus()) < 3, reason="needs three cores")

@@ -47,13 +47,15 @@ class Elsewhere:
         return self.may_have_gone_on and present == {self._earlier.seen().first_host}
 
     def ask_slurm(self) -> bool:
-        """Once for each run, and not for hosts that are down, which might never come."""
+        """Once for each run, and not for hosts that it might never be given."""
         note, start = self._earlier.note, Start.this()
         if note.asked_for or not (state := start.state()) or not state.can_requeue:
             return False
         if state.chose_hosts and not starts.chose_hosts(self._earlier.path.parent, start.job):
             return False
-        hosts = slurm.in_service(note.holders)
+        if note.needs not in ("", state.needs):
+            return False
+        hosts = slurm.in_service(note.holders, state)
         if len(hosts) > len(remote.read_allocation(None).hosts) or self._hosts.isdisjoint(hosts):
             return False
         self._earlier.change(asked_for=start.job)

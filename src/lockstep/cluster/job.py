@@ -121,6 +121,8 @@ class Job:
             self.say(f"{self.out} has {self._whole(packed)}.")
             return False
         state = starts.State.make(path)
+        if ours := Start.this().state():
+            state.change(needs=ours.needs)
         earlier = starts.of_run(jobs, unfinished)  # Its folder may have had this start's name.
         hosts = self.describe(starts.left_data(jobs, unfinished))
         if earlier:

@@ -12,6 +12,10 @@ from msgspec import Struct
 from lockstep.cluster import remote
 
 _DURATION = re.compile(r"(?:(\d+)-)?(\d+):(\d+):(\d+)")
+_NEEDS = (
+    *("Features", "Reservation", "TresPerNode", "TresPerJob", "TresPerTask"),
+    *("MinCPUsNode", "MinMemoryNode", "MinMemoryCPU", "MinTmpDiskNode"),
+)
 
 
 @dataclass(frozen=True)
@@ -21,6 +25,9 @@ class State:
     can_requeue: bool
     preempted: bool  # Its grace time has begun.
     chose_hosts: bool  # It was submitted with --nodelist.
+    partition: str
+    excluded: str  # A list of hosts, in Slurm's short form.
+    needs: str  # All else that it asks of a host. Only Slurm can tell which hosts have that.
     elapsed_s: float
     limit_s: float
 
@@ -49,6 +56,9 @@ class Start(Struct, frozen=True):
             can_requeue=fields.get("Requeue") == "1" and fields.get("BatchFlag") != "0",
             preempted=fields.get("PreemptTime", "None") != "None",
             chose_hosts=fields.get("ReqNodeList", "(null)") != "(null)",
+            partition=fields.get("Partition", ""),
+            excluded=fields.get("ExcNodeList", "").removeprefix("(null)"),
+            needs=" ".join(f"{name}={fields[name]}" for name in _NEEDS if name in fields),
             elapsed_s=_seconds(fields.get("RunTime", "")) or 0.0,
             limit_s=_seconds(fields.get("TimeLimit", "")) or math.inf,
         )
@@ -124,10 +134,15 @@ def use_own_ids() -> None:
             os.environ["SLURM_RESTART_COUNT"] = restarts[1]
 
 
-def in_service(hosts: Collection[str]) -> list[str]:
-    """Those that Slurm may give to a job. Where it hides their states, there are none."""
+def in_service(hosts: Collection[str], job: State | None = None) -> list[str]:
+    """Those that Slurm may give to a job, or to this one. If it hides their states, none."""
+    if job and job.excluded:
+        worked, names = remote.call(["scontrol", "show", "hostnames", job.excluded])
+        if not (worked and (hosts := set(hosts).difference(names.split()))):
+            return []
     states = "--states=idle,allocated,mixed,completing"
     ask = ["sinfo", "--noheader", "--Node", "--responding", states, "-n", ",".join(hosts)]
+    ask += [f"--partition={job.partition}"] if job and job.partition else []
     worked, text = remote.call([*ask, "-o", "%N %T"])
     lines = map(str.split, text.splitlines() if worked else ())
     return sorted({each[0] for each in lines if each[0] in hosts and "drain" not in each[-1]})

@@ -30,6 +30,7 @@ class Note(Struct, frozen=True, kw_only=True):
     jobs: str  # The folder that the state folder was made in. A copy of it owns no host's data.
     run: str = ""
     holders: tuple[str, ...] = ()  # They may have steps of the run that no checkpoint has.
+    needs: str = ""  # What the job asked of each host, which those therefore have.
     asked_for: str = ""  # The job for which Slurm was asked for those hosts.
 
 
