@@ -43,3 +43,32 @@ def test_tasks_that_are_only_long_lose_none_of_their_work():
     world.clock.run_for(5)
     finish(world, "first", 500)
     finish(world, RUN, 500)
+
+
+@pytest.mark.parametrize("names", [("a", "z"), ("a", "b")])
+def test_a_run_has_its_turn_on_all_its_nodes_at_once(names):
+    """Whichever other runs each of them has. Every step needs a halo from the other node."""
+    world = World(0, cores=[1, 1])
+    for name in names:
+        world.submit(name, Program(1, 9, hog(1e6).cost_s, tasks=1))
+        world.clock.run_for(5)
+    crews = [world.audit.records[name].plan.crew for name in names]
+    assert sorted(crews) == [("node-0",), ("node-1",)]
+    memory = world.leader.core.leader.roster.up["node-0"].hello.memory_bytes
+    world.submit(RUN, Program(2, 999, lambda *_: 1), "static:1", nodes_min=2, size=memory // 5)
+    world.clock.run_for(40)
+    first = world.audit.published[RUN]
+    world.clock.run_for(120)
+    assert world.audit.published[RUN] - first >= 25  # Half the time is enough for 30.
+
+
+def test_long_tasks_do_not_borrow_the_cores_that_a_run_leaves_idle_between_short_ones():
+    world = World(0, cores=[4] * 3)
+    world.submit(RUN, Program(6, 10_000, lambda side, *_: (0.4, 0.1)[side], tasks=2))
+    world.clock.run_for(3)
+    world.submit("long", Program(6, 10_000, lambda *_: 48, tasks=8))
+    world.clock.run_for(45)
+    first = world.audit.published[RUN]
+    world.clock.run_for(25)
+    cores = (world.audit.published[RUN] - first) * 6 * 0.5 / 25
+    assert cores > 4  # Its share is 6.

@@ -125,4 +125,5 @@ class Leader:
             shares.append(
                 control.Share(run.record.id, (split.simulation, cores - split.simulation))
             )
+        shares.sort(key=lambda share: self.docket.ranks.get(share.run, 0))  # The order of turns.
         self.roster.tell(name, control.Grant(self.office.term.epoch, report.nonce, shares))

@@ -8,7 +8,7 @@ from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.membership.known_nodes import KnownNodes
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.runs.coordinator import Coordinator
-from lockstep.controller.core.sharing import queue
+from lockstep.controller.core.sharing import queue, rota
 from lockstep.protocol.deletions import Serial
 from lockstep.protocol.record import Phase, RunRecord
 from lockstep.words import few
@@ -25,6 +25,7 @@ class RunRegistry:
         self.deleted: dict[str, Coordinator] = {}  # Those whose record is still in the ledger.
         self.on_phase: Callable[[float], None] = lambda now: None
         self.queue = queue.Queue()
+        self.ranks: dict[str, int] = {}  # By active run: its place in the order of turns.
         self._office = office
         self._roster = roster
         self._census = census
@@ -120,6 +121,10 @@ class RunRegistry:
 
     def _allocate(self, now: float) -> None:
         roster, runs = self._roster, self.open
+        workers = {
+            name: run.record.plan.workers for name, run in runs.items() if run.record.phase.active
+        }
+        self.ranks = rota.ranks(workers, now + self._office.unix_offset_s)
         crews = {run_id: run.crew for run_id, run in runs.items() if run.record.phase.active}
         if roster.warming_up(now) and any(n not in roster.nodes for c in crews.values() for n in c):
             return  # The runs keep their nodes until those have had time to say hello.

@@ -5,8 +5,9 @@ only changes who gets the next free row, so no move ever interrupts a task. A wo
 keeps its row from one short task to the next, until `steer` says that another program is owed it.
 """
 
+import math
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from lockstep.node.core.scheduling.ready_queue import (
@@ -27,6 +28,9 @@ BRIEF_SHARE = 0.02
 
 LONG_GUEST_S = 0.25
 """A core that is idle between two halo rounds is not lent for longer than this."""
+
+_GUEST_TASKS_MAX = 2
+"""Another run may have it for as long as so many of its owner's tasks take, if that is more."""
 
 
 class Terms(NamedTuple):
@@ -58,14 +62,17 @@ class CoreTable:
         self.free = self.rows[::-1]
         self._suspended: dict[tuple[str, int], Row] = {}  # Their cores have other rows meanwhile.
         self.owned: Counter[Tenant] = Counter()
+        self.granted: list[str] = []  # The runs, in the grant's order.
         self.running: Counter[Tenant] = Counter()
         self._expecting: set[str] = set()
         self._shifts: Counter[ReadyQueue] = Counter()
         self._typical_s = 0.0  # The mean of recent tasks.
+        self._left_at: dict[str, float] = {}  # By run: when it last gave a row back.
         # For runs with wide tasks: the analysis's core-seconds before the latest one, and since.
         self._analysis_s: dict[str, list[float]] = {}
 
-    def grant(self, shares: Iterable[Share]) -> None:
+    def grant(self, shares: Sequence[Share]) -> None:
+        self.granted = [share.run for share in shares]
         self.owned = Counter({(s.run, side): s.cores[side] for s in shares for side in Side})
 
     def expect(self, runs: set[str]) -> None:
@@ -75,12 +82,15 @@ class CoreTable:
     def assign(self, lanes: Sequence[ReadyQueue], now: float) -> Iterator[tuple[Row, Item]]:
         """Gives out free rows: to owners first, then on loan."""
         self._follow_shifts()
-        while self.free and (lane := self._next_lane(lanes)) is not None:
+        while self.free and (lane := self._next_lane(self._unbarred(lanes, now))) is not None:
             row = self.free.pop()
             item = lane.start(row.index)
             if item.wide:
                 unwanted = lane.borrows and not any(each.waiting for each in lanes)
-                count = len(self.free) if unwanted else self._width(lane) - 1
+                count = self._width(lane) - 1
+                if unwanted:
+                    spare = len(self.free) - self._kept_from(item, lanes, now)
+                    count = min(max(count, spare), len(self.free))
                 extra = [self.free.pop().index for _ in range(count)]
                 row.rows = (row.index, *extra)
                 run = lane.tenant[0]
@@ -154,6 +164,7 @@ class CoreTable:
         row = self.row(run, index)
         item, row.item = row.item, None
         assert item is not None
+        self._left_at[run] = now
         held_s = (now - row.started_at) * len(row.rows)
         if type(item) is WorkerLease:
             self._shifts -= Counter([item.lane])
@@ -172,6 +183,7 @@ class CoreTable:
         for side in Side:
             del self.running[run, side]
         self._analysis_s.pop(run, None)
+        self._left_at.pop(run, None)
         return True
 
     def validate(self) -> None:
@@ -201,6 +213,12 @@ class CoreTable:
         """`sharing` are the programs whose tasks its rows take."""
         shifts, claim = sum(self._shifts[each] for each in sharing), sum(map(self._claim, sharing))
         others = [each for each in lanes if each not in sharing and each.waiting and each.open]
+        if len(self.granted) > 1 and self._unused_by(lane.tenant[0]) >= 0:
+            others = [
+                each
+                for each in others
+                if not (self._has_its_share(each.tenant[0]) and _would_stall(each.head(), lane))
+            ]
         # If it waits already, the rows that it is owed are on their way.
         more = 0 if lane.waiting else max(claim, len(self.free) * lane.borrows)
         rival = lane.heap[0][2] if lane.heap else None
@@ -234,6 +252,32 @@ class CoreTable:
         before_s, since_s = self._analysis_s.get(run, (0.0, 0.0))
         next_s = analysis.head().predicted_s if analysis.waiting else 0.0
         return max(before_s, since_s + next_s) < gain_s  # As if the analysis could use one core.
+
+    def _unused_by(self, run: str) -> int:
+        """Of the rows that it owns. Negative while it borrows."""
+        return sum(self.owned[run, side] for side in Side) - self.held_by(run)
+
+    def _has_its_share(self, run: str) -> bool:
+        return self._unused_by(run) <= 0 < self.held_by(run)
+
+    def _unbarred(self, lanes: Sequence[ReadyQueue], now: float) -> Sequence[ReadyQueue]:
+        def is_barred(lane: ReadyQueue) -> bool:
+            borrows = lane.waiting > 0 and self._has_its_share(lane.tenant[0])
+            return borrows and self._kept_from(lane.head(), lanes, now) >= len(self.free)
+
+        return lanes if len(self.granted) < 2 else [each for each in lanes if not is_barred(each)]
+
+    def _kept_from(self, guest: Item, lanes: Sequence[ReadyQueue], now: float) -> int:
+        """The idle rows that runs of much shorter tasks are about to want back.
+
+        One that has been away for as long as the guest would stay is not expected.
+        """
+        owners = (each.tenant[0] for each in lanes if _would_stall(guest, each))
+        return sum(
+            max(0, self._unused_by(run))
+            for run in set(owners)
+            if self.held_by(run) or now - self._left_at.get(run, -math.inf) < _stay_s(guest)
+        )
 
     def _next_lane(self, lanes: Sequence[ReadyQueue]) -> ReadyQueue | None:
         best, best_standing, gathering = None, (False, False, 0), False
@@ -299,3 +343,16 @@ class CoreTable:
         """Whether `other` would win a row that `lane` has just given back."""
         wins = self._standing(other, freed=lane) > self._standing(lane, freed=lane)
         return wins and (self._claim(other) > 0 or self._may_borrow(other))
+
+
+def _stay_s(guest: Item) -> float:
+    """In a run's first steps, tasks were posted before any was measured."""
+    return max(guest.predicted_s, guest.lane.predictor.longest_s)
+
+
+def _would_stall(guest: Item, owner: ReadyQueue) -> bool:
+    """Whether a task would keep a core for so long that another run's other nodes all wait."""
+    if guest.lane.tenant[0] == owner.tenant[0]:
+        return False
+    usual_s = owner.siblings[Side.SIMULATION].predictor.longest_s
+    return _stay_s(guest) > max(LONG_GUEST_S, _GUEST_TASKS_MAX * usual_s)

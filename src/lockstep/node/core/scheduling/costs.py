@@ -12,6 +12,7 @@ SHIP_BYTE_S = 2.5e-9
 
 SHIPPABLE_FROM_S = 0.002
 _SMOOTHING = 0.3
+_FADING = 0.9
 _NAMES_MAX = 4096
 _TRUSTED_FRACTION = 0.1
 
@@ -23,6 +24,7 @@ class Predictor:
         self._by_partition: dict[tuple[str, int], float] = {}
         self._by_name: dict[str, float] = {}
         self.output_bytes: dict[str, int] = {}
+        self.longest_s = 0.0  # Of its recent tasks.
 
     def cost_s(self, name: str, partition: int) -> float:
         return self._by_partition.get((name, partition)) or self._by_name.get(name, UNKNOWN_TASK_S)
@@ -48,6 +50,7 @@ class Predictor:
             cost_s - old
         )
         self.output_bytes[name] = output_bytes
+        self.longest_s = max(cost_s, _FADING * self.longest_s)
 
 
 class Tally:

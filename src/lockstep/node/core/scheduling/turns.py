@@ -1,8 +1,8 @@
 """Makes runs take turns on a node whose cores are held by tasks that do not end.
 
 A hung task looks just like a valid one that lasts for hours, so neither is killed. Its run's
-processes are suspended while another run has its turn. Turns follow the time of day, because a
-run on many nodes gets nowhere unless it has its turn on all of them at once.
+processes are suspended while another run has its turn. The turn is the first run's in the latest
+grant, so that a run on many nodes has it on all of them at once.
 """
 
 from collections.abc import Iterator, Sequence
@@ -11,8 +11,8 @@ from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.ready_queue import ReadyQueue
 from lockstep.protocol.control import LongTask
 
-TURN_S = 30.0
-"""Also the age from which a task can be suspended."""
+_STUCK_S = 30.0
+"""The age from which a task can be suspended, and the length of a turn without a grant."""
 
 
 class Turns:
@@ -30,13 +30,15 @@ class Turns:
     ) -> Iterator[str]:
         """The runs to suspend. `lanes` are those of every run that has its program here."""
         table, runs = self._table, sorted({lane.tenant[0] for lane in lanes} | self.suspended)
-        self._turn = turn = runs[int(unix_s / TURN_S) % len(runs)] if runs else None
+        granted = (run for run in table.granted if run in runs)
+        by_clock = runs[int(unix_s / _STUCK_S) % len(runs)] if runs else None
+        self._turn = turn = next(granted, by_clock)
         if turn is None:
             return
         # A worker between tasks may hold the board's lock, so all of a run's must be in long ones.
         stuck = [t for t in long_tasks if t.run != turn and 0 < t.cores == table.held_by(t.run)]
         if turn not in self.suspended:
-            stuck = [task for task in stuck if task.age_s >= TURN_S]
+            stuck = [task for task in stuck if task.age_s >= _STUCK_S]
             ready = (each for each in lanes if each.tenant[0] == turn and each.waiting)
             needed = max((table.needed_by(each) for each in ready if each.open), default=0)
             if needed <= len(table.rows) - sum(task.cores for task in stuck):
