@@ -118,25 +118,38 @@ def test_a_node_refuses_a_program_that_has_read_a_variable_which_it_lacks(tmp_pa
     assert "hunter" not in (tmp_path / "node/manifest.json").read_text()
     with pytest.raises(AssertionError, match=r"reads RATE.*TEMP from the environment"):
         on_a_node(tmp_path / "node")
-    for name, value in {"RATE": "hunter", "TEMP": "300", "SCRATCH": "b"}.items():
+    for name, value in {"RATE": "hunter", "TEMP": "300", "SCRATCH": "b", "HEAT": "3"}.items():
         monkeypatch.setenv(name, value)
-    assert on_a_node(tmp_path / "node")["found"] == ["hunter", None, "b"]
+    assert on_a_node(tmp_path / "node")["found"] == ["hunter", "3", "b"]
 
 
 def test_so_it_does_if_only_the_node_has_the_variable(tmp_path, monkeypatch):
     (path := tmp_path / "main.py").write_text(
         "import os, lockstep\n"
         "found = [os.getenv('HEAT', '3'), os.environ.setdefault('MODE', 'cpu')]\n"
-        "found += ['QUICK' in os.environ, os.getenv('LOCAL_DIR', '/tmp')]\n"
+        "found += ['ON_A_NODE' in os.environ, os.getenv('LOCAL_DIR', '/tmp')]\n"
         "analyse = lambda step: step.publish('found', found)\n"
         "program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)\n"
     )
     unpack(path, tmp_path / "node")
     monkeypatch.setenv("MODE", "cpu"), monkeypatch.setenv("LOCAL_DIR", "/disk")
-    assert on_a_node(tmp_path / "node")["found"] == ["3", "cpu", False, "/disk"]
-    for name in "HEAT", "MODE", "QUICK":
+    monkeypatch.setenv("ON_A_NODE", "yes")
+    assert on_a_node(tmp_path / "node")["found"] == ["3", "cpu", True, "/disk"]
+    for name in "HEAT", "MODE":
         monkeypatch.setenv(name, "9")
-    with pytest.raises(AssertionError, match=r"reads HEAT.*MODE.*QUICK from the environment"):
+    with pytest.raises(AssertionError, match=r"reads HEAT.*MODE from the environment"):
+        on_a_node(tmp_path / "node")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it seems to ask where it is")
+def test_so_it_does_if_the_default_comes_after_the_lookup(tmp_path, monkeypatch):
+    (path := tmp_path / "main.py").write_text(
+        "import os, lockstep\nHEAT = os.getenv('HEAT') or 300\n"
+        "program = lockstep.Program(simulate=id, analyse=id, partitions=1, steps=1)\n"
+    )
+    unpack(path, tmp_path / "node")
+    monkeypatch.setenv("HEAT", "900")
+    with pytest.raises(AssertionError, match="reads HEAT from the environment"):
         on_a_node(tmp_path / "node")
 
 

@@ -27,8 +27,12 @@ Reads = dict[str, set[str | None]]
 
 @contextmanager
 def noting_reads() -> Iterator[Reads]:
-    """Gives those that the user's own code looks up by name meanwhile, and has not set itself."""
+    """Gives those that the user's own code looks up by name meanwhile, and has not set itself.
+
+    One that is unset counts if the code has a default for it. Without one, it asks where it runs.
+    """
     read: Reads = {}
+    defaulted: set[str] = set()
     given, assigned, is_own = dict(os.environ), set[str](), Imports().is_own
     plain: Any = type(os.environ)
 
@@ -39,7 +43,13 @@ def noting_reads() -> Iterator[Reads]:
             Noting.copier = sys._getframe(1).f_code, sys._getframe(1).f_lasti
             return super().keys()
 
+        def get(self, key: str, default: Any = None) -> Any:
+            if not (default is None or (isinstance(default, str) and not default)):
+                defaulted.add(key)
+            return super().get(key, default)
+
         def setdefault(self, name: str, value: str) -> Any:
+            defaulted.add(name)
             is_first, found = name not in read, plain.setdefault(self, name, value)
             if is_first and name in read and found == value:  # An earlier import may have left it.
                 read[name] = {None, value}
@@ -60,7 +70,8 @@ def noting_reads() -> Iterator[Reads]:
                 frame = frame.f_back
             is_ours = frame.f_globals.get("__name__", "").partition(".")[0] == "lockstep"
             file = frame.f_globals.get("__file__")
-            if file and not (name in assigned or is_copy or is_ours) and is_own(Path(file)):
+            counts = (name in given or name in defaulted) and name not in assigned
+            if counts and file and not (is_copy or is_ours) and is_own(Path(file)):
                 read.setdefault(name, {given.get(name)})
             return super().__getitem__(name)
 
