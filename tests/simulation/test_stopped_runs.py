@@ -56,6 +56,23 @@ def test_draining_takes_its_copies_along(stop):
     assert story.audit.published[RUN] == 29
 
 
+@pytest.mark.parametrize("steps", [4, 30])
+@pytest.mark.parametrize("off", [0, 1])
+def test_a_run_from_the_time_of_two_machines_needs_neither_once_there_are_more(steps, off):
+    story = Story(nodes=2, steps=steps).reach(3)
+    story.begin(faults.pause_run, 1000)
+    story.run_until(lambda: story.record.phase.stopped)
+    first = [*story.hosts]
+    for name in ("machine-2", "machine-3"):
+        story.add_node(name, 2)
+    story.wait(10)
+    first[off].stop()
+    story.begin(faults.kill_leader, 1)
+    story.wait(20)
+    assert not story.leader.core.leader.docket.runs[RUN].incomplete
+    assert first[off].name not in story.record.plan.holders
+
+
 def test_nothing_is_copied_while_its_holders_are_well():
     story = stopped(faults.pause_run)
     record = story.record

@@ -14,6 +14,7 @@ from lockstep.controller.core.commit import with_saved
 from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.placement.home_pairs import archived
 from lockstep.controller.core.placement.planner import Planner
+from lockstep.controller.core.placement.replicas import choose_arbiter
 from lockstep.controller.core.recovery.round import InventoryRound, describe
 from lockstep.controller.core.repair import drain, shortage
 from lockstep.protocol.control import Duplicate, Duplicated
@@ -88,7 +89,9 @@ class Repairer:
             return not stores.keys() >= _voters(record) and machines(stores.values()) > 1
         interrupted = record.plan.restores or record.generation > record.attempt
         in_vain = any(shortage.failed_searches(record, roster))
-        needed = doubtful or interrupted or in_vain or record.degraded
+        # With votes on only two machines, it would wait for either one after a change of leader.
+        arbiter = choose_arbiter(record.plan.layouts[-1].voters, (), stores)
+        needed = doubtful or interrupted or in_vain or record.degraded or arbiter
         return not record.settled or (bool(needed) and machines(stores.values()) > 1)
 
     def begin(self, record: RunRecord, now: float) -> RunRecord:
