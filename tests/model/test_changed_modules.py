@@ -1,5 +1,7 @@
 """A `Program` object is refused if, and only if, its script has changed a module's setting."""
 
+import pytest
+
 from tests.model.test_same_program_everywhere import python
 
 PARAMS = """
@@ -28,6 +30,13 @@ def spring(k):
     seen = {}
     return lambda x: seen.setdefault(x, k * x)
 FORCE = spring(1)
+class Kelvin(float):
+    pass
+HEAT = Kelvin(300)
+pull = lambda k: lambda x, *, k=k: k * x
+PULL = pull(1)
+well = lambda keys: lambda x: keys["depth"] * x
+WELL, SPLINE = well({"depth": 1}), scipy.interpolate.UnivariateSpline(range(5), [0, 1, 4, 9, 16])
 """
 SCRIPT = """
 import pathlib, sys
@@ -70,11 +79,20 @@ def test_every_kind_of_setting_counts(tmp_path):
         "LOCKED": ".rate = 2",
         "STAMPED": "['rate'] = 2",
         "FORCE": " = params.spring(2)",
+        "HEAT": " = params.Kelvin(500)",
+        "PULL": " = params.pull(2)",
         "LAW": " = params.NORM(1, 3)",
     }
     said = refusal(tmp_path, "\n".join(f"params.{name}{how}" for name, how in changes.items()))
     named = said.partition(" changed since the import")[0].split(", ")
     assert sorted(named) == sorted(f"params.{name}" for name in changes)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such state is taken for a cache")
+def test_so_does_one_in_a_closures_dict_or_in_private_attributes(tmp_path):
+    changes = "params.WELL = params.well({'depth': 2})\n"
+    changes += "params.SPLINE = type(params.SPLINE)(range(5), [0, 2, 4, 6, 8])"
+    assert "params.SPLINE, params.WELL changed" in refusal(tmp_path, changes)
 
 
 def test_a_module_that_has_only_been_used_is_not_refused(tmp_path):

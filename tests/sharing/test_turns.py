@@ -72,3 +72,16 @@ def test_long_tasks_do_not_borrow_the_cores_that_a_run_leaves_idle_between_short
     world.clock.run_for(25)
     cores = (world.audit.published[RUN] - first) * 6 * 0.5 / 25
     assert cores > 4  # Its share is 6.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run without a core may borrow one")
+def test_nor_do_they_on_nodes_of_one_core():
+    world = World(0, cores=[1] * 5)
+    world.submit(RUN, Program(10, 10_000, lambda side, *_: (0.4, 0.1)[side], tasks=2))
+    world.clock.run_for(3)
+    world.submit("long", Program(10, 10_000, lambda *_: 48, tasks=4))
+    world.clock.run_for(45)
+    first = world.audit.published[RUN]
+    world.clock.run_for(60)
+    cores = (world.audit.published[RUN] - first) * 10 * 0.5 / 60
+    assert cores > 1.5  # Its share is 2.5, and beside short tasks it gets 1.9.

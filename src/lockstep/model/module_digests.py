@@ -7,6 +7,7 @@ import io
 import itertools
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from numbers import Number
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
@@ -82,7 +83,7 @@ class _Walk(Walk):
             return [self._names[id(value)]]
         if type(value) is FunctionType and "<" in value.__qualname__:  # Others share its name.
             cells = inspect.getclosurevars(value).nonlocals.values()
-            held = (*cells, *(value.__defaults__ or ()))
+            held = (*cells, *(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values())
             fixed = [
                 each for each in held if isinstance(each, (*_UNCHANGING, np.ndarray, np.generic))
             ]
@@ -122,7 +123,7 @@ class _Namer(pickling.Pickler):
         if isinstance(value, io.IOBase):
             return ""
         kind: Any = type(value)
-        if not hasattr(value, "__dict__") or isinstance(value, Collection | ModuleType):
+        if not hasattr(value, "__dict__") or isinstance(value, Collection | ModuleType | Number):
             return super().reducer_override(value)
         if kind.__reduce__ is object.__reduce__ and kind.__reduce_ex__ is object.__reduce_ex__:
             return kind, (), _public(value, vars(value))
