@@ -14,7 +14,8 @@ _SILENCE_PER_NODE_S = 0.002  # A large cluster has more chances to raise a false
 _STARVED_FROM_S = 0.15  # A well node's report waits for one tick at most.
 _STARVED_PATIENCE = 3
 _STRIKE_MEMORY_S = 30.0
-_DISK_STRIKES, _DISK_REST_S = 3, 30.0
+_DISK_STRIKES = 3
+_DISK_REST_S = 20.0  # A run on two machines waits for it, and has 30 s to go on after a heal.
 _PROBE_EVERY_S = 0.5
 
 
@@ -221,6 +222,7 @@ class Membership:
         node.disk_strikes = _recent(node.disk_strikes, now)
         if len(node.disk_strikes) >= _DISK_STRIKES:
             node.resting_until = now + _DISK_REST_S
+            node.disk_strikes = []
             self._changed(f"{name} is set aside: its disk keeps failing")
 
     def reached(self, node: NodeState, peer: str) -> None:
