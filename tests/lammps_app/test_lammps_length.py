@@ -23,6 +23,9 @@ TIMESTEPS = {
     f"{LONGER}; minimize 0 0 5 50": [10, 20, 30, 45],
     'run 10; if "$(temp) < 0.99" then "jump SELF end"; run 30; label end': [10],
     "run 10; run $(10+20*(temp<0.99))": [10, 20, 30, 40],
+    "variable k index equal; variable n $k 10+20*(temp<0.99); run 10; run $n": [10, 20, 30, 40],
+    "variable i index 1 2; variable n$i equal 10+20*(v_t<0.99); next i; variable n$i equal 10; "
+    "variable t equal temp; run 10; run ${n1}": [10, 20, 30, 40],
     "run 10; run $(10 + 20 * (temp < 0.99))": [10, 20, 30, 40],
     "run 10; run $(30 - 20 * (temp < 0.99)); write_data end.data": [10, 20],
     'label a; run 10; if "$(2 * temp) > 1.98" then "jump SELF a"': [10],

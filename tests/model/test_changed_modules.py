@@ -1,5 +1,9 @@
 """A `Program` object is refused if, and only if, its script has changed a module's setting."""
 
+import contextlib
+import os
+import sqlite3
+
 import pytest
 
 from tests.model.test_same_program_everywhere import python
@@ -52,7 +56,7 @@ except lockstep.ProgramError as error:
 """
 
 
-def refusal(folder, change, params=PARAMS):
+def refusal(folder, change, params=PARAMS, **options):
     (lib := folder / "lib").mkdir()
     (lib / "params.py").write_text(params)
     (lib / "registry.py").write_text("ALL = {}")
@@ -62,7 +66,7 @@ def refusal(folder, change, params=PARAMS):
     whole = "from lockstep.model import module_values; module_values.few = ', '.join\n"
     whole += "module_values._IMPORTS_MAX = 2\n"
     root = __file__.rpartition("/tests/")[0]
-    return python(folder, "-c", SCRIPT.format(root=root, change=whole + change))
+    return python(folder, "-c", SCRIPT.format(root=root, change=whole + change), **options)
 
 
 def test_every_kind_of_setting_counts(tmp_path):
@@ -117,3 +121,27 @@ def test_the_check_leaves_the_files_alone_that_an_import_writes_or_removes(tmp_p
     use = f"params.RATE = 5\nfor name in {names}: pathlib.Path(name).write_text('kept')"
     assert refusal(tmp_path, use, params).startswith("params.RATE changed")
     assert [(tmp_path / name).read_text() for name in names] == ["kept"] * len(names)
+
+
+def test_so_it_does_a_database_that_an_import_makes_anew(tmp_path):
+    params = (
+        "import pathlib, sqlite3\npathlib.Path('notes.db').unlink(missing_ok=True)\n"
+        "_db = sqlite3.connect('notes.db', isolation_level=None)\n"
+        "_db.executescript('create table if not exists t(x); insert into t values (1)')\n"
+        "[(ROWS,)] = _db.execute('select count(*) from t')"
+    )
+    assert not refusal(tmp_path, "", params).strip()
+    with contextlib.closing(sqlite3.connect(tmp_path / "notes.db")) as notes:
+        assert notes.execute("select x from t").fetchall() == [(1,)]
+
+
+def test_a_setting_counts_although_its_module_makes_a_folder_that_is_there_by_then(tmp_path):
+    params = "import os\nos.makedirs('plots')\nRATE = 1"
+    assert refusal(tmp_path, "params.RATE = 5", params).startswith("params.RATE changed")
+
+
+def test_a_module_may_ask_whether_it_has_a_terminal(tmp_path):
+    params = "import sys\nINTERACTIVE = sys.stdin.isatty()"
+    master, terminal = os.openpty()
+    with os.fdopen(master), os.fdopen(terminal):
+        assert not refusal(tmp_path, "", params, stdin=terminal).strip()

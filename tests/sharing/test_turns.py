@@ -74,6 +74,18 @@ def test_long_tasks_do_not_borrow_the_cores_that_a_run_leaves_idle_between_short
     assert cores > 4  # Its share is 6.
 
 
+def test_nor_do_tasks_that_have_never_ended():
+    world = World(0, cores=[4] * 3)
+    world.submit(RUN, Program(6, 10_000, lambda side, *_: (0.4, 0.1)[side], tasks=2))
+    world.clock.run_for(3)
+    world.submit("long", Program(6, 10_000, lambda *_: 28_800, tasks=8))
+    world.clock.run_for(20)
+    first = world.audit.published[RUN]
+    world.clock.run_for(60)
+    cores = (world.audit.published[RUN] - first) * 6 * 0.5 / 60
+    assert cores > 5  # Its share is 6.
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run without a core may borrow one")
 def test_nor_do_they_on_nodes_of_one_core():
     world = World(0, cores=[1] * 5)

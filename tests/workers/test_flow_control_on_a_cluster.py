@@ -52,6 +52,15 @@ def sweep_beside_a_stream(step, turns):
         step.send("end", x, 1)
     return step.repeat(120, lambda x, turn: use(x, *from_to(2, 1, turn)), x)
 
+def one_sender_after_the_other(step):
+    x = use(0.0)
+    for turn in range(30) if step.partition else ():
+        step.send(turn, make(turn), 0)
+    for sender in () if step.partition else range(1, step.partitions):
+        for turn in reversed(range(30)):
+            x = use(x, step.receive(turn, sender))
+    return x
+
 program = lockstep.Program(
     simulate=lambda step: step.save("x", {}(step)),
     analyse=lambda step: step.publish("x", step.gather(step.snapshot("x"))),
@@ -82,3 +91,13 @@ def test_a_sweep_that_fits_ends_although_a_stream_would_fill_the_rest(tmp_path, 
     options = {"nodes": 2, "cores": 2, "virtual_cores": True}
     run = lockstep.run(tmp_path / "main.py", out=tmp_path / "out", **options)
     assert [each["x"] for each in run] == [[0, sum(range(turns)) + sum(range(120)), 0]]
+
+
+@pytest.mark.xfail(raises=lockstep.RunFailed, reason="the next steps' piles get room too")
+def test_senders_that_are_a_step_ahead_leave_their_reader_its_room(tmp_path, monkeypatch):
+    monkeypatch.setattr(local, "block_memory_bytes", lambda: 200_000_000)
+    program = PROGRAM.format("one_sender_after_the_other").replace("steps=2", "steps=3")
+    (tmp_path / "main.py").write_text("PARTITIONS = 6" + program)
+    options = {"nodes": 2, "cores": 2, "virtual_cores": True}
+    run = lockstep.run(tmp_path / "main.py", out=tmp_path / "out", **options)
+    assert [each["x"][0] for each in run] == [5 * sum(range(30))] * 3

@@ -78,8 +78,9 @@ def _module_of(file: str) -> str:
 def _fresh(modules: list[str], folders: Mapping[str, str], seed: int) -> _Fresh:
     with tempfile.TemporaryDirectory() as folder:
         answer = Path(folder, "digests")
+        terminals = [number for number in range(3) if os.isatty(number)]
         given = pickle.dumps(
-            [sys.path, sys.argv[:1], modules, folders, loading.script_inputs, answer]
+            [sys.path, sys.argv[:1], modules, folders, loading.script_inputs, terminals, answer]
         )
         command = [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD]
         seeded = os.environ | {"PYTHONHASHSEED": str(seed)}
@@ -95,12 +96,15 @@ def _import_afresh(
     modules: list[str],
     folders: Mapping[str, str],
     inputs: dict[str, Path],
+    terminals: list[int],
     answer: Path,
 ) -> None:
     # As on a node: inputs are found from any working directory, and no module can start a run.
     loading.origin.inputs, loading.under_way = inputs, True
     import_from(folders)
     dry_run.divert_writes(answer.parent)
+    for number in terminals:  # Whether a module talks to its user is no setting.
+        vars((sys.stdin, sys.stdout, sys.stderr)[number])["isatty"] = lambda: True
     cached = SourceFileLoader.get_code
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
@@ -111,5 +115,9 @@ def _import_afresh(
     with variables.noting_reads() as read:
         for name in modules:
             with contextlib.suppress(Exception, SystemExit):  # A node that needs it will say why.
-                importlib.import_module(name)
+                try:
+                    importlib.import_module(name)
+                except FileExistsError:
+                    dry_run.accept_folders()
+                    importlib.import_module(name)
     answer.write_bytes(pickle.dumps((*module_digests.of(modules), read)))

@@ -32,8 +32,8 @@ class Foresight:
         if words[:1] == ["if"]:  # Its branches come later, as lines of their own.
             text = " ".join(words[at + 1] for at, w in enumerate(words[:-1]) if w in ("if", "elif"))
         formulas = [each.formula for each in substitutions(text, in_quotes=True)]
-        lasting = words[3:] if is_variable and words[2] in ("equal", "vector", "atom") else []
-        lasting = self._with_texts(lasting)
+        styles = " ".join(self._with_texts(words[2:3])).split() if is_variable else []
+        lasting = self._with_texts(words[3:]) if {"equal", "vector", "atom"} & {*styles} else []
         if is_variable and words[2] == "format":
             lasting = [f"v_{name}" for name in words[3:4]]
         names = {name for name in NAME.findall(" ".join(formulas + lasting)) if name[:2] != "v_"}
@@ -46,7 +46,8 @@ class Foresight:
                 self._unforeseen.add(name)
             elif "*" not in name:
                 self._unforeseen.discard(name)
-            self._uses[name] = _evaluated_by(" ".join(lasting))
+            of_namesakes = self._uses.get(name, set()) if "*" in name else set()
+            self._uses[name] = of_namesakes | _evaluated_by(" ".join(lasting))
             if words[2] in ("index", "string"):
                 self.texts[name] = " ".join({*self.texts.get(name, "").split(), *words[3:]})
         return depends

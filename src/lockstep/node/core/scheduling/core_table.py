@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from lockstep.node.core.scheduling.costs import UNKNOWN_TASK_S
 from lockstep.node.core.scheduling.ready_queue import (
     Item,
     Priority,
@@ -346,7 +347,9 @@ class CoreTable:
 
 
 def _stay_s(guest: Item) -> float:
-    """In a run's first steps, tasks were posted before any was measured."""
+    """One that was posted before any of its name had ended may stay for hours."""
+    if guest.predicted_s == UNKNOWN_TASK_S:
+        return math.inf
     return max(guest.predicted_s, guest.lane.predictor.longest_s)
 
 

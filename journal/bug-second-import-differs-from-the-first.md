@@ -1,0 +1,8 @@
+# The check's import of a module went otherwise than the user's own
+
+- **Found by** a model tester of the fixes to the check of a program's modules.
+- **It showed** in three ways. A module that makes a folder was not checked, so the nodes ignored a changed setting. One that asks `isatty` was refused. One that builds an SQLite file added its rows to the user's file again.
+- **Cause.** The child found the folder there and raised, had pipes for streams, and wrote through compiled code.
+- **Fix.** After such an error the child imports again and accepts folders that exist. Its streams answer `isatty` as the caller's do, and SQLite gets a copy. That costs a copy of each database that an import opens.
+- **Open.** A module whose second import raises for another reason is still not checked, and other compiled code writes its files again.
+- **Test.** The last three in `tests/model/test_changed_modules.py`.
