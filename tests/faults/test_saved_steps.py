@@ -11,6 +11,7 @@ import pytest
 import lockstep
 from lockstep.client import access
 from lockstep.cluster import admin
+from lockstep.protocol import homes
 from lockstep.protocol.record import Phase
 from tests.faults import catalogue, disks
 from tests.faults.observers import now
@@ -188,12 +189,18 @@ def test_resume_publishes_the_saved_steps_whose_results_went_with_a_lone_machine
 
 
 def test_with_both_keepers_lost_fetch_names_the_gone_steps_and_gets_the_rest(tmp_path):
-    with trial_on(tmp_path, "gated", nodes=5) as trial:
+    trial = trial_on(tmp_path, "gated", nodes=5)
+    # It goes step by step, or it might get so far that its first results move on to their homes.
+    trial.stop_before("simulation", step := 2)
+    with trial:
         lab = trial.lab
+        hold(trial, step=step)
         drained = trial.record.keepers[0]  # The first two are partners, and hold the same pieces.
         admin.drain(operator := access.find(lab.access), drained, wait=False)
-        trial.until("the move", lambda: drained not in trial.record.plan.holders)
-        step = hold(trial)
+        while drained in trial.record.plan.holders:
+            step = hold(trial, step=step + 1)
+        step = hold(trial, step=step + 6)
+        assert homes.spread_through(trial.record) < 0
         admin.drain(operator, drained)
         lost = {drained, *trial.record.keepers}
         layout = trial.record.plan.layout(step - 1)
