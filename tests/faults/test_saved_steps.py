@@ -198,6 +198,7 @@ def test_with_both_keepers_lost_fetch_names_the_gone_steps_and_gets_the_rest(tmp
         drained = trial.record.keepers[0]  # The first two are partners, and hold the same pieces.
         admin.drain(operator := access.find(lab.access), drained, wait=False)
         while drained in trial.record.plan.holders:
+            assert step < 26, "the move"
             step = hold(trial, step=step + 1)
         step = hold(trial, step=step + 6)
         assert homes.spread_through(trial.record) < 0
