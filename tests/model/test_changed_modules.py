@@ -145,3 +145,14 @@ def test_a_module_may_ask_whether_it_has_a_terminal(tmp_path):
     master, terminal = os.openpty()
     with os.fdopen(master), os.fdopen(terminal):
         assert not refusal(tmp_path, "", params, stdin=terminal).strip()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="compiled code opens the real file")
+def test_the_check_repeats_no_write_of_compiled_code(tmp_path):
+    params = (
+        "import sqlite3\n_db = sqlite3.connect('file:notes.db', uri=True, isolation_level=None)\n"
+        "_db.executescript('create table if not exists t(x); insert into t values (1)')"
+    )
+    refusal(tmp_path, "", params)
+    with contextlib.closing(sqlite3.connect(tmp_path / "notes.db")) as notes:
+        assert notes.execute("select x from t").fetchall() == [(1,)]
