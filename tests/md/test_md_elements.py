@@ -15,6 +15,7 @@ TUNGSTEN = {
     "pair_coeff": [SNAP, "1 2 lj/cut 0.01 2", "2 2 lj/cut 0.001 2"],
 }
 LJ = {"units": "metal", "lj": {"epsilon": [0.1, 0.01], "sigma": 2.2}}
+ONE_LJ = {"units": "metal", "lj": {"epsilon": 0.01, "sigma": 2.2}}
 
 
 def style(name, *lines):
@@ -97,6 +98,28 @@ def test_a_data_files_masses_show_its_elements(tmp_path):
 def test_masses_show_a_swap_also_where_the_potential_names_one_type(tmp_path):
     with pytest.raises(ProgramError, match=r"type 1 is W, but .* the mass of He"):
         load(tmp_path, **data(tmp_path, 4.0026, 183.84), **TUNGSTEN)
+
+
+@pytest.mark.parametrize(
+    ("names", "masses"),
+    [
+        ("C N", [14.027, 14.007]),
+        ("C N O", [14.027, 15.015, 15.999]),
+        ("C C N O", [14.03, 15.03, 16.02, 17.01]),
+        ("C O F", [16.043, 18.015, 18.998]),
+        ("C N H", [14.027, None, None]),
+    ],
+)
+def test_a_united_atom_has_the_mass_of_its_hydrogens_too(tmp_path, names, masses):
+    given = [*filter(None, masses)]
+    made = load(tmp_path, **data(tmp_path, *given), **ONE_LJ, type_names=names.split())
+    assert f"Type 1: C, mass {masses[0]}" in made.description
+
+
+@pytest.mark.parametrize("masses", [[14.007, 12.011], [14.01, 12.01], [14, 12]])
+def test_united_atoms_excuse_no_swap(tmp_path, masses):
+    with pytest.raises(ProgramError, match="gives it the mass of"):
+        load(tmp_path, **data(tmp_path, *masses), **ONE_LJ, type_names=["C", "N"])
 
 
 def test_reduced_units_keep_their_default_and_the_alphabet(tmp_path):

@@ -136,6 +136,7 @@ def _check_names(
 def check_masses(who: str, masses: Mapping[int, float], elements: Mapping[int, str]) -> None:
     """A mass may be any isotope's or made up, but two types never have each other's by design."""
     weighed = weigh(masses, elements)
+    weighed |= {kind: name for kind, name in elements.items() if _is_united(name, masses.get(kind))}
     unweighed = {element for kind, element in elements.items() if kind not in masses}
     for kind, element in elements.items():
         if weighed.get(kind, element) != element and (
@@ -145,6 +146,13 @@ def check_masses(who: str, masses: Mapping[int, float], elements: Mapping[int, s
                 f"type {kind} is {element}, but {who} gives it the mass of {weighed[kind]}; put "
                 "the potential's elements, the masses and the types' names in one order"
             )
+
+
+def _is_united(element: str, mass: float | None) -> bool:
+    """A united atom includes its hydrogens, so CH2 weighs nearly as much as nitrogen."""
+    if mass is None or element not in ("C", "N", "O", "S"):
+        return False
+    return any(abs(MASSES[element] + count * MASSES["H"] - mass) < 0.01 for count in range(1, 5))
 
 
 def weigh(masses: Mapping[int, float], elements: Mapping[int, str]) -> dict[int, str]:
