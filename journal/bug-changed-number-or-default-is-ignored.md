@@ -4,5 +4,8 @@
 - **It showed** as no refusal after `params.HEAT = Kelvin(500)`, for a subclass of `float`, and after a closure with another keyword default. The nodes would use the file's value.
 - **Cause.** The digest had only an object's attributes, and only a closure's positional defaults.
 - **Fix.** It has the number and the keyword defaults too. It costs nothing.
-- **Open.** A closure's dict, and an object whose state is all in private attributes, cannot be told from a cache. Counting those refused programs that had only been used.
-- **Test.** `test_every_kind_of_setting_counts`, and the expected failure after it, in `tests/model/test_changed_modules.py`.
+- **Tried in vain.** A closure's dict, and an object whose state is all in private attributes, cannot be told from a cache. Counting those refused programs that had only been used.
+- **Second fix.** Use changes a value but does not replace it. So the check reads the code of the script or notebook, and compares all of each value that it assigns, except in functions that travel.
+  That also covers a container that began empty, and a value that differs with every import, such as an unseeded generator. It costs a refusal for a script that assigns such a value which no task uses.
+- **Open.** Such state is still missed in a value that `setattr` or a module's own function replaces.
+- **Test.** `test_every_kind_of_setting_counts`, and the two after it, in `tests/model/test_changed_modules.py`.

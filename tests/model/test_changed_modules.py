@@ -6,8 +6,15 @@ import sqlite3
 
 import pytest
 
+from lockstep import linux
 from tests.model.test_same_program_everywhere import python
 
+BOND = """
+class Bond:
+    def __init__(self, k):
+        self._k = k
+BOND = Bond(1)
+"""
 PARAMS = """
 import enum, logging, math, os, re, threading, time, types
 import numpy as np, scipy.stats, scipy.interpolate
@@ -40,7 +47,9 @@ HEAT = Kelvin(300)
 pull = lambda k: lambda x, *, k=k: k * x
 PULL = pull(1)
 well = lambda keys: lambda x: keys["depth"] * x
-WELL, SPLINE = well({"depth": 1}), scipy.interpolate.UnivariateSpline(range(5), [0, 1, 4, 9, 16])
+Spline = scipy.interpolate.UnivariateSpline
+WELL, SPLINE = well({"depth": 1}), Spline(range(5), [0, 1, 4, 9, 16])
+EXTRA, RANDOM, LOCKED.bond = [], np.random.default_rng(), Bond(1)
 """
 SCRIPT = """
 import pathlib, sys
@@ -56,7 +65,7 @@ except lockstep.ProgramError as error:
 """
 
 
-def refusal(folder, change, params=PARAMS, **options):
+def refusal(folder, change, params=BOND + PARAMS, **options):
     (lib := folder / "lib").mkdir()
     (lib / "params.py").write_text(params)
     (lib / "registry.py").write_text("ALL = {}")
@@ -92,17 +101,31 @@ def test_every_kind_of_setting_counts(tmp_path):
     assert sorted(named) == sorted(f"params.{name}" for name in changes)
 
 
+def test_so_does_all_of_a_value_that_the_script_assigns(tmp_path):
+    changes = (
+        "params.WELL, params.EXTRA = params.well({'depth': 2}), ['Ni']\n"
+        "params.RANDOM = np.random.default_rng(1)\n"
+        "def prepare(): params.SPLINE = params.Spline(range(5), [0, 2, 4, 6, 8])\n"
+        "prepare(); from params import LOCKED; LOCKED.bond = params.Bond(2)\n"
+        "cell = 'params.BOND = params.Bond(2)'; exec(cell)\n"
+        "import linecache; linecache.cache['<cell>'] = len(cell), None, [cell], '<cell>'"
+    )
+    named = refusal(tmp_path, changes).partition(" changed since")[0].replace("params.", "")
+    assert named == "BOND, EXTRA, LOCKED.bond, RANDOM, SPLINE, WELL"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such state is taken for a cache")
-def test_so_does_one_in_a_closures_dict_or_in_private_attributes(tmp_path):
-    changes = "params.WELL = params.well({'depth': 2})\n"
-    changes += "params.SPLINE = type(params.SPLINE)(range(5), [0, 2, 4, 6, 8])"
-    assert "params.SPLINE, params.WELL changed" in refusal(tmp_path, changes)
+def test_so_does_all_of_one_that_is_replaced_in_another_way(tmp_path):
+    params = BOND + "def configure(k):\n    global BOND\n    BOND = Bond(k)"
+    assert "params.BOND changed" in refusal(tmp_path, "params.configure(2)", params)
 
 
 def test_a_module_that_has_only_been_used_is_not_refused(tmp_path):
     use = (
         "params.log.setLevel('INFO'); params.LAZY = math; params.SET.table; params.FORCE(2)\n"
-        "params.LAW.rvs(3), params.LAW.pdf(0), params.NORM.cdf(1), params.CURVE(0.5)"
+        "params.LAW.rvs(3), params.LAW.pdf(0), params.NORM.cdf(1), params.CURVE(0.5)\n"
+        "params.log.propagate, params.BOND = False, params.Bond(1)\n"
+        "def id(step): params.RANDOM = np.random.default_rng(step.number)"
     )
     assert not refusal(tmp_path, use).strip()
 
@@ -147,12 +170,52 @@ def test_a_module_may_ask_whether_it_has_a_terminal(tmp_path):
         assert not refusal(tmp_path, "", params, stdin=terminal).strip()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="compiled code opens the real file")
-def test_the_check_repeats_no_write_of_compiled_code(tmp_path):
+WRITERS = """
+import ctypes, os, pathlib, sqlite3
+HERE, _c = pathlib.Path(__file__).parent, ctypes.CDLL(None)
+for _at in {places}:
+    _db = sqlite3.connect(f"file:{{_at}}/notes.db", uri=True, isolation_level=None)
+    _db.executescript("pragma journal_mode=wal; create table if not exists t(x)")
+    _db.execute("insert into t values (1)")
+    _log = _c.open(f"{{_at}}/log".encode(), os.O_CREAT | os.O_WRONLY | os.O_APPEND, 0o600)
+    _c.write(_log, b"c", 1)
+    os.system(f"printf s >> {{_at}}/log")
+RATE = 1
+"""
+NO_LANDLOCK = "lockstep.linux.can_confine_writes = lambda: False\n"
+needs_landlock = pytest.mark.skipif(not linux.can_confine_writes(), reason="Linux has no Landlock")
+
+
+@pytest.mark.parametrize(
+    ("places", "kernel"),
+    [
+        ("'.', HERE", NO_LANDLOCK),
+        pytest.param("'{top}', HERE", "", marks=needs_landlock),
+    ],
+)
+def test_the_check_repeats_no_write_of_compiled_code(tmp_path, places, kernel):
+    params = WRITERS.format(places=places.format(top=tmp_path))
+    said = refusal(tmp_path, kernel + "vars(params)['RATE'] = 2", params)
+    assert said.startswith("params.RATE changed")
+    for folder in tmp_path, tmp_path / "lib":
+        with contextlib.closing(sqlite3.connect(folder / "notes.db")) as notes:
+            assert notes.execute("select x from t").fetchall() == [(1,)]
+        assert (folder / "log").read_text() == "cs"
+
+
+@needs_landlock
+def test_a_value_may_describe_the_users_folder(tmp_path):
     params = (
-        "import sqlite3\n_db = sqlite3.connect('file:notes.db', uri=True, isolation_level=None)\n"
-        "_db.executescript('create table if not exists t(x); insert into t values (1)')"
+        "import os, sqlite3\nFILES, HERE = sorted(os.listdir('lib')), os.getcwd()\n"
+        f"_db = sqlite3.connect({str(tmp_path / 'notes.db')!r}, isolation_level=None)\n"
+        "_db.executescript('pragma journal_mode=wal; create table if not exists t(x)')\n"
+        "[(ROWS,)] = _db.execute('select count(*) from sqlite_master')"
     )
-    refusal(tmp_path, "", params)
-    with contextlib.closing(sqlite3.connect(tmp_path / "notes.db")) as notes:
-        assert notes.execute("select x from t").fetchall() == [(1,)]
+    assert not refusal(tmp_path, "", params).strip()
+
+
+@pytest.mark.parametrize("end", ["raise OSError", "os._exit(2)"])
+@pytest.mark.parametrize(("change", "said"), [("", ""), ("params.RATE = 5", "params.RATE")])
+def test_an_assignment_counts_although_no_second_import_succeeds(tmp_path, end, change, said):
+    params = f"import os\nif 'TAKEN' in os.environ: {end}\nos.environ['TAKEN'], RATE = '', 1"
+    assert refusal(tmp_path, change, params).partition(" ")[0].strip() == said

@@ -12,7 +12,7 @@ import zipfile
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import IO, Any
 
 import cloudpickle
@@ -133,7 +133,7 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
         pickler.dump(program)
     except Exception as error:
         raise ProgramError(f"the program holds something that cannot travel: {error}") from error
-    read = module_values.require_as_imported(pickler.imports.files)
+    read = module_values.require_as_imported(pickler.imports.files, pickler.codes)
     entry = Path.cwd() / _PICKLE_NAME
     content, fixed = pickled.getvalue(), loading.script_fixed
     try:
@@ -177,6 +177,7 @@ class _Pickler(pickling.Pickler):
     def __init__(self, file: io.BytesIO, inputs: dict[str, Path]) -> None:
         super().__init__(file)
         self.imports = Imports()
+        self.codes: list[CodeType] = []  # Of the functions that go in by value.
         self._input_names = {path: name for name, path in inputs.items()}
 
     def reducer_override(self, value: Any) -> Any:
@@ -184,6 +185,7 @@ class _Pickler(pickling.Pickler):
             return loading.input_file, (self._input_names[value],)
         reduced = super().reducer_override(value)
         if isinstance(value, FunctionType) and reduced is not NotImplemented:
+            self.codes.append(value.__code__)
             self.imports.add_code(value.__code__, value.__globals__.get("__package__") or "")
             return reduced
         name = value.__name__ if isinstance(value, ModuleType) else getattr(value, "__module__", "")

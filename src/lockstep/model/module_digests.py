@@ -6,6 +6,7 @@ import inspect
 import io
 import itertools
 import sys
+import threading
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from numbers import Number
 from pathlib import Path
@@ -24,16 +25,20 @@ Place = tuple[str, ...]
 Holders = list[list[tuple[str, str]]]
 """For each value that installed modules hold: those modules, and its names in them."""
 
-CODE = "__code__"
+CODE, WHOLE = "__code__", "__whole"
 
 _UNCHANGING = (int, float, complex, str, bytes, tuple, type, FunctionType)
+_LOCKS = type(threading.Lock()) | type(threading.RLock())
 _MEMBERS_MAX, _DEPTH_MAX = 100, 2
 
 
 def of(
-    modules: Collection[str], holders: Holders | None = None
+    modules: Collection[str], assigned: Collection[Place], holders: Holders | None = None
 ) -> tuple[dict[Place, bytes], Holders]:
-    """A fresh import finds the `holders`, and skips the empty caches that a module begins with."""
+    """A fresh import finds the `holders`, and skips the empty caches that a module begins with.
+
+    What is `assigned` counts with all that it holds, too.
+    """
     is_fresh, found, known = holders is None, {}, Known()
     namer = _Namer(holders := _holders() if holders is None else holders)
     for name in filter(sys.modules.__contains__, modules):
@@ -43,6 +48,11 @@ def of(
                 for place, part in namer.with_members(at, value):
                     with contextlib.suppress(Exception):  # It cannot be pickled.
                         found[place] = _Walk(namer, known, "").digest(part)
+    for at in assigned:
+        with contextlib.suppress(Exception):  # Its import has failed, or it cannot be pickled.
+            value = functools.reduce(getattr, at[1:], sys.modules[at[0]])
+            if not isinstance(value, io.IOBase):
+                found[*at, WHOLE] = _WholeWalk(namer).digest(value)
     return found, holders
 
 
@@ -91,6 +101,22 @@ class _Walk(Walk):
         return super().parts(value)
 
 
+class _WholeWalk(Walk):
+    def __init__(self, namer: "_Namer") -> None:
+        super().__init__(pickling.Pickler(io.BytesIO()), {}, "")
+        self._names = namer.names
+
+    def parts(self, value: Any) -> Iterable[Any]:
+        if id(value) in self._names:
+            return [self._names[id(value)]]
+        if isinstance(value, io.IOBase | _LOCKS):
+            return []
+        if type(value) is FunctionType and "<" in value.__qualname__:
+            cells = [*inspect.getclosurevars(value).nonlocals.values()]
+            return [value.__code__, cells, value.__defaults__, value.__kwdefaults__]
+        return super().parts(value)
+
+
 class _Namer(pickling.Pickler):
     """Takes no notice of private or cached attributes, streams and what installed modules hold."""
 
@@ -100,13 +126,13 @@ class _Namer(pickling.Pickler):
         for each in holders:
             for module, name in each:
                 value = getattr(sys.modules.get(module), "__dict__", {}).get(name)
-                if _may_change(value):
+                if may_change(value):
                     self.names.setdefault(id(value), each[0])
 
     def with_members(self, at: Place, value: Any, depth: int = 0) -> Iterator[tuple[Place, Any]]:
         """A lock or the time of day in one member must not hide a change of another."""
         yield at, value
-        if depth < _DEPTH_MAX and id(value) not in self.names and _may_change(value):
+        if depth < _DEPTH_MAX and id(value) not in self.names and may_change(value):
             for key, member in [*itertools.islice(self._members(value).items(), _MEMBERS_MAX)]:
                 if isinstance(key, str | int) and not isinstance(member, io.IOBase):
                     yield from self.with_members((*at, f"__{key!r}"), member, depth + 1)
@@ -148,7 +174,7 @@ def _public(value: Any, state: Mapping[Any, Any]) -> dict[str, Any]:
     return dict(sorted(found.items()))
 
 
-def _may_change(value: Any) -> bool:
+def may_change(value: Any) -> bool:
     return not (value is None or isinstance(value, (*_UNCHANGING, ModuleType, io.IOBase)))
 
 
@@ -157,7 +183,7 @@ def _holders() -> Holders:
     for module, each in sorted(sys.modules.copy().items()):
         if type(each) is ModuleType and _is_installed(vars(each), is_own):
             for name, value in [*vars(each).items()]:
-                if _may_change(value):
+                if may_change(value):
                     found.setdefault(id(value), []).append((module, name))
     return [sorted(each) for each in found.values()]
 

@@ -26,10 +26,11 @@ Reads = dict[str, set[str | None]]
 
 
 @contextmanager
-def noting_reads() -> Iterator[Reads]:
+def noting_reads(copy_in: str = "") -> Iterator[Reads]:
     """Gives those that the user's own code looks up by name meanwhile, and has not set itself.
 
     One that is unset counts if the code has a default for it. Without one, it asks where it runs.
+    `copy_in` is what the paths of the user's files begin with, if a copy of them runs.
     """
     read: Reads = {}
     defaulted: set[str] = set()
@@ -51,8 +52,9 @@ def noting_reads() -> Iterator[Reads]:
         def setdefault(self, name: str, value: str) -> Any:
             defaulted.add(name)
             is_first, found = name not in read, plain.setdefault(self, name, value)
-            if is_first and name in read and found == value:  # An earlier import may have left it.
-                read[name] = {None, value}
+            # An earlier import may have left it.
+            if is_first and name in read and found in (value, value.replace(copy_in, "")):
+                read[name] = {None, found}
                 assigned.add(name)
             return found
 

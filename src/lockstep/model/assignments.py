@@ -1,0 +1,71 @@
+"""Finds the values in the user's modules that the script or notebook assigns to.
+
+Use may change a cache within a value, but it does not replace the value. So all of one that is
+assigned to can be compared, where otherwise a setting could not be told from a cache.
+"""
+
+import contextlib
+import dis
+import inspect
+import linecache
+import logging
+import sys
+import traceback
+import warnings
+from collections.abc import Collection, Iterator
+from types import CodeType, ModuleType
+from typing import Any
+
+from lockstep.model.module_digests import Place, may_change
+from lockstep.model.pickling import SCRIPT
+
+
+def of_script(modules: Collection[str], travelling: Collection[CodeType]) -> list[Place]:
+    """The `travelling` functions are left out, since they make their assignments on the nodes."""
+    owners: dict[int, Place] = {id(sys.modules[name]): (name,) for name in modules}
+    for module in modules:
+        for name, value in [*vars(sys.modules[module]).items()]:
+            is_own_class = isinstance(value, type) and value.__module__ == module
+            if is_own_class or (may_change(value) and not isinstance(value, logging.Logger)):
+                owners.setdefault(id(value), (module, name))
+    skipped, found = {(each.co_name, each.co_firstlineno) for each in travelling}, set[Place]()
+    script = vars(sys.modules["__main__"])
+    for code in _code_of_script():
+        for first, *between, last in _targets(code, skipped):
+            owner: Any = script.get(first)
+            for name in between:
+                owner = inspect.getattr_static(owner, name, None)
+            place = (*owners.get(id(owner), ()), last)
+            if place[1:] and not any(name.startswith("_") for name in place[1:]):
+                value = inspect.getattr_static(owner, last, None)
+                found.update(() if isinstance(value, ModuleType) else [place])
+    return sorted(found)
+
+
+def _code_of_script() -> Iterator[CodeType]:
+    for top in sys._current_frames().values():
+        for frame, _ in traceback.walk_stack(top):
+            if frame.f_globals.get("__name__") in SCRIPT:
+                yield frame.f_code
+    for entry in [*linecache.cache.values()]:
+        if len(entry) == 4 and entry[1] is None:  # A notebook keeps its cells there, with no time.
+            with contextlib.suppress(SyntaxError, ValueError), warnings.catch_warnings():
+                warnings.simplefilter("ignore")
+                yield compile("".join(entry[2]), "", "exec", dont_inherit=True)
+
+
+def _targets(code: CodeType, skipped: Collection[tuple[str, int]]) -> Iterator[list[str]]:
+    """The names in each `a.b.c = ...`."""
+    if (code.co_name, code.co_firstlineno) in skipped:
+        return
+    names: list[str] = []
+    for step in dis.get_instructions(code):
+        if step.opname == "STORE_ATTR" and names:
+            yield [*names, step.argval]
+        if step.opname in ("LOAD_NAME", "LOAD_GLOBAL"):
+            names = [step.argval]
+        elif step.opname != "EXTENDED_ARG":
+            names = [*names, step.argval] if names and step.opname == "LOAD_ATTR" else []
+    for inner in code.co_consts:
+        if isinstance(inner, CodeType):
+            yield from _targets(inner, skipped)

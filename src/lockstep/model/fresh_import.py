@@ -1,0 +1,141 @@
+"""Imports the user's modules in a child process, which leaves the user's files alone."""
+
+import importlib
+import os
+import pickle
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field, replace
+from importlib.machinery import SourceFileLoader
+from pathlib import Path
+from types import CodeType
+
+from lockstep import linux
+from lockstep.errors import ProgramError
+from lockstep.model import dry_run, loading, module_digests, variables
+from lockstep.model.afresh import SourceLoader
+from lockstep.model.imports import import_from, top_of
+from lockstep.model.module_digests import Holders, Place
+
+_COPY = "copy"
+_CHILD = (
+    "import sys, pickle; sys.path[:], sys.argv[:], given = pickle.load(sys.stdin.buffer); "
+    f"import {__name__} as this; this._child(*pickle.loads(given))"
+)
+
+
+@dataclass
+class Found:
+    failed: set[str]  # Modules.
+    digests: dict[Place, bytes] = field(default_factory=dict)
+    holders: Holders = field(default_factory=list)
+    read: variables.Reads = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Importer:
+    files: Mapping[str, Path]
+    modules: list[str]
+    assigned: Collection[Place]
+    # Otherwise in a copy of what travels, as on a node, where no relative path reaches the user's.
+    in_place: bool = False
+
+    def run(self, seed: int) -> Found:
+        with tempfile.TemporaryDirectory() as name:
+            scratch = Path(name).resolve()
+            folders = {top_of(file): _folder_of(file, path) for file, path in self.files.items()}
+            here = Path.cwd()
+            if not self.in_place:
+                self._copy(scratch, folders)
+                folders = {top: str(_within(scratch, each)) for top, each in folders.items()}
+                here = _within(scratch, here)
+            terminals = [number for number in range(3) if os.isatty(number)]
+            answer = scratch / "found"
+            given = self, folders, loading.script_inputs, terminals, answer
+            path = [os.path.join(Path.cwd(), each) for each in sys.path]  # noqa: PTH118
+            child = subprocess.run(
+                [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD],
+                input=pickle.dumps([path, sys.argv[:1], pickle.dumps(given)]),
+                cwd=here,
+                env=os.environ | {"PYTHONHASHSEED": str(seed), "TMPDIR": str(scratch)},
+                capture_output=True,
+                check=False,
+            )
+            if not answer.exists():
+                said = child.stderr.decode(errors="replace")[-2000:]
+                raise ProgramError(f"the program's modules cannot be imported afresh:\n{said}")
+            found: Found = pickle.loads(answer.read_bytes())
+            return found
+
+    def in_users_order(self) -> "Importer":
+        return replace(self, modules=[name for name in [*sys.modules] if name in self.modules])
+
+    def _copy(self, scratch: Path, folders: Mapping[str, str]) -> None:
+        _within(scratch, Path.cwd()).mkdir(parents=True)
+        for file, path in self.files.items():
+            (copy := _within(scratch, folders[top_of(file)]) / file).parent.mkdir(0o700, True, True)
+            shutil.copyfile(path, copy)
+        for name, path in loading.script_inputs.items():  # They may be large.
+            for link in {_within(scratch, Path(name).expanduser()), _within(scratch, path)}:
+                link.parent.mkdir(parents=True, exist_ok=True)
+                if not os.path.lexists(link):
+                    link.symlink_to(path)
+
+
+def _within(scratch: Path, path: Path | str) -> Path:
+    return Path(f"{scratch}/{_COPY}{os.path.abspath(path)}")  # noqa: PTH100
+
+
+def _folder_of(file: str, path: Path) -> str:
+    """As this process spells it, such as with `./`, since a module may keep its `__file__`."""
+    folder = path.absolute().parents[file.count("/")]
+    spelt = getattr(sys.modules.get(top_of(file)), "__file__", None) or ""
+    for _ in range(2):  # A package lies one deeper.
+        if Path(spelt := spelt.rpartition("/")[0]) == folder:
+            return spelt
+    return str(folder)
+
+
+def _child(
+    importer: Importer,
+    folders: Mapping[str, str],
+    inputs: dict[str, Path],
+    terminals: list[int],
+    answer: Path,
+) -> None:
+    # As on a node: inputs are found from any working directory, and no module can start a run.
+    loading.origin.inputs, loading.under_way = inputs, True
+    import_from(folders)
+    for number in terminals:  # Whether a module talks to its user is no setting.
+        vars((sys.stdin, sys.stdout, sys.stderr)[number])["isatty"] = lambda: True
+    cached = SourceFileLoader.get_code
+
+    def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
+        is_own = name.partition(".")[0] in folders
+        return SourceLoader(name, loader.path).get_code(name) if is_own else cached(loader, name)
+
+    SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
+    if linux.can_confine_writes():
+        linux.confine_writes(answer.parent, "/dev", "/proc")
+    dry_run.divert_writes(answer.parent)
+    # Compiled code may end the process when it cannot write.
+    answer.write_bytes(pickle.dumps(Found({*importer.modules})))
+    with variables.noting_reads(f"{answer.parent}/{_COPY}") as read:
+        failed = {name for name in importer.modules if not _imports(name)}
+    digests, holders = module_digests.of(importer.modules, importer.assigned)
+    answer.write_bytes(pickle.dumps(Found(failed, digests, holders, read)))
+
+
+def _imports(name: str) -> bool:
+    try:
+        try:
+            importlib.import_module(name)
+        except FileExistsError:
+            dry_run.accept_folders()
+            importlib.import_module(name)
+    except (Exception, SystemExit):  # A node that needs it will say why.
+        return False
+    return True
