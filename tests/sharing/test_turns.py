@@ -86,14 +86,33 @@ def test_nor_do_tasks_that_have_never_ended():
     assert cores > 5  # Its share is 6.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run without a core may borrow one")
-def test_nor_do_they_on_nodes_of_one_core():
+@pytest.mark.parametrize("task_s", [12, 25])
+def test_nor_do_they_on_nodes_of_one_core(task_s):
     world = World(0, cores=[1] * 5)
     world.submit(RUN, Program(10, 10_000, lambda side, *_: (0.4, 0.1)[side], tasks=2))
     world.clock.run_for(3)
-    world.submit("long", Program(10, 10_000, lambda *_: 48, tasks=4))
+    world.submit("long", Program(10, 10_000, lambda *_: 4 * task_s, tasks=4))
     world.clock.run_for(45)
     first = world.audit.published[RUN]
     world.clock.run_for(60)
     cores = (world.audit.published[RUN] - first) * 10 * 0.5 / 60
-    assert cores > 1.5  # Its share is 2.5, and beside short tasks it gets 1.9.
+    assert cores > 1.5  # Its share is 2.5.
+    assert sorted(len(each.plan.crew) for each in world.audit.records.values()) == [2, 3]
+
+
+def test_runs_that_must_share_one_core_take_turns_beside_tasks_of_some_seconds():
+    world = World(0, cores=[1, 0])
+    world.submit(RUN, Program(2, 10_000, lambda side, *_: (0.4, 0.1)[side], tasks=2))
+    world.submit("long", Program(2, 10_000, lambda *_: 24, tasks=2))
+    world.clock.run_for(120)
+    assert world.audit.published[RUN] > 40  # Half the time is enough for 60.
+    assert world.audit.records["long"].saved >= 0
+
+
+def test_endless_tasks_that_leave_one_core_do_not_keep_the_rest():
+    world = World(0, cores=[8, 0])
+    world.submit("hog", Program(1, 9, hog(1e6).cost_s, tasks=7))
+    world.clock.run_for(35)
+    world.submit(RUN, Program(2, 10_000, lambda side, *_: (3.2, 0.8)[side], tasks=8))
+    world.clock.run_for(60)
+    assert world.audit.published[RUN] * 8 / 60 > 3  # Its share is 4 cores.

@@ -95,6 +95,8 @@ class Queue:
         held = {each.record.id: [n for n in each.crew if n in nodes] for each in entrants}
         healed = self._welcome_back(entrants, held, nodes, now)
         sizes = {r.id: _size(r, fair[r.id], len(held[r.id]), room) for r in admitted}
+        if room.node_cores < 2:
+            _round_down(sizes, admitted, fair, held, room)
         for each in (each for each in entrants if each.record.id in sizes):
             # However little it stated, it gives up no node whose memory it needs.
             run, nbytes = each.record.id, each.step_bytes
@@ -264,3 +266,22 @@ def _size(record: RunRecord, cores: float, held: int, room: _Room) -> int:
     stays = held and (not cores or held - 1 + _SHRINK_BELOW < nodes <= held + _GROW_ABOVE)
     size = held if stays else math.ceil(nodes - _SHRINK_BELOW)
     return max(room.floor(record), min(size, room.ceiling(record)))
+
+
+def _round_down(
+    sizes: dict[str, int],
+    admitted: Sequence[RunRecord],
+    fair: Mapping[str, float],
+    held: Mapping[str, Sequence[str]],
+    room: _Room,
+) -> None:
+    """Until no node need be shared. Where runs take turns on one core, all their nodes wait."""
+
+    def surplus(run: str) -> float:
+        return sizes[run] - fair[run] / room.node_cores
+
+    staying = [record for record in admitted if fair[record.id]]
+    above = [r.id for r in staying if surplus(r.id) > 0 and sizes[r.id] > room.floor(r)]
+    above.sort(key=lambda run: -surplus(run) - _GROW_ABOVE * (sizes[run] > len(held[run])))
+    for run in above[: max(0, sum(sizes[record.id] for record in staying) - room.nodes)]:
+        sizes[run] -= 1

@@ -132,9 +132,12 @@ class CoreTable:
     def held_by(self, run: str) -> int:
         return sum(self.running[run, side] for side in Side)
 
-    def needed_by(self, lane: ReadyQueue) -> int:
-        """The rows without which a program's first task cannot start."""
-        return self._width(lane) if lane.head().wide else 1
+    def needed_by(self, lanes: Sequence[ReadyQueue]) -> int:
+        """The rows without which one run's tasks cannot start, or get under half their share."""
+        ready = [lane for lane in lanes if lane.waiting and lane.open]
+        first = max((self._width(lane) if lane.head().wide else 1 for lane in ready), default=0)
+        tasks = sum(lane.waiting + self.running[lane.tenant] for lane in ready)
+        return max(first, min(tasks, sum(self.owned[lane.tenant] for lane in lanes)) // 2)
 
     def has_suspended(self, run: str) -> bool:
         return any(name == run for name, _ in self._suspended)

@@ -14,6 +14,8 @@ from lockstep.protocol.control import LongTask
 _STUCK_S = 30.0
 """The age from which a task can be suspended, and the length of a turn without a grant."""
 
+_OWN_TASKS_MAX = 4
+
 
 class Turns:
     def __init__(self, table: CoreTable) -> None:
@@ -38,10 +40,9 @@ class Turns:
         # A worker between tasks may hold the board's lock, so all of a run's must be in long ones.
         stuck = [t for t in long_tasks if t.run != turn and 0 < t.cores == table.held_by(t.run)]
         if turn not in self.suspended:
-            stuck = [task for task in stuck if task.age_s >= _STUCK_S]
-            ready = (each for each in lanes if each.tenant[0] == turn and each.waiting)
-            needed = max((table.needed_by(each) for each in ready if each.open), default=0)
-            if needed <= len(table.rows) - sum(task.cores for task in stuck):
+            own = [each for each in lanes if each.tenant[0] == turn]
+            stuck = [task for task in stuck if task.age_s >= self._patience_s(own)]
+            if table.needed_by(own) <= len(table.rows) - sum(task.cores for task in stuck):
                 return
         for task in stuck:
             self.suspended.add(task.run)
@@ -55,3 +56,9 @@ class Turns:
             if due and self._table.resume(run):
                 self.suspended.remove(run)
                 yield run
+
+    def _patience_s(self, own: Sequence[ReadyQueue]) -> float:
+        """Without a core for each run, one may wait for a whole task in each of its halo rounds."""
+        if len(self._table.granted) <= len(self._table.rows):
+            return _STUCK_S
+        return min(_STUCK_S, _OWN_TASKS_MAX * max(each.predictor.longest_s for each in own))
