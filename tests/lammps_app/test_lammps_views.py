@@ -7,6 +7,7 @@ import pytest
 from click.testing import CliRunner
 
 import lockstep
+from benchmarks.lammps import differential
 from lockstep.apps.lammps import build
 from lockstep.cli import main
 
@@ -43,9 +44,9 @@ def script(tmp_path):
     return tmp_path / "in.ta"
 
 
-def run(script, **analysis):
+def run(script, threads=None, **analysis):
     table = {"input": str(script), "timesteps_per_step": 10, "analysis": analysis}
-    return list(lockstep.run_inline(build(table)))
+    return list(lockstep.run_inline(build(table | {"threads": threads})))
 
 
 def test_the_columns_are_those_of_the_scripts_own_dump(script):
@@ -58,6 +59,64 @@ def test_the_columns_are_those_of_the_scripts_own_dump(script):
     assert last["structures"] == {"fcc": 0, "hcp": 0, "bcc": 402, "ico": 0, "other": 28}
     assert last["colour_range"][0] < last["colour_range"][1]
     assert last["mean_coordination"] == (430 * 14 - 28) / 430  # 3.2 would cut through the 14.
+
+
+def columns_of(result):
+    table = np.loadtxt(io.BytesIO(result["dump"]), skiprows=9)
+    return table[np.argsort(table[:, 0])]
+
+
+@pytest.mark.parametrize("threads", [1, 2])
+def test_an_average_has_no_value_until_it_is_due(script, threads):
+    names = ["f_one", "f_two[2]", "v_twice", "v_more", "v_ramped"]
+    lines = f"""
+        fix one all ave/atom 2 10 20 v_up
+        fix two all ave/atom 1 20 20 x y
+        variable twice atom 2*f_one
+        variable more atom v_twice+1
+        variable ramped atom ramp(1,2)*vdisplace(1,1)
+        dump e all custom 20 late.txt id {" ".join(names)}
+        dump_modify e sort id format float %.17g
+        run 40
+    """
+    script.write_text(SCRIPT.replace("run 20", lines))
+    results = run(script, threads, dump_every=1, dump_columns=["id", *names])
+    for result in results[::2]:
+        assert np.isnan(columns_of(result)[:, 1:-1]).all()
+        assert np.isfinite(columns_of(result)[:, -1]).all()
+    for result in results[1::2]:
+        theirs = np.loadtxt(result["late.txt"].splitlines()[-430:])
+        np.testing.assert_allclose(columns_of(result), theirs, rtol=1e-12)
+    assert b"ERROR" not in differential.joined(results).files["log.lammps"]
+
+
+def test_a_variable_has_its_computes_of_this_timestep(script):
+    lines = "compute ke all ke/atom\nvariable ke atom c_ke\ndump e all custom 7 e.txt v_ke\nrun 20"
+    script.write_text(SCRIPT.partition("dump d")[0] + lines)
+    for result in run(script, 1, dump_every=1, dump_columns=["id", "v_ke", "kinetic_energy"]):
+        np.testing.assert_allclose(*columns_of(result).T[1:], rtol=1e-6)
+
+
+def test_a_compute_remembers_its_first_evaluation(script):
+    lines = """
+        compute sites all voronoi/atom occupation
+        variable empty atom c_sites[1]==0
+        run 10
+        group one id 50
+        displace_atoms one move 0.9 0.1 0
+        unfix nve
+        run 10
+    """
+    script.write_text("atom_modify map yes" + SCRIPT.replace("run 20", lines))
+    results = run(script, dump_every=1, dump_columns=["id", "v_empty"])
+    assert [columns_of(each)[:, 1].sum() for each in results] == [0, 1]
+
+
+def test_the_analysis_draws_none_of_the_scripts_random_numbers(script):
+    lines = "variable kick atom random(-1,1,7)\nfix kick all addforce v_kick 0 0\nrun 20"
+    script.write_text(SCRIPT.replace("run 20", lines))
+    found = differential.joined(run(script, 1, colour="v_kick"))
+    assert differential.differences(differential.unbroken(script), found) == []
 
 
 @pytest.mark.parametrize(

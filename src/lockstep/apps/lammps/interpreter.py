@@ -40,6 +40,11 @@ class Run(Struct, frozen=True):
     minimize: str = ""  # The command, if it is that. Its iterations count as timesteps.
     is_unflagged: bool = False  # A turn of a `Loop` that LAMMPS no longer counts as going on.
 
+    @property
+    def span(self) -> Span:
+        start, stop = self.options.get("start", self.first), self.options.get("stop", self.last)
+        return Span(self.first, self.last, int(start), int(stop))
+
 
 class Loop(Struct):
     """A `run ... every`, which is a series of runs with commands after each."""
@@ -245,9 +250,8 @@ class Interpreter:
             options = {key: value for key, value in loop.options.items() if not dropped.get(key)}
             lines.append(mark._replace(text=_AFTER_RUN))
             is_unflagged = bool(loop.turns) and loop.latest is None
-            self.begin(Run(loop.line, now, last, options, is_unflagged=is_unflagged))
-            ramp = int(options.get("start", now)), int(options.get("stop", last))
-            loop.latest = None if is_unflagged else Span(now, last, *ramp)
+            self.begin(run := Run(loop.line, now, last, options, is_unflagged=is_unflagged))
+            loop.latest = None if is_unflagged else run.span
             loop.turns += 1
 
     def _choose(self, words: list[str]) -> list[str]:

@@ -1,7 +1,7 @@
 """The script's own per-atom values, by the names that `dump custom` gives them."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Any
 
 import numpy as np
@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import atoms, library
+from lockstep.apps.lammps.image import Instance, Span
 from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.quantities import unknown
 
@@ -18,6 +19,8 @@ MASSES = "masses"
 
 _KINDS = {"c": "compute", "f": "fix", "v": "variable"}
 _NAME = re.compile(r"[cfv]_\w+")
+_NOT_NOW = r"tallied|compatible\s+time"
+_PROBE = "lockstep_probe"
 
 
 class AnyName:
@@ -35,20 +38,34 @@ def defined_in(lammps: Any) -> set[str]:
     return {f"{key}_{name}" for key, kind in _KINDS.items() for name in lammps.available_ids(kind)}
 
 
-def read(lammps: Any, names: Iterable[str]) -> dict[str, NDArray[Any]]:
-    """Without those that have no values now."""
+def read(
+    instance: Instance, names: Collection[str], span: Span, remembers: bool
+) -> dict[str, NDArray[Any]]:
+    """As a dump of the run over `span` would have them, without those that have no values now.
+
+    LAMMPS forgets the evaluation, which may draw the script's random numbers or renew its cached
+    values, unless a compute `remembers` its first one.
+    """
+    lammps = instance.lammps
     found = {MASSES: atoms.read(lammps, "rmass")} if lammps.extract_setting("rmass_flag") else {}
-    for name in names:
-        if name == snapshot.FORCES:
-            found[name] = atoms.read(lammps, "f")
-        elif lammps.has_id(_KINDS[name[0]], name[2:]):
+    if snapshot.FORCES in names:
+        found[snapshot.FORCES] = atoms.read(lammps, "f")
+    own = [e for e in names if e in AnyName() and lammps.has_id(_KINDS[e[0]], e[2:])]
+    if not own:
+        return found
+    undo = instance.undoer()
+    with instance.files.unwritten():
+        for name in own:
             try:
-                found[name] = np.array(_extract(lammps, name[0], name[2:]), np.float64)
+                found[name] = _extract(instance, name[0], name[2:], span)
             except Exception as error:  # LAMMPS raises no narrower one.
-                if "tallied" not in str(error):
+                if not re.search(_NOT_NOW, str(error)):
                     raise ProgramError(
                         f"[analysis] names {name}, which gives no values for each atom: {error}"
                     ) from None
+                undo()  # A variable that has failed halfway counts as circular.
+    if not remembers:
+        undo()
     return found
 
 
@@ -57,11 +74,20 @@ def pick(found: dict[str, NDArray[Any]], name: str, ids: NDArray[Any]) -> Any:
     return found[name] if name in found else unknown(ids, name)
 
 
-def _extract(lammps: Any, kind: str, name: str) -> Any:
-    module, count = library.load(), lammps.extract_setting("nlocal")
-    if kind == "v":
-        return lammps.numpy.extract_variable(name, "all", module.LMP_VAR_ATOM)[:count]
-    extract = lammps.numpy.extract_compute if kind == "c" else lammps.numpy.extract_fix
-    is_array = extract(name, module.LMP_STYLE_ATOM, module.LMP_SIZE_COLS)
-    shape = module.LMP_TYPE_ARRAY if is_array else module.LMP_TYPE_VECTOR
-    return extract(name, module.LMP_STYLE_ATOM, shape)[:count]
+def _extract(instance: Instance, kind: str, name: str, span: Span) -> NDArray[np.float64]:
+    lammps, module = instance.lammps, library.load()
+    lammps.clearstep_compute()  # Or a formula takes the values of the last dump's timestep.
+    with instance.as_if_running(span):
+        if kind == "v":
+            found = lammps.numpy.extract_variable(name, "all", module.LMP_VAR_ATOM)
+        else:
+            extract = lammps.numpy.extract_compute if kind == "c" else lammps.numpy.extract_fix
+            is_array = extract(name, module.LMP_STYLE_ATOM, module.LMP_SIZE_COLS)
+            shape = module.LMP_TYPE_ARRAY if is_array else module.LMP_TYPE_VECTOR
+            found = extract(name, module.LMP_STYLE_ATOM, shape)
+    values = np.array(found[: lammps.extract_setting("nlocal")], np.float64)
+    if kind == "f":  # Only a formula checks that it is due. `ave/atom` holds a bare sum meanwhile.
+        lammps.command(f"variable {_PROBE} atom f_{name}{'[1]' * (values.ndim > 1)}")
+        _extract(instance, "v", _PROBE, span)
+        lammps.command(f"variable {_PROBE} delete")
+    return values

@@ -37,6 +37,7 @@ _MISTAKE = (
     "compatible(?! ways)"  # A fix that has skipped samples still holds its lock on the chunks.
 )
 """In LAMMPS's messages: the script is wrong whatever its results, or wherever its atoms are."""
+_REMEMBERING = {"voronoi/atom": "occupation", "chunk/atom": "once"}  # By their keywords.
 _FLOW = ("if", "jump", "include")
 _STATELESS = ("variable", "print", "next", *_FLOW)
 _latest_line = mmap.mmap(-1, 300)  # It outlives a crash of the child process.
@@ -77,6 +78,7 @@ class Survey(Struct):
     features: dict[str, Line] = {}  # With the line that first uses each.
     keywords: dict[str, Line] = {}  # Likewise.
     names_omp: bool = False
+    remembers: bool = False  # A compute keeps something of its first evaluation.
     defined: set[str] = set()  # Computes, fixes and variables, as `c_ID`, `f_ID` and `v_name`.
 
     @property
@@ -366,8 +368,9 @@ class _Rehearsal(Interpreter):
             for keyword in commands.keywords_of(words, self.lammps):
                 self._survey.keywords.setdefault(keyword, self._line)
         match words:
-            case ["compute", name, _, style, *_]:
+            case ["compute", name, _, style, *rest]:
                 self._computes[name] = style
+                self._survey.remembers |= style in _REMEMBERING and _REMEMBERING[style] in rest
             case ["fix_modify", _, *rest] if "temp" in rest[:-1]:  # Threads remove its bias.
                 style = self._computes.get(rest[rest.index("temp") + 1], "unknown")
                 self._survey.keywords.setdefault(f"fix_modify {style}", self._line)

@@ -24,7 +24,7 @@ from lockstep.apps.lammps import (
     replay,
     upgrade,
 )
-from lockstep.apps.lammps.image import Image, Instance, Piece
+from lockstep.apps.lammps.image import Image, Instance, Piece, Span
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run
 from lockstep.apps.lammps.rehearsal import Survey
 from lockstep.apps.lammps.script import Line
@@ -90,12 +90,18 @@ class _Live(Interpreter):
     follows_atoms = False
     wanted: tuple[str, ...] = ()
     starts: Any = None  # Where the atoms were when the first run began, if it has just done so.
-    cuts_minimize = False
+    cuts_minimize = remembers = False
     features: Collection[str] = ()
     halted_run: Run | None = None  # If `fix halt` has ended one in this step.
+    _latest: Run | None = None
+
+    def begin(self, run: Run) -> None:
+        self._latest = run
+        super().begin(run)
 
     def run(self, timesteps: int, prints_thermo: bool = False) -> None:
         run, now = self.cursor.run, self.instance.timestep
+        self._latest = run
         may_halt = run is not None and not run.minimize and "fix halt" in self.features
         for timestep in range(now + timesteps, now, -1) if may_halt else ():
             atoms.ask_for_energies(self.lammps, timestep)  # Any of them may be its last.
@@ -122,6 +128,8 @@ class _Live(Interpreter):
             self.renumbered = renumbering.follow(self.renumbered, before, after)
         else:
             super().execute(words)
+        if words[0] == "minimize":
+            self._latest = None
         if words[0] in ("run", "minimize") and not is_ignored:
             self.look()
 
@@ -154,11 +162,12 @@ class _Live(Interpreter):
             self.seen = _without_atoms(report, self.renumbered)
         else:
             box = atoms.read_box(lammps)
+            span = self._latest.span if self._latest else Span(*[timestep] * 4)
             self.seen = [
                 self.renumbered,
                 Report(box, timestep, values, atoms.read_time(lammps), atoms.read_kinds(lammps)),
                 *atoms.read_atoms(lammps, box),
-                per_atom.read(lammps, self.wanted),
+                per_atom.read(self.instance, self.wanted, span, self.remembers),
             ]
 
     def thermo(self) -> dict[str, Any]:
@@ -321,7 +330,7 @@ def _start(instance: Instance, replica: Replica) -> _Live:
 def _live(instance: Instance, cursor: Cursor, replica: Replica) -> _Live:
     live = _Live(instance, cursor, replica.allowed)
     live.cuts_minimize = replica.minimised_per_step is not None
-    live.features = replica.survey.features
+    live.features, live.remembers = replica.survey.features, replica.survey.remembers
     return live
 
 

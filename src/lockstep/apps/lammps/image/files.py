@@ -1,5 +1,6 @@
 """The files of an instance: finds what it reads, keeps what it writes, and reopens both."""
 
+import contextlib
 import ctypes
 import os
 import re
@@ -214,6 +215,19 @@ class Files:
             os.truncate(name, length)
         for address, stream in saved.streams.items():
             self._reopen(address, stream)
+
+    @contextlib.contextmanager
+    def unwritten(self) -> Iterator[None]:
+        """Takes back what is added to the open files meanwhile, such as an error in the log."""
+        plain = (at for at, each in self._streams.items() if each.writes and not each.program)
+        places = [(handle, libc.ftell(handle)) for handle in map(ctypes.c_void_p, plain)]
+        try:
+            yield
+        finally:
+            for handle, place in places:
+                if libc.ftell(handle) > place >= 0:
+                    libc.fseek(handle, ctypes.c_int64(place), os.SEEK_SET)
+                    libc.ftruncate(libc.fileno(handle), ctypes.c_int64(place))
 
     def close_all(self) -> None:
         for address in list(self._streams):

@@ -7,7 +7,7 @@ import hashlib
 import mmap
 import os
 import tempfile
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -164,11 +164,31 @@ class Instance:
         self.files.load(contents.files)
         self._attach(contents.handle)
 
-    def expand(self, text: str, amid: running.Span | None = None) -> str:
-        """Substitutes variables, as if the run `amid` were still going on."""
-        with self._amid(amid) as update:
+    def undoer(self) -> Callable[[], None]:
+        """A function that puts the memory back as it is now. No file may be opened meanwhile."""
+        heap = self._heap()
+        count, numbers = len(heap), _pages_in_use(heap)
+        pages, variables = heap[numbers], [each.variables().copy() for each in self._hooked.saved]
+
+        def undo() -> None:
+            self._reset(self._threads_max, count)
+            self._heap(count)[numbers] = pages
+            for each, values in zip(self._hooked.saved, variables, strict=True):
+                each.variables()[:] = values
+
+        return undo
+
+    @contextlib.contextmanager
+    def as_if_running(self, span: running.Span | None) -> Iterator[None]:
+        """For formulas: LAMMPS takes no command meanwhile."""
+        with self._amid(span) as update:
             if update:
                 update.whichflag = 1
+            yield
+
+    def expand(self, text: str, amid: running.Span | None = None) -> str:
+        """Substitutes variables, as if the run `amid` were still going on."""
+        with self.as_if_running(amid):
             return self.lammps.expand(text) or ""
 
     def command(self, text: str, amid: running.Span | None = None) -> None:
