@@ -57,6 +57,48 @@ def test_msd_counts_from_the_start_of_the_first_run(tmp_path):
     assert [each["msd"] for each in results] == pytest.approx([e["c_m[4]"] for e in results])
 
 
+@pytest.mark.parametrize(
+    "change",
+    [
+        "change_box all boundary p p f z delta -5 5",
+        "change_box all z delta -5 5",
+        "neigh_modify every 1 delay 0 check no; set group all image 0 0 0",
+        "set atom 9* image 1 NULL 2; reset_atoms id sort yes; change_box all x delta 0 5",
+        "set group all image 3 0 0; run 0; set atom *99 image 0 1 0",
+    ],
+)
+def test_msd_does_not_jump_where_no_atom_moves(change, tmp_path):
+    script = f"{LIQUID}; neigh_modify every 1 delay 0 check no; run 20; {change}; unfix 1; run 20"
+    _, before, *after = lockstep.run_inline(comparing.load(tmp_path, script))
+    assert [each["msd"] for each in after] == pytest.approx([before["msd"]] * 2)
+
+
+def test_msd_has_a_stretch_that_moves_the_atoms(tmp_path):
+    script = f"{LIQUID}; compute m all msd; thermo_style custom c_m[4]; run 10"
+    script += "; change_box all z scale 1.1 remap; run 10"
+    *_, last = lockstep.run_inline(comparing.load(tmp_path, script))
+    assert last["msd"] == pytest.approx(last["c_m[4]"])
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        COPPER.format(3, "Cu_u3.eam") + "; replicate 2 2 2; run 2",
+        f"{COPPER.format(3, 'Cu_u3.eam')}; clear; {COPPER.format(6, 'Cu_u3.eam')}",
+        COPPER.format(1, "Cu_u3.eam").replace("run 2", "minimize 0 0 1 1; replicate 3 3 3; run 2"),
+        COPPER.format(1, "Cu_u3.eam") + "; replicate 3 3 3; run 2",
+        "units nano; lattice fcc 0.36; region box block 0 3 0 3 0 3; create_box 1 box; mass 1 1; "
+        "create_atoms 1 box; pair_style zero 1; pair_coeff * *; run 2; replicate 3 3 3; run 2",
+    ],
+    ids=["replicated", "cleared", "from a relaxed cell", "from a cell that ran", "in other units"],
+)
+def test_a_crystal_is_recognised_before_and_after_it_grows(script, tmp_path):
+    for result in lockstep.run_inline(with_analysis(tmp_path, script, "structures = true")):
+        assert result["structures"]["fcc"] == result["atoms"]
+        assert result["clusters"] == 1
+        assert result["mean_coordination"] == 12 or "nano" in script
+
+
 def test_atoms_may_be_deleted_while_msd_is_off(tmp_path):
     script = f"{LIQUID}; run 20; group g id 7; delete_atoms group g; run 10"
     assert [*lockstep.run_inline(with_analysis(tmp_path, script, "msd = false"))][-1][

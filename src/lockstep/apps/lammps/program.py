@@ -40,8 +40,6 @@ from lockstep.errors import Ended
 Value = str | int | float
 _BYTES_PER_ATOM = 80  # The analysis's arrays.
 _ATOMS_PER_THREAD = 500
-_SHORT_RANGE = {"lj": 2.5, "metal": 5.0, "real": 5.0}
-_SPACINGS = 2.3  # The same range in other units, in mean distances between atoms.
 _SHOWN_LAST = (*atoms.BLOCKS, "per_atom", "sample", "last report")
 _OPEN_STEPS = 1_000_000
 """The most steps of a script whose length depends on its results. The run ends when it does."""
@@ -151,10 +149,8 @@ def _on_one_node(
             made = tasks[is_wide](step.partition, step.number, before)
             blocks = dict(zip(stepping.BLOCKS, made, strict=True))
             survey = surveys[step.partition]
-            blocks["sample"] = [
-                msgspec.to_builtins(survey.sample),
-                survey.atoms,
-            ]  # To render again.
+            # To render again.
+            blocks["sample"] = [msgspec.to_builtins(survey.sample), survey.sampled_atoms]
         for name, block in blocks.items():
             step.save(name, block)
 
@@ -203,16 +199,12 @@ def _analyse(step: lockstep.AnalysisStep, analysis: Analysis, follows_atoms: boo
         solo.replace_carried(ORIGINS, None)
         solo.replace_carried(CHANGES, None)
     solo.publish_all(({} if report.time is None else {"time": report.time}) | report.values)
-    if (
-        follows_atoms
-        and "renumbered" in step.names
-        and step.snapshot("renumbered").value is not None
-    ):
-        origins = renumbering.renumber(carried_origins(alone), step.snapshot("renumbered"))
-        solo.replace_carried(ORIGINS, origins)
-        solo.replace_carried(CHANGES, None)
+    for name, follow in (("renumbered", renumbering.renumber), ("jumps", renumbering.move_origins)):
+        if follows_atoms and name in step.names and step.snapshot(name).value is not None:
+            solo.replace_carried(ORIGINS, follow(carried_origins(alone), step.snapshot(name)))
+            solo.replace_carried(CHANGES, None)
     if box := report.box:
-        system = as_reported(analysis.system, box, report.kinds)
+        system = as_reported(analysis.system, box, report)
         if "per_atom" in step.names:
             found, ids = step.snapshot("per_atom"), step.snapshot("ids")
             names = per_atom.among(analysis.needs)
@@ -226,10 +218,11 @@ def _analyse(step: lockstep.AnalysisStep, analysis: Analysis, follows_atoms: boo
     solo.finish()
 
 
-def as_reported(first: System, box: atoms.Box, kinds: atoms.Kinds | None) -> System:
-    """A script may change its masses between runs, and with `clear` its units too."""
-    system = dataclasses.replace(first, origin=box.origin, lengths=box.lengths)
-    if kinds is None:
+def as_reported(first: System, box: atoms.Box, report: Report) -> System:
+    """A script may change its atoms and masses between runs, and with `clear` its units too."""
+    count = report.values.get("atoms", first.atoms)
+    system = dataclasses.replace(first, origin=box.origin, lengths=box.lengths, atoms=count)
+    if (kinds := report.kinds) is None:
         return system
     masses = kinds.masses + first.masses[len(kinds.masses) :]
     return dataclasses.replace(system, masses=masses, units=kinds.units)
@@ -333,8 +326,11 @@ def _variables_of_replicas(settings: Settings) -> list[dict[str, str]]:
 
 def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
     assert survey.sample is not None
-    about = analysed_as(survey.sample, survey.atoms, settings.timesteps_per_step, settings.analysis)
-    analysis = Analysis(*about, replicas, arrays=per_atom.AnyName())
+    system, chosen = analysed_as(
+        survey.sample, survey.sampled_atoms, settings.timesteps_per_step, settings.analysis
+    )
+    largest = dataclasses.replace(system, atoms=survey.atoms)
+    analysis = Analysis(largest, chosen, replicas, arrays=per_atom.AnyName())
     if VIRIALS in analysis.needs:
         raise ProgramError(
             f"{settings.input} stays on one node, where [analysis] has no stresses of its own. "
@@ -352,8 +348,6 @@ def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
 def analysed_as(
     sample: Sample, count: int, timesteps_per_step: int, settings: AnalysisSettings
 ) -> tuple[System, AnalysisSettings]:
-    spacing = (math.prod(sample.box.lengths) / max(1, count)) ** (1 / 3)
-    given = settings.neighbour_distance
     system = System(
         origin=sample.box.origin,
         lengths=sample.box.lengths,
@@ -362,7 +356,7 @@ def analysed_as(
         masses=sample.masses,
         type_names=tuple(str(kind + 1) for kind in range(len(sample.masses))),
         units=sample.units,
-        cutoff=_SHORT_RANGE.get(sample.units) or (5 / 3 * given if given else _SPACINGS * spacing),
+        cutoff=sample.short_range(count, settings.neighbour_distance),
         dt=sample.dt,
         timesteps_per_step=timesteps_per_step,
     )

@@ -37,6 +37,8 @@ _MISTAKE = (
     "compatible(?! ways)"  # A fix that has skipped samples still holds its lock on the chunks.
 )
 """In LAMMPS's messages: the script is wrong whatever its results, or wherever its atoms are."""
+_SHORT_RANGE = {"lj": 2.5, "metal": 5.0, "real": 5.0}
+_SPACINGS = 2.3  # The same range in other units, in mean distances between atoms.
 _REMEMBERING = {"voronoi/atom": "occupation", "chunk/atom": "once"}  # By their keywords.
 _FLOW = ("if", "jump", "include")
 _STATELESS = ("variable", "print", "next", *_FLOW)
@@ -53,13 +55,19 @@ class Request(Struct, frozen=True):
 
 
 class Sample(Struct, frozen=True):
-    """The system as it first runs."""
+    """The system as it first runs, or a larger one if that is too narrow for the analysis."""
 
     box: atoms.Box
     masses: tuple[float, ...]
     units: str
     dt: float
     gap: float | None  # Behind the first shell of neighbours.
+
+    def short_range(self, count: int, neighbour_distance: float | None = None) -> float:
+        """What the analysis takes for the cutoff, with so many atoms in the box."""
+        spacing = (math.prod(self.box.lengths) / max(1, count)) ** (1 / 3)
+        scaled = 5 / 3 * neighbour_distance if neighbour_distance else _SPACINGS * spacing
+        return float(_SHORT_RANGE.get(self.units) or scaled)
 
 
 class Survey(Struct):
@@ -74,12 +82,18 @@ class Survey(Struct):
     sample: Sample | None = None
     obstacle: str | None = None  # To the analysis, with its line.
     atoms: int = 0  # The most.
+    density: float = 0  # The highest, in the sample's units.
     memory_bytes: int = 0
     features: dict[str, Line] = {}  # With the line that first uses each.
     keywords: dict[str, Line] = {}  # Likewise.
     names_omp: bool = False
     remembers: bool = False  # A compute keeps something of its first evaluation.
     defined: set[str] = set()  # Computes, fixes and variables, as `c_ID`, `f_ID` and `v_name`.
+
+    @property
+    def sampled_atoms(self) -> int:
+        """The most that the sample's box stands for."""
+        return round(self.density * math.prod(self.sample.box.lengths)) if self.sample else 0
 
     @property
     def may_be_shorter(self) -> bool:
@@ -272,16 +286,28 @@ class _Rehearsal(Interpreter):
             survey.obstacle = survey.obstacle or f"{self._line}: {obstacle}"
         if lammps.extract_global("pair_style") == "none":  # Then threads drop the bonds' forces.
             self._note_features(["pair_style", "none"])
+        self._note_sample(is_analysed=not obstacle)
         if lammps.get_natoms() > survey.atoms:
             survey.atoms, survey.memory_bytes = lammps.get_natoms(), self.instance.image_bytes()
-        units, dt = lammps.extract_global("units"), lammps.extract_global("dt")
-        masses = atoms.read_masses(lammps)
-        if survey.sample is None:
-            gap = None if units == "lj" or obstacle else find_gap(atoms.read(lammps, "x"))
-            survey.sample = Sample(atoms.read_box(lammps), masses, units, dt, gap)
         survey.defined |= per_atom.defined_in(lammps)
-        if len(masses) > len(survey.sample.masses):  # After a `clear`.
-            survey.sample = Sample(survey.sample.box, masses, units, dt, survey.sample.gap)
+
+    def _note_sample(self, is_analysed: bool) -> None:
+        """A unit cell that is relaxed and then replicated must not set the analysis's distances."""
+        survey, lammps, first = self._survey, self.lammps, self._survey.sample
+        units, dt = lammps.extract_global("units"), lammps.extract_global("dt")
+        box, masses, count = atoms.read_box(lammps), atoms.read_masses(lammps), lammps.get_natoms()
+        if first and is_analysed and count > survey.atoms:
+            wide_enough = min(2 * first.short_range(survey.sampled_atoms), *box.lengths)
+            if not survey.steps or min(first.box.lengths) < wide_enough:
+                masses += first.masses[len(masses) :]
+                first, survey.density = None, 0
+        if first is None:
+            gap = find_gap(atoms.read(lammps, "x")) if is_analysed and units != "lj" else None
+            first = survey.sample = Sample(box, masses, units, dt, gap)
+        if len(masses) > len(first.masses):  # After a `clear`.
+            survey.sample = Sample(first.box, masses, units, dt, first.gap)
+        if units == first.units and count:
+            survey.density = max(survey.density, count / math.prod(box.lengths))
 
     def _attempt(self, act: Callable[[], None], depends: bool, undo: bool) -> bool:
         """What fails on atoms that never moved, or on results that `depends` on them, may work."""

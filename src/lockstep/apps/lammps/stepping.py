@@ -30,10 +30,10 @@ from lockstep.apps.lammps.rehearsal import Survey
 from lockstep.apps.lammps.script import Line
 from lockstep.apps.md.snapshot import STARTS
 
-FORMAT = 4
-_ONLY_ADDED_FIELDS = ((2, 4), (3, 4))
+FORMAT = 5
+_ONLY_ADDED_FIELDS = ((2, 5), (3, 5), (4, 5))
 STATE = ("pages", "state", "backlog")
-BLOCKS = (*STATE, "outputs", STARTS, "renumbered", "report", *atoms.BLOCKS, "per_atom")
+BLOCKS = (*STATE, "outputs", STARTS, "renumbered", "report", *atoms.BLOCKS, "per_atom", "jumps")
 
 _MINIMISING = "minimising"
 _THREADS_GROWTH = 4
@@ -87,6 +87,7 @@ class _State(_Head, kw_only=True):
 class _Live(Interpreter):
     seen: list[Any]  # The blocks from `renumbered` on, as of the last run or minimisation.
     renumbered: renumbering.Pairs | None = None
+    jumps: renumbering.Jumps | None = None  # By the ids that the atoms now have.
     follows_atoms = False
     wanted: tuple[str, ...] = ()
     starts: Any = None  # Where the atoms were when the first run began, if it has just done so.
@@ -121,11 +122,18 @@ class _Live(Interpreter):
             first = self.instance.timestep
             self.begin(Run(self._line, first, first + int(words[3]), {}, " ".join(words)))
             return
-        if self.follows_atoms and words[0] in renumbering.COMMANDS:
+        if self.follows_atoms and renumbering.unwraps_anew(words):
+            was = atoms.read_starts(self.lammps)
+            super().execute(words)
+            self.jumps = renumbering.add_jumps(self.jumps, was, atoms.read_starts(self.lammps))
+        elif self.follows_atoms and words[0] in renumbering.COMMANDS:
             before = renumbering.places_of(self.lammps)
             super().execute(words)
             after = renumbering.places_of(self.lammps)
             self.renumbered = renumbering.follow(self.renumbered, before, after)
+            if self.jumps is not None:
+                latest = renumbering.follow(None, before, after)
+                self.jumps = renumbering.renumber_starts(self.jumps, latest)
         else:
             super().execute(words)
         if words[0] == "minimize":
@@ -159,7 +167,7 @@ class _Live(Interpreter):
         values["threads"] = self.instance.threads
         if obstacle := atoms.obstacle_to_analysis(lammps):
             report = Report(None, timestep, values | {"not_analysed": obstacle})
-            self.seen = _without_atoms(report, self.renumbered)
+            self.seen = _without_atoms(report, self.renumbered, self.jumps)
         else:
             box = atoms.read_box(lammps)
             span = self._latest.span if self._latest else Span(*[timestep] * 4)
@@ -168,6 +176,7 @@ class _Live(Interpreter):
                 Report(box, timestep, values, atoms.read_time(lammps), atoms.read_kinds(lammps)),
                 *atoms.read_atoms(lammps, box),
                 per_atom.read(self.instance, self.wanted, span, self.remembers),
+                self.jumps,
             ]
 
     def thermo(self) -> dict[str, Any]:
@@ -184,8 +193,8 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
             remarks = replay.judge(replica.script, saved, before, replica.replay_may_differ)
         live, ahead = _resume(instance, replica, step, before)
         live.follows_atoms, live.wanted = not live.cursor.is_preparing, replica.per_atom
-        live.starts = live.renumbered = None
-        live.seen = _without_atoms((before.get("report") or Report(None, 0, {})).idle(), None)
+        live.starts = live.renumbered = live.jumps = None
+        live.seen = _without_atoms((before.get("report") or Report(None, 0, {})).idle())
         _run_one_step(live, replica, ahead)
         is_last = step >= replica.last_step
         while is_last and not replica.may_stop_early and live.advance():
@@ -296,7 +305,7 @@ def _from_start(
         live = _start(instance, replica)
         live.include(replica.script)
         live.cursor.is_preparing = True
-    live.seen = _without_atoms(Report(None, 0, {}), None)
+    live.seen = _without_atoms(Report(None, 0, {}))
     for step in replay.steps(replica.script, done, steps) if steps else ():
         _run_one_step(live, replica, None)
         files.take_pieces()
@@ -365,12 +374,13 @@ def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> N
             break
 
 
-def _without_atoms(report: Report, renumbered: renumbering.Pairs | None) -> list[Any]:
+def _without_atoms(report: Report, renumbered: Any = None, jumps: Any = None) -> list[Any]:
     return [
         renumbered,
         Report(None, report.timestep, report.values),
         *[None] * len(atoms.BLOCKS),
         {},
+        jumps,
     ]
 
 

@@ -33,7 +33,7 @@ from lockstep.apps.lammps.spread.vocabulary import TIMINGS
 CHANGING = ("velocity", "group", "set", "displace_atoms", "minimize")
 WRITING = ("write_data", "write_dump", "write_restart", "write_coeff", "run")
 _WRAPPING = ("run", "minimize", "displace_atoms", "write_data", "write_restart")
-_SETTABLE = re.compile(r"type(/\w+)?|v?[xyz]|image|NULL|v_\w+|[-+.\d].*")
+_SETTABLE = re.compile(r"type(/\w+)?|v?[xyz]|NULL|v_\w+|[-+.\d].*")
 """The words of a `set` that changes only what md keeps."""
 _IN_ORDER = re.compile(r"^velocity create .*\bloop local\b|^set .*\btype/(ratio|subset)\b")
 
@@ -245,9 +245,6 @@ class Gap:
             raise Unfit(f"md has no equivalent of `group {plain[2]}` after a run")
         if command == "set" and (other := [w for w in rest[1:] if not _SETTABLE.fullmatch(w)]):
             raise Unfit(f"md has no equivalent of the keyword {other[0]} after a run")
-        if command == "set" and "image" in rest[1:]:
-            flags = zip(("ix", "iy", "iz"), rest[rest.index("image", 1) + 1 :], strict=False)
-            defined.vocabulary.faces.check_columns(flag for flag, to in flags if to != "NULL")
         if command == "set":  # An atom keeps its flag, wherever it is put.
             defined.vocabulary.faces.check_columns({*"xyz"} & {*rest[1:]})
         if _IN_ORDER.search(" ".join([command, *rest])):

@@ -1,0 +1,8 @@
+# A crystal was all `other` if its script enlarged it later
+
+- **Found by** a model tester of the physics.
+- **It showed** as no fcc atom before a `replicate`, and as a coordination of 0 in a crystal that was made from one relaxed cell.
+- **Cause.** The mean spacing divided a step's volume by the most atoms that the script ever has. The default distances shrank to the box of the first `minimize`, which no step has.
+- **Fix.** The spacing takes the step's own atoms. The sample gives way to a larger system if that comes before the first run, or if the sample's box is too narrow for the default distances.
+- **Cost.** The first frames of such a script are framed for the larger box.
+- **Test.** `test_a_crystal_is_recognised_before_and_after_it_grows` in `tests/lammps_app/test_lammps_on_one_node.py`.
