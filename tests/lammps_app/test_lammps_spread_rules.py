@@ -350,3 +350,24 @@ def test_draws_in_the_order_of_the_atoms_are_those_of_serial_lammps(command, tmp
     script = f"{NVE.replace('create_box 1', 'create_box 2')}{RUN}; {command}{RUN}"
     script += "; write_dump all custom a.dump id type"
     assert comparing.differences(tmp_path, comparing.load(tmp_path, script)) == []
+
+
+@pytest.mark.parametrize(
+    ("before", "command", "is_spread"),
+    [
+        ("compute t low temp", "velocity low create 900 7 temp t", True),
+        ("compute t all temp/region low", "velocity low create 900 7 temp t", False),
+        ("fix 1 low nvt temp 9 9 1", "velocity low create 900 7 temp 1_temp", True),
+        (EXACT, "set region low type/fraction 2 0.1 7", True),
+        (
+            f"{EXACT}; region r block EDGE EDGE EDGE EDGE 2.2 EDGE",
+            "set region r type/fraction 2 0.1 7",
+            False,
+        ),
+    ],
+)
+def test_a_random_command_has_all_that_it_names(before, command, is_spread, tmp_path):
+    script = f"{BULK.replace('create_box 1', 'create_box 2')}; {before}{RUN}; {command}{RUN}"
+    program = comparing.load(tmp_path, script)
+    assert comparing.differences(tmp_path, program) == []
+    assert ("runs across nodes" in program.description) == is_spread

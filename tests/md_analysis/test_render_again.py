@@ -1,5 +1,8 @@
 """`lockstep render` against the frames of the run itself."""
 
+import subprocess
+import sys
+
 import pytest
 from click.testing import CliRunner
 
@@ -54,6 +57,16 @@ def test_a_kept_step_gives_the_files_of_the_run_even_where_none_were_due(folder,
     for file in made:
         [original] = (folder / "out").glob(f"f*/{file.name}")
         assert file.read_bytes() == original.read_bytes()
+
+
+def test_a_function_imports_what_lies_beside_the_file(folder, tmp_path):
+    (tmp_path / "helper.py").write_text("AXIS = 2")
+    function = "from helper import AXIS\ndef up(positions): return positions[:, AXIS]"
+    (tmp_path / "own.py").write_text(function)
+    (tmp_path / "view.toml").write_text('[analysis]\ncolour = "own.py:up"')
+    words = ["render", folder / "out", tmp_path / "view.toml", "-o", tmp_path / "made"]
+    subprocess.run([sys.executable, "-m", "lockstep", *words], check=True)
+    assert (tmp_path / "made/frame-000002.png").exists()
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import sys
 from pathlib import Path
 
 import click
@@ -10,6 +11,7 @@ from lockstep import durable
 from lockstep.cli.bundled import module_for
 from lockstep.client.snapshots import read_snapshot
 from lockstep.errors import LockstepError
+from lockstep.model.loading import place_of
 from lockstep.model.settings import read_toml
 
 _SUFFIXES = {"frame": ".png", "dump": ".lammpstrj"}
@@ -38,7 +40,9 @@ def render(out: Path, file: Path, step: int | None, output: Path) -> None:
     ]:
         raise LockstepError(f"{output} holds the run's own results: choose another folder")
     output.mkdir(parents=True, exist_ok=True)
-    with contextlib.chdir(file.parent):  # Where the paths of the user's functions start.
+    folder = place_of(file).parent  # Where the paths and imports of the user's functions start.
+    sys.path.insert(0, str(folder))
+    with contextlib.chdir(folder):
         values = renderer.render(snapshot, run_file)
     for name, value in values.items():
         if isinstance(value, bytes):

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.image import Instance
-from lockstep.apps.lammps.script import Line, command_of
+from lockstep.apps.lammps.script import Line, command_of, unquoted, words_of
 from lockstep.apps.lammps.spread import atom_files, fixes, recall, reports
 from lockstep.apps.lammps.spread.checks import Witness
 from lockstep.apps.lammps.spread.fixes import Fix, Unfit, keywords, options
@@ -200,6 +200,8 @@ class Definitions:
             raise Obstacle.at(line, f"{found[1]}() would begin anew in each LAMMPS that md starts")
         if any(re.match(r"fix \S+ \S+ property/atom", each) for each in defined):
             raise Obstacle.at(line, "md does not keep what `fix property/atom` holds")
+        if lacking := _lacking([*defined, *commands]):
+            raise Obstacle.at(line, f"md cannot give the {lacking} to a new LAMMPS")
         style = [f"atom_style {self.lammps.extract_global('atom_style')}", "atom_modify map yes"]
         potential = [*self.labels, *self.potential.commands()]
         return Handover(str(line), style, groups, potential, defined, commands, 0)
@@ -304,6 +306,24 @@ class Definitions:
     def spacing(self) -> fixes.Spacing:
         x, y, z = (float(self.lammps.extract_global(f"{axis}lattice")) for axis in "xyz")
         return x, y, z
+
+
+def _lacking(commands: list[str]) -> str | None:
+    """What `set` or `velocity` names in vain. The trial leaves them out if they draw numbers."""
+    known = {"compute thermo_temp"}
+    for command in commands:
+        match [*map(unquoted, words_of(command))]:
+            case ["region" | "compute" as kind, name, *_]:
+                known.add(f"{kind} {name}")
+            case ["fix", name, *_]:
+                known.add(f"compute {name}_temp")
+            case ["set", "region", name, *_] if f"region {name}" not in known:
+                return f"region {name}"
+            case ["velocity", _, "create", *rest]:
+                named = (f"compute {b}" for a, b in itertools.pairwise(rest) if a == "temp")
+                if name := next((each for each in named if each not in known), ""):
+                    return name
+    return None
 
 
 def row_bytes(words: list[str]) -> int:
