@@ -5,7 +5,7 @@ import pytest
 from ase.build import bulk
 
 import lockstep
-from lockstep.apps.md import build
+from lockstep.apps.md import build, toolkit
 from lockstep.apps.md.analysis.shells import find_gap
 from tests.md_analysis.scenes import liquid
 
@@ -44,6 +44,41 @@ def test_md_counts_the_whole_first_shell_of_tantalum(given, expected):
     }
     [result] = lockstep.run_inline(build(table))
     assert result["mean_coordination"] == expected
+
+
+@pytest.mark.parametrize("grid", [(1, 1, 1), (3, 1, 2)])
+@pytest.mark.parametrize(
+    ("element", "kind", "neighbours"),
+    [("Pb", "fcc", 12), ("Zr", "hcp", 12), ("K", "bcc", 14), ("C", "cubic_diamond", 4)],
+)
+def test_so_does_the_toolkit_for_any_crystal_and_it_keeps_that_distance(
+    element, kind, neighbours, grid
+):
+    atoms = bulk(element, orthorhombic=True) * 6
+    lengths, count = atoms.cell.lengths(), len(atoms)
+    system = toolkit.make_system(lengths=lengths, atoms=count, grid=grid, cutoff=6, units="metal")
+
+    def simulate(step):
+        shrunk = [1, 1, 0.7][step.number]
+        positions = (atoms.positions + 0.01) % lengths * shrunk
+        low, high = system.bounds(step.partition)
+        rows = np.flatnonzero(((low <= positions) & (positions < high)).all(axis=1))
+        toolkit.save_atoms(step, system, ids=rows + 1, positions=positions[rows])
+
+    analyse = toolkit.make_analysis(system, structures=True, frame_every=0).declare
+    *crystals, squeezed = lockstep.run_inline(
+        lockstep.Program(
+            simulate=simulate,
+            analyse=analyse,
+            partitions=system.grid.size,
+            neighbours=system.grid,
+            steps=3,
+        )
+    )
+    for result in crystals:
+        assert (result["mean_coordination"], result["clusters"]) == (neighbours, 1)
+        assert result["structures"][kind] == count
+    assert squeezed["mean_coordination"] > neighbours
 
 
 def test_a_run_keeps_its_distance_when_it_resumes_without_its_input(tmp_path):

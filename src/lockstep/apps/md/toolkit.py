@@ -176,7 +176,8 @@ def make_analysis(system: System, arrays: Container[str] = (), **table: Any) -> 
         raise ProgramError(
             f"the analysis has a {taken[0]!r} of its own, so give your array another name"
         )
-    return Analysis(system, lockstep.read_settings(table, AnalysisSettings), arrays=arrays)
+    settings = lockstep.read_settings(table, AnalysisSettings)
+    return Analysis(system, settings, arrays=arrays, finds_gap=True)
 
 
 def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> None:

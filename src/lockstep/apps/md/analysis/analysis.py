@@ -28,6 +28,7 @@ from lockstep.apps.md.analysis.settings import (
     in_view,
     settings_of_views,
 )
+from lockstep.apps.md.analysis.shells import declare_gap
 from lockstep.apps.md.analysis.surroundings import Region
 from lockstep.apps.md.analysis.view import Moment, View
 from lockstep.apps.md.exact_numpy import exact_numpy
@@ -46,6 +47,7 @@ class Analysis:
 
     `replicas` is how many copies of the system share one result. `arrays` are the names of further
     blocks in the snapshot, with a row for each atom. `needs` then says which of them are used.
+    If it `finds_gap`, the default neighbour distance is measured in the first snapshot.
     """
 
     def __init__(
@@ -55,13 +57,15 @@ class Analysis:
         replicas: int = 1,
         *,
         arrays: Container[str] = (),
+        finds_gap: bool = False,
     ) -> None:
         self.system = system
         self._settings = settings
         views = settings_of_views(settings)
-        self._distances = distances = Distances(system, views[""])
+        self._distances = distances = Distances(system, views[""], finds_gap)
         self._rule = pairs.PairRule(distances.rdf, settings.rdf_bins, distances.neighbour)
         self._near = self._rule._replace(rdf_bins=0) if distances.rdf_is_far else self._rule
+        self._with_gap = lockstep.task(outputs=2)(self.with_gap)
 
         own = Workshop(arrays)
         self._measures = [UserFunction("measure", each, own) for each in _list(settings.measure)]
@@ -124,9 +128,12 @@ class Analysis:
 
         ids, positions = values[snapshot.IDS], values[snapshot.POSITIONS]
         bounds = system.bounds(step.partition).tolist()
-        shells = self._distances.structure(system) if "structure" in self.needs else 0.0
-        opposite, rule = self._distances.centrosymmetry, self._rule
-        reach = max(self._distances.halo, shells, opposite * ("centrosymmetry" in self.needs))
+        distances, rule, near_rule = self._distances, self._rule, self._near
+        shells = distances.structure(system, distances.neighbour_max) * ("structure" in self.needs)
+        opposite, searched = distances.centrosymmetry, shells
+        if distances.finds_gap:
+            near_rule, searched = self._with_gap(declare_gap(step, system), system)
+        reach = max(distances.halo, shells, opposite * ("centrosymmetry" in self.needs))
         around = halo.Around.within(system, step.partition, periodic, reach, self._picture_depth)
         depth = max(reach, self._picture_depth)
         border, rows = halo.find_border(positions, values[snapshot.TYPES], bounds, depth)
@@ -134,7 +141,7 @@ class Analysis:
         to_label = (ids, rows) if settings.clusters or per_atom else None
         examine = find_neighbours.options(outputs=5 if to_label else 3)
         ghosts, counts, values["coordination"], *labelled = examine(
-            positions, around.swap(step, border), around, system.lengths, self._near, to_label
+            positions, around.swap(step, border), around, system.lengths, near_rule, to_label
         )
         counts, far = step.reduce(np.add, counts), None
         if self._distances.rdf_is_far:
@@ -147,7 +154,7 @@ class Analysis:
             values["displacement"] = declare_displacement(step, around, system.lengths, moved)
         near = (positions, ghosts, system.lengths)
         if shells:
-            values["structure"], counts = structure.declare(step, around, near, rows, shells)
+            values["structure"], counts = structure.declare(step, around, near, rows, searched)
             values["structures"] = structure.name_counts(step.reduce(np.add, counts))
             step.publish("structures", values["structures"])
         values.makers["centrosymmetry"] = lambda: self._centrosymmetry(*near, opposite)
@@ -158,6 +165,12 @@ class Analysis:
             function.declare_total(step, values)
         for view in self._views:
             view.declare(step, now, values, ghosts, (around, rows))
+
+    def with_gap(self, gap: float, system: System) -> tuple[pairs.PairRule, float]:
+        """The rule for near pairs, and how far to look for a structure."""
+        neighbour = min(gap or self._distances.neighbour, self._distances.neighbour_max)
+        rule = self._near._replace(neighbour_distance=neighbour)
+        return rule, self._distances.structure(system, neighbour)
 
     def _centrosymmetry(self, *near: Any) -> Any:
         return centrosymmetry_of(*near, self._settings.centrosymmetry_neighbours)

@@ -149,8 +149,10 @@ def is_due(every: int, step: int) -> bool:
 class Distances:
     """The settings' lengths, with defaults that suit the system's units and box."""
 
-    def __init__(self, system: System, settings: AnalysisSettings) -> None:
+    def __init__(self, system: System, settings: AnalysisSettings, finds_gap: bool = False) -> None:
+        """If the analysis `finds_gap`, `neighbour` is only for atoms that have none."""
         reduced = system.units == "lj"
+        self.finds_gap = finds_gap and not (reduced or settings.neighbour_distance)
         shortest = min(system.lengths)
         # Pictures and users' functions get no periodic images, so an undivided axis has all atoms.
         is_divided = [count > 1 for count in system.grid.shape]
@@ -163,6 +165,7 @@ class Distances:
 
         self.rdf = settings.rdf_distance or widest
         self.neighbour = settings.neighbour_distance or min(1.5 if reduced else 3.2, widest)
+        self.neighbour_max = widest if self.finds_gap else self.neighbour
         radius = settings.radius or min(0.5 if reduced else 1.25, system.cutoff / TOUCHING / 1.01)
         self.radii = radius if isinstance(radius, list) else [radius] * len(system.masses)
         if len(self.radii) != len(system.masses):
@@ -175,7 +178,7 @@ class Distances:
 
         self.rdf_is_far = settings.rdf_bins > 0 and self.rdf > FAR * self.neighbour
         is_near = settings.rdf_bins and not self.rdf_is_far
-        self.halo = max(self.rdf if is_near else 0, self.neighbour)
+        self.halo = max(self.rdf if is_near else 0, self.neighbour_max)
         _check("rdf_distance", self.rdf * bool(settings.rdf_bins), shortest)
         _check("neighbour_distance", self.neighbour, shortest)
         self.picture = max(self.occlusion, TOUCHING * max(self.radii))
@@ -183,10 +186,10 @@ class Distances:
             _check("occlusion_distance", settings.occlusion_distance or 0, divided)
             _check("radius", max(self.radii), divided / TOUCHING)
 
-    def structure(self, system: System) -> float:
+    def structure(self, system: System, neighbour: float) -> float:
         """How far to look for an atom's nearest neighbours, in the box of one step."""
         spacing = round((system.volume / max(system.atoms, 1)) ** (1 / 3), 6)
-        usual = min(_STRUCTURE_SPACINGS * spacing, _STRUCTURE_NEIGHBOURS * self.neighbour)
+        usual = min(_STRUCTURE_SPACINGS * spacing, _STRUCTURE_NEIGHBOURS * neighbour)
         usual = min(usual, CUTOFFS_MAX * system.cutoff)
         return float(self._structure or usual)
 

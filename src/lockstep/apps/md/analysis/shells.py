@@ -1,13 +1,18 @@
 """Chooses the default neighbour distance: the gap behind the first shell of neighbours."""
 
+from typing import Any
+
 import msgspec
 import numpy as np
 
+import lockstep
+from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.settings import CUTOFFS_MAX, AnalysisSettings
 from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System
 
 SAMPLE_ATOMS = 1500
+_GAP = "gap behind the first shell"
 _CENTRES = 150
 _BLUR = 0.08  # Enough to make one shell of the eight and the six in bcc.
 _SHELL_ATOMS_MIN = 2.5  # Fewer are a molecule's bonds.
@@ -48,3 +53,28 @@ def with_gap(settings: AnalysisSettings, system: System, gap: float | None) -> A
     if settings.neighbour_distance or system.units == "lj" or gap is None or gap > limit:
         return settings
     return msgspec.structs.replace(settings, neighbour_distance=gap)
+
+
+def declare_gap(step: lockstep.AnalysisStep, system: System) -> Any:
+    """A block with that of the first snapshot, or 0, where the program has shown no atoms yet."""
+    known, middle = step.carried(_GAP), np.add(system.origin, np.divide(system.lengths, 2))
+    own = _sample_unless(known, step.snapshot(snapshot.POSITIONS), middle.tolist())
+    gap = step.broadcast(_gap_unless(known, step.reduce(_nearest, own)))
+    step.carry(_GAP, gap)
+    return gap
+
+
+@lockstep.task
+def _sample_unless(known: float | None, positions: Array, middle: list[float]) -> Array:
+    return _nearest(positions - middle) if known is None else np.empty((0, 3))
+
+
+def _nearest(*parts: Array) -> Array:
+    """To the origin, in an order that does not depend on the partitions."""
+    x, y, z = (joined := np.concatenate(parts)).T
+    return joined[np.lexsort((x, y, z, x * x + y * y + z * z))[:SAMPLE_ATOMS]]
+
+
+@lockstep.task
+def _gap_unless(known: float | None, sample: Array) -> float:
+    return (find_gap(sample) or 0.0) if known is None else known
