@@ -231,7 +231,8 @@ def watch(first_host: str, any_hosts: bool) -> None:
 )
 @click.argument("share", type=click.File("rb"))
 @click.option("--note-attempts", "state", type=click.Path(path_type=Path), hidden=True)
-def one_host(action: str, share: BinaryIO, state: Path | None) -> None:
+@click.option("--adopt", is_flag=True, hidden=True)
+def one_host(action: str, share: BinaryIO, state: Path | None, adopt: bool) -> None:
     """Act on this host's SHARE of a cluster, a file from `cluster prepare`.
 
     \b
@@ -258,6 +259,8 @@ def one_host(action: str, share: BinaryIO, state: Path | None) -> None:
         click.echo(msgspec.json.encode(examine_share(own)))
     elif action == "revoked":
         click.echo(" ".join(sorted(host.revoked(own))))
+    elif action == "run":
+        host.run(own, adopt)
     elif action == "runs":
         click.echo("yes" if host.runs(own) else "no")
     else:

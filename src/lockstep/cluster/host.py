@@ -26,6 +26,8 @@ from lockstep.ledger.opening import open_ledger
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import format_address
 
+_STORES = ("node", "etcd")
+
 
 def data_folder(setting: str) -> Path:
     data = Path(os.path.expandvars(setting)).expanduser()
@@ -46,9 +48,14 @@ def cluster_in(folder: Path) -> str | None:
         return None
 
 
-def run(share: Share) -> None:
-    """Keeps the share's processes running until SIGTERM or Ctrl-C."""
+def run(share: Share, adopt: bool = False) -> None:
+    """Keeps the share's processes running until SIGTERM or Ctrl-C.
+
+    With `adopt`, it goes on with the folder's data whichever cluster has left that.
+    """
     folder = folder_of(share)
+    if not adopt:
+        _require_no_foreign_data(share)
     with daemon.claim(folder):
         write_private(folder / "share.json", msgspec.json.encode(share))
         if Role.NODE in share.credentials:
@@ -64,6 +71,7 @@ def start(share: Share) -> None:
         if not share.has_settings_of(read_share((folder / "share.json").read_bytes())):
             raise LockstepError(f"{folder} is in use with other settings: stop that cluster first")
         return
+    _require_no_foreign_data(share)
     with daemon.claim(folder):
         write_private(folder / "share.json", content)
     daemon.detach(folder, ["cluster", "host", "run", str(folder / "share.json")])
@@ -101,7 +109,7 @@ def erase(share: Share) -> None:
 
 def delete(folder: Path) -> None:
     """Only what a share makes, as a folder with the host's name may have been there before."""
-    for name in ("node", "etcd", "logs"):
+    for name in (*_STORES, "logs"):
         if (folder / name).exists():
             shutil.rmtree(folder / name)
     files = (*(f"{role}.pem" for role in Role), "launcher.log", "ready", daemon.FAILURE, "lock")
@@ -143,6 +151,20 @@ def erase_ledger(share: Share) -> None:
 def _is_own(share: Share) -> bool:
     """A host that has left one cluster may have joined another, with the same `data`."""
     return cluster_in(folder_of(share)) in (None, share.cluster)
+
+
+def _require_no_foreign_data(share: Share) -> None:
+    """A node's disk brings its runs, deletions and drains to whichever cluster it joins."""
+    folder = folder_of(share)
+    try:
+        before = read_share((folder / "share.json").read_bytes())
+    except (OSError, LockstepError):
+        return
+    if not share.follows(before) and any((folder / name).exists() for name in _STORES):
+        raise LockstepError(
+            f"{folder} has data of another cluster, with other keys and control hosts: choose "
+            "another `data`. If the data is this cluster's, delete share.json in that folder"
+        )
 
 
 def _has_data(share: Share) -> bool:

@@ -95,7 +95,8 @@ def start_hosts(file: Path, state: Path, warn: Warn = log.warning) -> ClusterSta
     found.require_own_disks()
     for warning in found.warnings:
         warn(warning)
-    launch.remember(state)
+    if foreign := launch.remember(state):
+        warn(f"From now on {state} leaves {few(foreign)} alone, which may be another cluster.")
     if failed := launch.act(launch.shares, "start"):
         rest = "; the other hosts run" if len(failed) < len(launch.shares) else ""
         if rest:

@@ -1,5 +1,6 @@
 """How a cluster's hosts were started, which is how they are stopped."""
 
+import os
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -20,6 +21,7 @@ class Launch(msgspec.Struct):
     slurm: bool = False
     format: int = LAUNCH_FORMAT
     stopped: list[str] = []  # The hosts that a stop has dealt with since their last start.
+    folder: str = ""  # The state folder in which the start was made.
 
     def ask(self, shares: Sequence[Share], action: str) -> dict[str, remote.Outcome]:
         way = remote.through_slurm if self.slurm else remote.over_ssh
@@ -44,12 +46,29 @@ class Launch(msgspec.Struct):
     def write(self, state: Path) -> None:
         write_private(state / FILE, msgspec.json.encode(self))
 
-    def remember(self, state: Path) -> None:
-        """For a start. It keeps what the record says of the hosts that have left the file."""
+    def remember(self, state: Path) -> list[str]:
+        """For a start. It keeps the hosts that have left the file, and returns those it drops."""
         before = recall(state) or self
-        left = [each for each in before.shares if each.name not in self.cluster.hosts]
-        stopped = [name for name in before.stopped if name not in self.cluster.hosts]
-        msgspec.structs.replace(self, shares=self.shares + left, stopped=stopped).write(state)
+        foreign = before.foreign_to(self.shares, state)
+        known = {*self.cluster.hosts, *foreign}
+        left = [each for each in before.shares if each.name not in known]
+        stopped = [name for name in before.stopped if name not in known]
+        msgspec.structs.replace(
+            self, shares=self.shares + left, stopped=stopped, folder=str(state.resolve())
+        ).write(state)
+        return [name for name in foreign if name not in self.cluster.hosts]
+
+    def foreign_to(self, shares: Sequence[Share], state: Path) -> list[str]:
+        """The hosts whose data `shares` lack, if those may be a second cluster with these keys.
+
+        A cluster that moves to other hosts is started on both in between, from its own folder.
+        """
+        places = {(each.name, each.data) for each in shares}
+        others = [each.name for each in self.shares if (each.name, each.data) not in places]
+        original = Path(self.folder or state)
+        is_there = os.path.exists(original / FILE)  # noqa: PTH110 (it may be another account's)
+        is_copy = is_there and not original.samefile(state)
+        return others if is_copy or set(others).issuperset(self.cluster.hosts) else []
 
 
 def recall(state: Path) -> Launch | None:

@@ -28,7 +28,8 @@ class Step:
         self.failed: dict[str, str] = {}  # By host: why it is left out from now on.
         self.has_ended = False  # For good.
         self._on_end = on_end
-        self._options = [f"--note-attempts={state.absolute()}"] * is_jobs
+        # A job's data folder has its id, unless it takes over an earlier job's on purpose.
+        self._options = ["--adopt", f"--note-attempts={state.absolute()}"] if is_jobs else []
         self._lock = threading.Lock()
         self._closed = False
 

@@ -16,6 +16,7 @@ from lockstep.cluster.launch_record import Launch, recall
 from lockstep.errors import LockstepError
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Role
+from lockstep.words import few
 
 _NOT_KNOWN = "the state folder does not know it: name a cluster file that has it"
 _REACH_S = 5.0
@@ -46,7 +47,14 @@ def stop(
         if erase:
             local_data.erase(state, warn)
         return was_running
-    forgotten = _forgotten(launch, state, file, warn)
+    named = _named(state, file, warn) or launch
+    if erase and named is not launch and (foreign := launch.foreign_to(named.shares, state)):
+        raise LockstepError(
+            f"nothing is erased, as the last start in {state} had data on {few(foreign)}, which "
+            f"{file} has not. To erase those hosts, name only `--state {state}`"
+        )
+    known = {(each.name, each.data) for each in launch.shares}
+    forgotten = Launch(named.cluster, [s for s in named.shares if (s.name, s.data) not in known])
     running = set() if launch.slurm else _running_nodes(state)
     own = [each for each in launch.shares if each.name in launch.cluster.hosts]
     control = [each for each in own if Role.CONTROLLER in each.credentials]
@@ -96,16 +104,16 @@ def _learn_revocations(launch: Launch, shares: list[Share], state: Path) -> None
     Authority(state / "authority").revoke(serials)
 
 
-def _forgotten(launch: Launch, state: Path, file: Path | None, warn: Warn) -> Launch:
-    """The hosts and data folders that the file has, and the record of the last start has not."""
+def _named(state: Path, file: Path | None, warn: Warn) -> Launch | None:
+    """What a start of the file would start now."""
+    if not (file and file.exists()):
+        return None
     try:
-        cluster = read_cluster_file(file) if file and file.exists() else None
-        shares = divide(cluster, Authority(state / "authority")) if cluster else []
+        cluster = read_cluster_file(file)
+        return Launch(cluster, divide(cluster, Authority(state / "authority")))
     except LockstepError as error:
         warn(f"Only the hosts that were started from {state} are stopped, as {error}.")
-        cluster, shares = None, []
-    known = {(each.name, each.data) for each in launch.shares}
-    return Launch(cluster or launch.cluster, [s for s in shares if (s.name, s.data) not in known])
+        return None
 
 
 def _running_nodes(state: Path) -> set[str]:
