@@ -73,6 +73,25 @@ def test_msd_does_not_jump_where_no_atom_moves(change, tmp_path):
     assert [each["msd"] for each in after] == pytest.approx([before["msd"]] * 2)
 
 
+COUNTED = f"boundary p p s; {LIQUID}; compute m all msd; thermo_style custom step c_m[4]; run 20"
+
+
+@pytest.mark.parametrize(
+    "more",
+    [
+        "reset_atoms id; run 20",
+        "delete_atoms overlap 0.1 all all; run 20",
+        f"clear; {COUNTED}",
+        f"clear; {COUNTED.replace('compute m', 'minimize 0 0 3 9; run 0; compute m')}",
+        f"clear; {COUNTED.replace('run 20', 'run 0')}",
+    ],
+    ids=["new ids", "none deleted", "cleared", "cleared and minimised", "cleared at the end"],
+)
+def test_msd_is_that_of_lammps_beside_an_s_face_and_after_clear(more, tmp_path):
+    results = [*lockstep.run_inline(comparing.load(tmp_path, f"{COUNTED}; {more}"))]
+    assert [each["msd"] for each in results] == pytest.approx([e["c_m[4]"] for e in results])
+
+
 def test_msd_has_a_stretch_that_moves_the_atoms(tmp_path):
     script = f"{LIQUID}; compute m all msd; thermo_style custom c_m[4]; run 10"
     script += "; change_box all z scale 1.1 remap; run 10"

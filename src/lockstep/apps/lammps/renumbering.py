@@ -36,11 +36,13 @@ def add_jumps(earlier: Jumps | None, before: Jumps | None, after: Jumps | None) 
     return jumps
 
 
-def places_of(lammps: Any) -> tuple[NDArray[Any], NDArray[np.int64]]:
-    """Each atom's place in the periodic box, which these commands keep, and its id."""
-    if atoms.obstacle_to_analysis(lammps):
+def places_of(lammps: Any, box: atoms.Box | None) -> tuple[NDArray[Any], NDArray[np.int64]]:
+    """Each atom's place, which these commands keep, and its id.
+
+    `box` is that before the command, which may move an `s` face.
+    """
+    if box is None or atoms.obstacle_to_analysis(lammps):
         return np.empty(0, "V24"), np.empty(0, np.int64)
-    box = atoms.read_box(lammps)
     cells = np.rint((atoms.read(lammps, "x") - box.origin) / box.lengths * _CELLS) % _CELLS
     return cells.astype(np.int64).view("V24").ravel(), atoms.read(lammps, "id").astype(np.int64)
 

@@ -127,15 +127,18 @@ class _Live(Interpreter):
             super().execute(words)
             self.jumps = renumbering.add_jumps(self.jumps, was, atoms.read_starts(self.lammps))
         elif self.follows_atoms and words[0] in renumbering.COMMANDS:
-            before = renumbering.places_of(self.lammps)
+            box = atoms.read_box(self.lammps) if self.lammps.get_natoms() else None
+            before = renumbering.places_of(self.lammps, box)
             super().execute(words)
-            after = renumbering.places_of(self.lammps)
+            after = renumbering.places_of(self.lammps, box)
             self.renumbered = renumbering.follow(self.renumbered, before, after)
             if self.jumps is not None:
                 latest = renumbering.follow(None, before, after)
                 self.jumps = renumbering.renumber_starts(self.jumps, latest)
         else:
             super().execute(words)
+        if words[0] == "clear":  # The next system counts from its own first run.
+            self.cursor.is_preparing, self.follows_atoms = True, False
         if words[0] == "minimize":
             self._latest = None
         if words[0] in ("run", "minimize") and not is_ignored:
@@ -355,7 +358,7 @@ def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> N
             break
         if live.cursor.is_preparing:
             live.starts, live.follows_atoms = atoms.read_starts(live.lammps), True
-            live.cursor.is_preparing = False
+            live.cursor.is_preparing, live.renumbered, live.jumps = False, None, None
         if ahead:
             live.run(_AHEAD)
             # Other threads round otherwise, and in a crystal at rest all motion is rounding.
