@@ -17,4 +17,6 @@ A copy in `/dev/shm` was rejected: it takes the inputs' size in memory, is small
 **Found later.** A tester showed that a bad halo can make a task raise on a healthy node, whose own files pass. The run then failed, or finished early if the task raised `Ended`.
 So the leader now believes neither until every holder has checked its files. That costs each failure and early end one check, and up to half a second for the next reports.
 
+A result needed [the same care](bug-result-from-another-nodes-bad-file.md).
+
 **Test.** `test_an_unpacked_file_that_has_gone_bad_is_unpacked_again` and the one after it, `tests/simulation/test_rotten_inputs.py` and `tests/faults/test_input_under_a_task.py`.

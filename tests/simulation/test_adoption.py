@@ -2,6 +2,7 @@
 
 import pytest
 
+from lockstep.controller.core.membership.admin import SETTINGS_KEY
 from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.recovery.suspension import SUSPENDED_S
 from lockstep.protocol import client
@@ -93,7 +94,7 @@ def test_a_drain_gives_a_silent_node_up_only_if_it_says_so(keeps):
     story = fast(nodes=5)
     silent, partner = story.holders()
     story.spawn(story.request(first := client.Drain(silent.name)))
-    story.run_until(lambda: story.leader.core.leader.roster.draining, every_s=0.0001)
+    story.run_until(lambda: SETTINGS_KEY in story.ledger.keys, every_s=0.0001)
     story.run_until(lambda: keeps or silent.name not in story.record.keepers, every_s=0.001)
     story.ledger.outages += keeps
     ahead_of_the_ledger(story)
@@ -318,7 +319,11 @@ def test_a_one_way_cut_does_not_make_a_stopped_run_search_again_and_again(nodes)
     story.wait(100)
     assert story.audit.recoveries - before <= 3
     piece = story.record.key(Kind.PIECE, story.record.saved, 0)
-    assert len(story.audit.holders(piece)) == (2 if nodes > 2 else 1)
+    # The target may have fetched a further copy from the third node, before it was set aside.
+    due = {host.machine for host in (story.holders() if nodes > 2 else [source])}
+    held = story.audit.holders(piece)
+    assert len(due) == min(nodes - 1, 2) and due <= held <= due | {target.machine}
+    assert nodes > 2 or held == due
     story.network.heal(cut)
     story.finish()
 

@@ -1,16 +1,22 @@
 """Nothing that a task computes from a rotten file of its program is saved or published."""
 
+import functools
 import os
 from pathlib import Path
 
 import pytest
 
-from lockstep.protocol.record import Phase
+from lockstep.node.core.replication import vouching
+from lockstep.protocol.peer import Vouch
+from lockstep.protocol.record import Kind, Phase
 from lockstep.protocol.work import Raised
+from tests.simulation import faults
+from tests.simulation.agent import Agent
 from tests.simulation.disk import ROOT
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.users import BUNDLE_DIGEST
+from tests.simulation.verdict import judge
 from tests.simulation.workers import Pool
 
 PATH = Path(ROOT, "runs", RUN, "bundles", BUNDLE_DIGEST.hex(), "program.py")
@@ -107,3 +113,69 @@ def test_a_task_that_a_bad_halo_misleads_neither_fails_nor_ends_the_run(monkeypa
     story.run_until(lambda: story.record.generation > generation or story.record.phase.stopped)
     record = story.record
     assert (record.phase, record.error, record.spec.steps) == (Phase.RECOVERING, "", 5)
+
+
+def rot_under_the_last_analysis(ledger_is_lost):
+    """No controller leads, so what the keepers store meanwhile stays for a recovery to find."""
+    story = Story(nodes=2, costs_s=(0.02, 0.4), steps=4, deterministic=True).reach(0)
+    story.run_until(lambda: story.record.saved == 3)
+    story.begin(faults.kill_controllers, 4)
+    _, other = story.holders()
+    rot(other)
+    story.wait(2)
+    if ledger_is_lost:
+        story.begin(faults.lose_ledger, 0.5)
+    return story, other
+
+
+@pytest.mark.parametrize("ledger_is_lost", [False, True])
+def test_a_result_from_another_node_s_bad_file_does_not_stand_in_for_its_snapshot(
+    misled, ledger_is_lost
+):
+    story, _ = rot_under_the_last_analysis(ledger_is_lost)
+    for key in [key for key in story.hosts[0].disk.files if key.kind is Kind.PIECE]:
+        story.begin(faults.ruin_piece, 0, key)
+    assert misled and judge(story) == []
+
+
+def test_nor_does_it_stop_the_run_when_the_ledger_and_a_keeper_are_lost(misled):
+    story, other = rot_under_the_last_analysis(ledger_is_lost=True)
+    story.begin(faults.empty_disk, 1, other)
+    story.begin(faults.lose_power, 1, story.holders()[0])
+    story.finish()
+    assert misled and not story.audit.failures[RUN]
+
+
+@pytest.mark.parametrize("partition", [2, 6])
+def test_no_result_is_stored_while_a_node_far_from_partition_0_has_a_bad_file(
+    misled, monkeypatch, partition
+):
+    monkeypatch.setattr(vouching, "_FAN_IN", 2)
+    story = Story(nodes=7, costs_s=(0.02, 0.4), steps=4, deterministic=True).reach(0)
+    story.begin(faults.kill_controllers, 4)
+    rot(story.holders(partition)[0])
+    story.wait(3)
+    assert misled and {key.step for host in story.hosts for key in host.disk.results} == {0}
+    story.finish()
+
+
+@pytest.mark.parametrize(("losses", "recoveries"), [(1, 0), (2, 1)])
+def test_a_node_s_word_is_sent_again_once_if_its_link_breaks(monkeypatch, losses, recoveries):
+    story = Story(nodes=3, steps=4).reach(2)
+    deliver, lost = Agent._on_parcel, []
+
+    def losing(agent, end, sender, parcel):
+        is_word = any(isinstance(each, Vouch) for each in getattr(parcel, "messages", ()))
+        if is_word and sender == story.holders(1)[0].name and len(lost) < losses:
+            lost.append(parcel)
+            story.network.reset([end])
+        else:
+            deliver(agent, end, sender, parcel)
+
+    root = story.holders()[0].agent
+    for end in list(story.network.ends):
+        if end.process is root and getattr(end.on_message, "func", None) == root._on_parcel:
+            end.on_message = functools.partial(losing, root, *end.on_message.args)
+    monkeypatch.setattr(Agent, "_on_parcel", losing)
+    story.finish()
+    assert (len(lost), story.record.totals.recoveries) == (losses, recoveries)

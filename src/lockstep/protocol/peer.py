@@ -34,6 +34,12 @@ class PieceStored(Message):
     key: Key
 
 
+class Vouch(Message):
+    """The sender and all that vouch to it have analysed a step and then found their files good."""
+
+    step: int
+
+
 class Pace(Struct, frozen=True, array_like=True):
     """How fast a node works, and how much it has to do for a run."""
 
@@ -88,7 +94,9 @@ class Returned(Message):
     pace: Pace = Pace()
 
 
-PeerMessage = Want | Handover | PieceStored | Offer | Steal | Volunteer | Shipment | Returned
+PeerMessage = (
+    Want | Handover | PieceStored | Vouch | Offer | Steal | Volunteer | Shipment | Returned
+)
 
 
 class HaloHello(Struct, array_like=True):

@@ -18,6 +18,7 @@ from lockstep.node.core.replication.copies import Blobs, Copies
 from lockstep.node.core.replication.file_checks import FileChecks
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.migration import Handovers
+from lockstep.node.core.replication.vouching import Vouching
 from lockstep.node.core.scheduling.chores import Chores
 from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.node.core.scheduling.priority import Backfill, Deadline, arrange, is_overdue
@@ -77,6 +78,7 @@ class Attempt:
         self.pipelines = (self.simulation, self.analysis)
         self.copies = Copies(here, record, held, lookahead, checks, out, self._stored, self._loaded)
         self.handovers = Handovers(self.copies, self._send_reliably)
+        self.vouching = Vouching(here, self.copies, checks, self._send)
         self.shipping = Shipping(
             here, cores, hardware.memory_bytes, record, ring, self.lanes, self._send
         )
@@ -114,6 +116,7 @@ class Attempt:
         self._lookahead.on_published(record.published)
         self.copies.update(record)
         self.handovers.update(record)
+        self.vouching.forget_through(record.published)
         self.shipping.update(record)
         self.homecoming.update(record)
         if record.saved >= 0:
@@ -171,6 +174,8 @@ class Attempt:
                 self._take_over(message)
             case peer.PieceStored():
                 self.copies.stored_elsewhere(message.key)
+            case peer.Vouch():
+                self.vouching.on_vouch(node, message.step)
             case peer.Offer():
                 self.shipping.on_offer(node, message.pace)
             case peer.Steal():
@@ -451,8 +456,7 @@ class Attempt:
             self._analyse(step, partition, blobs)
             self._start(step + 1, partition, blobs)
         else:
-            if result is not None:
-                self.copies.store(self.record.key(Kind.RESULT, step, 0), {"result": result})
+            self.vouching.analysed(step, result, is_last=not stage.computing)
             self._carry(step + 1, partition, blobs)
 
     def _stored(self, key: Key) -> None:

@@ -418,7 +418,8 @@ class Node:
         )
         stuck = None if any(running) or record.id in self._turns.suspended else run.stuck()
         simulated = attempt.simulation.computed_through()
-        in_flight = attempt.board.in_flight() + attempt.handovers.in_flight
+        messages = attempt.handovers.in_flight + attempt.vouching.in_flight
+        in_flight = attempt.board.in_flight() + messages
         held = 0 if stuck is None else attempt.board.held()
         waits = None if stuck is None else run.waits()
         figures = (*head, simulated, gauges, counters, in_flight, stuck, record.revision, processor)

@@ -217,7 +217,8 @@ class Run:
         if self.attempt:
             self.story.mishap(f"the link to {peer.name} broke", now)
             self.attempt.shipping.lost(peer.name, now)
-            if peer in self.attempt.relied_on and peer.name in self.record.plan.holders:
+            mended = peer not in self.attempt.relied_on and self.attempt.vouching.repeat_to(peer)
+            if not mended and peer.name in self.record.plan.holders:
                 self._announce(Broken(self.record.id, self.record.generation, peer.name))
 
     def on_halo_link_ended(self, link: CarryHalos, whole: bool, now: float) -> None:

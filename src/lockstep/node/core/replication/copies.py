@@ -88,7 +88,7 @@ class Copies:
         else:
             then()
 
-    def store(self, key: Key, blobs: Blobs) -> None:
+    def store(self, key: Key, blobs: Blobs, is_checked: bool = False) -> None:
         record = self.record
         if key.kind is Kind.KEPT and key.step > record.saved:
             self._unsaved.append((key, blobs))  # Its homes would save it, ahead of the lag limit.
@@ -99,7 +99,10 @@ class Copies:
             holders = record.plan.layout(key.step).holders(key.partition)
         self._saving[key] = _Saving(set(holders))
         self._count_wait(Use.WAIT_DISK, key.step, 1)
-        self._checks.after(functools.partial(self._begin, key, holders, blobs))
+        if is_checked:
+            self._begin(key, holders, blobs)
+        else:
+            self._checks.after(functools.partial(self._begin, key, holders, blobs))
 
     def is_saving(self, key: Key) -> bool:
         return key in self._saving

@@ -2,7 +2,7 @@
 
 A task may read them at any time, so only a check that began after its end speaks for it. A step
 needs a piece from each of its owners, so what they sent each other meanwhile needs no check, unless
-a task fails on it.
+a task fails on it. A result needs no such piece, and is left to `vouching`.
 """
 
 from collections.abc import Callable
