@@ -3,6 +3,7 @@
 import pytest
 from msgspec import structs
 
+from lockstep.controller.core.runs.stored import RUNS_PREFIX
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.promises.checkers import p4_core_cap
@@ -22,6 +23,15 @@ def restore(story, backup):
 def order(story, request, phase):
     story.spawn(story.request(request))
     story.run_until(lambda: story.record.phase is phase)
+
+
+def restored_before_its_nodes(story, backup):
+    """Only a stranger to the run is up for 15 s."""
+    for host in story.hosts:
+        story.begin(faults.lose_power, 15, host)
+    restore(story, backup)
+    story.add_node("stranger", 2)
+    story.wait(8)
 
 
 def status_of(story):
@@ -203,3 +213,107 @@ def test_the_loss_of_the_ledger_does_not_stop_a_run_that_never_started(keepers):
     world.clock.run_for(20)
     world.add_node("machine-3", 2)
     assert judge(world) == [] and not world.audit.failures[RUN]
+
+
+@pytest.mark.parametrize("stop", [client.Cancel, client.Pause])
+@pytest.mark.parametrize("shown", [Phase.PAUSED, Phase.CANCELLED, Phase.FINISHED])
+def test_a_stop_holds_although_the_backup_showed_the_run_as_stopped_already(stop, shown):
+    story = Story(nodes=2, steps=4 if shown is Phase.FINISHED else 999).reach(3)
+    story.owners[RUN].holds = 1
+    order(story, client.Cancel(RUN) if shown is Phase.CANCELLED else client.Pause(RUN), shown)
+    story.wait(2)
+    backup = dict(story.ledger.keys)
+    order(story, client.Resume(RUN, structs.replace(story.record.spec, steps=999)), Phase.RUNNING)
+    restored_before_its_nodes(story.reach(12), backup)
+    story.spawn(story.request(stop(RUN)))
+    story.wait(2)
+    assert status_of(story).record.phase is shown
+    story.begin(faults.kill_controllers, 1)
+    story.wait(20)
+    record = status_of(story).record
+    assert record.phase.stopped and 12 <= record.published <= 17
+    order(story, client.Resume(RUN), Phase.RUNNING)
+    story.reach(20)
+
+
+@pytest.mark.parametrize("shown", [Phase.PAUSED, Phase.RUNNING])
+def test_a_resume_holds_although_the_nodes_have_the_run_as_paused_later(shown):
+    story = Story(nodes=2, steps=999).reach(3)
+    story.owners[RUN].holds = 1
+    if shown is Phase.PAUSED:
+        order(story, client.Pause(RUN), shown)
+    backup = dict(story.ledger.keys)
+    order(story, client.Resume(RUN), Phase.RUNNING)
+    order(story.reach(12), client.Pause(RUN), Phase.PAUSED)
+    story.wait(1)
+    restored_before_its_nodes(story, backup)
+    story.spawn(story.request(client.Resume(RUN)))
+    story.reach(25)
+
+
+def test_a_resume_from_before_the_backup_is_not_repeated():
+    story = Story(nodes=2, steps=999).reach(3)
+    story.owners[RUN].holds = 1
+    order(story, client.Pause(RUN), Phase.PAUSED)
+    story.begin(faults.kill_leader, 1)
+    story.wait(6)
+    order(story, client.Resume(RUN), Phase.RUNNING)
+    backup = dict(story.ledger.keys)
+    order(story.reach(12), client.Pause(RUN), Phase.PAUSED)
+    story.wait(1)
+    restored_before_its_nodes(story, backup)
+    story.wait(20)
+    assert status_of(story).record.phase is Phase.PAUSED
+
+
+def test_a_run_is_not_changed_while_its_nodes_may_know_a_later_state():
+    story = Story(nodes=2, steps=4).reach(3)
+    story.wait(2)
+    backup, spec = dict(story.ledger.keys), story.record.spec
+    story.spawn(story.request(client.Resume(RUN, structs.replace(spec, steps=8))))
+    story.reach(7).wait(2)
+    restored_before_its_nodes(story, backup)
+    story.spawn(story.request(client.Resume(RUN, structs.replace(spec, steps=12))))
+    story.wait(2)
+    assert status_of(story).record.spec == spec
+    story.reach(11)
+
+
+def test_a_needless_stop_is_not_repeated_after_a_resume():
+    story = Story(nodes=2, steps=999).reach(3)
+    story.owners[RUN].holds = 1
+    order(story, client.Pause(RUN), Phase.PAUSED)
+    story.begin(faults.kill_leader, 1)
+    for _ in range(40):
+        story.spawn(story.request(client.Pause(RUN)), 6)
+    story.wait(10)
+    assert len(story.record.stops) == 2
+    backup = dict(story.ledger.keys)
+    order(story, client.Resume(RUN), Phase.RUNNING)
+    restore(story.reach(12), backup)
+    story.reach(30)
+
+
+def test_a_pause_during_the_upload_is_not_dropped():
+    story = Story(nodes=2, steps=999)
+    story.run_until(lambda: RUN in story.audit.records, every_s=0.0001)
+    story.owners[RUN].pause()
+    story.owners[RUN].holds = 1
+    story.spawn(story.request(client.Pause(RUN)))
+    story.wait(5)
+    assert story.record.phase is Phase.UPLOADING
+    story.owners[RUN].resume()
+    story.run_until(lambda: story.record.phase is Phase.PAUSED, limit_s=30)
+
+
+def test_a_backup_that_is_put_back_under_its_leader_lists_no_deleted_run():
+    story = Story(nodes=3, steps=4).reach(3)
+    story.wait(2)
+    backup = dict(story.ledger.keys)
+    order(story, client.Delete(RUN), Phase.DELETED)
+    story.wait(2)
+    for fault, *arguments in [(faults.restore_ledger, 0.1, backup), (faults.kill_leader, 1)]:
+        story.begin(fault, *arguments)
+        story.wait(6)
+        assert not resting.cluster_status(story).runs
+    assert RUNS_PREFIX + RUN not in story.ledger.keys

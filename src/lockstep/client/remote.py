@@ -242,11 +242,11 @@ class Run:
             return self.restart(packed, spec)
         try:
             return self.restart(packed, spec)
-        except Unreachable:
-            raise
-        except LockstepError:
+        except LockstepError as error:
+            has_waited = isinstance(error, Unreachable)
+            leader = Leader(self._leader.access, patience_s=1) if has_waited else self._leader
             with suppress(LockstepError):  # A refusal must not leave the run cancelled.
-                self._leader.ask(ask.Resume(self.id))
+                leader.ask(ask.Resume(self.id))
             raise
 
     def delete(self) -> None:

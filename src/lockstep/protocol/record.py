@@ -264,7 +264,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     error: str = ""
     revision: int = 0
     orders: int = 0  # From users. No generation that a restored ledger begins outranks one.
-    stops: tuple[int, ...] = ()  # A random number for each of the last orders to pause or cancel.
+    stops: tuple[int, ...] = ()  # A random number for each of the last orders to stop or go on.
     generation: int = 0  # Every recovery raises it.
     attempt: int = 0  # The last generation that got to run.
     confirmed_in: int = 0  # The last epoch whose leader knew this to be the latest record, or -1.

@@ -15,6 +15,8 @@ from lockstep.controller.core.effects import Close, LinkId, Tell
 from lockstep.controller.core.membership.admin import Settings
 from lockstep.controller.core.membership.known_nodes import KnownNodes
 from lockstep.controller.core.membership.nodes import Membership, machines
+from lockstep.controller.core.recovery import freshness
+from lockstep.controller.core.recovery.freshness import Freshness
 from lockstep.controller.core.runs import edits
 from lockstep.controller.core.runs.coordinator import Coordinator, Edit
 from lockstep.controller.core.runs.registry import RunRegistry
@@ -179,7 +181,17 @@ class ClientApi:
                 return f"run {record.id} was cancelled while it was submitted"
             case client.Resume(first=True) if record.phase not in (Phase.UPLOADING, Phase.DELETED):
                 return record  # The reply to the same request was lost.
-        return edits.steer(request, record)
+        steered, term = edits.steer(request, record), self._office.term
+        if isinstance(steered, str) or freshness.of(record, term) is Freshness.CONFIRMED:
+            return steered
+        # The ledger may be a backup, and a node's later record may yet replace this one.
+        if steered.spec != record.spec and freshness.may_have_published(record, term, self._roster):
+            return edits.NotYet(f"run {record.id} cannot be changed yet, since {run.incomplete}")
+        if isinstance(request, client.Resume):
+            counts = record.phase is not Phase.UPLOADING and not steered.phase.stopped
+        else:
+            counts = isinstance(request, client.Pause | client.Cancel) and record.phase.stopped
+        return edits.with_order_noted(steered, term) if counts else steered
 
     def _administer(
         self, link: LinkId, user: User, request: client.Administration, now: float

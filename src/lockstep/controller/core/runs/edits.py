@@ -26,7 +26,7 @@ _HOLDS_MAX = 4  # A client that is killed leaves its hold behind.
 
 
 class NotYet(str):
-    """A refusal that holds only until the nodes' disks have been searched."""
+    """A refusal that holds only for a while, as until the nodes' disks have been searched."""
 
 
 def new_record(request: client.Submit, user: str, submitted_at: float) -> RunRecord:
@@ -93,6 +93,8 @@ def _steer(request: client.Request, record: RunRecord) -> RunRecord | str:
             return structs.replace(record, stop_after=min(record.last_step, begun))
         case client.Pause() if phase is Phase.QUEUED:
             return structs.replace(record, phase=Phase.PAUSED)
+        case client.Pause() if phase is Phase.UPLOADING:
+            return NotYet(f"run {record.id} cannot be paused until it is uploaded")
         case client.Cancel() if not phase.stopped:
             return structs.replace(record, phase=Phase.CANCELLED)
         case client.Hold():
@@ -111,17 +113,38 @@ def with_stop_noted(old: RunRecord, record: RunRecord, term: Term) -> RunRecord:
     """Gives an order to stop, which `record` is the first to obey, a number of its own."""
     if record.orders == old.orders or record.revision != old.revision or not _stop_of(record):
         return record
-    number = zlib.crc32(f"{term.holder} {record.revision}".encode())
-    return structs.replace(record, stops=(*record.stops, number)[-_STOPS_MAX:])
+    return _with_stop(record, zlib.crc32(f"{term.holder} {record.revision}".encode()))
+
+
+def with_order_noted(record: RunRecord, term: Term) -> RunRecord:
+    """For a record that may be a backup: there, even an order that changes nothing counts."""
+    number = zlib.crc32(f"{term.holder} after {record.orders}".encode())
+    return record if number in record.stops else _with_stop(record, number)
 
 
 def with_last_stop(ours: RunRecord, theirs: RunRecord) -> RunRecord:
-    """Repeats on a node's later record a stop that a restored ledger has confirmed meanwhile."""
-    if not (ours.stops and (order := _stop_of(ours))) or ours.stops[-1] in theirs.stops:
+    """Repeats on a node's later record a stop or resume that a restored ledger has confirmed."""
+    if not ours.stops or ours.stops[-1] in theirs.stops:
         return theirs
-    if isinstance(stopped := steer(order, theirs), str):
-        return theirs
-    return structs.replace(stopped, stops=(*theirs.stops, ours.stops[-1])[-_STOPS_MAX:])
+    order = _last_order(ours, theirs)
+    steered = steer(order, theirs) if order else theirs
+    return theirs if isinstance(steered, str) else _with_stop(steered, ours.stops[-1])
+
+
+def _last_order(ours: RunRecord, theirs: RunRecord) -> client.Request | None:
+    if ours.phase in (Phase.FINISHED, Phase.FAILED):
+        return client.Pause(ours.id)
+    if stop := _stop_of(ours):
+        return stop
+    may_be_older = len(theirs.stops) == _STOPS_MAX and not {*ours.stops} & {*theirs.stops}
+    # To resume a run that has failed can give up results, which takes a user who has seen why.
+    is_held = theirs.phase in (Phase.PAUSED, Phase.CANCELLED) and not theirs.error
+    is_open = ours.phase.active or ours.phase is Phase.QUEUED
+    return client.Resume(ours.id) if is_open and is_held and not may_be_older else None
+
+
+def _with_stop(record: RunRecord, number: int) -> RunRecord:
+    return structs.replace(record, stops=(*record.stops, number)[-_STOPS_MAX:])
 
 
 def _stop_of(record: RunRecord) -> client.Cancel | client.Pause | None:
