@@ -5,7 +5,8 @@ from msgspec import structs
 
 from lockstep.controller.core.placement import home_pairs
 from lockstep.protocol import client
-from lockstep.protocol.record import Phase
+from lockstep.protocol.record import Kind, Phase
+from tests.promises.checkers import saved_snapshots
 from tests.simulation import faults, storage
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
@@ -95,6 +96,44 @@ def test_a_run_whose_pair_is_silent_resumes_without_the_nodes_that_were_drained_
     for host in leaving:
         ask(story, host, draining=False)
     story.reach(29).finish()
+
+
+def cancelled_with_a_silent_pair(story, unheard_s=0):
+    """Also returns a node whose partner is silent too. For `unheard_s` no controller is up."""
+    story.reach(4).owners[RUN].holds = 1
+    leaving, partner = story.holders(5)
+    if unheard_s:
+        story.begin(faults.kill_controllers, unheard_s)
+        story.wait(unheard_s)
+    for host in (*story.holders(0), partner):
+        host.stop()
+    story.wait(1)
+    story.spawn(story.request(client.Cancel(RUN)))
+    story.wait(15)
+    assert story.record.phase is Phase.CANCELLED
+    return story, leaving
+
+
+@pytest.mark.parametrize("unheard_s", [0, 2])
+def test_a_node_with_a_piece_s_only_copy_can_be_drained_while_a_pair_is_silent(unheard_s):
+    costs_s = (0.4, 0.1) if unheard_s else (0.1, 0.4)
+    story, leaving = cancelled_with_a_silent_pair(Story(6, costs_s, steps=12), unheard_s)
+    saved = {each.step for each in saved_snapshots(story.history)}
+    assert not unheard_s or max(saved) > story.record.saved
+    pieces = [key for key in leaving.disk.files if key.kind is Kind.PIECE]
+    others = {host.machine for host in story.hosts if host.agent} - {leaving.machine}
+    assert not any(story.audit.holders(key) & others for key in pieces)
+    drain(story, leaving)
+    for key in pieces:
+        needed = key.step in saved and not story.record.is_obsolete(key)
+        assert not needed or len(story.audit.holders(key) & others) >= 2
+    story.begin(faults.empty_disk, 1, leaving)
+    ask(story, leaving, draining=False)
+    for host in story.hosts:
+        if host is not leaving and host.machine not in others:
+            host.restart()
+    story.owners[RUN].holds = 0
+    story.finish()
 
 
 def test_a_running_run_that_has_lost_results_lets_its_nodes_go():

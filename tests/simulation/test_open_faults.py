@@ -4,12 +4,12 @@ import functools
 
 import pytest
 
-from lockstep.protocol.record import Phase
 from tests.simulation import faults
+from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
-from tests.simulation.test_draining_after_losses import ask, status_of
+from tests.simulation.test_draining_after_losses import ask, cancelled_with_a_silent_pair, status_of
 from tests.simulation.test_forks import forked
-from tests.simulation.test_unstarted_runs import cancel
+from tests.simulation.world import World
 
 open_fault = functools.partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -35,20 +35,32 @@ def is_drained(story, host):
     return status_of(story, host).state == "drained"
 
 
-@open_fault(reason="to move copies would put one history over the other")
+@open_fault(reason="a disk holds only one history of a run")
 def test_a_node_of_a_run_with_two_histories_can_be_drained():
     story, late, _ = forked(3, failover=False)
     story.run_until(lambda: story.record.rivals)
     assert is_drained(story, late[0])
 
 
-@open_fault(reason="a second copy would pass for proof that its step was saved")
-def test_a_node_with_a_piece_s_only_copy_can_be_drained_while_a_pair_is_silent():
-    story = Story(nodes=6).reach(4)
-    leaving, partner = story.holders(5)
-    for host in (*story.holders(0), partner):
-        host.stop()
-    story.wait(1)
-    cancel(story)
-    story.wait(15)
-    assert story.record.phase is Phase.CANCELLED and is_drained(story, leaving)
+@open_fault(reason="the piece is beyond the lag limit, unless the ledger is a backup")
+def test_a_restarted_node_can_be_drained_under_a_new_leader_while_its_partner_is_silent():
+    story, leaving = cancelled_with_a_silent_pair(Story(nodes=6), unheard_s=2)
+    story.begin(faults.kill_node, 1, leaving)
+    story.begin(faults.kill_leader, 1)
+    story.wait(10)
+    assert is_drained(story, leaving)
+
+
+@open_fault(reason="either of two voters may have gone on alone, if the ledger is a backup")
+def test_a_run_on_two_machines_goes_on_with_a_drained_third_when_one_dies_with_the_leader():
+    story = World(0, cores=[2] * 3)
+    story.submit(RUN, Program(3, 999, lambda *_: 0.1), "static:1")
+    story.run_until(lambda: story.audit.published[RUN] >= 3)
+    dead, _, drained = story.hosts
+    ask(story, drained)
+    story.run_until(lambda: status_of(story, drained).state == "drained")
+    dead.stop()
+    story.spawn(faults.kill_leader(story, 100))
+    before = story.audit.published[RUN]
+    story.clock.run_for(30)
+    assert story.audit.published[RUN] > before + 4

@@ -16,6 +16,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
 from itertools import chain
 
+from msgspec import structs
+
 from lockstep.protocol.control import Holding, Inventory
 from lockstep.protocol.graph import add_digests
 from lockstep.protocol.layout import unpack_indices
@@ -135,6 +137,20 @@ class Inventories:
         machines = map(self._machine, chain(names, restored))
         first = next(machines, None)
         return all(each == first for each in machines)
+
+    def was_never_saved(self, key: Key, is_latest: bool) -> bool:
+        """Whether a piece's step cannot have been. Any partition will do for the key.
+
+        A record that `is_latest` knows every credit. Otherwise the piece's maker has to: it
+        would have shown a later record.
+        """
+        record = self._record
+        if key.step <= record.reach:
+            return False
+        maker = record.plan.placement(key.step).owner(key.partition)
+        if not record.may_copy(key.step) and (is_latest or self.has_lasted(maker, key.generation)):
+            return True
+        return self.was_single(structs.replace(key, partition=self._first_of[key.partition]))
 
     def is_witness(self, name: str, generation: int) -> bool:
         return self.has_lasted(name, generation) and not self.answers[name].damaged

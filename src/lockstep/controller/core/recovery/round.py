@@ -44,6 +44,7 @@ class InventoryRound:
         self._began_at = now
         self._inventories: dict[str, tuple[int, Inventory]] = {}
         self._searched: Found | Missing | Wait | None = None
+        self._held: Inventories | None = None  # What that search went by.
         self._searched_for = (-1, Freshness.STALE)  # With the roster's changes.
 
     def add(self, node: str, inventory: Inventory) -> None:
@@ -69,6 +70,11 @@ class InventoryRound:
             for holding in inventory.copies
             for partition in unpack_indices(holding.partitions)
         }
+
+    def was_never_saved(self, key: Key) -> bool:
+        """For a piece, by the last search."""
+        is_latest = self._searched_for[1] is Freshness.CONFIRMED
+        return self._held is not None and self._held.was_never_saved(key, is_latest)
 
     def conclude(self, record: RunRecord, asked: Iterable[str], now: float) -> Found | str:
         """Where the run goes on, or else why it cannot yet."""
@@ -121,7 +127,7 @@ class InventoryRound:
         roster, stale = self._roster, fresh is Freshness.STALE
         members = {name: roster.up[name].member for name in heard}
         blank = {name for name in heard if record.id not in roster.up[name].hello.marks}
-        held = Inventories(record, heard, members, roster.given_up, blank)
+        held = self._held = Inventories(record, heard, members, roster.given_up, blank)
         awaited = freshness.may_know_more(record, held, fresh, roster.draining)
         if awaited := awaited or (self._may_have_served(record, held) if stale else []):
             why = f"{few(awaited)} may know a later state of the run"

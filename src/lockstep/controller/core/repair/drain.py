@@ -5,12 +5,13 @@ So the layout stays, and the nodes that take the copies are listed as the plan's
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
 from typing import NamedTuple
 
 from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.placement.replicas import choose_keepers
-from lockstep.protocol.record import Key, RunRecord
+from lockstep.controller.core.recovery.round import InventoryRound
+from lockstep.protocol.record import LAG_STEPS_MAX, Key, Kind, RunRecord
 
 Orders = dict[str, list[tuple[Key, str]]]
 """By source: each copy to send, and to whom."""
@@ -29,25 +30,46 @@ def leaving(record: RunRecord, roster: Membership) -> frozenset[str]:
 def plan(
     record: RunRecord,
     roster: Membership,
-    holdings: Iterable[tuple[str, Key]],
+    inquiry: InventoryRound,
     lost_step: int | None,
 ) -> Salvage:
     """`lost_step` is one that the run can never pass, or None while it waits for silent nodes."""
     stores, sources = roster.stores(), leaving(record, roster)
     freed, orders = set(sources), defaultdict[str, list[tuple[Key, str]]](list)
-    for key, holders in _by_key(record, holdings).items():
-        if not (held := [name for name in holders if name in sources]):
-            continue
+    # By step and partition: who will have sent a piece by the time that the next step's are sent.
+    senders = dict[tuple[int, int], Set[str]]()
+    for key, holders in sorted(_by_key(record, inquiry.holdings()).items()):
+        held = [name for name in holders if name in sources]
         doubled = machines(roster.up[name].member for name in holders if name in roster.up) > 1
-        if not doubled and key.step > max(record.saved, (lost_step or 0) - 1):
-            # A second copy would pass for proof that its step was saved.
-            freed.difference_update(held if lost_step is None else ())
+        is_piece, at = key.kind is Kind.PIECE, (key.step, key.partition)
+        if doubled and is_piece:
+            senders[at] = sources
+        if not held:
             continue
+        if not doubled and key.step > record.saved and lost_step is not None:
+            if key.step >= lost_step:
+                continue
+        elif not doubled and key.step > record.saved and is_piece:
+            if inquiry.was_never_saved(key):
+                continue
+            if not _may_double(record, key, held[0], senders):
+                freed.difference_update(held)
+                continue
+            senders[at] = {held[0]}
         staying = [name for name in holders if name in record.plan.holders]
         for heir in choose_keepers((*staying, *record.keepers), stores):
             if heir not in staying:
                 orders[held[0]].append((key, heir))
     return Salvage(dict(orders), frozenset(freed))
+
+
+def _may_double(
+    record: RunRecord, key: Key, source: str, senders: Mapping[tuple[int, int], Set[str]]
+) -> bool:
+    """A second copy may save a step, so it keeps to the lag limit and to the order of steps."""
+    before = key.step - 1
+    in_order = before <= record.saved or source in senders.get((before, key.partition), ())
+    return in_order and key.step <= record.published + LAG_STEPS_MAX
 
 
 def _by_key(record: RunRecord, holdings: Iterable[tuple[str, Key]]) -> Mapping[Key, list[str]]:

@@ -103,10 +103,14 @@ class Repairer:
         self, record: RunRecord, inquiry: InventoryRound, asked: Iterable[str], now: float
     ) -> RunRecord:
         """Where a copy is out of reach, the round stays open until the roster changes."""
-        if self._round != (record.generation, self._roster.changes):
+        if self._round is None or self._round[0] != record.generation:
             return record
+        is_current = self._round[1] == self._roster.changes
         if record.attempt != record.generation:
             found = inquiry.conclude(record, asked, now)
+            # A search that finds everything stands, or nodes that come and go would put it off.
+            if not is_current and (isinstance(found, str) or found.lost or self._freed is not None):
+                return record
             self._hopeless = inquiry.hopeless
             if isinstance(found, str):
                 self.waiting = found
@@ -125,7 +129,7 @@ class Repairer:
             # It computes the lost results again, and then ends as it did before.
             undone = ended and record.published < record.last_step
             return structs.replace(record, phase=Phase.QUEUED) if undone else record
-        if record.degraded:  # So the old holders are not forgotten.
+        if record.degraded or not is_current:  # So the old holders are not forgotten.
             return record
         if shortage.unrestored(record, self._roster):
             self._unblock(record, now)
@@ -178,7 +182,7 @@ class Repairer:
         leaving = drain.leaving(record, self._roster)
         if self._freed is not None or not leaving or not leaving <= inquiry.answered:
             return record
-        orders, freed = drain.plan(record, self._roster, inquiry.holdings(), lost_step)
+        orders, freed = drain.plan(record, self._roster, inquiry, lost_step)
         heirs = {heir for copies in orders.values() for _, heir in copies} - record.plan.holders
         if heirs:
             return self._planner.amend(record, heirs=(*record.plan.heirs, *sorted(heirs)))
