@@ -103,6 +103,7 @@ class Owner(Client):
         super().__init__(world, f"owner of {run}")
         self.run = run
         self.status = None
+        self.refusal = ""  # The leader's last answer, if that was no status.
         self.holds = 0  # While above 0, a stopped run is left so.
         self._spec = spec
         self.spawn(self._see_through())
@@ -111,6 +112,7 @@ class Owner(Client):
         submit = client.Submit(self.run, self._spec)
         while True:
             status = yield from self.ask(client.Inspect(self.run))
+            self.refusal = status.reason if isinstance(status, client.Refused) else ""
             if isinstance(status, client.Refused) and self.run in self._world.audit.tombstones:
                 return
             unknown = isinstance(status, client.Refused) or status.record.phase is Phase.UPLOADING

@@ -4,6 +4,7 @@ import re
 
 from msgspec import structs
 
+from lockstep.controller.core.runs.stored import RUNS_PREFIX
 from lockstep.protocol.record import Kind, Phase
 from lockstep.vault import rules
 from tests.promises.checkers import violations
@@ -67,9 +68,18 @@ def _results(world, run):
     return keys
 
 
+def _has_left_no_trace(world, run):
+    on_disks = any(run in host.disk.records for host in world.hosts)
+    in_ledger = RUNS_PREFIX + run in world.ledger.keys
+    return world.audit.ledgers > 0 and not (on_disks or in_ledger)
+
+
 def _awaited(world, run):
     record, status = world.audit.records.get(run), world.owners[run].status
     if record and world.lost_its_program(run):
+        if _has_left_no_trace(world, run):
+            is_told = world.owners[run].refusal.startswith("there is no run")
+            return "" if is_told else "is gone with the ledger and every disk, and is still listed"
         is_told = status and ("uploads it again" in status.reason or not record.phase.active)
         return "" if is_told else "has lost its program, and does not say so"
     if record is None or status is None:
