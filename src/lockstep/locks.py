@@ -2,11 +2,32 @@
 
 import errno
 import fcntl
+import os
+import weakref
 from pathlib import Path
+from typing import IO, Any
 
 from lockstep.errors import LockstepError
 
 _UNSUPPORTED = (errno.ENOSYS, errno.EOPNOTSUPP, errno.ENOLCK, 524)  # The kernel's own ENOTSUPP.
+
+_files = weakref.WeakSet[IO[Any]]()
+
+
+def open_lock(path: Path) -> IO[bytes]:
+    """A file to lock. A forked child, such as one of a user's pool, would keep it locked."""
+    _files.add(file := path.open("ab"))
+    return file
+
+
+def _leave_to_parent() -> None:
+    for file in _files:
+        if not file.closed:
+            with Path(os.devnull).open("ab") as nothing:
+                os.dup2(nothing.fileno(), file.fileno(), inheritable=False)
+
+
+os.register_at_fork(after_in_child=_leave_to_parent)
 
 
 def flock(descriptor: int, operation: int, folder: Path) -> None:

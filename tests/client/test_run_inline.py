@@ -65,6 +65,12 @@ def test_a_failure_reaches_the_caller_after_the_steps_before_it(write, ending, k
     assert steps == [0, 1]
 
 
+def test_the_command_fails_if_a_task_exits(write):
+    command = [sys.executable, "-m", "lockstep", "run", write("raise SystemExit"), "--inline"]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 1 and "in task order of analysis step 2" in done.stderr
+
+
 def test_a_caller_that_stops_early_leaves_no_process(write):
     before = psutil.Process().children()
     results = lockstep.run_inline(write())

@@ -6,6 +6,7 @@ import pytest
 
 import lockstep
 from lockstep.cluster import launch, local_data
+from lockstep.errors import LockstepError
 from tests.client.test_shared_cluster import running
 from tests.launch.rig import synthetic
 
@@ -64,6 +65,12 @@ def test_a_link_of_the_operators_own_stays(tmp_path, target):
     (tmp_path / "state/ledger.sqlite").touch()
     launch.stop(tmp_path / "state", erase=True)
     assert not list((tmp_path / target).iterdir())
+
+
+def test_a_link_of_the_operators_own_that_leads_nowhere_is_named(tmp_path):
+    (tmp_path / "nodes").symlink_to(tmp_path / "unmounted")
+    with pytest.raises(LockstepError, match="unmounted, which is not a folder"):
+        local_data.link(tmp_path)
 
 
 @pytest.mark.parametrize("erased", ["state", "copy"])

@@ -112,6 +112,15 @@ def test_a_handle_that_means_another_thing_in_each_load_misleads_nobody(tmp_path
     assert answer(tmp_path, BY_NAME.format("handle"), node, "523") == "refused"
 
 
+def test_no_other_value_of_the_program_hinders_the_search_for_its_tasks(tmp_path):
+    odd = (
+        "class Proxy: __dict__ = property(lambda _: 1 / 0)\n"
+        "class Lazy(list): __iter__ = None\n"
+        "ODD = Proxy(), Lazy()\n"
+    )
+    assert answer(tmp_path, odd + BY_NAME.format("hidden"), "b", "523") == 20
+
+
 def test_what_many_tasks_hold_is_walked_once(monkeypatch):
     walks = []
 

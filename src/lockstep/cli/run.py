@@ -181,6 +181,8 @@ def _run_inline(file: Path, out: Path | None) -> None:
     try:
         for result in inline.write_inline(file, out) if out else inline.inline_results(file):
             click.echo(result.line)
+    except SystemExit as error:  # Its status would pass for the command's own.
+        raise ProgramError(f"the program failed:\n{tracebacks.describe(error)}") from None
     except ProgramError as error:
         text = tracebacks.describe(error)  # Where it happened: a traceback, or a note on the task.
         if file.suffix.lower() == ".py" and ("Traceback" in text or hasattr(error, "__notes__")):

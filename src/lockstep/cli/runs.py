@@ -20,7 +20,14 @@ from lockstep.cli.readout import loading
 from lockstep.client import rewind
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import require_finished
-from lockstep.client.folder import CLUSTER, Provenance, last_step, read_access, read_provenance
+from lockstep.client.folder import (
+    CLUSTER,
+    Provenance,
+    last_step,
+    read_access,
+    read_provenance,
+    what_it_lacks,
+)
 from lockstep.client.remote import Run, connect
 from lockstep.cluster import daemon, job_lock
 from lockstep.cluster.admin import ACCESS_FILE
@@ -210,11 +217,13 @@ def checkpoint(
 def _show_at_rest(out: Path, provenance: Provenance, as_json: bool) -> None:
     """For a `lockstep run` or a Slurm job that has ended, and taken its cluster with it."""
     last, steps = last_step(out), provenance.steps
-    phase = Phase.FINISHED if last + 1 == steps else "stopped"
+    phase, lack = Phase.FINISHED if last + 1 == steps else "stopped", what_it_lacks(out)
     if as_json:
-        print_json({"id": provenance.run, "phase": phase, "steps": steps, "published": last})
+        fields = {"id": provenance.run, "phase": phase, "steps": steps, "published": last}
+        print_json(fields | ({"reason": lack} if lack else {}))
     else:
-        click.echo(f"{provenance.run} is {phase}: {last + 1}/{steps} published")
+        line = f"{provenance.run} is {phase}: {last + 1}/{steps} published"
+        click.echo(f"{line}; {lack}" if lack else line)
 
 
 def _show(status: RunStatus, as_json: bool) -> None:

@@ -31,7 +31,7 @@ from lockstep.client.feed import TICK_S, Feed
 from lockstep.client.leader import PATIENCE_S, Leader
 from lockstep.client.packing import Packed
 from lockstep.errors import LockstepError, check_format
-from lockstep.locks import flock
+from lockstep.locks import flock, open_lock
 from lockstep.net.checked_files import read_chunks, read_manifest
 from lockstep.net.vault_client import Unavailable
 from lockstep.protocol.bulk import Damaged
@@ -278,7 +278,7 @@ def _writing(folder: Path) -> Iterator[None]:
     folder.mkdir(parents=True, exist_ok=True)
     path = folder / _LOCK
     while True:
-        with path.open("ab") as lock:
+        with open_lock(path) as lock:
             flock(lock.fileno(), fcntl.LOCK_EX, folder)
             try:
                 if not os.path.samestat(os.fstat(lock.fileno()), path.stat()):

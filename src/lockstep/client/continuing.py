@@ -7,7 +7,7 @@ from lockstep.client import folder
 from lockstep.client.folder import Provenance, Version
 from lockstep.client.packing import NAMELESS, Packed, differences
 from lockstep.errors import LockstepError
-from lockstep.model.manifest import Manifest
+from lockstep.model.manifest import Input, Manifest
 from lockstep.protocol.record import Phase
 from lockstep.words import few
 
@@ -87,11 +87,17 @@ def changed_inputs(before: Manifest, after: Manifest) -> list[str]:
     old, new = before.inputs, after.inputs
     fixed = {name: each.xxh3_128 for name, each in new.items() if not each.may_change}
     changed = [name for name in fixed if name in old and fixed[name] != old[name].xxh3_128]
-    dropped = {each.xxh3_128 for name, each in old.items() if not (name in new or each.may_change)}
-    added = {name: digest for name, digest in fixed.items() if name not in old}
+    gone = (each for name, each in old.items() if _has_only(each, new.get(name)))
+    dropped = {each.xxh3_128 for each in gone if not each.may_change}
+    added = {name: digest for name, digest in fixed.items() if _has_only(new[name], old.get(name))}
     if dropped.difference(added.values()):
         changed += [name for name, digest in added.items() if digest not in dropped]
-    return sorted(changed)
+    return sorted({*changed})
+
+
+def _has_only(ours: Input, theirs: Input | None) -> bool:
+    """A `Program` object also carries the inputs of those that its process has made before."""
+    return theirs is None or (theirs.unmentioned and not ours.unmentioned)
 
 
 def require_same_inputs(before: Manifest, after: Manifest) -> None:

@@ -15,7 +15,7 @@ from pathlib import Path
 from lockstep import durable
 from lockstep.client import folder
 from lockstep.errors import LockstepError
-from lockstep.locks import flock
+from lockstep.locks import flock, open_lock
 
 _OWNER = "owner"
 _LOCK = "lock"
@@ -107,7 +107,7 @@ def _copy(source: Path) -> Path:
 
 @contextmanager
 def _locked(target: Path) -> Iterator[None]:
-    with (target / _LOCK).open("ab") as lock:
+    with open_lock(target / _LOCK) as lock:
         try:
             flock(lock.fileno(), fcntl.LOCK_EX | fcntl.LOCK_NB, target)
         except BlockingIOError:

@@ -18,6 +18,7 @@ from lockstep.errors import LockstepError, check_format
 from lockstep.model.manifest import Manifest
 from lockstep.protocol import result
 from lockstep.protocol.result import Result
+from lockstep.words import few, span
 
 OUTPUT_FORMAT = 1
 
@@ -160,6 +161,12 @@ def read_gaps(folder: Path) -> list[NamedGap]:
         return []
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise LockstepError(f"{path} is damaged: {error}") from None
+
+
+def what_it_lacks(folder: Path) -> str:
+    """Names the folder's gaps. Empty if it has none."""
+    steps = [span(range(gap.first, gap.last + 1)) for gap in read_gaps(folder)]
+    return f"the folder lacks {few(steps)}: see {GAPS}" if steps else ""
 
 
 def read_access(folder: Path) -> Path | None:

@@ -186,7 +186,7 @@ class _Runner(context.Context):
         outer, context.current = context.current, self
         try:
             blobs = self._tasks.call(self._seat, job.call())[0].blobs()
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             where = f"{flow.side} step {flow.step}, partition {job.part.partition}"
             error.add_note(f"in task {job.name} of {where}")
             raise

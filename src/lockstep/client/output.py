@@ -24,7 +24,7 @@ from lockstep.client.aside import Aside
 from lockstep.client.folder import NamedGap, Provenance, Seal
 from lockstep.client.table import Table
 from lockstep.errors import LockstepError
-from lockstep.locks import flock
+from lockstep.locks import flock, open_lock
 from lockstep.protocol.result import Result
 
 log = logging.getLogger(__name__)
@@ -70,7 +70,7 @@ class Output:
         self._drafts = path / folder.DRAFTS
         self._made = [each for each in (self._hidden, path, *path.parents) if not each.exists()]
         self._hidden.mkdir(parents=True, exist_ok=True)
-        self._lock = (self._hidden / _LOCK).open("ab")
+        self._lock = open_lock(self._hidden / _LOCK)
         try:
             flock(self._lock.fileno(), fcntl.LOCK_EX | fcntl.LOCK_NB, path)
             self.provenance = folder.read_provenance(path)

@@ -19,6 +19,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 import msgspec
 
+from lockstep.client.file_errors import own_errors
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model.manifest import (
     EARLIER_NAME,
@@ -100,7 +101,8 @@ class Packed:
         if _prepared(manifest) != _prepared(ours):
             return False
         if manifest.other_files:
-            return manifest.other_files == ours.other_files
+            is_alike = manifest.meaning in ("", ours.meaning)  # It came with 0.6.0.
+            return is_alike and manifest.other_files == ours.other_files
         return any(self._digest_with(manifest, topology) == bundle for topology in (True, False))
 
     def _digest_with(self, manifest: Manifest, topology: bool) -> str:
@@ -158,19 +160,23 @@ def differences(
     return few(changed, 5)
 
 
+@own_errors()
 def pack(source: "Source | Packed", earlier: Manifest | None = None) -> Packed:
-    if isinstance(source, Packed):
-        return source
     with packing(source, earlier) as wait:
         return wait()
 
 
 @contextmanager
-def packing(source: Source, earlier: Manifest | None = None) -> Iterator[Callable[[], Packed]]:
+def packing(
+    source: "Source | Packed", earlier: Manifest | None = None
+) -> Iterator[Callable[[], Packed]]:
     """Begins to pack, and gives a function that waits for the bundle.
 
     `earlier` is the manifest of the run to continue, if that has published a step.
     """
+    if isinstance(source, Packed):
+        yield lambda: source
+        return
     if getattr(sys.modules.get("lockstep.model.loading"), "under_way", False):
         raise ProgramError(
             "every node loads the program's file, so it must not start a run by itself: "

@@ -103,7 +103,7 @@ class Snapshot:
             raise LockstepError(f"{path} does not exist")
         self.path = path.absolute()
         self._trusted = trusted
-        index = _read_index(self.path)
+        index, self._foot = _read_index(self.path)
         self.step = index.step
         self.name = index.name  # Of the run.
         self.identity = index.identity  # Of the program.
@@ -140,7 +140,10 @@ class Snapshot:
             raise LockstepError(f"{self.path} has partitions 0 to {self.partitions - 1}")
         if self._offsets[partition] == _ABSENT:
             raise LockstepError(f"{self.path} lacks partition {partition}")
-        with _reading(self.path, self._offsets[partition]) as file:
+        with _reading(self.path, 0) as file:
+            if _foot_of(file) != self._foot:
+                raise LockstepError(f"{self.path} has changed since it was opened: read it again")
+            file.seek(self._offsets[partition])
             manifest = read_manifest(file)
             if manifest.key != _plain_key(self.step, partition):
                 raise Damaged(f"partition {partition} is not in its place")
@@ -326,10 +329,16 @@ def _reading(path: Path, offset: int) -> Iterator[BinaryIO]:
         raise LockstepError(f"{path} is damaged: {error}") from None
 
 
-def _read_index(path: Path) -> _Index:
-    end = path.stat().st_size - _FOOT.size
-    with _reading(path, max(end, 0)) as file:
-        length, checksum, magic = _FOOT.unpack(file.read().ljust(_FOOT.size))
+def _foot_of(file: BinaryIO) -> bytes:
+    file.seek(max(file.seek(0, os.SEEK_END) - _FOOT.size, 0))
+    return file.read().ljust(_FOOT.size)
+
+
+def _read_index(path: Path) -> tuple[_Index, bytes]:
+    """With the file's foot, which tells it from any other snapshot."""
+    with _reading(path, 0) as file:
+        length, checksum, magic = _FOOT.unpack(foot := _foot_of(file))
+        end = file.tell() - _FOOT.size
         if magic != _MAGIC or length > end:
             raise LockstepError(f"{path} is not a snapshot of Lockstep, or is cut short")
         file.seek(end - length)
@@ -337,4 +346,4 @@ def _read_index(path: Path) -> _Index:
         if xxhash.xxh3_128_digest(packed) != checksum:
             raise Damaged("its index does not match its checksum")
     check_format(msgspec.msgpack.decode(packed)["format"], SNAPSHOT_FORMAT, path)
-    return msgspec.msgpack.decode(packed, type=_Index)
+    return msgspec.msgpack.decode(packed, type=_Index), foot

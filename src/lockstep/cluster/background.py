@@ -10,7 +10,7 @@ from typing import Any, Self
 
 from lockstep.client import folder
 from lockstep.client.collect import Progress
-from lockstep.client.packing import Source
+from lockstep.client.packing import Packed, Source, pack
 from lockstep.cluster.run import Options, run_local
 from lockstep.errors import LockstepError
 from lockstep.protocol.policy import Policy
@@ -62,7 +62,9 @@ class LocalRun:
         self._ended = False
         self._summary: dict[str, Any] = {}
         self._error: BaseException | None = None
-        threading.Thread(target=self._work, args=(program, options), name="lockstep").start()
+        # An object is packed in the caller's thread, which has its libraries' settings.
+        source = program if isinstance(program, str | os.PathLike) else pack(program)
+        threading.Thread(target=self._work, args=(source, options), name="lockstep").start()
         self._await_more_than(-1)
         if self._written is None:
             self.wait()
@@ -122,7 +124,7 @@ class LocalRun:
             self._written = progress.written
             self._changed.notify_all()
 
-    def _work(self, program: Source, options: Options) -> None:
+    def _work(self, program: "Source | Packed", options: Options) -> None:
         try:
             self._summary = run_local(program, self.out, options, self._observe, _print, self._stop)
         except BaseException as error:

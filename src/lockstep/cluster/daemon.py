@@ -12,7 +12,7 @@ from pathlib import Path
 
 from lockstep.cluster.supervisor import last_words, lockstep_command
 from lockstep.errors import LockstepError
-from lockstep.locks import flock
+from lockstep.locks import flock, open_lock
 
 FAILURE = "failure"
 _START_S = 60.0
@@ -39,7 +39,7 @@ def claim(folder: Path) -> Iterator[None]:
 @contextlib.contextmanager
 def hold(folder: Path, refusal: str) -> Iterator[None]:
     """Makes this process the folder's `holder`."""
-    with (folder / "lock").open("a") as lock:
+    with open_lock(folder / "lock") as lock:
         # Whoever asks for the holder takes the lock for an instant.
         if not _until(lambda: _try_lock(lock.fileno(), fcntl.LOCK_EX, folder), 0.2):
             raise LockstepError(refusal)

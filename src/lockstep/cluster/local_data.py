@@ -23,6 +23,11 @@ def link(state: Path) -> None:
     inside, beside = _places(state)
     if inside.is_symlink():
         if not (target := _own_target(inside)):
+            if not inside.is_dir():
+                raise LockstepError(
+                    f"{inside} is a link to {inside.readlink()}, which is not a folder: bring "
+                    "back the nodes' data there, or delete the link to start without it"
+                )
             return  # The operator keeps the data elsewhere.
         if target != beside and not beside.exists():
             raise LockstepError(

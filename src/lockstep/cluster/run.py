@@ -70,7 +70,7 @@ class Options:
 
 @own_errors()
 def run_local(
-    source: Source,
+    source: "Source | Packed",
     out: Path,
     options: Options,
     observe: Observer,

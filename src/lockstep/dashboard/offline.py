@@ -50,7 +50,7 @@ def read_status(path: Path) -> Offline:
         first_result=made.first_step,
         totals=_totals(summary),
     )
-    diagnosis = summary.get("diagnosis", "")
+    diagnosis = folder.what_it_lacks(path) or summary.get("diagnosis", "")
     return Offline(
         record, last, 0, (0, 0), reason, [], diagnosis=diagnosis, policy=policy, phase=phase
     )

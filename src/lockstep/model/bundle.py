@@ -6,11 +6,13 @@ The same program and inputs give the same bytes. Files keep their places relativ
 import io
 import os
 import pickle
+import pickletools
 import platform
 import sys
 import zipfile
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from dataclasses import dataclass, field
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import IO, Any
@@ -21,8 +23,16 @@ import xxhash
 
 from lockstep import __version__
 from lockstep.errors import LockstepError, ProgramError
-from lockstep.model import loading, module_values, parallel, pickling, tracebacks, variables
-from lockstep.model.fingerprint import fingerprint
+from lockstep.model import (
+    library_settings,
+    loading,
+    module_values,
+    parallel,
+    pickling,
+    tracebacks,
+    variables,
+)
+from lockstep.model.fingerprint import FirstWalk, fingerprint
 from lockstep.model.imports import APP_PACKAGES, Imports, import_from, installed_version, top_of
 from lockstep.model.manifest import (
     BUNDLE_FORMAT,
@@ -42,6 +52,16 @@ from lockstep.words import few
 
 BUNDLE_BYTES_MAX = 4 << 30
 _PICKLE_NAME = "program.pickle"
+
+
+@dataclass
+class _Object:
+    """What only the manifest of a `Program` object has."""
+
+    digest: bytes = b""  # It stands for the pickle when versions are compared.
+    meaning: str = ""
+    library_settings: dict[str, Any] = field(default_factory=dict)
+    unmentioned: set[str] = field(default_factory=set)
 
 
 def entry_of(folder: Path) -> Path:
@@ -75,6 +95,7 @@ def load(folder: Path) -> Program:
     with users_errors():
         inputs = {name: (folder / each.path).resolve() for name, each in manifest.inputs.items()}
         program = loading.load(folder / manifest.entry, inputs, manifest)
+        library_settings.apply(manifest.library_settings, manifest.packages)
     _require_same_meaning(program, manifest, is_older)
     variables.require_same(manifest.variables, manifest.other_files, environment)
     return program
@@ -119,7 +140,9 @@ def pack_file(path: Path, output: IO[bytes], earlier: Manifest | None) -> None:
             imports.add_module(name)
     inputs, fixed = loading.inputs(), loading.fixed_inputs()
     prepared = loading.origin.prepared
-    _pack(output, program, path, path.read_bytes(), imports, inputs, fixed, prepared, read)
+    _pack(
+        output, program, path, path.read_bytes(), imports, inputs, fixed, prepared, read, _Object()
+    )
 
 
 def pack_program(program: Program, output: IO[bytes]) -> None:
@@ -133,14 +156,19 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
         pickler.dump(program)
     except Exception as error:
         raise ProgramError(f"the program holds something that cannot travel: {error}") from error
-    read = module_values.require_as_imported(pickler.imports.files, pickler.codes)
+    read = module_values.require_as_imported(pickler.imports.files, pickler.named, pickler.codes)
     entry = Path.cwd() / _PICKLE_NAME
     content, fixed = pickled.getvalue(), loading.script_fixed
     try:
+        first = _first_digest(program, inputs)
         meaning = fingerprint(program, _Pickler(io.BytesIO(), inputs))
     except RecursionError:
-        meaning = content
-    _pack(output, program, entry, content, pickler.imports, inputs, fixed, {}, read, meaning)
+        first = meaning = content
+    settings = library_settings.changed()
+    meaning = xxhash.xxh3_128_digest(msgspec.msgpack.encode([meaning, settings]))
+    texts = {each for _, each, _ in pickletools.genops(content) if isinstance(each, str)}
+    about = _Object(first, meaning.hex(), settings, inputs.keys() - texts)
+    _pack(output, program, entry, content, pickler.imports, inputs, fixed, {}, read, about)
 
 
 def other_files_of(bundle: Path) -> str:
@@ -150,9 +178,11 @@ def other_files_of(bundle: Path) -> str:
         program = pickle.loads(archive.read(entry))
         names = sorted(set(archive.namelist()) - {MANIFEST_NAME, TOPOLOGY_NAME, entry})
         digests = {name: xxhash.xxh3_128_hexdigest(archive.read(name)) for name in names}
-    return _other_files(
-        fingerprint(program, _Pickler(io.BytesIO(), loading.script_inputs)), digests
-    )
+    return _other_files(_first_digest(program, loading.script_inputs), digests)
+
+
+def _first_digest(program: Program, inputs: dict[str, Path]) -> bytes:
+    return FirstWalk(_Pickler(io.BytesIO(), inputs), {}, "").digest(program)
 
 
 def _other_files(meaning: bytes, digests: Mapping[str, str]) -> str:
@@ -177,7 +207,8 @@ class _Pickler(pickling.Pickler):
     def __init__(self, file: io.BytesIO, inputs: dict[str, Path]) -> None:
         super().__init__(file)
         self.imports = Imports()
-        self.codes: list[CodeType] = []  # Of the functions that go in by value.
+        self.named: dict[str, None] = {}  # Modules, in the order in which a node imports them.
+        self.codes: list[tuple[CodeType, str]] = []  # What goes in by value, and its package.
         self._input_names = {path: name for name, path in inputs.items()}
 
     def reducer_override(self, value: Any) -> Any:
@@ -185,12 +216,13 @@ class _Pickler(pickling.Pickler):
             return loading.input_file, (self._input_names[value],)
         reduced = super().reducer_override(value)
         if isinstance(value, FunctionType) and reduced is not NotImplemented:
-            self.codes.append(value.__code__)
-            self.imports.add_code(value.__code__, value.__globals__.get("__package__") or "")
+            self.codes.append((value.__code__, value.__globals__.get("__package__") or ""))
+            self.imports.add_code(*self.codes[-1])
             return reduced
         name = value.__name__ if isinstance(value, ModuleType) else getattr(value, "__module__", "")
         if isinstance(name, str) and not name.startswith("cloudpickle"):
             self.imports.add_module(name)
+            self.named[name] = None
         return reduced
 
 
@@ -204,9 +236,8 @@ def _pack(
     fixed: set[Path],
     prepared: Mapping[str, tuple[Input, OpenFile | None]],
     read: variables.Reads,
-    meaning: bytes | None = None,
+    about: _Object,
 ) -> None:
-    """`read` has variables. `meaning` stands for `content` when versions are compared."""
     if both := inputs.keys() & prepared.keys():
         raise ProgramError(f"{both.pop()} cannot be both an input_file and a prepared_input")
     places = {name: _place(entry.parent, name, path) for name, path in inputs.items()}
@@ -235,7 +266,7 @@ def _pack(
             f"a program and its input files have at most {BUNDLE_BYTES_MAX:,} bytes, not {size:,}"
         )
     digests = {name: digest_of(path) for name, path in sorted(files.items())}
-    other_files = _other_files(meaning or content, digests)
+    other_files = _other_files(about.digest or content, digests)
     manifest = Manifest(
         format=BUNDLE_FORMAT,
         entry=inside(entry),
@@ -244,7 +275,9 @@ def _pack(
         packages=imports.packages(),
         modules=sorted(set(imports.files) - {entry.name}),
         inputs={
-            name: _describe(path, inside(places[name]), digests, path not in fixed)
+            name: _describe(
+                path, inside(places[name]), digests, path not in fixed, name in about.unmentioned
+            )
             for name, path in sorted(inputs.items())
         }
         | {name: described for name, (described, _) in prepared.items()},
@@ -260,6 +293,8 @@ def _pack(
         readout={str(name): str(unit) for name, unit in program.readout.items()},
         variables=variables.digests(read, other_files),
         other_files=other_files,
+        meaning=about.meaning,
+        library_settings=about.library_settings,
     )
     files |= {each.path: Path(file) for each, file in prepared.values() if file}
     done, total = 0, sum(path.stat().st_size for path in files.values())
@@ -283,8 +318,11 @@ def _place(folder: Path, name: str, path: Path) -> Path:
     return path if ".." in Path(name).parts and place.resolve() != path else place
 
 
-def _describe(path: Path, inside: str, digests: Mapping[str, str], may_change: bool) -> Input:
-    return Input(inside, path.stat().st_size, digests.get(inside) or digest_of(path), may_change)
+def _describe(
+    path: Path, inside: str, digests: Mapping[str, str], may_change: bool, unmentioned: bool
+) -> Input:
+    digest = digests.get(inside) or digest_of(path)
+    return Input(inside, path.stat().st_size, digest, may_change, unmentioned=unmentioned)
 
 
 def _release(version: str) -> list[tuple[int, str]]:

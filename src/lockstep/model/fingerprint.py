@@ -103,8 +103,18 @@ class Walk:
             reduce = self._pickler.dispatch_table.get(kind)
             reduced = reduce(value) if reduce else value.__reduce_ex__(5)
         if isinstance(reduced, str):
-            return [reduced]
+            return self._named(value, reduced)
         return [*reduced[:3], *(list(items or ()) for items in reduced[3:5])]
+
+    def _named(self, value: Any, name: str) -> list[Any]:
+        return [name, name and getattr(value, "__module__", None)]
+
+
+class FirstWalk(Walk):
+    """Gives the digests that stored manifests have in `other_files`."""
+
+    def _named(self, value: Any, name: str) -> list[Any]:
+        return [name]
 
 
 def _is_unseeded(generator: Any) -> bool:

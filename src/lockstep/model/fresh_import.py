@@ -28,9 +28,8 @@ _CHILD = (
 
 
 @dataclass
-class Found:
-    failed: set[str]  # Modules.
-    digests: dict[Place, bytes] = field(default_factory=dict)
+class Found(module_digests.Digests):
+    failed: set[str] = field(default_factory=set)  # Modules.
     holders: Holders = field(default_factory=list)
     read: variables.Reads = field(default_factory=dict)
 
@@ -39,6 +38,7 @@ class Found:
 class Importer:
     files: Mapping[str, Path]
     modules: list[str]
+    needed: list[str]  # Those of them that a node may import.
     assigned: Collection[Place]
     # Otherwise in a copy of what travels, as on a node, where no relative path reaches the user's.
     in_place: bool = False
@@ -71,7 +71,7 @@ class Importer:
             return found
 
     def in_users_order(self) -> "Importer":
-        return replace(self, modules=[name for name in [*sys.modules] if name in self.modules])
+        return replace(self, needed=[name for name in [*sys.modules] if name in self.needed])
 
     def _copy(self, scratch: Path, folders: Mapping[str, str]) -> None:
         _within(scratch, Path.cwd()).mkdir(parents=True)
@@ -122,11 +122,25 @@ def _child(
         linux.confine_writes(answer.parent, "/dev", "/proc")
     dry_run.divert_writes(answer.parent)
     # Compiled code may end the process when it cannot write.
-    answer.write_bytes(pickle.dumps(Found({*importer.modules})))
+    answer.write_bytes(pickle.dumps(Found(failed={*importer.needed})))
     with variables.noting_reads(f"{answer.parent}/{_COPY}") as read:
-        failed = {name for name in importer.modules if not _imports(name)}
-    digests, holders = module_digests.of(importer.modules, importer.assigned)
-    answer.write_bytes(pickle.dumps(Found(failed, digests, holders, read)))
+        failed = {name for name in importer.needed if not _imports(name)}
+    holders = module_digests.find_holders()
+    found = module_digests.of(importer.modules, importer.assigned, holders)
+
+    def tell(caches: set[Place]) -> None:
+        digests = {at: each for at, each in found.digests.items() if at not in caches}
+        answer.write_bytes(
+            pickle.dumps(Found(digests, found.containers - caches, caches, failed, holders, read))
+        )
+
+    # A container that begins empty is a cache, unless a module that no node imports fills it.
+    tell(found.empty)
+    if found.empty and (others := [name for name in importer.modules if name not in sys.modules]):
+        for name in others:
+            _imports(name)
+        later = module_digests.of({at[0] for at in found.empty}, (), holders)
+        tell(found.empty - (later.containers - later.empty))
 
 
 def _imports(name: str) -> bool:

@@ -26,8 +26,10 @@ _NEVER_ON_A_NODE = ("__name__ == '__main__'", "TYPE_CHECKING", "typing.TYPE_CHEC
 class Imports:
     """Follows import statements without running them, so those inside functions count too."""
 
-    def __init__(self) -> None:
+    def __init__(self, whole_packages: bool = True) -> None:
         self.files: dict[str, Path] = {}  # By path below a folder of `sys.path`.
+        self.computes_names = False  # Whether some code may import a module that it does not name.
+        self._whole_packages = whole_packages
         self._installed: set[str] = set()
         self._seen: set[str] = set()
         libraries = [sysconfig.get_path("stdlib"), site.getusersitepackages()]
@@ -46,6 +48,7 @@ class Imports:
             self.add_code(code, ".".join(Path(name).parent.parts))
 
     def add_code(self, code: CodeType, package: str) -> None:
+        self.computes_names |= _has_importer(code)
         for name, certain in _imported_by(code, package):
             self.add_module(name, required=certain)
 
@@ -66,7 +69,7 @@ class Imports:
             if place.is_file():
                 self.add_file(base + place.name[place.name.index(".") :], place)
             elif (place / "__init__.py").is_file():
-                for path in sorted(place.rglob("*")):
+                for path in sorted(place.glob("**/*" if self._whole_packages else "__init__.py")):
                     inside = path.relative_to(place)
                     if path.name.endswith(_SUFFIXES) and all(map(_is_name, inside.parts)):
                         self.add_file(f"{base}/{inside}", path)
@@ -145,6 +148,11 @@ def _places(name: str) -> list[Path]:
     if spec.submodule_search_locations is not None:
         return [Path(each) for each in spec.submodule_search_locations]
     return [Path(spec.origin)] if spec.origin and spec.has_location else []
+
+
+def _has_importer(code: CodeType) -> bool:
+    inner = (each for each in code.co_consts if isinstance(each, CodeType))
+    return any(name in code.co_names for name in _IMPORTERS) or any(map(_has_importer, inner))
 
 
 def _imported_by(code: CodeType, package: str) -> Iterator[tuple[str, bool]]:

@@ -28,6 +28,7 @@ class Input(Struct, frozen=True, omit_defaults=True):
     may_change: bool = False  # A run resumes with other contents.
     # Then `path` is the converted file, which a resume's bundle lacks. The rest is the source's.
     prepared: Preparation | None = None
+    unmentioned: bool = False  # By a `Program` object. Its process may have named it for another.
 
 
 class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -51,6 +52,8 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     variables: dict[str, str] = {}  # Digests of the environment variables that it has read.
     # A digest of all files but the prepared inputs, which tells versions of a program apart.
     other_files: str = ""
+    meaning: str = ""  # Of a `Program` object: a finer digest of it, with its `library_settings`.
+    library_settings: dict[str, Any] = {}
 
 
 def digest_of(path: Path) -> str:

@@ -8,6 +8,7 @@ import itertools
 import sys
 import threading
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
 from numbers import Number
 from pathlib import Path
 from types import FunctionType, ModuleType
@@ -32,28 +33,32 @@ _LOCKS = type(threading.Lock()) | type(threading.RLock())
 _MEMBERS_MAX, _DEPTH_MAX = 100, 2
 
 
-def of(
-    modules: Collection[str], assigned: Collection[Place], holders: Holders | None = None
-) -> tuple[dict[Place, bytes], Holders]:
-    """A fresh import finds the `holders`, and skips the empty caches that a module begins with.
+@dataclass
+class Digests:
+    digests: dict[Place, bytes] = field(default_factory=dict)
+    containers: set[Place] = field(default_factory=set)  # Values that may change in place.
+    empty: set[Place] = field(default_factory=set)
 
-    What is `assigned` counts with all that it holds, too.
-    """
-    is_fresh, found, known = holders is None, {}, Known()
-    namer = _Namer(holders := _holders() if holders is None else holders)
+
+def of(modules: Collection[str], assigned: Collection[Place], holders: Holders) -> Digests:
+    """What is `assigned` counts with all that it holds, too."""
+    result, known, namer = Digests(), Known(), _Namer(holders)
+    found = result.digests
     for name in filter(sys.modules.__contains__, modules):
         for at, value in _values(sys.modules[name], (name,)):
-            is_cache = is_fresh and isinstance(value, dict | list | set) and not value
-            if not (is_cache or isinstance(value, io.IOBase)):
+            if not isinstance(value, io.IOBase):
                 for place, part in namer.with_members(at, value):
                     with contextlib.suppress(Exception):  # It cannot be pickled.
                         found[place] = _Walk(namer, known, "").digest(part)
+                        result.containers.update([place] if may_change(part) else ())
+                        if isinstance(value, dict | list | set) and not value:
+                            result.empty.add(place)
     for at in assigned:
         with contextlib.suppress(Exception):  # Its import has failed, or it cannot be pickled.
             value = functools.reduce(getattr, at[1:], sys.modules[at[0]])
             if not isinstance(value, io.IOBase):
                 found[*at, WHOLE] = _WholeWalk(namer).digest(value)
-    return found, holders
+    return result
 
 
 def _values(owner: Any, at: Place) -> Iterator[tuple[Place, Any]]:
@@ -178,7 +183,7 @@ def may_change(value: Any) -> bool:
     return not (value is None or isinstance(value, (*_UNCHANGING, ModuleType, io.IOBase)))
 
 
-def _holders() -> Holders:
+def find_holders() -> Holders:
     is_own, found = Imports().is_own, dict[int, list[tuple[str, str]]]()
     for module, each in sorted(sys.modules.copy().items()):
         if type(each) is ModuleType and _is_installed(vars(each), is_own):

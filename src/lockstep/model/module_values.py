@@ -16,6 +16,7 @@ from lockstep.errors import ProgramError
 from lockstep.model import assignments, module_digests, variables
 from lockstep.model.afresh import SourceLoader
 from lockstep.model.fresh_import import Found, Importer
+from lockstep.model.imports import Imports
 from lockstep.model.module_digests import CODE, WHOLE, Place
 from lockstep.words import few
 
@@ -23,13 +24,18 @@ _IMPORTS_MAX = 10  # The order of a set of two is the same in all of them once i
 
 
 def require_as_imported(
-    files: Mapping[str, Path], travelling: Collection[CodeType]
+    files: Mapping[str, Path], named: Collection[str], codes: Collection[tuple[CodeType, str]]
 ) -> variables.Reads:
-    """For `Imports.files`. Returns the environment variables that their import reads."""
+    """For the `Imports.files` of a pickle, the modules that it names, and its code by package.
+
+    Returns the environment variables that their import reads.
+    """
     modules = [name for file in files if (name := _module_of(file)) in sys.modules]
     if not modules:
         return {}
-    importer = Importer(files, modules, assignments.of_script(modules, travelling))
+    needed = [name for name in _needed(named, codes, modules) if name in modules]
+    assigned = assignments.of_script(modules, [code for code, _ in codes])
+    importer = Importer(files, modules, needed, assigned)
     first = fresh = importer.run(0)
     changed = _changed(importer, first)
     if (changed or first.failed) and linux.can_confine_writes():
@@ -40,18 +46,35 @@ def require_as_imported(
             importer, fresh = in_place, there
             changed = [at for at in _changed(importer, there) if at in suspects]
     _refuse(at for at in importer.assigned if at[0] in fresh.failed)
-    for seed in range(1, _IMPORTS_MAX):  # Some values differ with every import, or its order.
+    for seed in range(1, _IMPORTS_MAX):  # Some values differ with every import.
         if any(at[-1] != WHOLE for at in changed):
-            again = importer.in_users_order().run(seed).digests
+            again = importer.run(seed).digests
             changed = [
                 at for at in changed if at[-1] == WHOLE or again.get(at) == fresh.digests[at]
             ]
+    if fresh.containers.intersection(changed):  # Modules may have filled one in another order.
+        again = importer.in_users_order().run(0).digests
+        reordered = {at for at in fresh.containers if again.get(at) != fresh.digests[at]}
+        changed = [at for at in changed if at not in reordered]
     _refuse(changed)
     return first.read | fresh.read
 
 
+def _needed(
+    named: Collection[str], codes: Collection[tuple[CodeType, str]], modules: list[str]
+) -> list[str]:
+    """What a node may import, in its order. The rest of a package only travels."""
+    imports = Imports(whole_packages=False)
+    for name in named:
+        imports.add_module(name)
+    for each in codes:
+        imports.add_code(*each)
+    further = modules if imports.computes_names else []
+    return [*dict.fromkeys([*named, *map(_module_of, imports.files), *further])]
+
+
 def _changed(importer: Importer, fresh: Found) -> list[Place]:
-    ours, _ = module_digests.of(importer.modules, importer.assigned, fresh.holders)
+    ours = module_digests.of(importer.modules, importer.assigned, fresh.holders).digests
     changed = (at for at, digest in sorted(fresh.digests.items()) if ours.get(at, digest) != digest)
     return [at for at in changed if not _is_rewritten(at)]
 

@@ -1,5 +1,6 @@
 """Where a program keeps its tasks: the variable, and the keys, attributes and indices below it."""
 
+import contextlib
 from collections.abc import Collection, Iterable
 from enum import Enum
 from pathlib import PurePath
@@ -44,12 +45,14 @@ def is_named(place: Place) -> bool:
 def _members(value: Any) -> Iterable[tuple[Any, Any]]:
     kind = type(value)
     if issubclass(kind, dict):
-        return dict.items(value)
+        return [*dict.items(value)]  # A thread of the program may be filling it.
     if issubclass(kind, list | tuple):
-        return enumerate(value)
+        return enumerate((list if issubclass(kind, list) else tuple).__iter__(value))
     if issubclass(kind, ModuleType) or not kind.__dictoffset__:
         return ()
-    return dict(object.__getattribute__(value, "__dict__")).items()
+    with contextlib.suppress(Exception):  # A proxy computes its `__dict__`, and may have none yet.
+        return dict(object.__getattribute__(value, "__dict__")).items()
+    return ()
 
 
 def _step(key: Any) -> str | int:

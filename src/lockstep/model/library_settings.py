@@ -1,0 +1,75 @@
+"""The settings of libraries that decide a task's numbers.
+
+A node never runs the script of a `Program` object, so they travel in its manifest.
+"""
+
+import importlib
+import sys
+from collections.abc import Callable, Container, Mapping
+from typing import Any, NamedTuple
+
+
+class _Setting(NamedTuple):
+    read: Callable[[Any], Any]
+    write: Callable[[Any, Any], object]
+    default: Any
+
+
+def _read_decimal(decimal: Any) -> list[Any]:
+    now = decimal.getcontext()
+    traps = sorted(signal.__name__ for signal, is_set in now.traps.items() if is_set)
+    return [now.prec, now.rounding, now.Emin, now.Emax, traps]
+
+
+def _write_decimal(decimal: Any, value: list[Any]) -> None:
+    traps = [getattr(decimal, name) for name in value[-1]]
+    decimal.setcontext(decimal.Context(*value[:-1], traps=traps))
+
+
+_SETTINGS = {
+    "decimal": _Setting(
+        _read_decimal,
+        _write_decimal,
+        [
+            28,
+            "ROUND_HALF_EVEN",
+            -999999,
+            999999,
+            ["DivisionByZero", "InvalidOperation", "Overflow"],
+        ],
+    ),
+    "jax": _Setting(
+        lambda jax: bool(jax.config.jax_enable_x64),
+        lambda jax, value: jax.config.update("jax_enable_x64", value),
+        False,
+    ),
+    "mpmath": _Setting(
+        lambda mpmath: int(mpmath.mp.prec),
+        lambda mpmath, bits: setattr(mpmath.mp, "prec", bits),
+        53,
+    ),
+    "numpy": _Setting(
+        lambda numpy: sorted(kind for kind, mode in numpy.geterr().items() if mode == "raise"),
+        lambda numpy, kinds: numpy.seterr(**dict.fromkeys(kinds, "raise")),
+        [],
+    ),
+    "torch": _Setting(
+        lambda torch: str(torch.get_default_dtype()).removeprefix("torch."),
+        lambda torch, name: torch.set_default_dtype(getattr(torch, name)),
+        "float32",
+    ),
+}
+
+
+def changed() -> dict[str, Any]:
+    """By library, those that this thread has set."""
+    loaded = {name: each for name, each in _SETTINGS.items() if sys.modules.get(name)}
+    found = {name: each.read(sys.modules[name]) for name, each in loaded.items()}
+    return {name: value for name, value in found.items() if value != loaded[name].default}
+
+
+def apply(settings: Mapping[str, Any], packages: Container[str]) -> None:
+    """Once the program has loaded. A library that it does not need is not imported."""
+    for name, value in settings.items():
+        if name in sys.modules or name in packages or name in sys.stdlib_module_names:
+            _SETTINGS[name].write(importlib.import_module(name), value)

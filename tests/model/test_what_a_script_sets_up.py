@@ -1,0 +1,91 @@
+"""What a script has chosen or set up reaches the nodes with its `Program` object, or is refused."""
+
+import cmath
+import json
+import math
+
+import pytest
+from msgspec import structs
+
+import lockstep
+from lockstep.client.continuing import changed_inputs
+from lockstep.client.packing import pack
+from lockstep.model import loading
+from tests.model.test_changed_modules import refusal
+from tests.model.test_same_program_everywhere import on_a_node, python
+
+LAB = {
+    "__init__": "",
+    "params": "RATE, TERMS = 1, []",
+    "model": "from lab import params\nanalyse = lambda step: step.publish('rate', params.RATE)",
+    "hot": "from lab import params; params.RATE = 5",
+    "cold": "from lab import params; params.RATE = 0",
+    "both": "from lab import cold, hot\nfrom lab.model import analyse",
+    "field": "from lab import params; params.TERMS.append(2)",
+    "plots": "from lab import params; STYLE = 1",
+    "plugins": "import importlib, lab.params\nload = lambda name: importlib.import_module(name)",
+}
+SETTINGS = """
+import decimal, sys, numpy as np, lockstep
+np.seterr(over="raise"); decimal.getcontext().prec = 40
+analyse = lambda step: step.publish("found", [np.geterr()["over"], str(decimal.Decimal(1) / 3)])
+program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)
+lockstep.run(program, out="out", nodes=2, cores=1, virtual_cores=True).wait()
+"""
+
+
+@pytest.mark.parametrize(
+    ("imported", "used", "said"),
+    [
+        ("hot", "model", "lab.params.RATE"),
+        ("field", "model", "lab.params.TERMS"),
+        ("hot, lab.cold", "both", "lab.params.RATE"),
+        ("plots", "model", ""),
+        ("field", "plugins", ""),
+    ],
+)
+def test_a_module_is_checked_as_a_node_imports_it(tmp_path, imported, used, said):
+    (tmp_path / "lab").mkdir()
+    for name, text in LAB.items():
+        (tmp_path / f"lab/{name}.py").write_text(text)
+    change = f"import lab.{imported}; from lab import {used} as params; del lab"
+    assert refusal(tmp_path, change, "").partition(" ")[0].strip() == said
+
+
+def test_the_nodes_get_the_settings_of_libraries(tmp_path):
+    python(tmp_path, "-c", SETTINGS)
+    found = json.loads((tmp_path / "out/results.jsonl").read_text())["found"]
+    assert found == ["raise", "0." + "3" * 40]
+
+
+def test_a_node_imports_no_library_only_to_set_it(tmp_path):
+    change = (
+        "from types import SimpleNamespace as Space\n"
+        "params, sys.modules['mpmath'] = 0, Space(mp=Space(prec=99))"
+    )
+    refusal(tmp_path, change, "")
+    assert '"mpmath":99' in (tmp_path / "node/manifest.json").read_text()
+    assert on_a_node(tmp_path / "node") == {"step": 0}
+
+
+def packed(used):
+    return pack(lockstep.Program(simulate=id, analyse=lambda _: used, partitions=1, steps=1))
+
+
+def test_functions_of_one_name_make_different_programs():
+    real, other = packed(math.sqrt), packed(cmath.sqrt)
+    for release in real.manifest.lockstep, "0.0.0":
+        before = structs.replace(real.manifest, lockstep=release)
+        assert not other.is_same_program("", before) and real.is_same_program("", before)
+    assert real.is_same_program("", structs.replace(before, meaning=""))
+
+
+def test_an_input_in_place_of_another_is_noticed_within_one_process(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(loading, "script_inputs", {})
+    for name in "argon", "copper", "colours":
+        (tmp_path / name).write_text(name)
+    argon = packed(lockstep.input_file("argon")).manifest
+    copper = packed(lockstep.input_file("copper")).manifest
+    more = packed([lockstep.input_file("argon"), lockstep.input_file("colours")]).manifest
+    assert changed_inputs(argon, copper) == ["copper"] and not changed_inputs(argon, more)
