@@ -57,5 +57,5 @@ def test_the_status_of_a_finished_run_names_the_folders_gaps(write, cli):
     record = json.loads(((out := write()) / folder.PROVENANCE).read_text())
     (out / folder.PROVENANCE).write_text(json.dumps(record | {"local": SHAPE}))
     (out / folder.GAPS).write_text('[{"first": 1, "last": 1, "reason": "lost"}]')
-    assert "the folder lacks step 1" in cli("status", out).stdout
+    assert "the folder lacks step 1" in cli("status", out)
     assert "the folder lacks step 1" in read_status(out).diagnosis

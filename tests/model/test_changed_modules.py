@@ -120,6 +120,24 @@ def test_so_does_all_of_one_that_is_replaced_in_another_way(tmp_path):
     assert "params.BOND changed" in refusal(tmp_path, "params.configure(2)", params)
 
 
+def test_so_does_what_a_factory_was_given_and_an_optional_setting(tmp_path):
+    params = (
+        "import dataclasses, math, sys\n"
+        "Keys = dataclasses.make_dataclass('Keys', ['depth'])\n"
+        "around = lambda held: lambda: held\n"
+        "def material(k):\n    class Material: stiffness = k\n    return Material\n"
+        "WELL, WAVE, Steel = around(Keys(1)), around(math.sin), material(1)\n"
+        "damping = lambda: getattr(sys.modules[__name__], 'DAMPING', 0)\n"
+        "def fill():\n    global TABLE\n    TABLE = getattr(sys.modules[__name__], 'TABLE', 1)"
+    )
+    change = (
+        "vars(params).update(WELL=params.around(params.Keys(2)), WAVE=params.around(math.cos))\n"
+        "vars(params).update(Steel=params.material(2), DAMPING=2); params.NOTE = params.fill()"
+    )
+    named = refusal(tmp_path, change, params).partition(" changed since")[0]
+    assert named.replace("params.", "") == "Steel, WAVE, WELL, DAMPING"
+
+
 def test_a_module_that_has_only_been_used_is_not_refused(tmp_path):
     use = (
         "params.log.setLevel('INFO'); params.LAZY = math; params.SET.table; params.FORCE(2)\n"

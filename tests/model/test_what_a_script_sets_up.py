@@ -3,6 +3,7 @@
 import cmath
 import json
 import math
+import types
 
 import pytest
 from msgspec import structs
@@ -78,6 +79,14 @@ def test_functions_of_one_name_make_different_programs():
         before = structs.replace(real.manifest, lockstep=release)
         assert not other.is_same_program("", before) and real.is_same_program("", before)
     assert real.is_same_program("", structs.replace(before, meaning=""))
+
+
+def test_so_do_modules_that_travel_by_value():
+    def with_rate(rate):
+        (config := types.ModuleType("case")).RATE = rate
+        return packed(config).manifest
+
+    assert with_rate(1) == with_rate(1) != with_rate(500)
 
 
 def test_an_input_in_place_of_another_is_noticed_within_one_process(tmp_path, monkeypatch):

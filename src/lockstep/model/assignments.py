@@ -19,6 +19,8 @@ from typing import Any
 from lockstep.model.module_digests import Place, may_change
 from lockstep.model.pickling import SCRIPT
 
+_STORES = ("STORE_GLOBAL", "STORE_ATTR")
+
 
 def of_script(modules: Collection[str], travelling: Collection[CodeType]) -> list[Place]:
     """The `travelling` functions are left out, since they make their assignments on the nodes."""
@@ -40,6 +42,21 @@ def of_script(modules: Collection[str], travelling: Collection[CodeType]) -> lis
                 value = inspect.getattr_static(owner, last, None)
                 found.update(() if isinstance(value, ModuleType) else [place])
     return sorted(found)
+
+
+def optional_names(codes: Collection[CodeType]) -> set[str]:
+    """Public ones that the code asks for, as by `getattr(params, "RATE", 0)`, and never sets."""
+    asked, stored = set[str](), set[str]()
+    for code in codes:
+        texts = {each for each in code.co_consts if isinstance(each, str) and each[:1] != "_"}
+        if {"setattr", "globals", "vars", "__dict__"}.intersection(code.co_names):
+            stored |= texts
+        if {"getattr", "hasattr"}.intersection(code.co_names):
+            asked |= texts
+    for code in codes:
+        steps = dis.get_instructions(code) if asked.intersection(code.co_names) else ()
+        stored.update(each.argval for each in steps if each.opname in _STORES)
+    return asked - stored
 
 
 def _code_of_script() -> Iterator[CodeType]:

@@ -79,7 +79,7 @@ class Walk:
         if kind is CodeType:
             return [getattr(value, name) for name in _CODE_PARTS]
         if isinstance(value, ModuleType):
-            return [value.__name__]
+            return self._of_module(value)
         if kind.__module__.startswith("numba.") and hasattr(value, "py_func"):
             state = _by_name(value._reduce_states(), {"uuid"})
             # Numba numbers its types as they are first used.
@@ -109,12 +109,21 @@ class Walk:
     def _named(self, value: Any, name: str) -> list[Any]:
         return [name, name and getattr(value, "__module__", None)]
 
+    def _of_module(self, module: ModuleType) -> list[Any]:
+        """One that cannot be imported, as if it was loaded by its path, travels by value."""
+        name, *copied = self._pickler.dispatch_table[ModuleType](module)[1]
+        notes = [key for each in copied for key in each if key.startswith("__")]
+        return [name, *(_by_name(each, notes) for each in copied)]
+
 
 class FirstWalk(Walk):
     """Gives the digests that stored manifests have in `other_files`."""
 
     def _named(self, value: Any, name: str) -> list[Any]:
         return [name]
+
+    def _of_module(self, module: ModuleType) -> list[Any]:
+        return [module.__name__]
 
 
 def _is_unseeded(generator: Any) -> bool:

@@ -130,9 +130,10 @@ def _child(
 
     def tell(caches: set[Place]) -> None:
         digests = {at: each for at, each in found.digests.items() if at not in caches}
-        answer.write_bytes(
-            pickle.dumps(Found(digests, found.containers - caches, caches, failed, holders, read))
+        whole = Found(
+            digests, found.containers - caches, caches, found.names, failed, holders, read
         )
+        answer.write_bytes(pickle.dumps(whole))
 
     # A container that begins empty is a cache, unless a module that no node imports fills it.
     tell(found.empty)

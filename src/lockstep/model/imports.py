@@ -28,7 +28,7 @@ class Imports:
 
     def __init__(self, whole_packages: bool = True) -> None:
         self.files: dict[str, Path] = {}  # By path below a folder of `sys.path`.
-        self.computes_names = False  # Whether some code may import a module that it does not name.
+        self.codes: list[CodeType] = []  # With those of inner functions.
         self._whole_packages = whole_packages
         self._installed: set[str] = set()
         self._seen: set[str] = set()
@@ -48,7 +48,7 @@ class Imports:
             self.add_code(code, ".".join(Path(name).parent.parts))
 
     def add_code(self, code: CodeType, package: str) -> None:
-        self.computes_names |= _has_importer(code)
+        self.codes += _with_inner(code)
         for name, certain in _imported_by(code, package):
             self.add_module(name, required=certain)
 
@@ -82,6 +82,10 @@ class Imports:
             for name in unknown:
                 versions |= {owner: installed_version(owner) for owner in owners.get(name, [])}
         return {name: version for name, version in sorted(versions.items()) if version}
+
+    def computes_names(self) -> bool:
+        """Whether some code may import a module that it does not name."""
+        return any(name in code.co_names for code in self.codes for name in _IMPORTERS)
 
     def is_own(self, place: Path) -> bool:
         real = place.resolve()
@@ -150,9 +154,11 @@ def _places(name: str) -> list[Path]:
     return [Path(spec.origin)] if spec.origin and spec.has_location else []
 
 
-def _has_importer(code: CodeType) -> bool:
-    inner = (each for each in code.co_consts if isinstance(each, CodeType))
-    return any(name in code.co_names for name in _IMPORTERS) or any(map(_has_importer, inner))
+def _with_inner(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for inner in code.co_consts:
+        if isinstance(inner, CodeType):
+            yield from _with_inner(inner)
 
 
 def _imported_by(code: CodeType, package: str) -> Iterator[tuple[str, bool]]:

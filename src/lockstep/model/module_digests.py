@@ -8,10 +8,11 @@ import itertools
 import sys
 import threading
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, is_dataclass
+from enum import Enum
 from numbers import Number
-from pathlib import Path
-from types import FunctionType, ModuleType
+from pathlib import Path, PurePath
+from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -29,6 +30,7 @@ Holders = list[list[tuple[str, str]]]
 CODE, WHOLE = "__code__", "__whole"
 
 _UNCHANGING = (int, float, complex, str, bytes, tuple, type, FunctionType)
+_SETTINGS = (*_UNCHANGING, np.ndarray, np.generic, Enum, PurePath, SimpleNamespace, ModuleType)
 _LOCKS = type(threading.Lock()) | type(threading.RLock())
 _MEMBERS_MAX, _DEPTH_MAX = 100, 2
 
@@ -38,6 +40,7 @@ class Digests:
     digests: dict[Place, bytes] = field(default_factory=dict)
     containers: set[Place] = field(default_factory=set)  # Values that may change in place.
     empty: set[Place] = field(default_factory=set)
+    names: dict[str, set[str]] = field(default_factory=dict)  # By module.
 
 
 def of(modules: Collection[str], assigned: Collection[Place], holders: Holders) -> Digests:
@@ -45,6 +48,7 @@ def of(modules: Collection[str], assigned: Collection[Place], holders: Holders) 
     result, known, namer = Digests(), Known(), _Namer(holders)
     found = result.digests
     for name in filter(sys.modules.__contains__, modules):
+        result.names[name] = {*vars(sys.modules[name])}
         for at, value in _values(sys.modules[name], (name,)):
             if not isinstance(value, io.IOBase):
                 for place, part in namer.with_members(at, value):
@@ -99,11 +103,21 @@ class _Walk(Walk):
         if type(value) is FunctionType and "<" in value.__qualname__:  # Others share its name.
             cells = inspect.getclosurevars(value).nonlocals.values()
             held = (*cells, *(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values())
-            fixed = [
-                each for each in held if isinstance(each, (*_UNCHANGING, np.ndarray, np.generic))
-            ]
-            return [value.__module__, value.__code__, fixed]
+            return [value.__module__, value.__code__, *self._settings_among(held)]
+        if isinstance(value, type) and "<" in value.__qualname__:
+            members = vars(value).items()
+            own = (v for name, v in members if not name.startswith("_") or type(v) is FunctionType)
+            return [value.__qualname__, value.__bases__, *self._settings_among(own)]
+        if isinstance(value, ModuleType) and value.__name__ in sys.modules:
+            return [value.__name__]  # Even the script's own, which a pickle would copy.
         return super().parts(value)
+
+    def _settings_among(self, values: Iterable[Any]) -> Iterator[bytes]:
+        """The others may be caches and counters."""
+        for value in values:
+            if isinstance(value, _SETTINGS) or callable(value) or is_dataclass(value):
+                with contextlib.suppress(Exception):  # It cannot be pickled.
+                    yield self.digest(value)
 
 
 class _WholeWalk(Walk):

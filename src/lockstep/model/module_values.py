@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import replace
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
-from types import CodeType
+from types import CodeType, ModuleType
 
 from lockstep import linux
 from lockstep.errors import ProgramError
@@ -33,18 +33,22 @@ def require_as_imported(
     modules = [name for file in files if (name := _module_of(file)) in sys.modules]
     if not modules:
         return {}
-    needed = [name for name in _needed(named, codes, modules) if name in modules]
+    reached = _reached(named, codes)
+    further = modules if reached.computes_names() else []
+    in_order = dict.fromkeys([*named, *map(_module_of, reached.files), *further])
+    needed = [name for name in in_order if name in modules]
+    optional = assignments.optional_names(reached.codes)
     assigned = assignments.of_script(modules, [code for code, _ in codes])
     importer = Importer(files, modules, needed, assigned)
     first = fresh = importer.run(0)
-    changed = _changed(importer, first)
+    changed = _changed(importer, first, optional)
     if (changed or first.failed) and linux.can_confine_writes():
         # A value may only describe the user's folder, as its path or a list of its files does.
         in_place = replace(importer, in_place=True)
         if (there := in_place.run(0)).failed <= first.failed:
             suspects = {*changed} | (there.digests.keys() - first.digests.keys())
             importer, fresh = in_place, there
-            changed = [at for at in _changed(importer, there) if at in suspects]
+            changed = [at for at in _changed(importer, there, optional) if at in suspects]
     _refuse(at for at in importer.assigned if at[0] in fresh.failed)
     for seed in range(1, _IMPORTS_MAX):  # Some values differ with every import.
         if any(at[-1] != WHOLE for at in changed):
@@ -60,23 +64,27 @@ def require_as_imported(
     return first.read | fresh.read
 
 
-def _needed(
-    named: Collection[str], codes: Collection[tuple[CodeType, str]], modules: list[str]
-) -> list[str]:
+def _reached(named: Collection[str], codes: Collection[tuple[CodeType, str]]) -> Imports:
     """What a node may import, in its order. The rest of a package only travels."""
     imports = Imports(whole_packages=False)
     for name in named:
         imports.add_module(name)
     for each in codes:
         imports.add_code(*each)
-    further = modules if imports.computes_names else []
-    return [*dict.fromkeys([*named, *map(_module_of, imports.files), *further])]
+    return imports
 
 
-def _changed(importer: Importer, fresh: Found) -> list[Place]:
+def _changed(importer: Importer, fresh: Found, optional: set[str]) -> list[Place]:
     ours = module_digests.of(importer.modules, importer.assigned, fresh.holders).digests
     changed = (at for at, digest in sorted(fresh.digests.items()) if ours.get(at, digest) != digest)
-    return [at for at in changed if not _is_rewritten(at)]
+    added = (
+        (module, name, WHOLE)
+        for module, names in fresh.names.items()
+        for name in sorted(optional - names)
+        if "__getattr__" not in names
+        if not isinstance(vars(sys.modules[module]).get(name, sys), ModuleType)
+    )
+    return [*(at for at in changed if not _is_rewritten(at)), *added]
 
 
 def _refuse(changed: Iterable[Place]) -> None:
