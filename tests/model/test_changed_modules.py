@@ -138,6 +138,15 @@ def test_so_does_what_a_factory_was_given_and_an_optional_setting(tmp_path):
     assert named.replace("params.", "") == "Steel, WAVE, WELL, DAMPING"
 
 
+def test_the_padding_of_an_array_does_not_count(tmp_path):
+    params = (
+        "import numpy as np\nTHIRDS = np.array([1, 2], np.longdouble) / 3; CLOSE = THIRDS.copy()\n"
+        "ATOMS = np.zeros(2, np.dtype([('kind', 'u1'), ('mass', 'f8')], align=True))"
+    )
+    change = "params.ATOMS.view('u1')[1] = 7; params.CLOSE[0] = np.nextafter(params.CLOSE[0], 1)"
+    assert refusal(tmp_path, change, params).startswith("params.CLOSE changed")
+
+
 def test_a_module_that_has_only_been_used_is_not_refused(tmp_path):
     use = (
         "params.log.setLevel('INFO'); params.LAZY = math; params.SET.table; params.FORCE(2)\n"

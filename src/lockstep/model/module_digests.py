@@ -53,7 +53,7 @@ def of(modules: Collection[str], assigned: Collection[Place], holders: Holders) 
             if not isinstance(value, io.IOBase):
                 for place, part in namer.with_members(at, value):
                     with contextlib.suppress(Exception):  # It cannot be pickled.
-                        found[place] = _Walk(namer, known, "").digest(part)
+                        found[place] = _Walk(namer, namer, known).digest(part)
                         result.containers.update([place] if may_change(part) else ())
                         if isinstance(value, dict | list | set) and not value:
                             result.empty.add(place)
@@ -61,7 +61,9 @@ def of(modules: Collection[str], assigned: Collection[Place], holders: Holders) 
         with contextlib.suppress(Exception):  # Its import has failed, or it cannot be pickled.
             value = functools.reduce(getattr, at[1:], sys.modules[at[0]])
             if not isinstance(value, io.IOBase):
-                found[*at, WHOLE] = _WholeWalk(namer).digest(value)
+                found[*at, WHOLE] = _WholeWalk(pickling.Pickler(io.BytesIO()), namer, {}).digest(
+                    value
+                )
     return result
 
 
@@ -92,14 +94,37 @@ def _of_function(value: Any, place: Place) -> Iterator[tuple[Place, Any]]:
         yield from (((*place, f"__default {key}"), each) for key, each in defaults)
 
 
-class _Walk(Walk):
-    def __init__(self, namer: "_Namer", known: Known, folder: str) -> None:
-        super().__init__(namer, known, folder)
+class _AnyWalk(Walk):
+    def __init__(self, pickler: pickling.Pickler, namer: "_Namer", known: Known) -> None:
+        super().__init__(pickler, known, "")
         self._names = namer.names
 
     def parts(self, value: Any) -> Iterable[Any]:
         if id(value) in self._names:
             return [self._names[id(value)]]
+        if type(value) is np.ndarray or isinstance(value, np.generic):
+            return _without_padding(value) or self._own_parts(value)
+        return self._own_parts(value)
+
+    def _own_parts(self, value: Any) -> Iterable[Any]:
+        return super().parts(value)
+
+
+def _without_padding(array: Any) -> list[Any] | None:
+    """None unless its items may have bytes that hold whatever was in memory."""
+    if array.dtype.names:
+        return [(name, array[name]) for name in array.dtype.names]
+    if array.dtype.char == "G":
+        return [array.real, array.imag]
+    if array.dtype.char != "g":
+        return None
+    with np.errstate(all="ignore"):
+        fraction, exponent = np.frexp(array)
+        return [exponent, high := fraction.astype(float), (fraction - high).astype(float)]
+
+
+class _Walk(_AnyWalk):
+    def _own_parts(self, value: Any) -> Iterable[Any]:
         if type(value) is FunctionType and "<" in value.__qualname__:  # Others share its name.
             cells = inspect.getclosurevars(value).nonlocals.values()
             held = (*cells, *(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values())
@@ -110,7 +135,7 @@ class _Walk(Walk):
             return [value.__qualname__, value.__bases__, *self._settings_among(own)]
         if isinstance(value, ModuleType) and value.__name__ in sys.modules:
             return [value.__name__]  # Even the script's own, which a pickle would copy.
-        return super().parts(value)
+        return super()._own_parts(value)
 
     def _settings_among(self, values: Iterable[Any]) -> Iterator[bytes]:
         """The others may be caches and counters."""
@@ -120,20 +145,14 @@ class _Walk(Walk):
                     yield self.digest(value)
 
 
-class _WholeWalk(Walk):
-    def __init__(self, namer: "_Namer") -> None:
-        super().__init__(pickling.Pickler(io.BytesIO()), {}, "")
-        self._names = namer.names
-
-    def parts(self, value: Any) -> Iterable[Any]:
-        if id(value) in self._names:
-            return [self._names[id(value)]]
+class _WholeWalk(_AnyWalk):
+    def _own_parts(self, value: Any) -> Iterable[Any]:
         if isinstance(value, io.IOBase | _LOCKS):
             return []
         if type(value) is FunctionType and "<" in value.__qualname__:
             cells = [*inspect.getclosurevars(value).nonlocals.values()]
             return [value.__code__, cells, value.__defaults__, value.__kwdefaults__]
-        return super().parts(value)
+        return super()._own_parts(value)
 
 
 class _Namer(pickling.Pickler):
