@@ -122,3 +122,15 @@ def test_a_read_does_not_end_while_the_record_may_lack_results(monkeypatch, sett
         for batch in source.batches(follow=False):
             seen += batch
     assert len(seen) == (6 if settles else 3)
+
+
+def test_a_slow_download_after_a_brief_outage_is_not_given_up(monkeypatch):
+    def store(step):
+        if next(visits) == 0:
+            raise ConnectionResetError
+        time.sleep(5 * feed.TICK_S)
+        yield from TRUE[step:]
+
+    visits = itertools.count()
+    monkeypatch.setattr(feed, "PATIENCE_S", feed.TICK_S)
+    assert read(monkeypatch, {"a": store}) == TRUE

@@ -156,6 +156,7 @@ def test_a_movie_has_the_frames_in_step_order(tmp_path):
     (tmp_path / "frames").mkdir()
     for step, red in ((999_999, 0), (1_000_000, 128), (1_000_001, 255)):
         Image.new("RGB", (9, 7), (red, 0, 0)).save(tmp_path / f"frames/view-{step}.png")
+        (tmp_path / f"frames/._view-{step}.png").write_bytes(b"what macOS leaves")
     outcome = CliRunner().invoke(main, ["movie", str(tmp_path), "-o", str(tmp_path / "m.gif")])
     assert outcome.exit_code == 0, outcome.output
     with Image.open(tmp_path / "m.gif") as movie:

@@ -1,6 +1,12 @@
 """A submission that is refused starts nothing."""
 
+import pytest
+
 import lockstep
+from lockstep.client.access import Access
+from lockstep.client.leader import Leader
+from lockstep.protocol.client import Submit
+from lockstep.protocol.record import RunSpec
 from tests.client.test_shared_cluster import running
 
 
@@ -10,3 +16,9 @@ def test_a_folder_with_results_is_refused_before_a_run_is_queued(tmp_path, run_f
         said = cli("submit", run_file(2), "--out", tmp_path / "out", code=1)
         [run] = lockstep.connect().runs()
         assert f"lockstep fetch {run.id}" in said
+
+
+def test_a_request_that_is_too_long_does_not_look_like_an_outage():
+    spec = RunSpec(name="r", bundle=b"", partitions=1, steps=1, identity={"a": "x" * 2_000_000})
+    with pytest.raises(lockstep.LockstepError, match=r"at most 1,048,576.*identity"):
+        Leader(Access((), None)).ask(Submit("r", spec, None))

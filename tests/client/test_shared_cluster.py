@@ -69,6 +69,9 @@ def test_a_runs_life_from_the_command_line(cli, run_file, tmp_path):
         assert json.loads(cli("fetch", run, out, "--follow", "--json"))["steps"] == steps
         assert (out / "results.jsonl").read_text() == cli("run", path, "--inline")
         assert f"{run} is finished" in cli("status", run) and "node-001" in cli("status")
+        with pytest.MonkeyPatch.context() as patch:  # The folder remembers its access file.
+            patch.setenv("LOCKSTEP_CLUSTER", str(tmp_path / "absent.pem"))
+            assert "To replay them" in cli("costs", out, "-o", tmp_path / "first.jsonl")
 
         second = lockstep.connect().submit(run_file(2, "second"), trace=True)
         assert list(second) == list(lockstep.run_inline(tmp_path / "second.toml"))

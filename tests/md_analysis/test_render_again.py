@@ -1,5 +1,6 @@
 """`lockstep render` against the frames of the run itself."""
 
+import shutil
 import subprocess
 import sys
 
@@ -8,6 +9,7 @@ from click.testing import CliRunner
 
 import lockstep
 from lockstep.cli import main
+from lockstep.client import linked_files
 
 RUN_FILE = """
 app = "md"
@@ -82,3 +84,19 @@ def test_what_cannot_be_done_is_said(folder, table, target, message):
     done = render(folder, table, "-o", folder / target)
     assert done.exit_code == 1
     assert message in done.output
+
+
+@pytest.mark.parametrize("linked", [False, True])
+def test_a_snapshots_own_file_does_not_overwrite_the_runs_frames(folder, tmp_path, linked):
+    out = shutil.copytree(folder / "out", tmp_path / "out", ignore=lambda *_: ["cluster", "data"])
+    frames = out / "frames"
+    if linked:
+        frames = frames.rename(tmp_path / "other-disk")
+        (out / "frames").symlink_to(frames)
+        linked_files.claim(out)
+    own = min((out / "snapshots").iterdir())
+    (view := tmp_path / "view.toml").write_text("[analysis]\nwidth = 64")
+    for source in (own, shutil.copy(own, tmp_path), folder / "out"):
+        done = CliRunner().invoke(main, [*map(str, ["render", source, view, "-o", frames])])
+        assert "the run's own results" in done.output
+    assert lockstep.verify(out).problems == []

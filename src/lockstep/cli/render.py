@@ -9,6 +9,8 @@ import click
 
 from lockstep import durable
 from lockstep.cli.bundled import module_for
+from lockstep.client import linked_files
+from lockstep.client.folder import HIDDEN
 from lockstep.client.snapshots import read_snapshot
 from lockstep.errors import LockstepError
 from lockstep.model.loading import place_of
@@ -35,9 +37,7 @@ def render(out: Path, file: Path, step: int | None, output: Path) -> None:
     """
     snapshot, run_file = read_snapshot(out, step, trusted=False), read_toml(file)
     renderer = module_for(snapshot, "rendering")
-    if out.is_dir() and output.resolve() in [
-        (out / each).resolve() for each in ("frames", "files")
-    ]:
+    if _holds_results(output, snapshot.path):
         raise LockstepError(f"{output} holds the run's own results: choose another folder")
     output.mkdir(parents=True, exist_ok=True)
     folder = place_of(file).parent  # Where the paths and imports of the user's functions start.
@@ -51,3 +51,14 @@ def render(out: Path, file: Path, step: int | None, output: Path) -> None:
             click.echo(f"Wrote {path}")
         elif name.rpartition(".")[2] in ("structures", "shown", "colour_range"):
             click.echo(f"{name}: {json.dumps(value)}")
+
+
+def _holds_results(place: Path, snapshot: Path) -> bool:
+    """Whether any output folder keeps its frames or files there, perhaps through a link."""
+    outs = [snapshot.absolute().parent.parent, place.absolute().parent, place.resolve().parent]
+    outs += linked_files.owners(place)
+    return any(
+        (out / HIDDEN).is_dir() and (out / name).resolve() == place.resolve()
+        for out in outs
+        for name in ("frames", "files")
+    )

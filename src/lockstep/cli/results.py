@@ -129,7 +129,9 @@ def _find(run: str, cluster: Path | None) -> Run | Path:
     provenance = provenance_of(run)
     if provenance and provenance.local:
         return Path(run)
-    return connect(cluster).run(provenance.run if provenance else run)
+    if provenance:
+        return connect(cluster or folder.read_access(Path(run))).run(provenance.run)
+    return connect(cluster).run(run)
 
 
 def _local_lines(out: Path, follow: bool) -> Iterator[tuple[str, str]]:

@@ -12,6 +12,7 @@ from lockstep.client import feed, folder, histories, last_snapshot, snapshots, s
 from lockstep.client.feed import Batch, Feed
 from lockstep.client.folder import LocalShape, NamedGap, Provenance
 from lockstep.client.gaps import Gap, Missing, Search
+from lockstep.client.interrupts import deferring_interrupts
 from lockstep.client.kept import Downloader, Stopped
 from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
 from lockstep.client.meter import Meter
@@ -263,10 +264,11 @@ class Collector:
         same = all(before.get(key) == summary.get(key) for key in keys)
         if same and self.phase is Phase.FINISHED:
             return before
-        from lockstep.client import timeline  # Matplotlib takes half a second to import.
-
         output.table.rebuild()
-        timeline.draw(output.path, self.status.record.spec.name, summary)
+        with deferring_interrupts():
+            from lockstep.client import timeline  # Matplotlib takes half a second to import.
+
+            timeline.draw(output.path, self.status.record.spec.name, summary)
         output.write_json(folder.SUMMARY, summary)  # Last, as it marks the folder as complete.
         return folder.read_summary(output.path)
 

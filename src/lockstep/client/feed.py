@@ -88,6 +88,7 @@ class Feed:
         self._batch_bytes = 0
         self._error: Exception | None = None
         self._leader_trouble = self._store_trouble = ""
+        self._failed_at = -math.inf
         self._retry_s = _RETRY_S[0]
         self._strangers: set[str] = set()
         self._last_store: Member | None = None
@@ -143,10 +144,15 @@ class Feed:
             trouble = self._store_trouble or (doubt if goal is None else "")
             if batch or waits or not trouble:
                 stalled_at = time.monotonic()
-            elif time.monotonic() - stalled_at > PATIENCE_S:
+            elif self._tried_until(step) - stalled_at > PATIENCE_S:
                 if gap := self._gap:
                     raise gaps.Missing(gap)
                 raise (LockstepError if self._store_trouble else Unconfirmed)(trouble)
+
+    def _tried_until(self, step: int) -> float:
+        """Only a try that has failed counts: the one under way may be a long download."""
+        is_due = step <= self.status.record.published
+        return self._failed_at if is_due else time.monotonic()
 
     def _guard(self, work: Callable[[], None]) -> None:
         try:
@@ -208,6 +214,7 @@ class Feed:
             why = "; ".join(troubles[:4]) or "no node that keeps its results is up"
             self._search(began, in_flux=behind)
             self._store_trouble = str(self._gap or f"cannot get the result of step {step} ({why})")
+            self._failed_at = time.monotonic()
         else:
             self._gap, self._search_at = None, math.inf
         self._retry_s = min(self._retry_s * 1.3, _RETRY_S[1]) if step == self._step else _RETRY_S[0]

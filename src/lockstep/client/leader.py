@@ -16,7 +16,7 @@ from lockstep.client.access import Access
 from lockstep.errors import LockstepError
 from lockstep.net import tls
 from lockstep.net.credentials import Role
-from lockstep.net.frames import Channel, Codec
+from lockstep.net.frames import REQUEST_BYTES_MAX, Channel, Codec
 from lockstep.protocol.client import (
     ClusterStatus,
     NotNow,
@@ -115,9 +115,14 @@ def _expect(reply: object, kind: type[T]) -> T:
 def _sendable(request: Request) -> Request:
     """A controller drops the link for one that it cannot read, which looks like no leader."""
     try:
-        msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=type(request))
+        msgspec.msgpack.decode(sent := msgspec.msgpack.encode(request), type=type(request))
     except (msgspec.MsgspecError, TypeError, ValueError, OverflowError) as error:
         raise LockstepError(f"the request cannot be sent: {error}") from None
+    if len(sent) > REQUEST_BYTES_MAX:
+        raise LockstepError(
+            f"a request has at most {REQUEST_BYTES_MAX:,} bytes, not {len(sent):,}: "
+            "shorten the program's identity, or whatever else is that long"
+        )
     return request
 
 

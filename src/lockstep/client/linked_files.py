@@ -41,6 +41,11 @@ def has_files(place: Path) -> bool:
     return any(name != OWNER for name in names)
 
 
+def owners(place: Path) -> list[Path]:
+    """The output folder that links to it, if one has said so."""
+    return [Path(os.fsdecode(each)) for each in _owner(place)[1:]]
+
+
 def _marks(out: Path) -> list[bytes]:
     """A move keeps the folder's inode, and a restore from a backup keeps its path."""
     return [b"%d" % (out / folder.HIDDEN).stat().st_ino, os.fsencode(out.resolve())]

@@ -44,7 +44,7 @@ def make_movie(
 def _series(folder: Path, name: str | None) -> tuple[str, list[Path]]:
     series = defaultdict(list)
     for path in (folder / "frames").glob("*"):
-        if parts := re.fullmatch(r"(.+)-(\d+)\.(png|jpe?g)", path.name):
+        if parts := re.fullmatch(r"([^.].*)-(\d+)\.(png|jpe?g)", path.name):  # Not hidden.
             series[parts[1]].append((int(parts[2]), path))
     if not series:
         raise LockstepError(f"{folder} has no frames")

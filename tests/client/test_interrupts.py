@@ -1,0 +1,29 @@
+"""Ctrl-C ends a command quietly at any moment."""
+
+import signal
+
+from click.testing import CliRunner
+from matplotlib.figure import Figure
+
+import lockstep
+from lockstep.cli import INTERRUPTED, main
+from tests.client.test_shared_cluster import running
+
+
+def test_ctrl_c_while_the_timeline_is_drawn(tmp_path, run_file, monkeypatch):
+    def draw_like_native_code(*_, **__):
+        try:
+            signal.raise_signal(signal.SIGINT)
+        except KeyboardInterrupt:
+            raise ValueError("Invalid affine transformation matrix") from None
+
+    monkeypatch.setattr(Figure, "savefig", draw_like_native_code)
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with running(tmp_path / "state", 2):
+            run = lockstep.connect().submit(run_file(3))
+            done = CliRunner().invoke(main, ["fetch", run.id, str(tmp_path / "out"), "--follow"])
+        assert done.exit_code == INTERRUPTED, done.exception
+        assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
+    finally:
+        signal.signal(signal.SIGINT, before)
