@@ -142,6 +142,21 @@ def test_the_next_job_fetches_a_last_snapshot_that_did_not_arrive(site):
     assert batch.checkpointed()[0] == 11 and "has all 12 steps" in run_chain(batch).stdout
 
 
+def test_a_job_that_finds_no_copies_and_fails_leaves_the_last_snapshot_due(site):
+    batch = Batch(site)
+    assert run_chain(batch, fails_at=11).returncode == 1
+    (snapshots := batch.out / "snapshots").touch()
+    assert run_chain(batch).returncode == 1 and len(batch.lines()) == 12
+    snapshots.unlink()
+    shutil.rmtree(batch.data)
+    (site / "n1-dies").touch()
+    assert run_chain(batch).returncode == 1
+    for each in site.glob("n1-*"):
+        each.unlink()
+    done = run_chain(batch)
+    assert done.returncode == 0 and (snapshots / "step-000011.snapshot").exists(), done.stdout
+
+
 def show_idle_hosts(site, *names):
     states = "".join(f"{name} idle\\n" for name in names)
     (site / "bin/sinfo").write_text(

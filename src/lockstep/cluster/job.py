@@ -117,7 +117,10 @@ class Job:
         if unfinished and folder.last_step(self.out) > self.checkpoints.last_step:
             starts.note_old_release(jobs, unfinished, only_if_killed=has_lines)
         earlier = starts.of_run(jobs, unfinished)
-        if has_lines and not (earlier and earlier.note.holders):
+        lacks_last = self._lacks_last_snapshot(packed)
+        # Once a run has ended well, a snapshot that is missing is one that its user has deleted.
+        is_open = earlier and (earlier.note.holders or (earlier.note.owes_snapshot and lacks_last))
+        if has_lines and not is_open:
             self.say(f"{self.out} has {self._whole(packed)}.")
             return False
         state = starts.State.make(path)
@@ -126,16 +129,15 @@ class Job:
         earlier = starts.of_run(jobs, unfinished)  # Its folder may have had this start's name.
         hosts = self.describe(starts.left_data(jobs, unfinished))
         if earlier:
+            earlier.change(owes_snapshot=has_lines and lacks_last)
             earlier.hold(set(earlier.note.holders) - (hosts.searched - hosts.holders.keys()))
         elsewhere = self._elsewhere(earlier, hosts)
         if elsewhere and elsewhere.may_have_gone_on and not has_lines and elsewhere.ask_slurm():
             return False
         if hosts.holders and (has_lines or not (elsewhere and elsewhere.may_have_gone_on_unseen)):
             hosts = self._take_over(unfinished, packed, hosts, path / starts.TAKEOVER, earlier)
-        last = snapshots.path_of(self.out, continuing.steps_of(self.out, packed) - 1)
-        lacks_last = packed.spec().keep_last and not last.exists()
         lacks_results = earlier and earlier.note.holders and folder.read_gaps(self.out)
-        if not self._has_all_lines(packed) or lacks_last or lacks_results:
+        if not self._has_all_lines(packed) or self._lacks_last_snapshot(packed) or lacks_results:
             unsearched = set(earlier.note.holders) - hosts.searched if earlier else set()
             if (elsewhere := self._elsewhere(earlier, hosts)) and elsewhere.ask_slurm():
                 return False
@@ -149,6 +151,8 @@ class Job:
             if record.phase is Phase.PAUSED:
                 return True
             require_finished(record)
+        elif earlier:
+            earlier.change(owes_snapshot=False)
         steps = self._whole(packed)
         self.say(
             f"{steps.capitalize()} {'is' if steps.startswith('step ') else 'are'} in {self.out}"
@@ -218,6 +222,10 @@ class Job:
             raise LockstepError(f"{self.out} belongs to `lockstep run`: choose another folder")
         continuing.require_same_run(self.out, before, packed, self.checkpoints.last_step >= 0)
         return written == continuing.steps_of(self.out, packed)
+
+    def _lacks_last_snapshot(self, packed: Packed) -> bool:
+        last = snapshots.path_of(self.out, continuing.steps_of(self.out, packed) - 1)
+        return packed.spec().keep_last and not last.exists()
 
     def _whole(self, packed: Packed) -> str:
         """What the folder of a finished run has. Raises if that is less than it should."""

@@ -32,6 +32,7 @@ class Note(Struct, frozen=True, kw_only=True):
     holders: tuple[str, ...] = ()  # They may have steps of the run that no checkpoint has.
     needs: str = ""  # What the job asked of each host, which those therefore have.
     asked_for: str = ""  # The job for which Slurm was asked for those hosts.
+    owes_snapshot: bool = False  # The folder had every line, but not the run's last snapshot.
 
 
 class Seen(Struct, frozen=True, kw_only=True):

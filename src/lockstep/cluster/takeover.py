@@ -26,6 +26,7 @@ from lockstep.protocol.client import RunStatus
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import Phase, RunRecord
 from lockstep.protocol.result import Result
+from lockstep.words import few
 
 _OUT_OF_DATE = "the copies are out of date"
 
@@ -61,12 +62,14 @@ def bring_to_rest(
     If holders are absent, disks that are behind what was `seen` must not begin a second history.
     """
     gone, check = _absence_check(hosts), escort.progress_check()
-    cluster, given_up, resumed = Cluster(Leader(operator)), set[str](), False
+    cluster, given_up, resumed = Cluster(Leader(operator)), set[str](), set[bool]()
     run, last = _find(cluster, id), folder.last_step(out)
     while True:
         record = (status := run.status()).record
         if seen and (seen.attempt > record.attempt or last > record.last_credited):
             raise Lacking(_OUT_OF_DATE)
+        if seen and last > record.published and hosts.isdisjoint(record.archives):
+            raise Lacking(f"only {few(list(record.archives))} can have result {last}")
         on_record(record)
         present = {node.member.name for node in cluster.status().nodes if node.state != "silent"}
         for name in sorted(gone({*record.plan.member, *record.plan.away} - present - given_up)):
@@ -74,10 +77,13 @@ def bring_to_rest(
             given_up.add(name)
         is_outdated = record.phase is Phase.RUNNING and not _has_program(record, packed, out)
         # Also without a mistake in the program: an earlier takeover may have had other hosts.
-        has_failed = record.phase is Phase.FAILED and not _is_forked(record)
-        if (is_outdated or has_failed) and not resumed and packed.manifest.steps > record.reach:
+        # With all holders here, a lost result costs less than the steps since the checkpoint.
+        is_forked = _is_forked(record)
+        has_failed = record.phase is Phase.FAILED and not (record.rivals or (is_forked and seen))
+        may_resume = is_forked not in resumed and packed.manifest.steps > record.reach
+        if (is_outdated or has_failed) and may_resume:
             run.restart(packed, packed.spec())
-            resumed = True
+            resumed.add(is_forked)
         elif record.phase.active:
             run.pause(wait=False)  # Each time, as a node may since have brought a later record.
         elif record.phase.stopped:

@@ -1,0 +1,88 @@
+"""A batch job that gets every piece of the job before it, but neither keeper of its results."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from lockstep import connect
+from lockstep.cluster.supervisor import lockstep_command
+from lockstep.node.cpus import usable_cpus
+from tests.launch.batch import Batch
+from tests.launch.rig import lockstep, processes_in
+from tests.launch.test_batch_job import kill, pytestmark, site
+from tests.waiting import eventually
+
+__all__ = ["pytestmark", "site"]
+
+NOISY = """
+import os, time
+import lockstep
+
+@lockstep.task
+def draw(_):
+    return os.urandom(8)
+
+@lockstep.task
+def report(number, heads):
+    while os.path.exists(f"{site}/hold-{{number}}"):
+        time.sleep(0.05)
+    return [head.hex() for head in (*heads, os.urandom(8))]
+
+program = lockstep.Program(
+    start=lambda step: step.save("head", bytes(8)),
+    simulate=lambda step: step.save("head", draw(step.previous("head"))),
+    analyse=lambda step: step.publish("x", report(step.number, step.gather(step.snapshot("head")))),
+    partitions=1,
+    steps=14,
+)
+"""
+
+
+def is_vault(process):
+    return "lockstep.vault" in process.cmdline()
+
+
+@pytest.mark.skipif(len(usable_cpus()) < 3, reason="needs three cores")
+@pytest.mark.parametrize("is_behind", [False, True])
+def test_it_leaves_the_copies_fit_for_a_job_that_gets_all_hosts(site, monkeypatch, is_behind):
+    batch, srun = Batch(site), site / "bin/srun"
+    (program := site / "noisy.py").write_text(NOISY.format(site=site))
+    command = ["cluster", "job", program, batch.out, "--data", batch.data, "--stand-in"]
+    for step in (5, 6):
+        (site / f"hold-{step}").touch()
+    usual, cores = srun.read_text(), "SLURM_CPUS_ON_NODE=$([ $host = n3 ] && echo 3 || echo 0)"
+    srun.write_text(usual.replace("SLURMD_NODENAME=", f"{cores} SLURMD_NODENAME="))
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
+    with subprocess.Popen([*lockstep_command(), *command]) as process:
+        try:
+            eventually(lambda: len(batch.lines()) == 5 or process.poll() is not None, 240)
+            [run] = connect(next(site.glob("my out.jobs/*/access.pem"))).runs()
+            eventually(lambda: run.status().record.saved >= 7, 240)
+            assert run.status().record.archives == ("n1", "n2")
+            disk = next(batch.data.glob("*/n3/node"))
+            if is_behind:
+                for each in (vaults := [each for each in processes_in(site) if is_vault(each)]):
+                    each.suspend()
+                shutil.copytree(disk, site / "disk")
+                for each in vaults:
+                    each.resume()
+                (site / "hold-5").unlink()
+                eventually(lambda: len(batch.lines()) == 6, 240)
+        finally:
+            kill(processes_in(site))
+    if is_behind:  # Its disk has not heard of the last result.
+        shutil.rmtree(disk)
+        (site / "disk").rename(disk)
+    for hold in site.glob("hold-*"):
+        hold.unlink()
+    srun.write_text(usual)
+    before = batch.lines()
+
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4")
+    refused = lockstep(*command, check=False)
+    assert "takes over" in refused.stdout and "sbatch --nodelist=" in refused.stderr
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
+    done = lockstep(*command)
+    assert batch.lines()[: len(before)] == before and len(batch.lines()) == 14, done.stdout
+    assert not (batch.out / "superseded").exists()
