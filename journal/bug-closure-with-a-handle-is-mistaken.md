@@ -6,6 +6,7 @@
 - **Fix.** A value that cannot be pickled counts by its type and name, and a path by its place in the bundle. The digests are taken once, as the program has loaded.
   A call also says under which keys the program keeps the task, and which plain values its factory had. If digest and keys name different tasks, the call is refused.
   It costs each load one pass over what such tasks hold, and over the containers in their modules. The first fix had only the digests, and left tasks that differ inside a pointer.
-- **Open.** Workers that load for themselves still go by the order if nothing else differs: the tasks are in a list, and hold and were made from handles alone.
+- **Second fix.** A program that picks from a list in a varying order mostly keeps a list or dict of names beside it. A call carries its task's entry in each such variable, and is refused if it would go by the order while another load has those names in another order.
+- **Open.** Workers that load for themselves still go by the order if nothing else differs: the tasks are in a list, hold and were made from handles alone, and no variable has their names.
   A refusal would stop every such program, although nearly all make them in a fixed order.
 - **Test.** `tests/model/test_numbered_tasks.py`. Its last test shows what is open.

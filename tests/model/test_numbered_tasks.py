@@ -147,7 +147,15 @@ def test_what_many_tasks_hold_is_walked_once(monkeypatch):
     assert [builder.open_call(each, [], 0) for each in calls] == tasks and len(walks) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only their order tells them apart")
-def test_a_worker_that_loads_for_itself_runs_no_other_closure_from_a_list(tmp_path):
+@pytest.mark.parametrize(("order", "expected"), [("523", "refused"), ("235", 20), ("253", 20)])
+def test_a_worker_that_loads_for_itself_runs_no_other_closure_from_a_list(
+    tmp_path, order, expected
+):
     kept = GIVEN_A_BOX.format("range(3)", "ORDER.index(n)")
+    assert answer(tmp_path, kept, "a", order) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only their order tells them apart")
+def test_nor_does_it_if_no_list_has_their_names(tmp_path):
+    kept = GIVEN_A_BOX.format("range(3)", "sys.argv[1].index(n)") + "\ndel ORDER"
     assert answer(tmp_path, kept, "a", "523") in (20, "refused")

@@ -118,9 +118,9 @@ def test_a_node_refuses_a_program_that_has_read_a_variable_which_it_lacks(tmp_pa
     assert "hunter" not in (tmp_path / "node/manifest.json").read_text()
     with pytest.raises(AssertionError, match=r"reads RATE.*TEMP from the environment"):
         on_a_node(tmp_path / "node")
-    for name, value in {"RATE": "hunter", "TEMP": "300", "SCRATCH": "b", "HEAT": "3"}.items():
+    for name, value in {"RATE": "hunter", "TEMP": "300", "SCRATCH": "b", "HEAT": "on"}.items():
         monkeypatch.setenv(name, value)
-    assert on_a_node(tmp_path / "node")["found"] == ["hunter", "3", "b"]
+    assert on_a_node(tmp_path / "node")["found"] == ["hunter", "on", "b"]
 
 
 def test_so_it_does_if_only_the_node_has_the_variable(tmp_path, monkeypatch):
@@ -141,16 +141,39 @@ def test_so_it_does_if_only_the_node_has_the_variable(tmp_path, monkeypatch):
         on_a_node(tmp_path / "node")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it seems to ask where it is")
-def test_so_it_does_if_the_default_comes_after_the_lookup(tmp_path, monkeypatch):
-    (path := tmp_path / "main.py").write_text(
-        "import os, lockstep\nHEAT = os.getenv('HEAT') or 300\n"
+def asking(folder, lookups):
+    (path := folder / "main.py").write_text(
+        f"import os, lockstep\n{lookups}\n"
         "program = lockstep.Program(simulate=id, analyse=id, partitions=1, steps=1)\n"
     )
-    unpack(path, tmp_path / "node")
-    monkeypatch.setenv("HEAT", "900")
-    with pytest.raises(AssertionError, match="reads HEAT from the environment"):
-        on_a_node(tmp_path / "node")
+    unpack(path, folder / "node")
+    return folder / "node"
+
+
+def test_so_it_does_if_the_default_comes_after_the_lookup(tmp_path, monkeypatch):
+    node = asking(
+        tmp_path,
+        "MODE = os.getenv('MODE') or 'nve'\n"
+        "HEAT = float(os.environ['HEAT']) if 'HEAT' in os.environ else 300\n"
+        "rate = os.environ.get('RATE'); RATE = 1 if rate is None else float(rate)\n"
+        "GPU, SITE = os.getenv('MY_GPU') or 0, os.getenv('SITE')\n"
+        "if os.getenv('BATCH') or os.getenv('QUIET'): print = id",
+    )
+    for name, value in {"MY_GPU": "3", "SITE": "west", "BATCH": "1", "MODE": ""}.items():
+        monkeypatch.setenv(name, value)
+    assert on_a_node(node) == {"step": 0}
+    for name, value in {"HEAT": "900", "MODE": "nvt", "RATE": "1e-3"}.items():
+        monkeypatch.setenv(name, value)
+    with pytest.raises(AssertionError, match="reads HEAT, MODE, RATE from the environment"):
+        on_a_node(node)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it seems to ask where it is")
+def test_so_it_does_if_a_word_is_tested_for_before_its_default(tmp_path, monkeypatch):
+    node = asking(tmp_path, "mode = os.getenv('MODE'); MODE = 'nve' if mode is None else mode")
+    monkeypatch.setenv("MODE", "nvt")
+    with pytest.raises(AssertionError, match="reads MODE from the environment"):
+        on_a_node(node)
 
 
 def test_so_it_does_if_a_module_of_a_program_object_has_read_it(tmp_path):

@@ -44,6 +44,11 @@ class _Marks:
     digests: list[bytes | None]
     places: dict[int, Place] = field(default_factory=dict)
     numbers: dict[Mark, set[int]] = field(default_factory=dict)
+    # The lists that may name them, by a hash of their contents in any order.
+    rosters: dict[int, list[int]] = field(default_factory=dict)
+
+    def names_of(self, number: int) -> dict[int, int]:
+        return {contents: names[number] for contents, names in self.rosters.items()}
 
 
 @contextmanager
@@ -98,7 +103,7 @@ def reduce(key: Key) -> tuple[Any, ...]:
         return _only, (line,)
     marks = _marks()[line]
     found_by = marks.digests[number], marks.places.get(number), _origins[line][number]
-    return _find, (key, *found_by, _node())
+    return _find, (key, *found_by, marks.names_of(number), _node())
 
 
 def _only(line: Line) -> Any:
@@ -106,7 +111,14 @@ def _only(line: Line) -> Any:
     return task
 
 
-def _find(key: Key, digest: bytes | None, place: Place | None, origin: int, node: str) -> Any:
+def _find(
+    key: Key,
+    digest: bytes | None,
+    place: Place | None,
+    origin: int,
+    names: dict[int, int],
+    node: str,
+) -> Any:
     line, number = key
     marks = _marks()[line]
     alike, there = marks.numbers.get(digest), marks.numbers.get(place)
@@ -114,9 +126,15 @@ def _find(key: Key, digest: bytes | None, place: Place | None, origin: int, node
     left = alike & named if alike and named else alike or named or set(range(len(_made[line])))
     is_known = (alike or named) and len(left) == 1
     if not is_known and node == _node():  # These may tell only an order, which is a node's own.
-        for hint in marks.numbers.get(origin), there, {number}:
+        left = left & marks.numbers.get(origin, set()) or left
+        is_by_order = len(left) > 1
+        for hint in there, {number}:
             left = left & (hint or set()) or left
         is_known = len(left) == 1
+        if is_by_order and left == {number}:  # A list of their names may show that it varies.
+            is_known = all(
+                names.get(at, name) == name for at, name in marks.names_of(number).items()
+            )
     if not is_known:  # A shipped task that fails goes back to its own node.
         raise ProgramError(
             f"no task {line[0]} here is known to be the one that was called, since each load of "
@@ -143,6 +161,9 @@ def _marks() -> dict[Line, _Marks]:
             marks.numbers.setdefault(_origins[line][number], set()).add(number)
             if digest:
                 marks.numbers.setdefault(digest, set()).add(number)
+        for roster in places.rosters(modules, len(tasks)):
+            hashes = [*map(hash, roster)]
+            marks.rosters.setdefault(hash(frozenset(hashes)), hashes)
         for variable in variables:
             kept = {place: numbers[task] for place, task in variable.items() if task in numbers}
             # A variable with only some of them may be what a loop has left behind.

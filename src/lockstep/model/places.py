@@ -1,9 +1,9 @@
 """Where a program keeps its tasks: the variable, and the keys, attributes and indices below it."""
 
 import contextlib
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from enum import Enum
-from pathlib import PurePath
+from pathlib import PosixPath, PurePath
 from types import ModuleType
 from typing import Any
 
@@ -36,6 +36,15 @@ def find(modules: Iterable[ModuleType], wanted: Collection[int]) -> list[dict[Pl
         for name, value in sorted(vars(module).items())
         if not name.startswith("__")
     ]
+
+
+def rosters(modules: Iterable[ModuleType], length: int) -> Iterator[list[Any]]:
+    """The variables that hold so many names or numbers, in order. Of a dict, its keys."""
+    for module in modules:
+        for _, value in sorted(vars(module).items()):
+            names = [*value] if type(value) in (list, tuple, dict) and len(value) == length else []
+            if names and all(type(each) in (str, int, float, PosixPath) for each in names):
+                yield names
 
 
 def is_named(place: Place) -> bool:

@@ -1,12 +1,15 @@
 """Environment variables do not travel. A node must agree on those that a program has read."""
 
+import dis
 import hashlib
+import itertools
 import os
 import re
 import sys
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 from lockstep.errors import ProgramError
@@ -19,6 +22,10 @@ _OF_A_MACHINE = re.compile(
     r"|(G?OMP|KMP|OPENBLAS|LC|LD|LOCKSTEP|SLURM|SSH|XDG)_.*"
 )
 _OF_A_FOLDER = re.compile(r"TE?MP|WORK|LAMMPS_POTENTIALS|.*(DIR|HOME|PATH|ROOT|SCRATCH)")
+_OF_A_PLACE = re.compile(r"HOST|NODE|RANK|[CG]PU|CORE|THREAD|DEVICE|JOB|PORT|MEM")
+_NUMBER = re.compile(r"(?![01]$)[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?")  # 0 and 1 are flags.
+_NO_NUMBER = "\0"  # It stands for every other value. No variable can have it.
+_OR = ("JUMP_IF_TRUE_OR_POP", "COPY POP_JUMP_IF_TRUE", "COPY TO_BOOL POP_JUMP_IF_TRUE")
 _PASSING_ON = ("os", "collections.abc", __name__)
 
 Reads = dict[str, set[str | None]]
@@ -29,10 +36,12 @@ Reads = dict[str, set[str | None]]
 def noting_reads(copy_in: str = "") -> Iterator[Reads]:
     """Gives those that the user's own code looks up by name meanwhile, and has not set itself.
 
-    One that is unset counts if the code has a default for it. Without one, it asks where it runs.
+    One that is unset counts if the code has a default for it. Without one, it may ask where it
+    runs, so a node may have any value but a number.
     `copy_in` is what the paths of the user's files begin with, if a copy of them runs.
     """
     read: Reads = {}
+    asked: Reads = {}
     defaulted: set[str] = set()
     given, assigned, is_own = dict(os.environ), set[str](), Imports().is_own
     plain: Any = type(os.environ)
@@ -72,9 +81,13 @@ def noting_reads(copy_in: str = "") -> Iterator[Reads]:
                 frame = frame.f_back
             is_ours = frame.f_globals.get("__name__", "").partition(".")[0] == "lockstep"
             file = frame.f_globals.get("__file__")
-            counts = (name in given or name in defaulted) and name not in assigned
-            if counts and file and not (is_copy or is_ours) and is_own(Path(file)):
-                read.setdefault(name, {given.get(name)})
+            if file and not (is_copy or is_ours or name in assigned) and is_own(Path(file)):
+                if name in given or name in defaulted:
+                    read.setdefault(name, {given.get(name)})
+                elif not _OF_A_PLACE.search(name) and _is_before_or(frame):
+                    asked[name] = {None, ""}
+                elif not _OF_A_PLACE.search(name):
+                    asked.setdefault(name, {None, _NO_NUMBER})
             return super().__getitem__(name)
 
     os.environ.__class__ = Noting
@@ -82,6 +95,14 @@ def noting_reads(copy_in: str = "") -> Iterator[Reads]:
         yield read
     finally:
         os.environ.__class__ = plain
+        read.update({name: asked[name] for name in asked.keys() - read.keys() - assigned})
+
+
+def _is_before_or(frame: FrameType) -> bool:
+    """Whether the call under way is the left side of an `or` that gives a value."""
+    later = (each for each in dis.get_instructions(frame.f_code) if each.offset > frame.f_lasti)
+    names = (each.opname for each in later if each.opname != "EXTENDED_ARG")
+    return " ".join(itertools.islice(names, 3)).startswith(_OR)
 
 
 def digests(read: Reads, salt: str) -> dict[str, str]:
@@ -97,7 +118,9 @@ def require_same(submitted: Mapping[str, str], salt: str, before: Mapping[str, s
     """Once the program has loaded, which may have set or removed some of those from `before`."""
 
     def agrees(name: str, value: str | None) -> bool:
-        return _digest(name, None if _is_folder(name, value) else value, salt) in submitted[name]
+        kinds = [None if _is_folder(name, value) else value]
+        kinds += [_NO_NUMBER] if value is not None and not _NUMBER.fullmatch(value) else []
+        return any(_digest(name, each, salt) in submitted[name] for each in kinds)
 
     environments = before, os.environ
     if other := [n for n in submitted if not any(agrees(n, each.get(n)) for each in environments)]:
