@@ -313,18 +313,32 @@ def test_the_log_has_the_warnings_of_a_run(script, count, tmp_path):
     assert found == expected and len(found) == count
 
 
-@pytest.mark.xfail(strict=True, reason="md does not tell of such densities.")
-def test_the_log_has_a_warning_that_only_later_timesteps_cause(tmp_path):
+@pytest.mark.parametrize(
+    "potential",
+    [
+        "pair_coeff * * short.eam",
+        "pair_style hybrid/overlay eam zbl 1 2; pair_coeff * * eam short.eam; "
+        "pair_coeff * * zbl 29 29",
+        "pair_style hybrid/overlay eam soft 2; pair_coeff * * eam short.eam; "
+        "pair_coeff * * soft 1; "
+        "compute s all stress/atom NULL; dump d all custom 20 a.dump id c_s[1]",
+    ],
+    ids=["alone", "vectorised", "beside another style, with stresses"],
+)
+def test_the_log_has_a_warning_that_only_later_timesteps_cause(potential, tmp_path):
     *head, table = (library.potentials_folder() / "Cu_u3.eam").read_text().split("\n", 3)
     head[2], values = head[2].replace("500", "90", 1), table.split()
     (tmp_path / "short.eam").write_text("\n".join([*head, *values[:90], *values[500:], ""]))
-    script = f"{NVE}; pair_coeff * * short.eam; fix 2 all deform 1 x scale 0.9 y scale 0.9; run 20"
+    script = f"{NVE}; {potential}; fix 2 all deform 1 x scale 0.9 y scale 0.9; run 20; unfix 2"
+    script += "; run 7; fix 2 all deform 1 x scale 1.2 y scale 1.2; run 20; unfix 2; run 3"
     program = comparing.load(tmp_path, script)
     assert "runs across nodes" in program.description
-    theirs = comparing.differential.unbroken(tmp_path / "in.test").files["log.lammps"]
-    ours = comparing.differential.joined([*lockstep.run_inline(program)]).files["log.lammps"]
-    [warning] = re.findall(rb"WARNING: A per-atom density.*", theirs)
-    assert warning in ours
+    theirs = comparing.differential.unbroken(tmp_path / "in.test")
+    ours = comparing.differential.joined([*lockstep.run_inline(program)])
+    places = rb"(WARNING: A per-atom density.*)\n\s*(\S+)"
+    expected, found = (re.findall(places, each.files["log.lammps"]) for each in (theirs, ours))
+    assert found == expected and len(found) == 3
+    assert comparing.differences(tmp_path, program) == []
 
 
 def test_image_flags_that_are_set_after_a_run_are_those_of_lammps(tmp_path):

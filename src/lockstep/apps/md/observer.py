@@ -17,6 +17,8 @@ class Observer(ABC):
     """Whether the run also has the usual frames and measurements."""
     arrays: Collection[str] = ()
     """The values for each atom that it can save for the analysis."""
+    counts_dense = False
+    """Whether its pieces have the block `dense`."""
 
     @abstractmethod
     def needs_virials(self, arrays: Collection[str]) -> bool:

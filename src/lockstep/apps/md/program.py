@@ -95,6 +95,7 @@ def assemble(
     needs_virials = observer and observer.needs_virials(analysis.needs.intersection(arrays))
     if needs_virials or snapshot.VIRIALS in analysis.needs:
         choice.potential.tally_stresses()
+    choice.potential.counts_dense = bool(observer and observer.counts_dense)
     stagings = _stagings(settings, system, source, choice.potential, schedule)
 
     def clock(stage: Stage, step: int) -> tuple[int, float]:

@@ -84,7 +84,8 @@ class SecondTry:
         """A cell's atoms and their totals, and 1 if they need a second try."""
         if any(each is None for each in messages):
             return None, None, 1.0
-        atoms, width = halo.arrivals(packed := halo.joined(messages)), self._potential.tally_width
+        atoms = halo.arrivals(packed := halo.joined(messages))
+        width = self._potential.tally_width + self._potential.counts_dense
         totals = halo.add_up(packed, width, halo.NO_PARTS, 0, atoms, *halo.NO_ROUTES)
         return atoms, totals, float(np.abs(totals[:, :FORCE]).max(initial=0) > self._force_max)
 

@@ -26,7 +26,7 @@ from lockstep.apps.md.domains import Division, Links
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrator import Integrator
 from lockstep.apps.md.kernel import Reals
-from lockstep.apps.md.layout import ANCHOR, ATOM, ENERGY, FORCE, ID, TALLY, VIRIAL
+from lockstep.apps.md.layout import ANCHOR, ATOM, ENERGY, FORCE, FULL_TALLY, ID, TALLY, VIRIAL
 from lockstep.apps.md.second_try import Outcome, SecondTry
 from lockstep.apps.md.timestep import State, Timestep
 
@@ -123,6 +123,7 @@ class Simulation:
             sums = self._total(step, [own])
         more = [name for name in (snapshot.GROUPS, snapshot.VARIABLES) if name in before]
         more += [snapshot.VIRIALS] * (self._potential.tally_width > TALLY)
+        more += [snapshot.DENSE] * self._potential.counts_dense
         collect = self._collect.options(outputs=len(_PIECE) + len(more))
         blocks = collect(last.atoms, last.totals, sums, timestep, last.shared, more)
         return piece | dict(zip((*_PIECE, *more), blocks, strict=True))
@@ -202,7 +203,8 @@ class Simulation:
             np.array([len(atoms), totals[:, ENERGY].sum(), kinetic, totals[:, VIRIAL].sum()]),
             *([atoms[:, layout.GROUPS].astype(np.int32)] if snapshot.GROUPS in more else []),
             *([shared] if snapshot.VARIABLES in more else []),
-            *([totals[:, TALLY:]] if snapshot.VIRIALS in more else []),
+            *([totals[:, TALLY:FULL_TALLY]] if snapshot.VIRIALS in more else []),
+            *([totals[:, -1].sum(keepdims=True)] if snapshot.DENSE in more else []),
         )
 
 

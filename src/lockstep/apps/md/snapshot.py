@@ -17,6 +17,7 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 | `box`        | float64 | (16,)  | A `box.Box`; absent if the run file has no use for it         |
 | `virial`     | float64 | (6,)   | Its sum over partitions is the `TENSOR`; absent as `box` is   |
 | `variables`  | float64 | (k,)   | Those of `couplings`; absent in a stage that needs none       |
+| `dense`      | float64 | (1,)   | How many atoms lie beyond an EAM table, if an observer asks   |
 | `starts`     | float64 | (m, 4) | Id and unwrapped position of the atoms that began here        |
 | `domains`    | float64 | (m, 7) | The next step's boxes (see `balance`); may be empty or absent |
 
@@ -52,6 +53,7 @@ GROUPS = "groups"
 BOX = "box"
 VIRIAL = "virial"
 VARIABLES = "variables"
+DENSE = "dense"
 
 TENSOR = {"xx": (0, 0), "yy": (1, 1), "zz": (2, 2), "xy": (0, 1), "xz": (0, 2), "yz": (1, 2)}
 

@@ -165,6 +165,9 @@ class Timestep:
         values = self._potential.forces(points, sums, tally=cells is not None)
         width = FORCE if cells is None else self._potential.tally_width
         parts = lists.by_atom(values, width, len(atoms))
+        if cells is not None and self._potential.counts_dense:
+            dense = lists.by_atom(self._potential.dense(points, sums), 1, len(atoms))
+            parts = np.hstack([parts, dense])
         virial = None
         if self._integrator.needs_virial or (self._reports and cells is not None):
             virial = exact_sums.virial(rows, values)

@@ -7,8 +7,8 @@ from msgspec import Struct, field
 
 from lockstep.apps.md.analysis import AnalysisSettings
 
-FORMAT = 3
-"""It only adds fields to formats 1 and 2."""
+FORMAT = 4
+"""It only adds to formats 1 to 3."""
 
 Formula = Any
 """A number, the name of one of md's values, or a list of an operator and its operands.
@@ -43,6 +43,13 @@ class Text(Struct, tag=True):
     file: str
     text: bytes
     continues: bool = True
+
+
+class Dense(Struct, tag=True):
+    """LAMMPS's warning of a density beyond an EAM table. A run writes it once, if there is one."""
+
+    file: str
+    text: bytes
 
 
 class Frame(Struct, tag=True):
@@ -110,7 +117,7 @@ class Reduction(Struct):
     formula: Formula
 
 
-Output = Text | Frame | Data | Average | Handover | Kept
+Output = Text | Dense | Frame | Data | Average | Handover | Kept
 
 
 class Periodic(Struct):

@@ -91,6 +91,8 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
             notes=[*translator.notes],
             paths=outputs.paths_in(inputs.names),
         )
+        if any(word.startswith("eam") for word in potential.style):
+            trial.warn_of_densities(instance, plan.runs)
     return plan, tried
 
 

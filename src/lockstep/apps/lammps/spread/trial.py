@@ -13,7 +13,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from lockstep.apps.lammps import atoms
+from lockstep.apps.lammps import atoms, interpreter
+from lockstep.apps.lammps.image import Instance
 from lockstep.apps.lammps.interpreter import Interpreter
 from lockstep.apps.lammps.script import unquoted, words_of
 from lockstep.apps.lammps.spread import fixes, start
@@ -21,6 +22,7 @@ from lockstep.apps.lammps.spread.checks import Probe, Shot, Tables, Watched, Wit
 from lockstep.apps.lammps.spread.plan import (
     Average,
     Data,
+    Dense,
     Handover,
     Kept,
     Obstacle,
@@ -38,6 +40,7 @@ _TIMESTEP_S, _ATOMS = 0.1, (400, 40_000)
 _PARTS_MAX = 24
 _WARM = {"lj": 0.1, "metal": 100}
 _REST, _DATA = "lockstep_rest", "lockstep.data"
+_SHORT_TABLE = "lockstep.eam"
 _ENERGY, _ROWS, _LOG = "lockstep_energy", "lockstep.rows.", "lockstep.log"
 _RANDOM = re.compile(r"\b(create|random|type/(fraction|ratio|subset))\b")
 _EVERY_DIGIT = "thermo_modify format none format float %.17g"
@@ -109,6 +112,35 @@ def perform(
             for command in _shortened(" ".join(entry)):
                 player.execute(words_of(command))
     return Trial(begun, outcomes, (x, y, z))
+
+
+def warn_of_densities(instance: Instance, runs: list[Run]) -> None:
+    """The trial is too short to meet them, so md looks at each thermo line. Ends the instance."""
+    interpreter.start(instance, {}, 1, has_omp=False)
+    Path(_SHORT_TABLE).write_text("short\n1 1 1 FCC\n5 0.01 5 0.5 2\n" + "1 1 1 1 1\n" * 3)
+    box = ["lattice sc 1", "region box block 0 2 0 2 0 2", "create_box 1 box", "create_atoms 1 box"]
+    eam = ["pair_style eam", f"pair_coeff 1 1 {_SHORT_TABLE}", "fix 1 all nve"]
+    instance.lammps.commands_list([*box, *eam, f"log {_LOG}", "run 0", "log none"])
+    found = _WARNING.findall(Path(_LOG).read_text(errors="replace"))
+    text = next((each.encode() for each in found if "rhomax" in each), b"")
+    for run in runs if text else ():
+        if run.heading is None:
+            continue
+        heading, row = run.periodic[run.heading : run.heading + 2]
+        assert isinstance(heading.output, Text)
+        file, (head, mark, titles) = (
+            heading.output.file,
+            heading.output.text.partition(_TABLE.encode()),
+        )
+        if run is runs[0] and b"rhomax" in head:
+            continue
+        # Later runs of the trial begin with other atoms than the true ones.
+        head = b"".join(each for each in head.splitlines(True) if b"rhomax" not in each)
+        run.periodic[run.heading : run.heading + 1] = [
+            Periodic(0, True, Text(file, head)),
+            msgspec.structs.replace(row, output=Dense(file, text)),
+            Periodic(0, True, Text(file, mark + titles)),
+        ]
 
 
 def _shortened(command: str) -> list[str]:

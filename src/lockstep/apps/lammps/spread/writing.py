@@ -7,6 +7,8 @@ import re
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
+import numpy as np
+
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import image, outputs
@@ -26,6 +28,7 @@ from lockstep.apps.lammps.spread.per_atom import Constants
 from lockstep.apps.lammps.spread.plan import (
     Average,
     Data,
+    Dense,
     Frame,
     Handover,
     Kept,
@@ -44,7 +47,7 @@ from lockstep.apps.md.stages import Stage
 WRITTEN = "written by the set-up"
 """A block of partition 0, in the initial state and in step 0."""
 
-_ENDS, _AVERAGES = "ends of runs", "averages"
+_ENDS, _AVERAGES, _WARNED = "ends of runs", "averages", "last run that warned"
 _CHANGED = "atoms from LAMMPS"
 _PAUSES_MAX = 100
 _FOLLOWED_BYTES_MAX = 2 << 30
@@ -67,10 +70,11 @@ class Writer(Observer):
         self.late: list[Section] = []
         """Data files that are too large for the last step. Each section gets a further one."""
         self._compose, self._values = (
-            lockstep.task(outputs=3)(self.compose),
+            lockstep.task(outputs=4)(self.compose),
             lockstep.task(self.values),
         )
         self.arrays = {name for run in plan.runs for name in run.per_atom}
+        self.counts_dense = any(isinstance(e, Dense) for run in plan.runs for e in run.outputs)
         self._used: list[str] = []
         self._find_room()
         self._files = {}
@@ -163,6 +167,8 @@ class Writer(Observer):
         values = self._values(number, timestep, of_md, system.origin, system.lengths)
         if run.stray is not None and "f" in system.boundary:
             values = _unless_lost(values, piece[snapshot.BOX], system, run.line, run.stray)
+        if self.counts_dense:
+            values = _with_dense(values, step.reduce(np.add, piece[snapshot.DENSE]))
         if not run.reductions:
             return values
         given = _constants(system, stage.groups)
@@ -231,11 +237,11 @@ class Writer(Observer):
                 held = self._held_at(step, system, counted, piece)
             entries.append((now, [*self._declare_files(step, due, piece, now, given, held)]))
         written: Any = step.snapshot(WRITTEN) if WRITTEN in step.names else []
-        carried = (step.carried(_ENDS), step.carried(_AVERAGES))
-        result, ends, sums = self._compose(number, written, entries, *carried)
+        names = (_ENDS, _AVERAGES, _WARNED)
+        result, *carried = self._compose(number, written, entries, *map(step.carried, names))
         step.publish_all(result)
-        step.carry(_ENDS, ends)
-        step.carry(_AVERAGES, sums)
+        for name, block in zip(names, carried, strict=True):
+            step.carry(name, block)
 
     def _held_at(
         self, step: lockstep.AnalysisStep, system: System, counted: int, piece: Any
@@ -260,7 +266,7 @@ class Writer(Observer):
             return [dict(zip(names, each, strict=True)) for each in parts]
 
         for output in due:
-            if isinstance(output, Text | Average | Kept):
+            if isinstance(output, Text | Dense | Average | Kept):
                 yield output
             elif isinstance(output, Handover):
                 pieces = step.gather({name: piece[name] for name in self._blocks_for(output)})
@@ -300,10 +306,11 @@ class Writer(Observer):
         self,
         number: int,
         written: list[Piece],
-        entries: list[tuple[Values, list[Piece | list[Piece] | Text | Average | Kept]]],
+        entries: list[tuple[Values, list[Piece | list[Piece] | Text | Dense | Average | Kept]]],
         ends: dict[int, Values] | None,
         sums: averages.Sums | None,
-    ) -> tuple[dict[str, Any], dict[int, Values], averages.Sums]:
+        warned: int | None,
+    ) -> tuple[dict[str, Any], dict[int, Values], averages.Sums, int | None]:
         run, pieces, known, sums = self._plan.runs[number], [*written], {**(ends or {})}, sums or {}
 
         for values, due in entries:
@@ -321,12 +328,15 @@ class Writer(Observer):
                 elif isinstance(each, Text):
                     text = self._filled(each.text, last, known)
                     pieces.append(Piece(each.file, text, each.continues))
+                elif isinstance(each, Dense):
+                    if values[snapshot.DENSE] and warned != number:
+                        pieces, warned = [*pieces, Piece(each.file, each.text, True)], number
                 elif each:
                     pieces += each if isinstance(each, list) else [each]
         columns = {name: formulas.evaluate(each, last, known) for name, each in run.columns.items()}
         files, _ = outputs.take(pieces, lockstep.RESULT_BYTES_MAX, self._plan.paths)
         clock = {name: last[name] for name in ("timestep", "time", "atoms")}
-        return clock | columns | files, known, sums
+        return clock | columns | files, known, sums, warned
 
     def _place(self, step: int) -> tuple[int, Run, int, int]:
         """Its run, and the timesteps between which it lies. A further step lies at the end."""
@@ -408,6 +418,11 @@ def _unless_lost(values: Values, block: Any, system: System, line: str, stray: f
                 f"`f` face along {'xyz'[at]}. LAMMPS stops there too, with `Lost atoms`"
             )
     return values
+
+
+@lockstep.task
+def _with_dense(values: Values, count: Any) -> Values:
+    return {**values, snapshot.DENSE: int(count[0])}
 
 
 @lockstep.task

@@ -48,6 +48,8 @@ class Potential(ABC):
     ghost_work = 0.0
     """The work that it repeats at a border, as the thickness of a layer of atoms, in cutoffs."""
     tally_width = TALLY
+    counts_dense = False
+    """Whether a tally has `dense` as one more column."""
 
     @abstractmethod
     def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
@@ -59,6 +61,10 @@ class Potential(ABC):
     def partial_sums(self, points: Points, sums: Reals) -> Reals:
         """A row for each point."""
         raise NotImplementedError
+
+    def dense(self, points: Points, sums: Reals) -> Reals:
+        """A column with 1 for each owned point whose density lies beyond an EAM table."""
+        return np.zeros((len(points.rows), 1))
 
     def tally_stresses(self) -> None:
         """From now on, tallies share out the virial tensor as LAMMPS's `stress/atom` does."""

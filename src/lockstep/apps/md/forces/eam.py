@@ -66,6 +66,11 @@ class EmbeddedAtom(pairwise.Pairwise):
             out[points.owned, ENERGY] += energies[points.owned] + rounder - rounder
         return out
 
+    def dense(self, points: Points, sums: Reals) -> Reals:
+        out = super().dense(points, sums)
+        out[points.owned] = sums[points.sources[points.owned]] > self._tables.rho_max
+        return out
+
 
 @Kernel
 def _densities(

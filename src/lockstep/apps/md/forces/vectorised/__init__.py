@@ -5,7 +5,7 @@ against which each run checks these kernels. See journal/md-vectorised-styles.md
 """
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -14,7 +14,7 @@ from lockstep.apps.md.forces import Cost, Forces, ManyBody, Points, pairwise
 from lockstep.apps.md.forces.atoms import Atoms, Sample
 from lockstep.apps.md.forces.pair_style.engine import PairStyle, Part
 from lockstep.apps.md.forces.vectorised import clusters, lanes
-from lockstep.apps.md.forces.vectorised.adp import AngularDependent
+from lockstep.apps.md.forces.vectorised.adp import EXCESS, AngularDependent
 from lockstep.apps.md.forces.vectorised.meam import Meam
 from lockstep.apps.md.forces.vectorised.snap import Snap
 from lockstep.apps.md.forces.vectorised.stillinger_weber import StillingerWeber
@@ -55,12 +55,12 @@ class Vectorised(ManyBody):
 
     def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
         if self._is_all and not (tally and self.tally_width > TALLY):
-            return self._own(points.rows, points.firsts, points.others, tally)
+            return self._own(points.rows, points.firsts, points.others, tally, self.terms)
         return super().forces(points, sums, tally)
 
     def forces_on(self, atoms: Atoms) -> Forces:
         assert atoms.listed is not None
-        own = self._own(*atoms.listed, False)[:-1]
+        own = self._own(*atoms.listed, False, self.terms)[:-1]
         energies, forces, virials = own[:, ENERGY], own[:, :FORCE], None
         if not self._is_all:
             rest = self._style.forces_on(atoms, self._left_out)
@@ -68,6 +68,11 @@ class Vectorised(ManyBody):
         if atoms.tally and self.tally_width > TALLY:
             virials = self._style.forces_on(atoms).virials
         return Forces(energies, forces, None, virials)
+
+    def dense(self, points: Points, sums: Reals) -> Reals:
+        names = [name for name in self.terms if name.startswith("eam")]
+        out = self._own(points.rows, points.firsts, points.others, True, names)
+        return (out[:, [EXCESS]] > 0).astype(float)
 
     def whole(self, sample: Sample) -> Forces:
         return self._style.whole(sample)
@@ -84,9 +89,12 @@ class Vectorised(ManyBody):
         self._rounder = pairwise.rounder(pairwise.exact_up_to(force_max, 1.0)) * self._is_all
         return is_possible and self.tally_width == TALLY  # Stresses come from LAMMPS's code.
 
-    def _own(self, rows: Reals, firsts: Indices, others: Indices, tally: bool) -> Reals:
+    def _own(
+        self, rows: Reals, firsts: Indices, others: Indices, tally: bool, names: Iterable[str]
+    ) -> Reals:
         out = np.zeros((len(rows), 8 if tally else 4))
-        for name, terms in self.terms.items():
+        for name in names:
+            terms = self.terms[name]
             heads, table = lanes.batches(rows, firsts, others, self._limits[name])
             terms.kernel(rows, heads, table, *terms.tables, out, self._rounder)
         return out

@@ -7,13 +7,17 @@ computed where the atom is owned, so unlike `forces.eam` this needs no exchange 
 import numpy as np
 
 from lockstep.apps.md import simd
-from lockstep.apps.md.forces import Cost, splines
+from lockstep.apps.md.forces import Cost, pairwise, splines
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, UNIT, R, dot, get, put
 from lockstep.apps.md.inputs import eam_files
 from lockstep.apps.md.inputs.text import reading
 from lockstep.apps.md.kernel import In2, In4, IndicesIn, Kernel, Out2, Reals
+from lockstep.apps.md.layout import TALLY, VIRIAL
+
+EXCESS = TALLY
+"""A spare column of a tally: by how much an atom's density exceeds the table."""
 
 _DENSITY, _PAIR, _DIPOLE, _QUADRUPOLE = range(0, 16, 4)
 # What is kept for each neighbour. A function's slope with the distance follows its value.
@@ -86,7 +90,13 @@ def _add(
         rows, t = splines.locate(embedding, rho * per_drho, 0.0, simd.doubles(kind))
         value, slope = splines.value(embedding, 0, rows, t)
         slope = slope * per_drho
-        own = own + value + slope * simd.maximum(rho - rho_max, 0.0) + 0.5 * squares
+        excess = simd.maximum(rho - rho_max, 0.0)
+        own = own + value + slope * excess + 0.5 * squares
+        if pairwise.is_tallying(out):
+            first, far = heads[batch] * lanes.WIDTH, len(out) - 1
+            simd.add_to_rows(
+                out, VIRIAL, out.shape[1], table, first, far, 0, zero, excess, zero, zero
+            )
         for j in range(0, end, _KEPT):
             unit = lanes.get_three(kept, j + UNIT)
             push = get(kept, j + _PUSH) - slope * get(kept, j + _RISE)
