@@ -322,8 +322,12 @@ def test_the_log_has_the_warnings_of_a_run(script, count, tmp_path):
         "pair_style hybrid/overlay eam soft 2; pair_coeff * * eam short.eam; "
         "pair_coeff * * soft 1; "
         "compute s all stress/atom NULL; dump d all custom 20 a.dump id c_s[1]",
+        pytest.param(
+            "pair_style hybrid/scaled 1.0 eam; pair_coeff * * eam short.eam",
+            marks=pytest.mark.xfail(strict=True, reason="LAMMPS's code keeps its densities."),
+        ),
     ],
-    ids=["alone", "vectorised", "beside another style, with stresses"],
+    ids=["alone", "vectorised", "beside another style, with stresses", "scaled"],
 )
 def test_the_log_has_a_warning_that_only_later_timesteps_cause(potential, tmp_path):
     *head, table = (library.potentials_folder() / "Cu_u3.eam").read_text().split("\n", 3)
