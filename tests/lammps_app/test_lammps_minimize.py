@@ -12,6 +12,7 @@ pytest.importorskip("lammps")
 
 SHAKEN = f"{LIQUID}; displace_atoms all random 0.1 0.1 0.1 1; neighbor 0.1 bin; thermo 4"
 END = "write_dump all custom end.dump id x y z fx modify format float %.17g"
+LEAPS = "min_style fire; min_modify integrator leapfrog"
 SCRIPTS = {
     "cg": ("dump d all atom 7 a.dump; minimize 0 0 35 999", [10, 20, 30, 35]),
     "sd": ("min_style sd; minimize 0 0 30 999", [10, 20, 30]),
@@ -19,7 +20,16 @@ SCRIPTS = {
     "fire": ("min_style fire; minimize 0 0 45 999; run 10", [10, 20, 30, 40, 55]),
     "fire, converging": ("min_style fire; min_modify abcfire yes; minimize 1e-5 0 999 999", None),
     "fire by Verlet": ("min_style fire; min_modify integrator verlet; minimize 0 0 25 99", None),
-    "fire by leaps": ("min_style fire; min_modify integrator leapfrog; minimize 0 0 25 99", [25]),
+    "fire by leaps": (
+        f"{LEAPS}; minimize 0 0 25 99; minimize 0 0 15 99; run 5",
+        [10, 20, 30, 40, 45],
+    ),
+    "by leaps, converging": (f"{LEAPS} abcfire yes; minimize 1e-5 0 999 999", None),
+    "by leaps, halted": (
+        f"{LEAPS}; variable now equal step; fix h all halt 1 v_now == 10 error continue; "
+        "minimize 0 0 50 999; run 5",
+        None,
+    ),
     **{
         f"{style}, halted at {at}, {how}": (
             f"min_style {style}; variable now equal step; fix h all halt 1 v_now == {at} "
@@ -33,8 +43,7 @@ SCRIPTS = {
     "the box": ("fix b all box/relax aniso 0 vmax 0.001; minimize 0 0 35 999", [10, 20, 30, 35]),
     "after a run": ("run 15; minimize 0 0 25 999", [10, 15, 25, 35, 40]),
     "many short ones": (
-        "min_style fire; min_modify integrator leapfrog; "
-        "variable i loop 5; label a; minimize 0 0 6 99; next i; jump SELF a",
+        "min_style hftn; variable i loop 5; label a; minimize 0 0 6 9999; next i; jump SELF a",
         [12, 24, 30],
     ),
     "converging": ("minimize 1e-4 0 1000 9999; run 5", None),
@@ -70,8 +79,7 @@ def test_msd_still_counts_from_the_start_of_the_first_run(tmp_path):
     "script",
     [
         "minimize 0 0 50 999; run 10",
-        "min_style fire; min_modify integrator leapfrog; "
-        "variable i loop 5; label a; minimize 0 0 10 99; next i; jump SELF a",
+        "min_style hftn; variable i loop 5; label a; minimize 0 0 10 9999; next i; jump SELF a",
         "run 20; minimize 0 0 50 999",
         "variable now equal step; fix h all halt 1 v_now > 40; minimize 0 0 50 999",
     ],

@@ -28,7 +28,9 @@ from lockstep.apps.lammps.script import (
 COMMANDS_MAX = 1_000_000
 """Between two runs. More is taken for a loop that never ends."""
 _OPTIONS = {"start": r"\+?\d+", "stop": r"\+?\d+", "pre": r"\w+", "post": r"\w+"}
-_FIRE = ("fire", "fire leapfrog")  # The second sets all velocities whenever it is entered.
+LEAPFROG = "fire leapfrog"
+"""It sets all velocities whenever it is entered, and then iterates as `eulerimplicit` does."""
+_FIRE = ("fire", LEAPFROG)
 _NEXT_TURN, _AFTER_RUN = "# next turn", "# after run"  # In place of commands, in a `Loop`.
 
 
@@ -126,12 +128,20 @@ class Interpreter:
         command = run.minimize or " ".join(_words_of(run, options))
         with blamed_on(run.line):
             atoms.ask_for_energies(self.lammps, now + timesteps)
-            is_cg = bool(run.minimize) and self.cursor.min_style == "cg"
-            span = range(run.first, run.last)
+            span, style = range(run.first, run.last), self.cursor.min_style
+            is_cg = bool(run.minimize) and style == "cg"
+            if goes_on_leaping := run.minimize and now > run.first and style == LEAPFROG:
+                self._integrate_by("eulerimplicit")
             if self.instance.run_part(
                 command, span, timesteps, prints_thermo, is_cg, run.is_unflagged
             ):
                 self.cursor.run = None
+            if goes_on_leaping:
+                self._integrate_by("leapfrog")
+
+    def _integrate_by(self, name: str) -> None:
+        with self.instance.files.unwritten():  # Its echo would lie within the log's table.
+            self.instance.command(f"min_modify integrator {name}")
 
     def interpret(self, line: Line) -> None:
         cursor, words = self.cursor, words_of(self.instance.expand(line.text, self._amid))

@@ -162,6 +162,8 @@ class _Live(Interpreter):
     @property
     def can_pause(self) -> bool:
         style, kind = self.cursor.min_style, self.lammps.extract_global("atom_style")
+        if style == interpreter.LEAPFROG:  # A halt at the end of a part would enter it again.
+            style = "" if "fix halt" in self.features else "fire"
         return style in _PAUSING and kind not in _WITH_FURTHER_FREEDOMS
 
     def look(self) -> None:
