@@ -69,6 +69,12 @@ def test_a_node_imports_no_library_only_to_set_it(tmp_path):
     assert on_a_node(tmp_path / "node") == {"step": 0}
 
 
+def test_a_module_of_a_class_of_its_own_travels(tmp_path):
+    params = "import sys\nsys.modules[__name__].__class__ = type('Own', (type(sys),), {})"
+    assert not refusal(tmp_path, "", params).strip()
+    assert on_a_node(tmp_path / "node") == {"step": 0}
+
+
 def packed(used):
     return pack(lockstep.Program(simulate=id, analyse=lambda _: used, partitions=1, steps=1))
 

@@ -6,7 +6,7 @@ import io
 import sys
 from collections import ChainMap
 from collections.abc import Callable, Container
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
@@ -48,6 +48,9 @@ class NamingPickler(cloudpickle.Pickler):  # type: ignore[misc]
         # NumPy imports some classes' modules late, and cloudpickle would copy such a class whole.
         if isinstance(value, type) and str(value.__module__).startswith("numpy."):
             importlib.import_module(value.__module__)
+        is_special = issubclass(type(value), ModuleType) and type(value) is not ModuleType
+        if is_special and sys.modules.get(name := value.__name__) is value:  # As mpmath is.
+            return importlib.import_module, (name,)
         if type(value) is _CACHED and not _has_name(value):
             return _cached, (value.__wrapped__, value.cache_parameters())
         return super().reducer_override(value)
