@@ -1,5 +1,8 @@
 """Errors that a person can act on. The command line prints them without a traceback."""
 
+import operator
+from typing import SupportsIndex
+
 
 class LockstepError(Exception):
     """Something that the user can mend. The message names the cause."""
@@ -21,3 +24,20 @@ def check_format(found: object, known: object, what: object) -> None:
     """Every stored format has a version, and none is read by guessing."""
     if found != known:
         raise LockstepError(f"{what} has format {found}, which needs a newer Lockstep")
+
+
+def require_utf8(name: str) -> str:
+    """For a file's name that goes into a record, since records are text."""
+    try:
+        name.encode()
+    except UnicodeEncodeError:
+        raise ProgramError(f"the name {name!a} is not UTF-8: rename it") from None
+    return name
+
+
+def whole_number(name: str, value: SupportsIndex) -> int:
+    """NumPy's integers count too."""
+    try:
+        return operator.index(value)
+    except TypeError:
+        raise LockstepError(f"{name} must be a whole number, not {value!r}") from None

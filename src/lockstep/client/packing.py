@@ -20,7 +20,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import msgspec
 
 from lockstep.client.file_errors import own_errors
-from lockstep.errors import LockstepError, ProgramError
+from lockstep.errors import LockstepError, ProgramError, require_utf8
 from lockstep.model.manifest import (
     EARLIER_NAME,
     MANIFEST_NAME,
@@ -147,7 +147,7 @@ def _name_of(program: "Program") -> str:
 def run_name(file: Path) -> str:
     """LAMMPS's scripts are often named like in.melt."""
     is_script = file.stem == "in" and file.suffix not in ("", ".py", ".toml")
-    return file.suffix[1:] if is_script else file.stem
+    return require_utf8(file.suffix[1:] if is_script else file.stem)
 
 
 def differences(

@@ -24,7 +24,7 @@ from lockstep.client.leader import Leader, Unreachable, warn_of_wait
 from lockstep.client.logs import read_log, save_logs
 from lockstep.client.output import InUse, Output
 from lockstep.client.packing import Packed, Source, differences, pack
-from lockstep.errors import LockstepError
+from lockstep.errors import LockstepError, whole_number
 from lockstep.model.manifest import Manifest
 from lockstep.net.vault_client import Unavailable
 from lockstep.protocol import client as ask
@@ -135,7 +135,7 @@ class Run:
 
     def results(self, start: int = 0, follow: bool = True) -> Iterator[dict[str, Any]]:
         """To `follow` ends with the run, and raises `RunFailed` if that is before its last step."""
-        status = self.status()
+        status, start = self.status(), whole_number("start", start)
         with Feed(self._leader, status, max(start, status.record.first_result), None) as feed:
             warn = _warn_of_doubt()
             for batch in feed.batches(follow):
@@ -176,7 +176,7 @@ class Run:
         """
         status = self.status()
         if start is not None:
-            _check_start(start, status.record, follow)
+            _check_start(start := whole_number("start", start), status.record, follow)
         with Output(Path(out)) as output:
             collect.adopt(self._leader, output, status, start)
             collector = Collector(self._leader, status, output, follow, allow_gaps)
@@ -219,6 +219,8 @@ class Run:
     ) -> RunStatus:
         """Queues a stopped run, if you like with a corrected program or one with more steps."""
         record = self.status().record
+        if program is None or record.first_result:
+            self._require_uploaded(record)
         if program is None and policy is None:
             if record.phase.active and record.stop_after is not None:  # It would stop regardless.
                 log.warning("Run %s is about to stop, and is resumed once it has.", self.id)
@@ -339,6 +341,14 @@ class Run:
         if packed:
             stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
         return self._leader.ask(ask.Resume(self.id, spec, packed.topology if packed else None))
+
+    def _require_uploaded(self, record: RunRecord) -> None:
+        never_began = record.phase is Phase.CANCELLED and not record.attempt
+        if record.phase is Phase.UPLOADING or (never_began and self._program() is None):
+            raise LockstepError(
+                f"the upload of run {self.id} has not ended, or its nodes do not answer: "
+                "if its `submit` was stopped, delete the run and submit it again"
+            )
 
     def _program(self) -> Packed | None:
         with suppress(Unavailable):

@@ -1,9 +1,11 @@
 """`lockstep.run`: a run on a local cluster, which goes on while the caller reads its results."""
 
+import atexit
 import json
 import os
 import sys
 import threading
+import traceback
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, Self
@@ -12,7 +14,7 @@ from lockstep.client import folder
 from lockstep.client.collect import Progress
 from lockstep.client.packing import Packed, Source, pack
 from lockstep.cluster.run import Options, run_local
-from lockstep.errors import LockstepError
+from lockstep.errors import LockstepError, whole_number
 from lockstep.protocol.policy import Policy
 
 Place = str | os.PathLike[str]
@@ -34,8 +36,8 @@ def run(
 ) -> "LocalRun":
     """Does what `lockstep run` does, and returns as soon as the run is under way."""
     options = Options(
-        nodes=nodes,
-        cores=cores,
+        nodes=None if nodes is None else whole_number("nodes", nodes),
+        cores=None if cores is None else whole_number("cores", cores),
         policy=Policy.parse(policy),
         virtual=virtual_cores,
         slow=slow or {},
@@ -83,7 +85,7 @@ class LocalRun:
                 for number in range(step, written):
                     if folder.step_of(line := lines.readline()) != number:
                         raise LockstepError(f"{self.out} lacks step {number}: see {folder.GAPS}")
-                    yield {name: self._value(v) for name, v in json.loads(line).items()}
+                    yield {name: self._value(number, v) for name, v in json.loads(line).items()}
                 step, offset = written, lines.tell()
         self.wait()
 
@@ -91,6 +93,7 @@ class LocalRun:
         """Returns the summary. Raises `RunFailed` if the run failed."""
         self._await_more_than(sys.maxsize)
         if self._error:
+            atexit.unregister(self._print_error)
             raise self._error
         return self._summary
 
@@ -112,10 +115,16 @@ class LocalRun:
             self.stop()
             raise
 
-    def _value(self, value: Any) -> Any:
+    def _value(self, step: int, value: Any) -> Any:
         if isinstance(value, str) and folder.FILE_NAME.fullmatch(value):
-            return path.read_bytes() if (path := self.out / value).is_file() else value
+            seal, path = folder.line_of(self.out, step, folder.SEALS), self.out / value
+            if seal and value in json.loads(seal)["files"] and path.is_file():
+                return path.read_bytes()
         return value
+
+    def _print_error(self) -> None:
+        print(f"The run in {self.out} has failed:", file=sys.stderr)
+        traceback.print_exception(self._error)
 
     def _observe(self, progress: Progress) -> None:
         if not threading.main_thread().is_alive() and hasattr(sys, "last_value"):
@@ -131,6 +140,7 @@ class LocalRun:
             self._error = error
             if not threading.main_thread().is_alive():
                 raise  # Nobody is left to ask, so Python prints it.
+            atexit.register(self._print_error)
         finally:
             with self._changed:
                 self._ended = True

@@ -8,6 +8,7 @@ import os
 import pickle
 import pickletools
 import platform
+import stat
 import sys
 import zipfile
 from collections.abc import Iterator, Mapping
@@ -22,7 +23,7 @@ import msgspec
 import xxhash
 
 from lockstep import __version__
-from lockstep.errors import LockstepError, ProgramError
+from lockstep.errors import LockstepError, ProgramError, require_utf8
 from lockstep.model import (
     library_settings,
     loading,
@@ -240,7 +241,9 @@ def _pack(
 ) -> None:
     if both := inputs.keys() & prepared.keys():
         raise ProgramError(f"{both.pop()} cannot be both an input_file and a prepared_input")
-    places = {name: _place(entry.parent, name, path) for name, path in inputs.items()}
+    places = {
+        name: loading.place_of_input(entry.parent, name, path) for name, path in inputs.items()
+    }
     # A module names the files beside it by absolute paths. It must then keep its place too.
     is_tied = any(Path(name).is_absolute() for name in inputs)
     homes = {
@@ -261,6 +264,8 @@ def _pack(
     }
     files |= {inside(places[name]): path for name, path in inputs.items()}
     files.pop(inside(entry), None)
+    for name in (inside(entry), *files, *inputs, *prepared):
+        require_utf8(name)
     if (size := sum(path.stat().st_size for path in files.values())) > BUNDLE_BYTES_MAX:
         raise ProgramError(
             f"a program and its input files have at most {BUNDLE_BYTES_MAX:,} bytes, not {size:,}"
@@ -298,6 +303,7 @@ def _pack(
     )
     files |= {each.path: Path(file) for each, file in prepared.values() if file}
     done, total = 0, sum(path.stat().st_size for path in files.values())
+    input_paths = set(inputs.values())
     with zipfile.ZipFile(output, "w") as archive:  # A bare ZipInfo has a fixed date.
         archive.writestr(zipfile.ZipInfo(MANIFEST_NAME), msgspec.json.encode(manifest))
         if (topology := topology_of(program)) != Topology():
@@ -306,16 +312,12 @@ def _pack(
         for name, path in sorted(files.items()):
             entry_info = zipfile.ZipInfo(name)
             entry_info.file_size = path.stat().st_size  # Says whether it needs ZIP64.
+            if path in input_paths and path.stat().st_mode & stat.S_IXUSR:
+                entry_info.external_attr = stat.S_IRWXU << 16
             with path.open("rb") as source, archive.open(entry_info, "w") as target:
                 while chunk := source.read(1 << 20):
                     parallel.show_progress("Packing the program's files", done / total)
                     done += target.write(chunk)
-
-
-def _place(folder: Path, name: str, path: Path) -> Path:
-    """Where its name puts an input, unless a `..` behind a link leads elsewhere."""
-    place = Path(os.path.normpath(folder / Path(name).expanduser()))
-    return path if ".." in Path(name).parts and place.resolve() != path else place
 
 
 def _describe(

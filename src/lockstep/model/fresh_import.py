@@ -79,7 +79,7 @@ class Importer:
             (copy := _within(scratch, folders[top_of(file)]) / file).parent.mkdir(0o700, True, True)
             shutil.copyfile(path, copy)
         for name, path in loading.script_inputs.items():  # They may be large.
-            for link in {_within(scratch, Path(name).expanduser()), _within(scratch, path)}:
+            for link in {_within(scratch, loading.expanded(name)), _within(scratch, path)}:
                 link.parent.mkdir(parents=True, exist_ok=True)
                 if not os.path.lexists(link):
                     link.symlink_to(path)

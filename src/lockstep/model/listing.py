@@ -14,7 +14,7 @@ def input_names(pattern: str, folder: str | os.PathLike[str] = "") -> list[str]:
     `folder` starts where the paths of `input_file` do. A node sees only the files that travelled.
     """
     origin = loading.origin
-    root = (origin.folder if loading.under_way else Path.cwd()) / Path(folder).expanduser()
+    root = (origin.folder if loading.under_way else Path.cwd()) / loading.expanded(folder)
     names = glob.glob(pattern, root_dir=root, include_hidden=True)  # noqa: PTH207 (may be absolute)
     found = {name for name in names if (root / name).is_file()}
     if loading.under_way and origin.has_travelled:

@@ -67,6 +67,9 @@ def input_file(
             if module != found:
                 inside = module.is_relative_to(folder)
                 _input_file(str(module.relative_to(folder) if inside else module), may_change)
+    if under_way and not origin.has_travelled:
+        place = place_of_input(origin.folder, os.fspath(path), found)
+        return found if place.name == found.name else place  # Nodes know only a link's own name.
     return found
 
 
@@ -124,12 +127,23 @@ def earlier_release() -> tuple[int, int] | None:
     return int(major), int(minor)
 
 
+def expanded(name: str | os.PathLike[str]) -> Path:
+    """As in a shell, a `~` that names no user is part of the name. `Path.expanduser` raises."""
+    return Path(os.path.expanduser(name))  # noqa: PTH111
+
+
+def place_of_input(folder: Path, name: str, path: Path) -> Path:
+    """Where its name puts an input, unless a `..` behind a link leads elsewhere."""
+    place = Path(os.path.normpath(folder / expanded(name)))
+    return path if ".." in Path(name).parts and place.resolve() != path else place
+
+
 def find(folder: Path, name: str) -> Path:
-    found = (folder / Path(name).expanduser()).resolve()
+    found = (folder / expanded(name)).resolve()
     if not found.is_file():
         problem = "is not a file" if found.exists() else "does not exist"
         raise ProgramError(f"the input file {name} {problem} (looked for {found})")
-    other = (origin.named_in if under_way else folder) / Path(name).expanduser()
+    other = (origin.named_in if under_way else folder) / expanded(name)
     if other.is_file() and not (other.samefile(found) or filecmp.cmp(other, found, shallow=False)):
         raise ProgramError(
             f"the program's file is a link, so {name} may mean {other} or {found}, which differ: "

@@ -39,7 +39,7 @@ def prepared_input(
     known = origin.earlier.inputs.get(name) if origin.earlier else None
     copy = origin.inputs.get(name)
     if known and known.prepared and known.prepared.options == options:
-        source = origin.folder / Path(name).expanduser()
+        source = origin.folder / loading.expanded(name)
         if copy or not source.exists() or digest_of(source) == known.xxh3_128:
             origin.prepared[name] = known, None
             return Prepared(known.prepared.summary, copy if copy and copy.exists() else None)
