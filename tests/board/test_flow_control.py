@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from lockstep.board import pack
-from lockstep.node.boards import shared_board
+from lockstep.node.boards import Boards, shared_board
 from lockstep.node.core.scheduling.partition_graph import Flow, Part, waits_on
 from lockstep.protocol.graph import Blob, Side
 from lockstep.protocol.knots import held_in_knots
@@ -300,3 +300,30 @@ def test_a_stream_from_another_partition_leaves_a_sweep_its_room(nodes, turns):
         step.save("x", step.repeat(ROUNDS, fed, x))
 
     assert nodes.run(simulate) and nodes.most < MEMORY
+
+
+def test_runs_that_only_store_copies_take_no_share_of_the_memory():
+    boards = Boards(MEMORY)
+    large, modest, *storing = (boards.make(1) for _ in range(6))
+    held = [placed(large, Blob(b"", -1, 0, 70 * MIB)), placed(modest, Blob(b"", -1, 0, MIB))]
+    assert boards.share_out([large, modest, *storing]) == sum(each.nbytes for each in held)
+    post(modest, declared(lambda step: step.save("x", big())))
+    seat = WorkerHandle(open_queue(modest).seat(0))
+    seat.next()
+    seat.allocate([48 * MIB])
+    with pytest.raises(MemoryError):
+        seat.allocate([2 * MIB])
+
+
+def test_a_strict_board_gives_each_sender_its_room_only_when_it_is_read(nodes):
+    def simulate(step):
+        x = same(0)
+        for turn in range(70 * (step.partition > 0)):
+            step.send(turn, big(turn), 0)
+        for sender, turn in itertools.product((1, 2), range(70 * (step.partition == 0))):
+            x = add(x, step.receive(69 - turn, sender))
+        step.save("x", x)
+
+    for board in nodes.boards.values():
+        board.economise(strictly=True)
+    assert all(nodes.run(simulate) for _ in range(3)) and nodes.most < MEMORY

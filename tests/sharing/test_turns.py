@@ -116,3 +116,27 @@ def test_endless_tasks_that_leave_one_core_do_not_keep_the_rest():
     world.submit(RUN, Program(2, 10_000, lambda side, *_: (3.2, 0.8)[side], tasks=8))
     world.clock.run_for(60)
     assert world.audit.published[RUN] * 8 / 60 > 3  # Its share is 4 cores.
+
+
+def test_turns_go_on_without_a_leader():
+    world = World(0, cores=[1, 0])
+    world.submit("long", hog(100, steps=4))
+    world.clock.run_for(5)
+    world.submit(RUN, Program(2, 10_000, lambda *_: 0.2))
+    turns = world.hosts[0].agent.node._turns
+    world.run_until(lambda: turns.suspended, every_s=1)
+    for controller in world.controllers.values():
+        controller.pause()
+    world.run_until(lambda: not turns.suspended, every_s=1)
+
+
+def test_a_node_is_not_taken_from_a_run_while_its_task_is_suspended_there():
+    world = World(0, cores=[1, 0])
+    world.submit("long", Program(1, 4, hog(100).cost_s, tasks=1))
+    world.clock.run_for(5)
+    world.submit(RUN, Program(2, 10_000, lambda *_: 0.2))
+    turns = world.hosts[0].agent.node._turns
+    world.run_until(lambda: turns.suspended, every_s=1)
+    world.clock.run_for(2)
+    meter = world.leader.core.leader.docket.runs["long"].accounts.meters["node-0"]
+    assert any(gauge.running or gauge.ready for gauge in meter.gauges)

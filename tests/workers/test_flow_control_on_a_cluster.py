@@ -1,9 +1,13 @@
 """Programs that fit a node's memory end, however far their tasks could run ahead."""
 
+import json
+import resource
+
 import pytest
 
 import lockstep
 from lockstep.cluster import local
+from tests.workers.test_careless_tasks import command
 
 PROGRAM = """
 import time
@@ -61,6 +65,16 @@ def one_sender_after_the_other(step):
             x = use(x, step.receive(turn, sender))
     return x
 
+@lockstep.task
+def large(value, megabytes):
+    return np.full(megabytes * 125_000, float(value))
+
+def slow_reader(step):
+    if step.partition:
+        step.send("large", large(use(step.number, seconds=0.3), 55), 0)
+        return 0
+    return use(0.0, large(use(0.0, seconds=1), 20), step.receive("large", 1))
+
 program = lockstep.Program(
     simulate=lambda step: step.save("x", {}(step)),
     analyse=lambda step: step.publish("x", step.gather(step.snapshot("x"))),
@@ -93,7 +107,6 @@ def test_a_sweep_that_fits_ends_although_a_stream_would_fill_the_rest(tmp_path, 
     assert [each["x"] for each in run] == [[0, sum(range(turns)) + sum(range(120)), 0]]
 
 
-@pytest.mark.xfail(raises=lockstep.RunFailed, reason="the next steps' piles get room too")
 def test_senders_that_are_a_step_ahead_leave_their_reader_its_room(tmp_path, monkeypatch):
     monkeypatch.setattr(local, "block_memory_bytes", lambda: 200_000_000)
     program = PROGRAM.format("one_sender_after_the_other").replace("steps=2", "steps=3")
@@ -101,3 +114,23 @@ def test_senders_that_are_a_step_ahead_leave_their_reader_its_room(tmp_path, mon
     options = {"nodes": 2, "cores": 2, "virtual_cores": True}
     run = lockstep.run(tmp_path / "main.py", out=tmp_path / "out", **options)
     assert [each["x"][0] for each in run] == [5 * sum(range(30))] * 3
+
+
+def test_a_sender_on_another_node_does_not_fill_its_reader_with_later_steps(tmp_path, monkeypatch):
+    monkeypatch.setattr(local, "block_memory_bytes", lambda: 200_000_000)
+    (tmp_path / "main.py").write_text(PROGRAM.format("slow_reader").replace("steps=2", "steps=4"))
+    options = {"nodes": 2, "cores": 2, "virtual_cores": True, "policy": "lend"}
+    run = lockstep.run(tmp_path / "main.py", out=tmp_path / "out", **options)
+    assert [each["x"][0] for each in run] == [0, 1, 2, 3]
+
+
+def test_nor_if_a_ulimit_leaves_no_room_for_the_blocks_that_arrive(tmp_path):
+    def limit():
+        resource.setrlimit(resource.RLIMIT_FSIZE, (100_000_000,) * 2)
+
+    (tmp_path / "main.py").write_text(PROGRAM.format("slow_reader").replace("steps=2", "steps=4"))
+    shape = ("--nodes", 2, "--cores", 2, "--virtual-cores", "--policy", "lend")
+    done = command("run", tmp_path / "main.py", *shape, "--out", tmp_path / "out", preexec_fn=limit)
+    assert done.returncode == 0, done.stderr
+    lines = (tmp_path / "out" / "results.jsonl").read_text().splitlines()
+    assert [json.loads(line)["x"][0] for line in lines] == [0, 1, 2, 3]

@@ -5,6 +5,7 @@ import pytest
 import lockstep
 from lockstep.cluster import local
 from lockstep.node.core.replication.memory_window import MemoryWindow
+from lockstep.protocol.control import Thrift
 from tests.client.test_shared_cluster import running
 from tests.waiting import eventually
 
@@ -87,3 +88,13 @@ def test_a_node_tries_more_steps_again_and_ever_less_often():
             lookahead.on_published(published := published + 1)
         waits.append(published - began)
     assert waits == [128, 256, 512]
+
+
+def test_a_run_fails_only_where_all_its_nodes_were_told_to_go_one_step_at_a_time():
+    window = MemoryWindow(100 * MB)
+    for published, thrift in [(3, Thrift.FEW_UNREAD), (3, Thrift.STRICT), (9, Thrift.STRICT)]:
+        window.begin_attempt(published)
+        assert window.retreat(has_stalled=True) and window.retreat(has_stalled=True)
+        assert window.thrift is thrift
+    window.begin_attempt(9)
+    assert window.steps == 1 and not window.retreat(has_stalled=True)

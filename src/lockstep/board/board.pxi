@@ -82,6 +82,10 @@ cdef class Board:
         return _FAULTS.get(self.state.fault, "").format(**sizes)
 
     @property
+    def is_arena_full(self):
+        return self.state.fault == ARENA_FULL
+
+    @property
     def nbytes(self):
         return self.state.top - <char *>self.state
 
@@ -199,8 +203,8 @@ cdef class Board:
             unlock(self.state)
         return total
 
-    def economise(self):
-        self.state.is_thrifty = True
+    def economise(self, bint strictly=False):
+        self.state.is_thrifty, self.state.is_strict = True, strictly
 
     def held(self):
         if not self.lock():

@@ -337,6 +337,7 @@ cdef bint widen_pile(
         else:
             pile.allowed.nbytes = pile.nbytes + more
         recount(state, pile)
+    if more and not state.is_strict:
         shared = &address_of(state, &state.widened, pile.family).allowed
         shared.nbytes = max(shared.nbytes, pile.allowed.nbytes)
         shared.given_bytes = max(shared.given_bytes, pile.allowed.given_bytes)

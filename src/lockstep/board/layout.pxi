@@ -295,6 +295,7 @@ cdef struct State:  # Its places follow it.
     int64_t excess  # Bytes by which piles exceed what they may always take.
     bint is_short  # Of memory, for that excess.
     bint is_thrifty  # An earlier attempt has run out of memory.
+    bint is_strict  # So has a thrifty one. What one pile has needed is then allowed no other.
     bint recalls  # The agent may have tasks that are now to be held.
     Part *limited
     int64_t limited_count, visit

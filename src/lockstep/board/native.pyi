@@ -27,7 +27,8 @@ class Board:
     broken: bool
     """A worker died or was stopped while it held the lock. Nothing happens here any more."""
     fault: str
-    """Why it is broken, if a recovery would end in the same way."""
+    """Why it is broken, if the same attempt would end in the same way."""
+    is_arena_full: bool
     nbytes: int
     used: int
     """Bytes of the arena."""
@@ -71,8 +72,11 @@ class Board:
     def in_flight(self) -> int:
         """Blocks of open steps that were sent to other nodes, less those received."""
 
-    def economise(self) -> None:
-        """Holds piles back sooner, since what a pile has taken cannot go to one that needs it."""
+    def economise(self, strictly: bool = False) -> None:
+        """Holds piles back sooner, since what a pile has taken cannot go to one that needs it.
+
+        If `strictly`, what `widen` gives to a pile holds for no other, and for no later step.
+        """
 
     def held(self) -> int:
         """0 unless flow control holds something back. A stall likelier waits for a higher one."""

@@ -52,8 +52,10 @@ class Boards:
         if len(self._boards) > len(current):
             gc.collect()  # A dropped attempt is a cycle, and goes once its last task has ended.
         used = {board: board.used for board in current}
-        total, even = sum(used.values()), self.memory_bytes // max(1, len(used))
+        # A run that only stores copies here has no blocks, and takes no share.
+        total, users = sum(used.values()), sum(map(bool, used.values()))
         for board, nbytes in used.items():
+            even = self.memory_bytes // (users + (not nbytes))
             # Only a run above its even share is refused, so that it cannot stop the others.
             board.limit(max(even, self.memory_bytes - total + nbytes))
         return total

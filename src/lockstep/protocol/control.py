@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from enum import IntEnum
 
 from msgspec import Struct
 
@@ -237,6 +238,14 @@ class Fatal(Message, frozen=True):
     has_inputs: bool = False  # Which another node may have computed from a bad file.
 
 
+class Thrift(IntEnum):
+    """How much speed a run gives up for memory. It rises each time that blocks outgrow a node."""
+
+    NONE = 0
+    FEW_UNREAD = 1  # Flow control holds piles back sooner.
+    STRICT = 2  # Also, one step runs at a time, and a pile gets room only in a stall of its own.
+
+
 class Broken(Message, frozen=True):
     """Blocks or copies were lost: on the link to `peer`, or else on this node's disk."""
 
@@ -244,6 +253,7 @@ class Broken(Message, frozen=True):
     generation: int
     peer: str = ""
     cause: str = ""  # Set if neither is to blame: what happened to the node.
+    thrift: Thrift = Thrift.NONE  # What the next attempt needs of all nodes.
 
 
 class Duplicated(Message, frozen=True):
@@ -331,6 +341,13 @@ class Widen(Command, frozen=True):
     only: list[int] = []  # The partitions whose piles it waits for, if that is known.
 
 
+class Economise(Command, frozen=True):
+    """For the run's later attempts. The blocks that fill a node may be other nodes'."""
+
+    run: str
+    thrift: Thrift
+
+
 class Inspect(Command, frozen=True):
     """The program has failed in this step, so the node is to check its files."""
 
@@ -364,6 +381,7 @@ ToNode = (
     | Recall
     | Duplicate
     | Widen
+    | Economise
     | Inspect
     | Probe
     | Revoked

@@ -212,6 +212,7 @@ class Node:
         elif isinstance(message, control.Grant):
             if self.follower.accepts(controller, message, now):
                 self.table.grant(message.shares)
+                self._turns.on_grant(now + self._hardware.unix_offset_s)
         elif self.follower.obeys(controller, message):
             self._obey(message, now)
 
@@ -312,6 +313,8 @@ class Node:
                 self.runs[run].duplicate(command)
             case control.Widen(run=run) if run in self.runs:
                 self.runs[run].widen(command)
+            case control.Economise(run=run) if run in self.runs:
+                self.runs[run].lookahead.economise(command.thrift)
             case control.Inspect(run=run) if run in self.runs:
                 self.runs[run].inspect(command)
             case control.Probe(peer=peer):
@@ -405,9 +408,10 @@ class Node:
             return Meter(*state, inspected=inspected)
         running = [self.table.running[record.id, side] for side in Side]
         speed = self.speedometer.share
+        suspended = [self.table.suspended_of((record.id, side)) for side in Side]
         gauges = (
-            attempt.simulation.gauge(running[Side.SIMULATION], speed),
-            attempt.analysis.gauge(running[Side.ANALYSIS], speed),
+            attempt.simulation.gauge(running[Side.SIMULATION], speed, suspended[Side.SIMULATION]),
+            attempt.analysis.gauge(running[Side.ANALYSIS], speed, suspended[Side.ANALYSIS]),
         )
         counters = Counters(
             run.busy_s + run.memo.spared_s,

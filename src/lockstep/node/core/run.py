@@ -38,6 +38,7 @@ from lockstep.protocol.control import (
     Holding,
     Inspect,
     Inventory,
+    Thrift,
     Widen,
 )
 from lockstep.protocol.graph import START, Side
@@ -72,6 +73,7 @@ class Run:
         self.logs = RunLogs(record.id, out)
         self.story = Story()
         self.memo = Memo(hardware.memory_bytes)
+        self.lookahead = MemoryWindow(hardware.memory_bytes)
         self.program: Literal["absent", "unpacking", "loading", "loaded"] = "absent"
         self.busy_s = self.paused_s = 0.0
         self.inspected: set[int] = set()  # For its meter.
@@ -81,7 +83,6 @@ class Run:
         self._tell_leader = tell_leader
         self._ordered = False  # A record from the disk counts only once a leader confirms it.
         self._ring = Ring()
-        self._lookahead = MemoryWindow(hardware.memory_bytes)
         self._bundle = b""
         self._returning = False  # The run went on without this node, and will take it back.
         self._checks = FileChecks(out)
@@ -93,7 +94,6 @@ class Run:
         self._duplication: Duplication | None = None
         self._surveyed = False
         self._tells_waits = False  # They can be long, and few runs need them.
-        self._crowded_in: int | None = None  # The generation in which piles first took all memory.
         self._held: dict[Key, Copy] = {}
         self._unlisted = False  # A copy has come since the last inventory.
         self._early: list[tuple[str, PeerMessage]] = []
@@ -117,8 +117,8 @@ class Run:
             self._checks.end_attempt()
             self.busy_s = self.paused_s = 0.0
         if record.phase.stopped:
-            self._altered_in, self._crowded_in, self._tells_waits = None, None, False
-            self._lookahead = MemoryWindow(self._hardware.memory_bytes)
+            self._altered_in, self._tells_waits = None, False
+            self.lookahead = MemoryWindow(self._hardware.memory_bytes)
         if not record.phase.active or record.spec != old.spec:
             self.memo = Memo(self._hardware.memory_bytes)
         if not record.phase.active or record.spec.bundle != old.spec.bundle:
@@ -147,7 +147,8 @@ class Run:
                 self._out.append(SettleAgain())
             self._checks.ask()
             if fault := self.attempt.board.fault:
-                self.fail(START, f"the run cannot go on on {self._me.name}: {fault}")
+                if not (self.attempt.board.is_arena_full and self._retreats()):
+                    self.fail(START, f"the run cannot go on on {self._me.name}: {fault}")
             elif self.attempt.board.broken:
                 cause = "lost a worker in the middle of its bookkeeping"
                 self._announce(Broken(self.record.id, self.record.generation, cause=cause))
@@ -347,18 +348,7 @@ class Run:
             self.memo.give_up()
             item.lane.push(item)
             return
-        if out_of_memory and self._lookahead.narrow():
-            cause = "ran out of memory, and will simulate fewer steps ahead of the analysis"
-            self._announce(Broken(self.record.id, self.record.generation, cause=cause))
-            return
-        if (
-            out_of_memory
-            and self._tells_waits
-            and self._crowded_in in (None, self.record.generation)
-        ):
-            self._crowded_in = self.record.generation
-            cause = "ran out of memory, and will keep fewer unread blocks"
-            self._announce(Broken(self.record.id, self.record.generation, cause=cause))
+        if out_of_memory and self._retreats():
             return
         if isinstance(item, Unfolding):
             verb = "simulate" if item.lane.side is Side.SIMULATION else "analyse"
@@ -393,6 +383,12 @@ class Run:
             self._announce(Broken(self.record.id, failure.generation))
             self._distrust_files()
             self._reload()
+
+    def _retreats(self) -> bool:
+        if how := self.lookahead.retreat(has_stalled=self._tells_waits):
+            cause, thrift = f"ran out of memory, and {how}", self.lookahead.thrift
+            self._announce(Broken(self.record.id, self.record.generation, "", cause, thrift))
+        return bool(how)
 
     def _distrust_files(self, cause: str = "") -> None:
         """All that is in memory may have been computed from a bad file."""
@@ -473,8 +469,8 @@ class Run:
         elif record.phase is Phase.RUNNING and self._surveyed:
             start = structs.replace(record, saved=record.reach)  # Adopted steps are not redone.
             self.board = self.board or self._hardware.make_board(len(self._hardware.cpus))
-            if self._crowded_in is not None:
-                self.board.economise()
+            if thrift := self.lookahead.thrift:
+                self.board.economise(strictly=thrift is Thrift.STRICT)
             self.memo.begin_attempt(self.board)
             self.attempt = Attempt(
                 self._me.name,
@@ -482,7 +478,7 @@ class Run:
                 self.board,
                 start,
                 self._ring,
-                self._lookahead,
+                self.lookahead,
                 self._checks,
                 self._held,
                 self._out,

@@ -259,6 +259,9 @@ class Coordinator:
 
     def _on_broken(self, node: str, message: Broken, now: float) -> None:
         generation, roster, peer = self._generation, self._roster, message.peer
+        for name in sorted(self.record.plan.member) if message.thrift else ():
+            order = control.Economise(self._office.term.epoch, self.record.id, message.thrift)
+            roster.tell(name, order)
         if message.cause:
             if not generation.trouble:
                 generation.trouble, generation.own_trouble = f"{node} {message.cause}", True

@@ -4,6 +4,7 @@ The lag limit allows four. Each holds its pieces in memory until it is analysed,
 analysis of growing snapshots must make the simulation wait sooner.
 """
 
+from lockstep.protocol.control import Thrift
 from lockstep.protocol.record import LAG_STEPS_MAX
 
 _RETRY_STEPS = 64
@@ -14,6 +15,10 @@ class MemoryWindow:
     """For one run on one node, across its attempts. The next step to publish is always allowed."""
 
     def __init__(self, memory_bytes: int) -> None:
+        self.thrift = Thrift.NONE  # For the next attempt.
+        self._thrift_now = Thrift.NONE
+        # The last published step when all nodes were told of it. One that joins later has not been.
+        self._told_at = self._began_told_at = -1
         self._memory_bytes = memory_bytes
         self._ceiling: int | None = None  # Set when memory runs out in spite of the forecast.
         self._retry_steps = _RETRY_STEPS
@@ -28,11 +33,14 @@ class MemoryWindow:
     @property
     def steps(self) -> int:
         """One snapshot's worth of memory is left for the program's other blocks."""
+        if self._thrift_now is Thrift.STRICT:
+            return 1
         fitting = self._memory_bytes // max(self._forecast_bytes, 1) - 1
         return max(1, min(fitting, self._ceiling or fitting))
 
     def begin_attempt(self, published: int) -> None:
         self._published = published
+        self._thrift_now, self._began_told_at = self.thrift, self._told_at
         self._pieces, self._forecast_bytes, self._furthest = {}, 0, -1
         self._has_run_ahead = self._narrowed = False
 
@@ -69,3 +77,20 @@ class MemoryWindow:
             self._retry_steps *= 2
             self._retry_at = self._published + self._retry_steps
         return self._narrowed
+
+    def retreat(self, has_stalled: bool) -> str:
+        """Memory has run out. Says how another attempt may need less, unless all has been tried."""
+        if self.narrow():
+            return "will simulate fewer steps ahead of the analysis"
+        if has_stalled and self._thrift_now is Thrift.NONE:
+            self.economise(Thrift.FEW_UNREAD)
+            return "will keep fewer unread blocks"
+        # Other nodes may have run ahead and sent their blocks, even if this one has not.
+        if self._thrift_now is Thrift.STRICT and self._began_told_at == self._published:
+            return ""
+        self.economise(Thrift.STRICT)
+        return "will have the run go one step at a time"
+
+    def economise(self, thrift: Thrift) -> None:
+        self.thrift = max(self.thrift, thrift)
+        self._told_at = self._published

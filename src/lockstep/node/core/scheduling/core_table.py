@@ -142,6 +142,9 @@ class CoreTable:
     def has_suspended(self, run: str) -> bool:
         return any(name == run for name, _ in self._suspended)
 
+    def suspended_of(self, tenant: Tenant) -> int:
+        return sum(row.item.lane.tenant == tenant for row in self._suspended.values() if row.item)
+
     def suspend(self, run: str) -> None:
         """Frees the cores of a run whose processes are being stopped."""
         for row in self.rows[:]:

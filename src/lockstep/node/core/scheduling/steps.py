@@ -143,7 +143,7 @@ class Pipeline:
         stages = self.stages.values()
         return [stage.work(now) for stage in stages if stage.partitions and not stage.storing]
 
-    def gauge(self, running: int, speed: float) -> Gauge:
+    def gauge(self, running: int, speed: float, suspended: int = 0) -> Gauge:
         first = self.computed_through() + 1
         position = float(first)
         costs = dict(self._last_cost_s)
@@ -157,4 +157,4 @@ class Pipeline:
                 position += done / len(stage.partitions)
         cost_s = sum(costs.get(partition, 0.0) for partition in partitions) / speed
         measured = bool(self._predictor.output_bytes)  # Before that, the cost is a guess.
-        return Gauge(cost_s * measured, position, self.lane.waiting, running)
+        return Gauge(cost_s * measured, position, self.lane.waiting + suspended, running)

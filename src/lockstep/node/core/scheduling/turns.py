@@ -1,7 +1,7 @@
 """Makes runs take turns on a node whose cores are held by tasks that do not end.
 
 A hung task looks just like a valid one that lasts for hours, so neither is killed. Its run's
-processes are suspended while another run has its turn. The turn is the first run's in the latest
+processes are suspended while another run has its turn. The turn is the first run's in a recent
 grant, so that a run on many nodes has it on all of them at once.
 """
 
@@ -22,6 +22,10 @@ class Turns:
         self.suspended: set[str] = set()
         self._table = table
         self._turn: str | None = None
+        self._granted_unix_s = 0.0
+
+    def on_grant(self, unix_s: float) -> None:
+        self._granted_unix_s = unix_s
 
     def may_work(self, run: str) -> bool:
         """While a suspended run has its turn, its cores must come free."""
@@ -32,7 +36,8 @@ class Turns:
     ) -> Iterator[str]:
         """The runs to suspend. `lanes` are those of every run that has its program here."""
         table, runs = self._table, sorted({lane.tenant[0] for lane in lanes} | self.suspended)
-        granted = (run for run in table.granted if run in runs)
+        is_led = unix_s - self._granted_unix_s < _STUCK_S
+        granted = (run for run in table.granted if run in runs and is_led)
         by_clock = runs[int(unix_s / _STUCK_S) % len(runs)] if runs else None
         self._turn = turn = next(granted, by_clock)
         if turn is None:
