@@ -29,7 +29,10 @@ LAB = {
 SETTINGS = """
 import decimal, sys, numpy as np, lockstep
 np.seterr(over="raise"); decimal.getcontext().prec = 40
-analyse = lambda step: step.publish("found", [np.geterr()["over"], str(decimal.Decimal(1) / 3)])
+class Rounded:  # As JAX's arrays are, when they are unpickled.
+    __reduce__ = lambda _: (decimal.Decimal.__pos__, (decimal.Decimal(1) / 3,))
+THIRD = Rounded()
+analyse = lambda step: step.publish("found", [np.geterr()["over"], str(THIRD)])
 program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)
 lockstep.run(program, out="out", nodes=2, cores=1, virtual_cores=True).wait()
 """

@@ -96,7 +96,9 @@ def load(folder: Path) -> Program:
     with users_errors():
         inputs = {name: (folder / each.path).resolve() for name, each in manifest.inputs.items()}
         program = loading.load(folder / manifest.entry, inputs, manifest)
-        library_settings.apply(manifest.library_settings, manifest.packages)
+        if library_settings.apply(manifest.library_settings, manifest.packages):
+            # JAX rounds the arrays that it unpickles. The modules stay as they were checked.
+            program = loading.load(folder / manifest.entry, inputs, manifest)
     _require_same_meaning(program, manifest, is_older)
     variables.require_same(manifest.variables, manifest.other_files, environment)
     return program
