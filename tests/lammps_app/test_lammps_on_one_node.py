@@ -92,6 +92,25 @@ def test_msd_is_that_of_lammps_beside_an_s_face_and_after_clear(more, tmp_path):
     assert [each["msd"] for each in results] == pytest.approx([e["c_m[4]"] for e in results])
 
 
+def test_atoms_that_fill_an_empty_box_after_clear_have_no_earlier_origins(tmp_path):
+    empty = LIQUID.replace("create_atoms 1 box; ", "").replace("velocity all create 1 1; ", "")
+    filled = f"{empty}; fix 2 all deposit 5 1 1 7 region box near 2 vx -1 1; run 20"
+    alone, later = (
+        [each["msd"] for each in lockstep.run_inline(comparing.load(tmp_path, script))]
+        for script in (filled, f"{LIQUID}; run 10; clear; {filled}")
+    )
+    assert later[1:] == alone
+
+
+def test_default_distances_do_not_depend_on_steps(tmp_path):
+    script = COPPER.format(2, "Cu_u3.eam") + "0; replicate 3 3 3; run 2"
+    first, whole = (
+        next(iter(lockstep.run_inline(comparing.load(tmp_path, script, **keys))))
+        for keys in ({"steps": 1}, {})
+    )
+    assert first["rdf_r"] == whole["rdf_r"]
+
+
 def test_msd_has_a_stretch_that_moves_the_atoms(tmp_path):
     script = f"{LIQUID}; compute m all msd; thermo_style custom c_m[4]; run 10"
     script += "; change_box all z scale 1.1 remap; run 10"

@@ -97,10 +97,13 @@ def test_a_variable_has_its_computes_of_this_timestep(script):
         np.testing.assert_allclose(*columns_of(result).T[1:], rtol=1e-6)
 
 
-def test_a_compute_remembers_its_first_evaluation(script):
+@pytest.mark.parametrize("names", [["v_empty"], ["v_empty", "v_late", "f_late"], ["v_late"]])
+def test_a_compute_remembers_its_first_evaluation(script, names):
     lines = """
         compute sites all voronoi/atom occupation
         variable empty atom c_sites[1]==0
+        fix late all ave/atom 1 1 20 x
+        variable late atom 0*f_late+v_empty
         run 10
         group one id 50
         displace_atoms one move 0.9 0.1 0
@@ -108,8 +111,8 @@ def test_a_compute_remembers_its_first_evaluation(script):
         run 10
     """
     script.write_text("atom_modify map yes" + SCRIPT.replace("run 20", lines))
-    results = run(script, dump_every=1, dump_columns=["id", "v_empty"])
-    assert [columns_of(each)[:, 1].sum() for each in results] == [0, 1]
+    results = run(script, dump_every=1, dump_columns=["id", *names])
+    assert columns_of(results[1])[:, 1].sum() == 1
 
 
 def test_the_analysis_draws_none_of_the_scripts_random_numbers(script):

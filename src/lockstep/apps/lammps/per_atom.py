@@ -1,7 +1,7 @@
 """The script's own per-atom values, by the names that `dump custom` gives them."""
 
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
 import numpy as np
@@ -56,6 +56,8 @@ def read(
     undo = instance.undoer()
     with instance.files.unwritten():
         for name in own:
+            if remembers:  # What an earlier name has stored must outlast this one's failure.
+                undo = instance.undoer()
             try:
                 found[name] = _extract(instance, name[0], name[2:], span)
             except Exception as error:  # LAMMPS raises no narrower one.
@@ -64,6 +66,8 @@ def read(
                         f"[analysis] names {name}, which gives no values for each atom: {error}"
                     ) from None
                 undo()  # A variable that has failed halfway counts as circular.
+                if remembers and name[0] == "v":
+                    _reach_computes(instance, name[2:], undo)
     if not remembers:
         undo()
     return found
@@ -74,7 +78,15 @@ def pick(found: dict[str, NDArray[Any]], name: str, ids: NDArray[Any]) -> Any:
     return found[name] if name in found else unknown(ids, name)
 
 
-def _extract(instance: Instance, kind: str, name: str, span: Span) -> NDArray[np.float64]:
+def _reach_computes(instance: Instance, variable: str, undo: Callable[[], None]) -> None:
+    """Between runs a formula checks no fix's period, so its computes are evaluated."""
+    try:
+        _extract(instance, "v", variable, None)
+    except Exception:  # LAMMPS raises no narrower one.
+        undo()
+
+
+def _extract(instance: Instance, kind: str, name: str, span: Span | None) -> NDArray[np.float64]:
     lammps, module = instance.lammps, library.load()
     lammps.clearstep_compute()  # Or a formula takes the values of the last dump's timestep.
     with instance.as_if_running(span):

@@ -33,6 +33,7 @@ from lockstep.apps.lammps.stepping import Replica, Report
 from lockstep.apps.md import remedies
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.displacement import CHANGES, ORIGINS, carried_origins
+from lockstep.apps.md.analysis.settings import Distances
 from lockstep.apps.md.analysis.shells import with_gap
 from lockstep.apps.md.snapshot import STARTS, VIRIALS, System
 from lockstep.errors import Ended
@@ -360,7 +361,19 @@ def analysed_as(
         dt=sample.dt,
         timesteps_per_step=timesteps_per_step,
     )
-    return system, with_gap(settings, system, sample.gap)
+    return system, _with_neighbours(settings, system, sample.gap)
+
+
+def _with_neighbours(
+    settings: AnalysisSettings, system: System, gap: float | None
+) -> AnalysisSettings:
+    """A script may yet enlarge its box, so half of that must not cut through the first shell."""
+    shortest = min(system.lengths)
+    roomy = dataclasses.replace(system, lengths=(2 * shortest, 2 * shortest, 2 * shortest))
+    wanted = Distances(roomy, with_gap(AnalysisSettings(), roomy, gap)).neighbour
+    if settings.neighbour_distance or wanted <= shortest / 2:
+        return with_gap(settings, system, gap)
+    return msgspec.structs.replace(settings, neighbour_distance=wanted)
 
 
 def _key_of(name: str) -> str:

@@ -55,7 +55,7 @@ class Request(Struct, frozen=True):
 
 
 class Sample(Struct, frozen=True):
-    """The system as it first runs, or a larger one if that is too narrow for the analysis."""
+    """The system as it first runs."""
 
     box: atoms.Box
     masses: tuple[float, ...]
@@ -296,11 +296,10 @@ class _Rehearsal(Interpreter):
         survey, lammps, first = self._survey, self.lammps, self._survey.sample
         units, dt = lammps.extract_global("units"), lammps.extract_global("dt")
         box, masses, count = atoms.read_box(lammps), atoms.read_masses(lammps), lammps.get_natoms()
-        if first and is_analysed and count > survey.atoms:
-            wide_enough = min(2 * first.short_range(survey.sampled_atoms), *box.lengths)
-            if not survey.steps or min(first.box.lengths) < wide_enough:
-                masses += first.masses[len(masses) :]
-                first, survey.density = None, 0
+        # Only up to the first run, since `steps` decides how much further a rehearsal sees.
+        if first and is_analysed and count > survey.atoms and not survey.steps:
+            masses += first.masses[len(masses) :]
+            first, survey.density = None, 0
         if first is None:
             gap = find_gap(atoms.read(lammps, "x")) if is_analysed and units != "lj" else None
             first = survey.sample = Sample(box, masses, units, dt, gap)

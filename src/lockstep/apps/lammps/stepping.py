@@ -360,7 +360,9 @@ def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> N
             break
         if live.cursor.is_preparing:
             live.starts, live.follows_atoms = atoms.read_starts(live.lammps), True
-            live.cursor.is_preparing, live.renumbered, live.jumps = False, None, None
+            live.cursor.is_preparing, live.jumps = False, None
+            # Starts replace an earlier system's origins. Without any, those must be dropped.
+            live.renumbered = np.empty((2, 0), np.int64) if live.starts is None else None
         if ahead:
             live.run(_AHEAD)
             # Other threads round otherwise, and in a crystal at rest all motion is rounding.
