@@ -114,10 +114,16 @@ def test_so_does_all_of_a_value_that_the_script_assigns(tmp_path):
     assert named == "BOND, EXTRA, LOCKED.bond, RANDOM, SPLINE, WELL"
 
 
+def test_so_does_all_of_one_that_a_modules_function_sets_for_the_script(tmp_path):
+    setter = "MEMO = {}\ndef configure(k):\n    global BOND, MEMO\n    BOND = Bond(k); MEMO = {}"
+    said = refusal(tmp_path, "params.configure(2); params.MEMO[1] = 1", BOND + setter)
+    assert said.startswith("params.BOND changed")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such state is taken for a cache")
 def test_so_does_all_of_one_that_is_replaced_in_another_way(tmp_path):
-    params = BOND + "def configure(k):\n    global BOND\n    BOND = Bond(k)"
-    assert "params.BOND changed" in refusal(tmp_path, "params.configure(2)", params)
+    change = "setattr(params, 'BOND', params.Bond(2))"
+    assert "params.BOND changed" in refusal(tmp_path, change, BOND)
 
 
 def test_so_does_what_a_factory_was_given_and_an_optional_setting(tmp_path):

@@ -13,7 +13,7 @@ import sys
 import traceback
 import warnings
 from collections.abc import Collection, Iterator
-from types import CodeType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from lockstep.model.module_digests import Place, may_change
@@ -32,8 +32,9 @@ def of_script(modules: Collection[str], travelling: Collection[CodeType]) -> lis
                 owners.setdefault(id(value), (module, name))
     skipped, found = {(each.co_name, each.co_firstlineno) for each in travelling}, set[Place]()
     script = vars(sys.modules["__main__"])
-    for code in _code_of_script():
-        for first, *between, last in _targets(code, skipped):
+    for code in (each for outer in _code_of_script() for each in _staying(outer, skipped)):
+        found.update(_set_through(modules, code.co_names))
+        for first, *between, last in _targets(code):
             owner: Any = script.get(first)
             for name in between:
                 owner = inspect.getattr_static(owner, name, None)
@@ -71,10 +72,35 @@ def _code_of_script() -> Iterator[CodeType]:
                 yield compile("".join(entry[2]), "", "exec", dont_inherit=True)
 
 
-def _targets(code: CodeType, skipped: Collection[tuple[str, int]]) -> Iterator[list[str]]:
+def _staying(code: CodeType, skipped: Collection[tuple[str, int]]) -> Iterator[CodeType]:
+    if (code.co_name, code.co_firstlineno) not in skipped:
+        yield code
+        for inner in code.co_consts:
+            if isinstance(inner, CodeType):
+                yield from _staying(inner, skipped)
+
+
+def _set_through(modules: Collection[str], names: Collection[str]) -> Iterator[Place]:
+    """What the modules' functions of these names set straight from their arguments.
+
+    Anything else that they assign, such as a cache that they reset, is no setting.
+    """
+    for module in modules:
+        space = vars(sys.modules[module])
+        for function in map(space.get, names):
+            if type(function) is FunctionType and function.__globals__ is space:
+                arguments, is_given = {*inspect.signature(function).parameters}, False
+                for step in dis.get_instructions(function):
+                    if step.opname.startswith(("LOAD_FAST", "LOAD_DEREF")):
+                        loaded = step.argval if isinstance(step.argval, tuple) else [step.argval]
+                        is_given |= not arguments.isdisjoint(loaded)
+                    elif step.opname == "STORE_GLOBAL" and is_given and step.argval[0] != "_":
+                        yield module, step.argval
+                    is_given &= not step.opname.startswith(("STORE", "POP"))
+
+
+def _targets(code: CodeType) -> Iterator[list[str]]:
     """The names in each `a.b.c = ...`."""
-    if (code.co_name, code.co_firstlineno) in skipped:
-        return
     names: list[str] = []
     for step in dis.get_instructions(code):
         if step.opname == "STORE_ATTR" and names:
@@ -83,6 +109,3 @@ def _targets(code: CodeType, skipped: Collection[tuple[str, int]]) -> Iterator[l
             names = [step.argval]
         elif step.opname != "EXTENDED_ARG":
             names = [*names, step.argval] if names and step.opname == "LOAD_ATTR" else []
-    for inner in code.co_consts:
-        if isinstance(inner, CodeType):
-            yield from _targets(inner, skipped)
