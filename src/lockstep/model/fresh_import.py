@@ -108,6 +108,7 @@ def _child(
 ) -> None:
     # As on a node: inputs are found from any working directory, and no module can start a run.
     loading.origin.inputs, loading.under_way = inputs, True
+    loading.origin.repeats_script = True
     import_from(folders)
     for number in terminals:  # Whether a module talks to its user is no setting.
         vars((sys.stdin, sys.stdout, sys.stderr)[number])["isatty"] = lambda: True

@@ -35,6 +35,7 @@ class _Origin:
     earlier: Manifest | None = None
     prepared: dict[str, tuple[Input, OpenFile | None]] = field(default_factory=dict)
     has_travelled: bool = False
+    repeats_script: bool = False  # Then inputs have the paths that the script was given.
     named_in: Path = field(default_factory=Path)  # Not `folder` if the program's file is a link.
 
 
@@ -67,7 +68,7 @@ def input_file(
             if module != found:
                 inside = module.is_relative_to(folder)
                 _input_file(str(module.relative_to(folder) if inside else module), may_change)
-    if under_way and not origin.has_travelled:
+    if under_way and not (origin.has_travelled or origin.repeats_script):
         place = place_of_input(origin.folder, os.fspath(path), found)
         return found if place.name == found.name else place  # Nodes know only a link's own name.
     return found
