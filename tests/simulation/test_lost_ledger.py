@@ -239,3 +239,27 @@ def test_an_order_to_stop_outlasts_the_later_record_that_the_nodes_bring(order, 
     story.wait(30)
     record = story.leader.core.leader.docket.runs[RUN].record
     assert record.phase is phase and record.published >= 12
+
+
+def test_a_rebuild_that_takes_long_gives_no_short_list_of_runs(monkeypatch):
+    story = Story(nodes=3, steps=2).reach(1)
+    story.wait(2)
+    call = story.ledger.call
+
+    def queued(caller, effect):
+        story.ledger.after(8 * getattr(effect, "can_wait", 0), call, caller, effect)
+
+    monkeypatch.setattr(story.ledger, "call", queued)
+    story.begin(faults.kill_controllers, 1)
+    story.begin(faults.lose_ledger, 0.5)
+    story.wait(1)
+    listed = []
+
+    def listing():
+        listed.append((yield from story.request(client.Survey())))
+
+    story.spawn(listing())
+    story.wait(8)
+    assert RUNS_PREFIX + RUN not in story.ledger.keys
+    story.run_until(lambda: listed)
+    assert [each.record.id for each in listed[0].runs] == [RUN]

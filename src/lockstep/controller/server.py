@@ -34,6 +34,7 @@ _UNREAD_MAX = 2000
 _MAINTAIN_EVERY_S = 5.0
 _RESIGN_S = 1.0
 _SENDING_S = 0.02
+_PATIENT_WRITES_MAX = 8  # Each needs a link, and a crowd of handshakes times them all out.
 
 log = logging.getLogger(__name__)
 
@@ -65,6 +66,7 @@ class _Server:
         self._unsent: deque[effects.Tell | effects.Close] = deque()
         self._ids = itertools.count()
         self._stopping = False
+        self._patient_writes = asyncio.Semaphore(_PATIENT_WRITES_MAX)
 
     async def run(self) -> None:
         config = self._config
@@ -163,7 +165,8 @@ class _Server:
             if isinstance(effect, effects.Read):
                 outcome = await self._ledger.read(effect.prefix)
             else:
-                outcome = await self._ledger.swap(effect.expect, effect.put)
+                async with self._patient_writes if effect.can_wait else contextlib.nullcontext():
+                    outcome = await self._ledger.swap(effect.expect, effect.put)
         except Unavailable as error:
             log.warning("the ledger did not answer: %s", error)
         effect.then(outcome, time.monotonic())

@@ -35,6 +35,7 @@ class Swap:
     expect: dict[str, bytes | None]
     put: dict[str, bytes | None]
     then: Callable[[bool | None, float], None]
+    can_wait: bool = False  # No step waits for it, and thousands like it may come at once.
 
 
 @dataclass(slots=True)

@@ -61,10 +61,8 @@ class Leader:
                     run.on_node(node.member.name, message, now)
                     self.docket.touch(run)
             case control.Recalled(record=record) if not self._tombstones.covers(record):
-                run = self.docket.runs.get(record.id) or self.docket.add(record, None, now)
                 self._census.recall(record.plan.members)
-                run.on_recalled(node.member.name, record)
-                self.docket.touch(run)
+                self.docket.recall(node.member.name, record, now)
             case control.Reached(peer=peer):
                 self.roster.reached(node, peer)
 

@@ -69,7 +69,7 @@ class ClientApi:
         if self._is_revoked(user):
             self._reply(link, Refused("this credential has been revoked"))
         elif self._docket.may_be_behind(now):
-            self._reply(link, NotNow("the nodes have yet to say which runs they know"))
+            self._reply(link, NotNow("the nodes have yet to say which runs they know", leads=True))
         elif not self._roster.nodes and not isinstance(request, _HARMLESS):
             reason = "no node is up to say whether the ledger is out of date"
             self._reply(link, NotNow(reason, leads=True))

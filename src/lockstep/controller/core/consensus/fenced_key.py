@@ -33,6 +33,7 @@ class Entry:
         self._fence = msgspec.msgpack.encode(office.term)
         self._writing: tuple[dict[str, bytes | None], Callable[[float], None]] | None = None
         self._retry_at: float | None = None
+        self._can_wait = False
 
     @property
     def busy(self) -> bool:
@@ -57,7 +58,7 @@ class Entry:
         assert self._writing is not None
         expect = {TERM_KEY: self._fence, self._key: self._value}
         then = functools.partial(self._on_swapped, doubtful)
-        self._office.out.append(Swap(expect, self._writing[0], then))
+        self._office.out.append(Swap(expect, self._writing[0], then, self._can_wait))
 
     def _on_swapped(self, doubtful: bool, applied: bool | None, now: float) -> None:
         assert self._writing is not None
@@ -70,6 +71,7 @@ class Entry:
         elif doubtful:
             # The repeat failed, perhaps because the first try had landed after all.
             then = functools.partial(self._on_swapped, False)
-            self._office.out.append(Swap({TERM_KEY: self._fence, self._key: value}, {}, then))
+            expect = {TERM_KEY: self._fence, self._key: value}
+            self._office.out.append(Swap(expect, {}, then, self._can_wait))
         else:
             self._office.deposed(self._office.term)

@@ -35,6 +35,7 @@ class RunRegistry:
         # A term's holder is random, so not even a restored ledger gives a serial out twice.
         self._series = f"{office.term.holder}-{round(now * 1000):x}"
         self._numbers = itertools.count()
+        self._recalling = 0  # Records that nodes have sent, and that are not in the ledger yet.
 
     def add(self, record: RunRecord, stored: bytes | None, now: float) -> Coordinator:
         run = self.runs[record.id] = Coordinator(self._office, self._roster, record, stored, now)
@@ -59,9 +60,21 @@ class RunRegistry:
 
         run.erase(landed)
 
+    def recall(self, node: str, theirs: RunRecord, now: float) -> None:
+        def done(refusal: str, now: float) -> None:
+            self._recalling -= 1
+
+        run = self.runs.get(theirs.id) or self.add(theirs, None, now)
+        run.on_recalled(node, theirs)
+        self._recalling += 1
+        run.edit(lambda record: record, done)
+        self.touch(run)
+
     def may_be_behind(self, now: float) -> bool:
         """Any ledger may be a lost or an old one, until the nodes have said what they know."""
         roster, runs = self._roster, self.runs
+        if self._recalling:
+            return True
         return roster.is_gathering(now) and (
             roster.awaits_hello(now)
             or any(

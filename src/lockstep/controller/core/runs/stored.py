@@ -34,6 +34,7 @@ class RecordEntry(Entry):
 
     def commit(self, record: RunRecord, landed: Callable[[float], None]) -> None:
         before, self._plan = self._plan, record.plan
+        self._can_wait = not record.phase.active
         beside = {} if record.plan == before else {self._plan_key: record.plan}
         self.write(structs.replace(record, plan=Plan()), landed, beside)
 
