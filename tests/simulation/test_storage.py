@@ -6,6 +6,7 @@ from unittest import mock
 import msgspec
 import pytest
 
+from lockstep.controller.core.sharing.queue import Queue
 from lockstep.protocol import client
 from lockstep.protocol.control import Hello
 from lockstep.protocol.deletions import Deletions
@@ -15,6 +16,8 @@ from tests.simulation import faults, storage
 from tests.simulation.file_system import FileSystem
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
+from tests.simulation.test_draining_after_losses import ask, status_of
+from tests.simulation.world import World
 
 _BATCH = 10
 
@@ -148,3 +151,25 @@ def test_a_home_does_not_vouch_for_a_large_copy_whose_commit_is_under_way():
     with mock.patch.object(FileSystem, "rename", ask):
         story.reach(39).wait(2)
     assert vouched and all(vouched)
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_a_home_is_replaced_while_its_run_finishes_no_step(is_drained):
+    story = World(0, cores=[2] * 6)
+    program = Program(6, 999, lambda side, step, _: 1e6 if step >= 100 else 0.01)
+    story.submit(RUN, program, "static:1")
+    story.run_until(lambda: story.audit.published[RUN] >= 64)
+    run = story.leader.core.leader.docket.runs[RUN]
+    pair = [story.host(name) for name in run.record.plan.homes.pairs[2]]
+    crew = [host.name for host in story.hosts if host not in pair]
+    with mock.patch.object(Queue, "allocate", lambda *_: {RUN: crew}):  # As for another user.
+        story.run_until(lambda: story.audit.published[RUN] == 99)
+        assert not {host.name for host in pair} & run.record.plan.holders
+        assert {host.name for host in pair} <= {*run.record.plan.homes.nodes}
+        for host in pair:
+            if is_drained:
+                ask(story, host)
+                story.run_until(lambda host=host: status_of(story, host).state == "drained", 30)
+            story.spawn(faults.destroy_machine(story, 0, host))
+            story.clock.run_for(15)
+    assert all(len(story.audit.holders(key)) >= 2 for key in storage.stored(run.record))

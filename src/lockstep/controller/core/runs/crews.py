@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.placement.planner import Planner
-from lockstep.protocol.record import RunRecord
+from lockstep.protocol.record import Phase, RunRecord
 from lockstep.words import few
 
 
@@ -16,8 +16,10 @@ def present(wanted: Sequence[str], roster: Membership) -> tuple[str, ...]:
 def follow(
     record: RunRecord, wanted: Sequence[str], roster: Membership, planner: Planner
 ) -> RunRecord:
+    """Also replaces a running run's homes, which must not wait for a step that may take hours."""
     same = present(wanted, roster) == record.plan.crew
-    return planner.amend(record, **({} if same else changes(record, wanted, roster)))
+    record = planner.amend(record, **({} if same else changes(record, wanted, roster)))
+    return planner.with_homes(record) if record.phase is Phase.RUNNING else record
 
 
 def changes(
