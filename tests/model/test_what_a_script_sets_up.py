@@ -107,3 +107,4 @@ def test_an_input_in_place_of_another_is_noticed_within_one_process(tmp_path, mo
     copper = packed(lockstep.input_file("copper")).manifest
     more = packed([lockstep.input_file("argon"), lockstep.input_file("colours")]).manifest
     assert changed_inputs(argon, copper) == ["copper"] and not changed_inputs(argon, more)
+    assert not changed_inputs(structs.replace(argon, meaning=""), copper)  # Argon may be in use.

@@ -87,7 +87,9 @@ def changed_inputs(before: Manifest, after: Manifest) -> list[str]:
     old, new = before.inputs, after.inputs
     fixed = {name: each.xxh3_128 for name, each in new.items() if not each.may_change}
     changed = [name for name in fixed if name in old and fixed[name] != old[name].xxh3_128]
-    gone = (each for name, each in old.items() if _has_only(each, new.get(name)))
+    gone = [each for name, each in old.items() if _has_only(each, new.get(name))]
+    if not before.meaning:  # Before 0.6.0, every input seems to be mentioned.
+        gone = [each for name, each in old.items() if name not in new]
     dropped = {each.xxh3_128 for each in gone if not each.may_change}
     added = {name: digest for name, digest in fixed.items() if _has_only(new[name], old.get(name))}
     if dropped.difference(added.values()):
