@@ -4,6 +4,7 @@
 - **It showed** as 28 digits in place of 50, and as a run that went past an overflow which `np.seterr` should have raised.
 - **Cause.** The nodes never run the script, and only the user's own modules were checked.
 - **Fix.** The manifest carries the settings that decide numbers: those of `decimal`, NumPy's errors, mpmath, JAX and PyTorch. They count in the program's version.
-  `lockstep.run` packs an object in the caller's thread, which has them. A node unpickles the program again under them, since JAX rounds its arrays then.
+  `lockstep.run` packs an object in the caller's thread, which has them. JAX's is set before the program loads, since it rounds the arrays that it unpickles.
+- **Tried in vain.** To load the program again under the settings forgot the tasks that its modules' factories had made, and ran another in their place, as a model tester of the fix showed.
 - **Rejected.** Carrying `rcParams` or print options would make a finished run another version whenever a notebook restyles its own plots. Those belong in `warm_up`.
 - **Test.** `test_the_nodes_get_the_settings_of_libraries` and the one after it, in `tests/model/test_what_a_script_sets_up.py`.

@@ -29,10 +29,11 @@ LAB = {
 SETTINGS = """
 import decimal, sys, numpy as np, lockstep
 np.seterr(over="raise"); decimal.getcontext().prec = 40
-class Rounded:  # As JAX's arrays are, when they are unpickled.
-    __reduce__ = lambda _: (decimal.Decimal.__pos__, (decimal.Decimal(1) / 3,))
-THIRD = Rounded()
-analyse = lambda step: step.publish("found", [np.geterr()["over"], str(THIRD)])
+import model
+hard = model.spring(7)
+def analyse(step):
+    step.publish("found", [np.geterr()["over"], str(decimal.Decimal(1) / 3)])
+    step.publish("soft", model.SOFT()), step.publish("hard", hard())
 program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)
 lockstep.run(program, out="out", nodes=2, cores=1, virtual_cores=True).wait()
 """
@@ -57,9 +58,11 @@ def test_a_module_is_checked_as_a_node_imports_it(tmp_path, imported, used, said
 
 
 def test_the_nodes_get_the_settings_of_libraries(tmp_path):
+    model = "import lockstep\nspring = lambda k: lockstep.task(lambda: k)\nSOFT = spring(2)"
+    (tmp_path / "model.py").write_text(model)
     python(tmp_path, "-c", SETTINGS)
-    found = json.loads((tmp_path / "out/results.jsonl").read_text())["found"]
-    assert found == ["raise", "0." + "3" * 40]
+    result = json.loads((tmp_path / "out/results.jsonl").read_text())
+    assert result == {"step": 0, "found": ["raise", "0." + "3" * 40], "soft": 2, "hard": 7}
 
 
 def test_a_node_imports_no_library_only_to_set_it(tmp_path):

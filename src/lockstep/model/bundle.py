@@ -89,6 +89,7 @@ def load(folder: Path) -> Program:
                 "after an upgrade, resume with the program's file"
             )
     parallel.processes_max, environment = 1, dict(os.environ)
+    os.environ.update(library_settings.variables(manifest.library_settings))
     homes = dict.fromkeys(map(top_of, manifest.modules), str(Path(manifest.entry).parent))
     import_from(
         {top: folder.resolve() / at for top, at in (homes | manifest.module_folders).items()}
@@ -96,9 +97,7 @@ def load(folder: Path) -> Program:
     with users_errors():
         inputs = {name: (folder / each.path).resolve() for name, each in manifest.inputs.items()}
         program = loading.load(folder / manifest.entry, inputs, manifest)
-        if library_settings.apply(manifest.library_settings, manifest.packages):
-            # JAX rounds the arrays that it unpickles. The modules stay as they were checked.
-            program = loading.load(folder / manifest.entry, inputs, manifest)
+        library_settings.apply(manifest.library_settings, manifest.packages)
     _require_same_meaning(program, manifest, is_older)
     variables.require_same(manifest.variables, manifest.other_files, environment)
     return program

@@ -15,7 +15,7 @@ from types import CodeType
 
 from lockstep import linux
 from lockstep.errors import ProgramError
-from lockstep.model import dry_run, loading, module_digests, variables
+from lockstep.model import dry_run, library_settings, loading, module_digests, variables
 from lockstep.model.afresh import SourceLoader
 from lockstep.model.imports import import_from, top_of
 from lockstep.model.module_digests import Holders, Place
@@ -56,11 +56,12 @@ class Importer:
             answer = scratch / "found"
             given = self, folders, loading.script_inputs, terminals, answer
             path = [os.path.join(Path.cwd(), each) for each in sys.path]  # noqa: PTH118
+            as_on_a_node = os.environ | library_settings.variables(library_settings.changed())
             child = subprocess.run(
                 [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD],
                 input=pickle.dumps([path, sys.argv[:1], pickle.dumps(given)]),
                 cwd=here,
-                env=os.environ | {"PYTHONHASHSEED": str(seed), "TMPDIR": str(scratch)},
+                env=as_on_a_node | {"PYTHONHASHSEED": str(seed), "TMPDIR": str(scratch)},
                 capture_output=True,
                 check=False,
             )

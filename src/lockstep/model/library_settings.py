@@ -68,11 +68,13 @@ def changed() -> dict[str, Any]:
     return {name: value for name, value in found.items() if value != loaded[name].default}
 
 
-def apply(settings: Mapping[str, Any], packages: Container[str]) -> bool:
-    """Once the program has loaded. False if it needs none of these libraries."""
-    needed = [
-        n for n in settings if n in sys.modules or n in packages or n in sys.stdlib_module_names
-    ]
-    for name in needed:
-        _SETTINGS[name].write(importlib.import_module(name), settings[name])
-    return bool(needed)
+def variables(settings: Mapping[str, Any]) -> dict[str, str]:
+    """To set before the program loads, since JAX rounds the arrays that it unpickles."""
+    return {"JAX_ENABLE_X64": "1"} if settings.get("jax") else {}
+
+
+def apply(settings: Mapping[str, Any], packages: Container[str]) -> None:
+    """Once the program has loaded. A library that it does not need is not imported."""
+    for name, value in settings.items():
+        if name in sys.modules or name in packages or name in sys.stdlib_module_names:
+            _SETTINGS[name].write(importlib.import_module(name), value)
