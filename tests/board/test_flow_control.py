@@ -251,7 +251,7 @@ def test_workers_that_take_tasks_by_themselves_are_held_too():
         assert board.held() and board.used < MEMORY / 4
 
 
-@pytest.mark.parametrize("seed", range(30))
+@pytest.mark.parametrize("seed", range(45))
 def test_any_program_ends_in_any_order_with_the_same_blocks(seed):
     def simulate(step):
         draw, x = random.Random(seed), same(step.partition)
@@ -271,6 +271,8 @@ def test_any_program_ends_in_any_order_with_the_same_blocks(seed):
     draw = random.Random(seed)
     owners = "".join(draw.choices("abc", k=draw.randint(2, 4)))
     tight = Nodes(owners, draw.choice([4, 30]) * MIB)
+    for board in tight.boards.values() if seed >= 30 else ():
+        board.economise(strictly=True)
     expected = Nodes(owners, 1 << 40).run(simulate)
     assert expected and tight.run(simulate, draw.choice([greedy, draw.choice])) == expected
     assert not any(board.used for board in tight.boards.values())
@@ -315,15 +317,18 @@ def test_runs_that_only_store_copies_take_no_share_of_the_memory():
         seat.allocate([2 * MIB])
 
 
-def test_a_strict_board_gives_each_sender_its_room_only_when_it_is_read(nodes):
+@pytest.mark.parametrize(("owners", "turns"), [("aaa", 70), ("abc", 70), ("abc" * 10, 20)])
+def test_a_strict_board_gives_each_sender_its_room_only_when_it_is_read(owners, turns):
     def simulate(step):
         x = same(0)
-        for turn in range(70 * (step.partition > 0)):
+        for turn in range(turns * (step.partition > 0)):
             step.send(turn, big(turn), 0)
-        for sender, turn in itertools.product((1, 2), range(70 * (step.partition == 0))):
-            x = add(x, step.receive(69 - turn, sender))
+        for sender in () if step.partition else range(1, step.partitions):
+            for turn in reversed(range(turns)):
+                x = add(x, step.receive(turn, sender))
         step.save("x", x)
 
+    nodes = Nodes(owners)
     for board in nodes.boards.values():
         board.economise(strictly=True)
     assert all(nodes.run(simulate) for _ in range(3)) and nodes.most < MEMORY

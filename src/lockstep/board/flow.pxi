@@ -49,13 +49,14 @@ cdef void drop_pile(State *state, Pile *pile) noexcept nogil:
         free(state, pile)
 
 
-cdef inline int64_t beyond(Pile *pile, int64_t nbytes, int64_t allowed) noexcept nogil:
-    return max(0, nbytes - max(allowed, PILE_BYTES_MIN, PILE_TASKS_MIN * pile.largest))
+cdef inline int64_t beyond(State *state, Pile *pile, int64_t nbytes, int64_t allowed) noexcept nogil:
+    cdef int64_t overlap = 0 if state.is_strict else PILE_TASKS_MIN * pile.largest
+    return max(0, nbytes - max(allowed, PILE_BYTES_MIN, overlap))
 
 
 cdef inline void recount(State *state, Pile *pile) noexcept nogil:
     state.excess -= pile.excess
-    pile.excess = beyond(pile, pile.nbytes, pile.allowed.nbytes)
+    pile.excess = beyond(state, pile, pile.nbytes, pile.allowed.nbytes)
     state.excess += pile.excess
 
 
@@ -145,7 +146,8 @@ cdef inline bint waits_for_readers(State *state) noexcept nogil:
 
 
 cdef inline bint is_unread(State *state, Pile *pile) noexcept nogil:
-    return waits_for_readers(state) and beyond(pile, pile.given_bytes, pile.allowed.given_bytes)
+    cdef int64_t allowed = pile.allowed.given_bytes
+    return waits_for_readers(state) and beyond(state, pile, pile.given_bytes, allowed)
 
 
 cdef int regulate(State *state) except -1 nogil:
@@ -234,11 +236,12 @@ cdef int send(State *state, Link *link) except -1 nogil:
 
 
 cdef int send_waiting(State *state, Stream *stream) except -1 nogil:
-    cdef int64_t nbytes, most = min(UNACKNOWLEDGED_BYTES_MAX, state.arena.limit // 32)
+    cdef int64_t nbytes, ahead, most = min(UNACKNOWLEDGED_BYTES_MAX, state.arena.limit // 32)
     cdef Outbox *outbox = stream.outbox
     while stream.waiting.first:
         nbytes = (<Link *>stream.waiting.first).block.nbytes
-        if stream.unacknowledged > max(ACKNOWLEDGED_BYTES, nbytes) and outbox.unacknowledged > most:
+        ahead = max(ACKNOWLEDGED_BYTES, 0 if state.is_strict else nbytes)
+        if stream.unacknowledged > ahead and outbox.unacknowledged > most:
             break
         stream.unacknowledged += nbytes
         outbox.unacknowledged += nbytes

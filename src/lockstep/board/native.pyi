@@ -75,7 +75,7 @@ class Board:
     def economise(self, strictly: bool = False) -> None:
         """Holds piles back sooner, since what a pile has taken cannot go to one that needs it.
 
-        If `strictly`, what `widen` gives to a pile holds for no other, and for no later step.
+        If `strictly`, a pile is sure only of what `widen` has given to that very pile.
         """
 
     def held(self) -> int:
