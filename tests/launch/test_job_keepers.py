@@ -11,6 +11,7 @@ from lockstep.node.cpus import usable_cpus
 from tests.launch.batch import Batch
 from tests.launch.rig import lockstep, processes_in
 from tests.launch.test_batch_job import kill, pytestmark, site
+from tests.launch.test_job_copies import show_idle_hosts
 from tests.waiting import eventually
 
 __all__ = ["pytestmark", "site"]
@@ -44,23 +45,40 @@ def is_vault(process):
 
 
 @pytest.mark.skipif(len(usable_cpus()) < 3, reason="needs three cores")
-@pytest.mark.parametrize("is_behind", [False, True])
-def test_it_leaves_the_copies_fit_for_a_job_that_gets_all_hosts(site, monkeypatch, is_behind):
-    batch, srun = Batch(site), site / "bin/srun"
+@pytest.mark.parametrize(
+    ("second", "is_behind", "advice"),
+    [
+        ({"n5": 1, "n6": 1}, False, "n3,n4,n5"),
+        ({"n5": 1, "n6": 1}, True, "n3,n4,n5"),
+        ({"n1": 1, "n2": 0, "n5": 0}, False, "n1,n2,n3,n4,n5"),
+    ],
+    ids=["level", "behind", "moved"],
+)
+def test_it_leaves_the_copies_fit_for_the_job_that_it_advises(
+    site, monkeypatch, second, is_behind, advice
+):
+    batch, usual = Batch(site), (srun := site / "bin/srun").read_text()
+
+    def allot(cores):
+        for host, count in cores.items():
+            (site / f"{host}-cores").write_text(str(count))
+        monkeypatch.setenv("SLURM_JOB_NODELIST", ",".join(cores))
+
+    own = 'SLURM_CPUS_ON_NODE=$(cat "$SITE/$host-cores")'
+    srun.write_text(usual.replace("SLURMD_NODENAME=", f"{own} SLURMD_NODENAME="))
+    show_idle_hosts(site, "n1", "n2", "n3", "n4", "n5", "n6")
     (program := site / "noisy.py").write_text(NOISY.format(site=site))
     command = ["cluster", "job", program, batch.out, "--data", batch.data, "--stand-in"]
     for step in (5, 6):
         (site / f"hold-{step}").touch()
-    usual, cores = srun.read_text(), "SLURM_CPUS_ON_NODE=$([ $host = n3 ] && echo 3 || echo 0)"
-    srun.write_text(usual.replace("SLURMD_NODENAME=", f"{cores} SLURMD_NODENAME="))
-    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
+    allot({"n3": 0, "n4": 0, "n5": 3})  # Two tasks hold a core each.
     with subprocess.Popen([*lockstep_command(), *command]) as process:
         try:
             eventually(lambda: len(batch.lines()) == 5 or process.poll() is not None, 240)
             [run] = connect(next(site.glob("my out.jobs/*/access.pem"))).runs()
             eventually(lambda: run.status().record.saved >= 7, 240)
-            assert run.status().record.archives == ("n1", "n2")
-            disk = next(batch.data.glob("*/n3/node"))
+            assert run.status().record.archives == ("n3", "n4")
+            disk = next(batch.data.glob("*/n5/node"))
             if is_behind:
                 for each in (vaults := [each for each in processes_in(site) if is_vault(each)]):
                     each.suspend()
@@ -76,13 +94,12 @@ def test_it_leaves_the_copies_fit_for_a_job_that_gets_all_hosts(site, monkeypatc
         (site / "disk").rename(disk)
     for hold in site.glob("hold-*"):
         hold.unlink()
-    srun.write_text(usual)
     before = batch.lines()
 
-    monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4")
+    allot(second)
     refused = lockstep(*command, check=False)
-    assert "takes over" in refused.stdout and "sbatch --nodelist=" in refused.stderr
-    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
+    assert "takes over" in refused.stdout and f"--nodelist={advice}`" in refused.stderr
+    allot({host: int(host >= "n3") for host in advice.split(",")})
     done = lockstep(*command)
     assert batch.lines()[: len(before)] == before and len(batch.lines()) == 14, done.stdout
     assert not (batch.out / "superseded").exists()

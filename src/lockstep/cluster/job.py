@@ -246,14 +246,19 @@ class Job:
         cluster = hosts.on_left_data()
         step, erase = Step(state, self.ending.ask, is_jobs=True), False
         holders = set(earlier.note.holders if earlier else ())
-        hold = earlier.hold if earlier else lambda _: None
+        hold, moved_to = earlier.hold if earlier else lambda _: None, set[str]()
+
+        def note(record: RunRecord) -> None:
+            moved_to.update(takeover.alone_with_copies(record, holders))
+            if earlier:
+                earlier.note_progress(record)
+
         try:
             launch.start_step(cluster, step, self.say)
             hold(holders.union(cluster.hosts))  # The run saves a few more steps, on any of them.
             try:
                 started = set(cluster.hosts).difference(step.failed)
                 seen = earlier.seen() if earlier and holders - hosts.searched else None
-                note = earlier.note_progress if earlier else lambda _: None
                 operator = access.find(state / ACCESS_FILE)
                 run = takeover.bring_to_rest(operator, id, packed, self.out, started, seen, note)
                 self.say(f"Wrote {takeover.save(operator, run, self.checkpoints, seen)}")
@@ -273,7 +278,7 @@ class Job:
                         f"{error}. To go on without them, add --give-up-copies"
                     ) from None
                 self.say(f"The job cannot go on from those copies: {error}")
-                hold(holders)
+                hold(holders | moved_to.intersection(cluster.hosts))
             else:
                 record = run.status().record
                 if erase := record.reach == record.published:  # Or a lone machine has more.

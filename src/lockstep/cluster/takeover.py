@@ -122,6 +122,13 @@ def save(operator: Access, run: Run, checkpoints: Checkpoints, seen: Seen | None
         raise
 
 
+def alone_with_copies(record: RunRecord, others: set[str]) -> set[str]:
+    """The hosts that share a piece or a result with none of the `others`."""
+    pairs = [pair for layout in record.plan.layouts for pair in layout.partner_of.items()]
+    groups = (*pairs, *record.plan.homes.pairs, record.keepers)
+    return {name for group in groups if others.isdisjoint(group) for name in group}
+
+
 def _find(cluster: Cluster, id: str) -> Run:
     try:
         (run := cluster.run(id)).status()  # Unlike the list, this waits for the nodes to tell.
