@@ -120,6 +120,14 @@ def test_so_does_all_of_one_that_a_modules_function_sets_for_the_script(tmp_path
     assert said.startswith("params.BOND changed")
 
 
+def test_a_function_that_the_nodes_call_may_set_what_it_likes(tmp_path):
+    setter = "def {}(n):\n    global rng\n    rng = random.Random(n)\n".format
+    params = "import random\nrng = random.Random()\nadvance = lambda n: reseed(n)\n"
+    params += setter("simulate") + setter("seed") + setter("reseed")
+    use = "id = params.simulate; np.random.seed(1); params.reseed(1)"
+    assert not refusal(tmp_path, use, params).strip()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such state is taken for a cache")
 def test_so_does_all_of_one_that_is_replaced_in_another_way(tmp_path):
     change = "setattr(params, 'BOND', params.Bond(2))"

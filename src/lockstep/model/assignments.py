@@ -12,7 +12,7 @@ import logging
 import sys
 import traceback
 import warnings
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -22,26 +22,34 @@ from lockstep.model.pickling import SCRIPT
 _STORES = ("STORE_GLOBAL", "STORE_ATTR")
 
 
-def of_script(modules: Collection[str], travelling: Collection[CodeType]) -> list[Place]:
-    """The `travelling` functions are left out, since they make their assignments on the nodes."""
+def of_script(
+    modules: Collection[str], travelling: Collection[CodeType], called: Collection[str]
+) -> list[Place]:
+    """The `travelling` functions, and those of the names that nodes have `called`, are left out.
+
+    They make their assignments on the nodes.
+    """
     owners: dict[int, Place] = {id(sys.modules[name]): (name,) for name in modules}
     for module in modules:
         for name, value in [*vars(sys.modules[module]).items()]:
             is_own_class = isinstance(value, type) and value.__module__ == module
             if is_own_class or (may_change(value) and not isinstance(value, logging.Logger)):
                 owners.setdefault(id(value), (module, name))
-    skipped, found = {(each.co_name, each.co_firstlineno) for each in travelling}, set[Place]()
+    # By name, since a notebook also keeps each earlier version of a cell.
+    skipped, found = {each.co_name for each in travelling}, set[Place]()
     script = vars(sys.modules["__main__"])
     for code in (each for outer in _code_of_script() for each in _staying(outer, skipped)):
-        found.update(_set_through(modules, code.co_names))
-        for first, *between, last in _targets(code):
-            owner: Any = script.get(first)
-            for name in between:
-                owner = inspect.getattr_static(owner, name, None)
-            place = (*owners.get(id(owner), ()), last)
-            if place[1:] and not any(name.startswith("_") for name in place[1:]):
-                value = inspect.getattr_static(owner, last, None)
+        for owner, name in _uses(code, script):
+            place = (*owners.get(id(owner), ()), name)
+            if name and place[1:] and not any(each.startswith("_") for each in place[1:]):
+                value = inspect.getattr_static(owner, name, None)
                 found.update(() if isinstance(value, ModuleType) else [place])
+            elif (
+                type(owner) is FunctionType
+                and owner.__name__ not in called
+                and owner.__module__ in modules
+            ):
+                found.update(at for at in _set_by(owner) if at[0] in modules)
     return sorted(found)
 
 
@@ -72,40 +80,35 @@ def _code_of_script() -> Iterator[CodeType]:
                 yield compile("".join(entry[2]), "", "exec", dont_inherit=True)
 
 
-def _staying(code: CodeType, skipped: Collection[tuple[str, int]]) -> Iterator[CodeType]:
-    if (code.co_name, code.co_firstlineno) not in skipped:
+def _staying(code: CodeType, skipped: Collection[str]) -> Iterator[CodeType]:
+    if code.co_name not in skipped:
         yield code
         for inner in code.co_consts:
             if isinstance(inner, CodeType):
                 yield from _staying(inner, skipped)
 
 
-def _set_through(modules: Collection[str], names: Collection[str]) -> Iterator[Place]:
-    """What the modules' functions of these names set straight from their arguments.
-
-    Anything else that they assign, such as a cache that they reset, is no setting.
-    """
-    for module in modules:
-        space = vars(sys.modules[module])
-        for function in map(space.get, names):
-            if type(function) is FunctionType and function.__globals__ is space:
-                arguments, is_given = {*inspect.signature(function).parameters}, False
-                for step in dis.get_instructions(function):
-                    if step.opname.startswith(("LOAD_FAST", "LOAD_DEREF")):
-                        loaded = step.argval if isinstance(step.argval, tuple) else [step.argval]
-                        is_given |= not arguments.isdisjoint(loaded)
-                    elif step.opname == "STORE_GLOBAL" and is_given and step.argval[0] != "_":
-                        yield module, step.argval
-                    is_given &= not step.opname.startswith(("STORE", "POP"))
+def _set_by(function: FunctionType) -> Iterator[Place]:
+    """What it sets straight from its arguments. A cache that it resets is no setting."""
+    arguments, is_given = {*inspect.signature(function).parameters}, False
+    for step in dis.get_instructions(function):
+        if step.opname.startswith(("LOAD_FAST", "LOAD_DEREF")):
+            loaded = step.argval if isinstance(step.argval, tuple) else [step.argval]
+            is_given |= not arguments.isdisjoint(loaded)
+        elif step.opname == "STORE_GLOBAL" and is_given and step.argval[0] != "_":
+            yield function.__globals__["__name__"], step.argval
+        is_given &= not step.opname.startswith(("STORE", "POP"))
 
 
-def _targets(code: CodeType) -> Iterator[list[str]]:
-    """The names in each `a.b.c = ...`."""
-    names: list[str] = []
+def _uses(code: CodeType, script: Mapping[str, Any]) -> Iterator[tuple[Any, str]]:
+    """Each value that the code reaches as `a.b.c`, and the attribute that it then sets, if any."""
+    value = None
     for step in dis.get_instructions(code):
-        if step.opname == "STORE_ATTR" and names:
-            yield [*names, step.argval]
+        if step.opname == "STORE_ATTR":
+            yield value, step.argval
         if step.opname in ("LOAD_NAME", "LOAD_GLOBAL"):
-            names = [step.argval]
+            yield (value := script.get(step.argval)), ""
+        elif step.opname in ("LOAD_ATTR", "LOAD_METHOD") and value is not None:
+            yield (value := inspect.getattr_static(value, step.argval, None)), ""
         elif step.opname != "EXTENDED_ARG":
-            names = [*names, step.argval] if names and step.opname == "LOAD_ATTR" else []
+            value = None

@@ -158,7 +158,9 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
         pickler.dump(program)
     except Exception as error:
         raise ProgramError(f"the program holds something that cannot travel: {error}") from error
-    read = module_values.require_as_imported(pickler.imports.files, pickler.named, pickler.codes)
+    read = module_values.require_as_imported(
+        pickler.imports.files, pickler.named, pickler.held, pickler.codes
+    )
     entry = Path.cwd() / _PICKLE_NAME
     content, fixed = pickled.getvalue(), loading.script_fixed
     try:
@@ -210,6 +212,7 @@ class _Pickler(pickling.Pickler):
         super().__init__(file)
         self.imports = Imports()
         self.named: dict[str, None] = {}  # Modules, in the order in which a node imports them.
+        self.held: set[str] = set()  # The functions that go by their names.
         self.codes: list[tuple[CodeType, str]] = []  # What goes in by value, and its package.
         self._input_names = {path: name for name, path in inputs.items()}
 
@@ -221,6 +224,8 @@ class _Pickler(pickling.Pickler):
             self.codes.append((value.__code__, value.__globals__.get("__package__") or ""))
             self.imports.add_code(*self.codes[-1])
             return reduced
+        if isinstance(value, FunctionType):
+            self.held.add(value.__name__)
         name = value.__name__ if isinstance(value, ModuleType) else getattr(value, "__module__", "")
         if isinstance(name, str) and not name.startswith("cloudpickle"):
             self.imports.add_module(name)

@@ -24,9 +24,12 @@ _IMPORTS_MAX = 10  # The order of a set of two is the same in all of them once i
 
 
 def require_as_imported(
-    files: Mapping[str, Path], named: Collection[str], codes: Collection[tuple[CodeType, str]]
+    files: Mapping[str, Path],
+    named: Collection[str],
+    held: Collection[str],
+    codes: Collection[tuple[CodeType, str]],
 ) -> variables.Reads:
-    """For the `Imports.files` of a pickle, the modules that it names, and its code by package.
+    """For the `Imports.files` of a pickle, the modules and functions that it names, and its code.
 
     Returns the environment variables that their import reads.
     """
@@ -38,7 +41,9 @@ def require_as_imported(
     in_order = dict.fromkeys([*named, *map(_module_of, reached.files), *further])
     needed = [name for name in in_order if name in modules]
     optional = assignments.optional_names(reached.codes)
-    assigned = assignments.of_script(modules, [code for code, _ in codes])
+    functions = (code for code in reached.codes if code.co_name != "<module>")
+    called = {*held, *(name for code in functions for name in code.co_names)}
+    assigned = assignments.of_script(modules, [code for code, _ in codes], called)
     importer = Importer(files, modules, needed, assigned)
     first = fresh = importer.run(0)
     changed = _changed(importer, first, optional)
