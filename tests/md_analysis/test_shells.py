@@ -59,20 +59,24 @@ def test_so_does_the_toolkit_for_any_crystal_and_it_keeps_that_distance(
     system = toolkit.make_system(lengths=lengths, atoms=count, grid=grid, cutoff=6, units="metal")
 
     def simulate(step):
-        shrunk = [1, 1, 0.7][step.number]
+        shrunk = [1, 1, 1, 0.7][step.number]
         positions = (atoms.positions + 0.01) % lengths * shrunk
         low, high = system.bounds(step.partition)
         rows = np.flatnonzero(((low <= positions) & (positions < high)).all(axis=1))
         toolkit.save_atoms(step, system, ids=rows + 1, positions=positions[rows])
 
-    analyse = toolkit.make_analysis(system, structures=True, frame_every=0).declare
-    *crystals, squeezed = lockstep.run_inline(
+    def analyse(step):
+        if step.number != 2:
+            analysis.declare(step)
+
+    analysis = toolkit.make_analysis(system, structures=True, frame_every=0)
+    *crystals, _, squeezed = lockstep.run_inline(
         lockstep.Program(
             simulate=simulate,
             analyse=analyse,
             partitions=system.grid.size,
             neighbours=system.grid,
-            steps=3,
+            steps=4,
         )
     )
     for result in crystals:

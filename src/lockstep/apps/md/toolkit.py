@@ -18,6 +18,7 @@ from lockstep.apps.md import elements, snapshot
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.halo import Around, check_partitions
 from lockstep.apps.md.analysis.quantities import TAKEN_NAMES
+from lockstep.apps.md.analysis.shells import GAP, declare_gap
 from lockstep.apps.md.inputs import read_configuration
 from lockstep.apps.md.inputs.configuration import Configuration
 from lockstep.apps.md.inputs.source import Atoms
@@ -185,6 +186,7 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
     if missing := {snapshot.IDS, snapshot.POSITIONS} - arrays.keys():
         raise ProgramError(f"save_atoms() needs {' and '.join(sorted(missing))}")
     check_partitions(step, system)
+    arrays.pop(GAP, None)  # A caller may hand on all blocks of the step before.
     names = sorted({*arrays, snapshot.TYPES, snapshot.IMAGES})
     around, before = Around(system.grid, step.partition), []
     # A caller may keep atoms that the step before has handed to a neighbour. All partitions take
@@ -199,6 +201,11 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
     blocks = take_in.options(outputs=len(names))(staying, offers, step.partition)
     for name, block in zip(names, blocks, strict=True):
         step.save(name, block)
+    if GAP in step.names:
+        step.save(GAP, step.previous(GAP))
+    elif system.units != "lj" and (not before or step.when(lambda number: number == 0)):
+        # Not in the middle of an earlier release's run, which keeps its distance.
+        step.save(GAP, declare_gap(step, system, blocks[names.index(snapshot.POSITIONS)]))
 
 
 @lockstep.task

@@ -28,7 +28,7 @@ from lockstep.apps.md.analysis.settings import (
     in_view,
     settings_of_views,
 )
-from lockstep.apps.md.analysis.shells import declare_gap
+from lockstep.apps.md.analysis.shells import GAP
 from lockstep.apps.md.analysis.surroundings import Region
 from lockstep.apps.md.analysis.view import Moment, View
 from lockstep.apps.md.exact_numpy import exact_numpy
@@ -47,7 +47,7 @@ class Analysis:
 
     `replicas` is how many copies of the system share one result. `arrays` are the names of further
     blocks in the snapshot, with a row for each atom. `needs` then says which of them are used.
-    If it `finds_gap`, the default neighbour distance is measured in the first snapshot.
+    If it `finds_gap`, the default neighbour distance is that of the snapshot's block `GAP`.
     """
 
     def __init__(
@@ -132,7 +132,8 @@ class Analysis:
         shells = distances.structure(system, distances.neighbour_max) * ("structure" in self.needs)
         opposite, searched = distances.centrosymmetry, shells
         if distances.finds_gap:
-            near_rule, searched = self._with_gap(declare_gap(step, system), system)
+            gap = step.snapshot(GAP) if GAP in step.names else [0.0]
+            near_rule, searched = self._with_gap(gap, system)
         reach = max(distances.halo, shells, opposite * ("centrosymmetry" in self.needs))
         around = halo.Around.within(system, step.partition, periodic, reach, self._picture_depth)
         depth = max(reach, self._picture_depth)
@@ -166,9 +167,9 @@ class Analysis:
         for view in self._views:
             view.declare(step, now, values, ghosts, (around, rows))
 
-    def with_gap(self, gap: float, system: System) -> tuple[pairs.PairRule, float]:
+    def with_gap(self, gap: Any, system: System) -> tuple[pairs.PairRule, float]:
         """The rule for near pairs, and how far to look for a structure."""
-        neighbour = min(gap or self._distances.neighbour, self._distances.neighbour_max)
+        neighbour = min(float(gap[0]) or self._distances.neighbour, self._distances.neighbour_max)
         rule = self._near._replace(neighbour_distance=neighbour)
         return rule, self._distances.structure(system, neighbour)
 

@@ -6,13 +6,14 @@ import msgspec
 import numpy as np
 
 import lockstep
-from lockstep.apps.md import snapshot
 from lockstep.apps.md.analysis.settings import CUTOFFS_MAX, AnalysisSettings
 from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System
 
+GAP = "first shell"
+"""A block of one number: the gap among the first atoms, or 0 if they had none."""
+
 SAMPLE_ATOMS = 1500
-_GAP = "gap behind the first shell"
 _CENTRES = 150
 _BLUR = 0.08  # Enough to make one shell of the eight and the six in bcc.
 _SHELL_ATOMS_MIN = 2.5  # Fewer are a molecule's bonds.
@@ -55,18 +56,15 @@ def with_gap(settings: AnalysisSettings, system: System, gap: float | None) -> A
     return msgspec.structs.replace(settings, neighbour_distance=gap)
 
 
-def declare_gap(step: lockstep.AnalysisStep, system: System) -> Any:
-    """A block with that of the first snapshot, or 0, where the program has shown no atoms yet."""
-    known, middle = step.carried(_GAP), np.add(system.origin, np.divide(system.lengths, 2))
-    own = _sample_unless(known, step.snapshot(snapshot.POSITIONS), middle.tolist())
-    gap = step.broadcast(_gap_unless(known, step.reduce(_nearest, own)))
-    step.carry(_GAP, gap)
-    return gap
+def declare_gap(step: lockstep.Step, system: System, positions: Any) -> Any:
+    """The block `GAP`, for a program that shows no atoms while it loads."""
+    middle = np.add(system.origin, np.divide(system.lengths, 2)).tolist()
+    return step.broadcast(_gap_of(step.reduce(_nearest, _sample(positions, middle))))
 
 
 @lockstep.task
-def _sample_unless(known: float | None, positions: Array, middle: list[float]) -> Array:
-    return _nearest(positions - middle) if known is None else np.empty((0, 3))
+def _sample(positions: Array, middle: list[float]) -> Array:
+    return _nearest(positions - middle)
 
 
 def _nearest(*parts: Array) -> Array:
@@ -76,5 +74,5 @@ def _nearest(*parts: Array) -> Array:
 
 
 @lockstep.task
-def _gap_unless(known: float | None, sample: Array) -> float:
-    return (find_gap(sample) or 0.0) if known is None else known
+def _gap_of(sample: Array) -> Array:
+    return np.array([find_gap(sample) or 0.0])
