@@ -3,7 +3,8 @@
 - **Found by** a model reader of an earlier fix, and by a model tester of the core.
 - **It showed** when the ledger was restored and a run's nodes came up later than others. A `cancel` or `pause` of a run that the backup had as stopped succeeded, and the run ran on. A `resume` with a corrected program or more steps succeeded, and the run went on with the old one.
 - **Cause.** A node's later record replaces the backup's. Only a stop that had changed the record was repeated on it.
-- **Fix.** While the leader has not confirmed a record, a stop that changes nothing and a resume get a number too, and are repeated. A failed run is never resumed that way, since that can give up results. A resume that changes the run cannot be repeated, because its checks were made against the old record. It is refused while silent nodes may know a later state, and the client takes back the cancel that came before it.
+- **Fix.** While the leader has not confirmed a record, a stop that changes nothing and a resume get a number too, and are repeated. A failed run is never resumed that way, since that can give up results. A resume that changes the run cannot be repeated, because its checks were made against the old record. It is refused while silent nodes may know a later state, and so is the cancel that comes before it.
+- **A failed attempt** let that cancel through, and had the client take it back with a resume. A tester showed that this resume was repeated too, and so restarted a run that its user had cancelled.
 - **Left as it is.** A `delete` holds, whatever the backup showed.
 - **Cost.** After a change of leader, such a resume needs all of the run's machines but one, or both holders of a piece. The run itself needed them before.
 - **Test.** `tests/simulation/test_backups.py`, from `test_a_stop_holds_although_the_backup_showed_the_run_as_stopped_already` on.

@@ -326,6 +326,21 @@ def test_a_resume_that_fails_leaves_a_running_run_going(cluster, tmp_path, monke
     assert [each["x"] for each in run] == [1, 2, 3, 4, 5]
 
 
+def test_a_resume_whose_cancel_is_put_off_gives_no_other_order(cluster, tmp_path, monkeypatch):
+    run, call, orders = at_gate(cluster, tmp_path, 5), Leader.call, []
+
+    def putting_off(self, request):
+        if isinstance(request, ask.Cancel | ask.Resume):
+            orders.append(request)
+            raise Unreachable("it cannot be changed yet")
+        return call(self, request)
+
+    with monkeypatch.context() as patch, pytest.raises(Unreachable):
+        patch.setattr(Leader, "call", putting_off)
+        run.resume(model(tmp_path, 2, 5))
+    assert orders == [ask.Cancel(run.id, to_change=True)]
+
+
 def test_a_request_that_cannot_be_sent_is_not_blamed_on_the_cluster(cluster, tmp_path):
     path = model(tmp_path, 1, 2)
     assert cluster.submit(path, nodes_max=np.int64(2)).status().record.spec.nodes_max == 2

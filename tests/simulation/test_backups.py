@@ -279,6 +279,15 @@ def test_a_run_is_not_changed_while_its_nodes_may_know_a_later_state():
     story.reach(11)
 
 
+def test_nor_is_it_cancelled_for_a_change_that_would_be_refused():
+    story = Story(nodes=2, steps=999).reach(3)
+    restored_before_its_nodes(story, dict(story.ledger.keys))
+    story.spawn(story.request(client.Cancel(RUN, to_change=True)))
+    story.wait(2)
+    assert status_of(story).record.phase.active
+    story.run_until(lambda: story.record.phase is Phase.CANCELLED)
+
+
 def test_a_needless_stop_is_not_repeated_after_a_resume():
     story = Story(nodes=2, steps=999).reach(3)
     story.owners[RUN].holds = 1

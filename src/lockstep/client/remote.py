@@ -242,6 +242,7 @@ class Run:
             spec = structs.replace(spec, name=old.name)
         if record.phase.stopped:
             return self.restart(packed, spec)
+        self._stop_for(spec)  # If that is refused, there is nothing to take back.
         try:
             return self.restart(packed, spec)
         except LockstepError as error:
@@ -336,11 +337,14 @@ class Run:
 
     def restart(self, packed: Packed | None, spec: RunSpec) -> RunStatus:
         """The steps of `resume`, for a program that is already packed."""
-        if not self.status().record.phase.stopped:
-            self.cancel()
+        self._stop_for(spec)
         if packed:
             stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
         return self._leader.ask(ask.Resume(self.id, spec, packed.topology if packed else None))
+
+    def _stop_for(self, spec: RunSpec) -> None:
+        if not (record := self.status().record).phase.stopped:
+            self._leader.ask(ask.Cancel(self.id, to_change=spec != record.spec))
 
     def _require_uploaded(self, record: RunRecord) -> None:
         never_began = record.phase is Phase.CANCELLED and not record.attempt

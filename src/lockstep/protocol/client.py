@@ -55,6 +55,7 @@ class Cancel(Message, frozen=True):
     """Stops the run at once. What it saved is kept, so it can be resumed."""
 
     run: str
+    to_change: bool = False  # A `Resume` with another spec follows. Both wait for silent nodes.
 
 
 class Hold(Message, frozen=True):

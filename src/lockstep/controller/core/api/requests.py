@@ -185,7 +185,9 @@ class ClientApi:
         if isinstance(steered, str) or freshness.of(record, term) is Freshness.CONFIRMED:
             return steered
         # The ledger may be a backup, and a node's later record may yet replace this one.
-        if steered.spec != record.spec and freshness.may_have_published(record, term, self._roster):
+        changes = request.to_change if isinstance(request, client.Cancel) else False
+        changes |= steered.spec != record.spec
+        if changes and freshness.may_have_published(record, term, self._roster):
             return edits.NotYet(f"run {record.id} cannot be changed yet, since {run.incomplete}")
         if isinstance(request, client.Resume):
             counts = record.phase is not Phase.UPLOADING and not steered.phase.stopped
