@@ -62,6 +62,7 @@ def test_msd_counts_from_the_start_of_the_first_run(tmp_path):
     [
         "change_box all boundary p p f z delta -5 5",
         "change_box all z delta -5 5",
+        "change_box all x scale 1 remap boundary p p f z delta -5 5",
         "neigh_modify every 1 delay 0 check no; set group all image 0 0 0",
         "set atom 9* image 1 NULL 2; reset_atoms id sort yes; change_box all x delta 0 5",
         "set group all image 3 0 0; run 0; set atom *99 image 0 1 0",
@@ -111,9 +112,10 @@ def test_default_distances_do_not_depend_on_steps(tmp_path):
     assert first["rdf_r"] == whole["rdf_r"]
 
 
-def test_msd_has_a_stretch_that_moves_the_atoms(tmp_path):
+@pytest.mark.parametrize("more", ["", "boundary p p p"])
+def test_msd_has_a_stretch_that_moves_the_atoms(more, tmp_path):
     script = f"{LIQUID}; compute m all msd; thermo_style custom c_m[4]; run 10"
-    script += "; change_box all z scale 1.1 remap; run 10"
+    script += f"; change_box all z scale 1.1 {more} remap; run 10"
     *_, last = lockstep.run_inline(comparing.load(tmp_path, script))
     assert last["msd"] == pytest.approx(last["c_m[4]"])
 

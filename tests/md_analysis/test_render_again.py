@@ -65,7 +65,8 @@ def test_a_function_imports_what_lies_beside_the_file(folder, tmp_path):
     (tmp_path / "helper.py").write_text("AXIS = 2")
     function = "from helper import AXIS\ndef up(positions): return positions[:, AXIS]"
     (tmp_path / "own.py").write_text(function)
-    (tmp_path / "view.toml").write_text('[analysis]\ncolour = "own.py:up"')
+    (folder / "shared.toml").write_text('[analysis]\ncolour = "own.py:up"')
+    (tmp_path / "view.toml").symlink_to(folder / "shared.toml")
     words = ["render", folder / "out", tmp_path / "view.toml", "-o", tmp_path / "made"]
     subprocess.run([sys.executable, "-m", "lockstep", *words], check=True)
     assert (tmp_path / "made/frame-000002.png").exists()

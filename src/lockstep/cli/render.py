@@ -13,7 +13,6 @@ from lockstep.client import linked_files
 from lockstep.client.folder import HIDDEN
 from lockstep.client.snapshots import read_snapshot
 from lockstep.errors import LockstepError
-from lockstep.model.loading import place_of
 from lockstep.model.settings import read_toml
 
 _SUFFIXES = {"frame": ".png", "dump": ".lammpstrj"}
@@ -40,7 +39,7 @@ def render(out: Path, file: Path, step: int | None, output: Path) -> None:
     if _holds_results(output, snapshot.path):
         raise LockstepError(f"{output} holds the run's own results: choose another folder")
     output.mkdir(parents=True, exist_ok=True)
-    folder = place_of(file).parent  # Where the paths and imports of the user's functions start.
+    folder = file.parent.resolve()  # Where the paths and imports of the user's functions start.
     sys.path.insert(0, str(folder))
     with contextlib.chdir(folder):
         values = renderer.render(snapshot, run_file)

@@ -18,18 +18,24 @@ Jumps = NDArray[np.float64]
 
 
 def unwraps_anew(words: list[str]) -> bool:
-    """Whether a command may change unwrapped positions although it moves no atom."""
-    if words[0] == "change_box":
-        return "remap" not in words[2:] or "boundary" in words[2:]
-    return words[0] in ("set", "reset_atoms") and "image" in words[1:]
+    """Whether a command may change unwrapped positions without moving the atoms."""
+    return words[0] == "change_box" or (words[0] in ("set", "reset_atoms") and "image" in words)
 
 
-def add_jumps(earlier: Jumps | None, before: Jumps | None, after: Jumps | None) -> Jumps | None:
+def jumping_axes(words: list[str], before: atoms.Box, after: atoms.Box) -> NDArray[np.bool_]:
+    """A `remap` does move the atoms. An axis that it also opens still loses its image flags."""
+    is_opened = np.greater(before.periodic, after.periodic)
+    return np.asarray(is_opened | (words[0] != "change_box" or "remap" not in words[2:]))
+
+
+def add_jumps(
+    earlier: Jumps | None, before: Jumps | None, after: Jumps | None, axes: NDArray[np.bool_]
+) -> Jumps | None:
     """Extends `earlier` over one more command, given `atoms.read_starts` on each side of it."""
     if before is None or after is None:
         return earlier
     _, was, now = np.intersect1d(before[:, 0], after[:, 0], return_indices=True)
-    jumps: Jumps = np.column_stack([after[now, 0], after[now, 1:] - before[was, 1:]])
+    jumps: Jumps = np.column_stack([after[now, 0], (after[now, 1:] - before[was, 1:]) * axes])
     if earlier is not None:
         _, old, new = np.intersect1d(earlier[:, 0], jumps[:, 0], return_indices=True)
         jumps[new, 1:] += earlier[old, 1:]

@@ -123,9 +123,11 @@ class _Live(Interpreter):
             self.begin(Run(self._line, first, first + int(words[3]), {}, " ".join(words)))
             return
         if self.follows_atoms and renumbering.unwraps_anew(words):
-            was = atoms.read_starts(self.lammps)
+            was, old = atoms.read_starts(self.lammps), atoms.read_box(self.lammps)
             super().execute(words)
-            self.jumps = renumbering.add_jumps(self.jumps, was, atoms.read_starts(self.lammps))
+            now, new = atoms.read_starts(self.lammps), atoms.read_box(self.lammps)
+            axes = renumbering.jumping_axes(words, old, new)
+            self.jumps = renumbering.add_jumps(self.jumps, was, now, axes)
         elif self.follows_atoms and words[0] in renumbering.COMMANDS:
             box = atoms.read_box(self.lammps) if self.lammps.get_natoms() else None
             before = renumbering.places_of(self.lammps, box)
