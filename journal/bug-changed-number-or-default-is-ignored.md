@@ -9,5 +9,6 @@
   That also covers a container that began empty, and a value that differs with every import, such as an unseeded generator. It costs a refusal for a script that assigns such a value which no task uses.
 - **Found later,** by a model tester of the clients: a closure's dataclass or library function, a class from a factory, and a new name that the code asks for with `getattr`. These count now.
 - **Tried in vain.** To go by a function's name alone refused modules whose tasks reseed a generator, as a model tester of the fix showed.
+  To count every cell that a notebook has run refused it for good. Cells before a `reload`, and values that the nodes assign themselves, are left out.
 - **Open.** Such state is still missed in a value that is replaced in another way, as by `setattr`.
-- **Test.** `test_every_kind_of_setting_counts`, and the five after it, in `tests/model/test_changed_modules.py`.
+- **Test.** `test_every_kind_of_setting_counts`, and the six after it, in `tests/model/test_changed_modules.py`.

@@ -5,4 +5,5 @@
 - **Cause.** The check imported every module of the package that the script had imported. A node imports only what the program names.
 - **Fix.** The check imports what a node may, in a node's order, and so refuses the program. Another order excuses only a container, and one that such a module fills is no cache.
   Code that calls `import_module` may reach any module, so it is checked as before. It costs a refusal if such a module changes a value that no task uses.
+- **Found later,** by a model tester of this fix: a module that the nodes reach through a pickle was no longer checked. The rest of a package is now imported last, and compared too.
 - **Test.** `test_a_module_is_checked_as_a_node_imports_it` in `tests/model/test_what_a_script_sets_up.py`.

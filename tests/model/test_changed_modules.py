@@ -120,6 +120,14 @@ def test_so_does_all_of_one_that_a_modules_function_sets_for_the_script(tmp_path
     assert said.startswith("params.BOND changed")
 
 
+def test_an_assignment_that_the_nodes_make_or_a_reload_has_undone_does_not_count(tmp_path):
+    use = (
+        "def id(step): params.A = step\ndef unused(step): params.A = step\nimport linecache\n"
+        "for cell in 'params.B = 1', 'reload(params)': linecache.cache[cell] = 0, None, [cell], ''"
+    )
+    assert not refusal(tmp_path, use, "import os; A = B = os.getpid()").strip()
+
+
 def test_a_function_that_the_nodes_call_may_set_what_it_likes(tmp_path):
     setter = "def {}(n):\n    global rng\n    rng = random.Random(n)\n".format
     params = "import random\nrng = random.Random()\nadvance = lambda n: reseed(n)\n"

@@ -46,6 +46,7 @@ lockstep.run(program, out="out", nodes=2, cores=1, virtual_cores=True).wait()
         ("field", "model", "lab.params.TERMS"),
         ("hot, lab.cold", "both", "lab.params.RATE"),
         ("plots", "model", ""),
+        ("plots; lab.plots.STYLE = 2", "model", "lab.plots.STYLE"),
         ("field", "plugins", ""),
     ],
 )

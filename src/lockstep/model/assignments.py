@@ -50,7 +50,8 @@ def of_script(
                 and owner.__module__ in modules
             ):
                 found.update(at for at in _set_by(owner) if at[0] in modules)
-    return sorted(found)
+    on_nodes = {name for code in travelling for _, name in _uses(code, script)}
+    return sorted(at for at in found if at[-1] not in on_nodes)
 
 
 def optional_names(codes: Collection[CodeType]) -> set[str]:
@@ -73,11 +74,14 @@ def _code_of_script() -> Iterator[CodeType]:
         for frame, _ in traceback.walk_stack(top):
             if frame.f_globals.get("__name__") in SCRIPT:
                 yield frame.f_code
+    cells: list[CodeType] = []
     for entry in [*linecache.cache.values()]:
         if len(entry) == 4 and entry[1] is None:  # A notebook keeps its cells there, with no time.
             with contextlib.suppress(SyntaxError, ValueError), warnings.catch_warnings():
                 warnings.simplefilter("ignore")
-                yield compile("".join(entry[2]), "", "exec", dont_inherit=True)
+                cell = compile("".join(entry[2]), "", "exec", dont_inherit=True)
+                cells = [cell] if "reload" in cell.co_names else [*cells, cell]
+    yield from cells
 
 
 def _staying(code: CodeType, skipped: Collection[str]) -> Iterator[CodeType]:

@@ -30,7 +30,7 @@ _CHILD = (
 @dataclass
 class Found(module_digests.Digests):
     failed: set[str] = field(default_factory=set)  # Modules.
-    holders: Holders = field(default_factory=list)
+    rounds: list[tuple[list[str], Holders]] = field(default_factory=list)  # As they were imported.
     read: variables.Reads = field(default_factory=dict)
 
 
@@ -70,6 +70,9 @@ class Importer:
                 raise ProgramError(f"the program's modules cannot be imported afresh:\n{said}")
             found: Found = pickle.loads(answer.read_bytes())
             return found
+
+    def assigned_in(self, modules: Collection[str]) -> list[Place]:
+        return [at for at in self.assigned if at[0] in modules]
 
     def in_users_order(self) -> "Importer":
         return replace(self, needed=[name for name in [*sys.modules] if name in self.needed])
@@ -125,25 +128,31 @@ def _child(
     dry_run.divert_writes(answer.parent)
     # Compiled code may end the process when it cannot write.
     answer.write_bytes(pickle.dumps(Found(failed={*importer.needed})))
+    found = Found()
+    caches = _add(found, importer, importer.needed, answer)
+    # The rest of a package comes last. A node may still reach it, as through a pickle.
+    if others := [name for name in importer.modules if name not in sys.modules]:
+        _add(found, importer, others, answer)
+        later = module_digests.of({at[0] for at in caches}, (), found.rounds[0][1])
+        # A container that begins empty is no cache if one of those modules fills it.
+        found.digests |= {at: caches[at] for at in caches.keys() & later.containers - later.empty}
+        answer.write_bytes(pickle.dumps(found))
+
+
+def _add(found: Found, importer: Importer, names: list[str], answer: Path) -> dict[Place, bytes]:
+    """Imports these modules. Returns the digests of their empty containers, which it leaves out."""
     with variables.noting_reads(f"{answer.parent}/{_COPY}") as read:
-        failed = {name for name in importer.needed if not _imports(name)}
-    holders = module_digests.find_holders()
-    found = module_digests.of(importer.modules, importer.assigned, holders)
-
-    def tell(caches: set[Place]) -> None:
-        digests = {at: each for at, each in found.digests.items() if at not in caches}
-        whole = Found(
-            digests, found.containers - caches, caches, found.names, failed, holders, read
-        )
-        answer.write_bytes(pickle.dumps(whole))
-
-    # A container that begins empty is a cache, unless a module that no node imports fills it.
-    tell(found.empty)
-    if found.empty and (others := [name for name in importer.modules if name not in sys.modules]):
-        for name in others:
-            _imports(name)
-        later = module_digests.of({at[0] for at in found.empty}, (), holders)
-        tell(found.empty - (later.containers - later.empty))
+        failed = {name for name in names if not _imports(name)}
+    found.failed |= failed.intersection(importer.needed)
+    found.read = read | found.read
+    modules = [name for name in importer.modules if name in sys.modules and name not in found.names]
+    found.rounds.append((modules, holders := module_digests.find_holders()))
+    new = module_digests.of(modules, importer.assigned_in(modules), holders)
+    found.digests |= {at: each for at, each in new.digests.items() if at not in new.empty}
+    found.containers |= new.containers - new.empty
+    found.names |= new.names
+    answer.write_bytes(pickle.dumps(found))
+    return {at: new.digests[at] for at in new.empty}
 
 
 def _imports(name: str) -> bool:

@@ -80,7 +80,9 @@ def _reached(named: Collection[str], codes: Collection[tuple[CodeType, str]]) ->
 
 
 def _changed(importer: Importer, fresh: Found, optional: set[str]) -> list[Place]:
-    ours = module_digests.of(importer.modules, importer.assigned, fresh.holders).digests
+    ours: dict[Place, bytes] = {}
+    for modules, holders in fresh.rounds:
+        ours |= module_digests.of(modules, importer.assigned_in(modules), holders).digests
     changed = (at for at, digest in sorted(fresh.digests.items()) if ours.get(at, digest) != digest)
     added = (
         (module, name, WHOLE)
