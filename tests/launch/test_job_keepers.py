@@ -46,16 +46,16 @@ def is_vault(process):
 
 @pytest.mark.skipif(len(usable_cpus()) < 3, reason="needs three cores")
 @pytest.mark.parametrize(
-    ("second", "is_behind", "advice"),
+    ("second", "behind", "advice"),
     [
-        ({"n5": 1, "n6": 1}, False, "n3,n4,n5"),
-        ({"n5": 1, "n6": 1}, True, "n3,n4,n5"),
-        ({"n1": 1, "n2": 0, "n5": 0}, False, "n1,n2,n3,n4,n5"),
+        ({"n5": 1, "n6": 1}, "", ""),
+        ({"n5": 1, "n6": 1}, "disk", "n3,n4,n5"),
+        ({"n1": 1, "n2": 0, "n5": 0}, "folder", "n1,n2,n3,n4,n5"),
     ],
     ids=["level", "behind", "moved"],
 )
-def test_it_leaves_the_copies_fit_for_the_job_that_it_advises(
-    site, monkeypatch, second, is_behind, advice
+def test_it_goes_on_or_leaves_the_copies_fit_for_the_job_that_it_advises(
+    site, monkeypatch, second, behind, advice
 ):
     batch, usual = Batch(site), (srun := site / "bin/srun").read_text()
 
@@ -79,7 +79,11 @@ def test_it_leaves_the_copies_fit_for_the_job_that_it_advises(
             eventually(lambda: run.status().record.saved >= 7, 240)
             assert run.status().record.archives == ("n3", "n4")
             disk = next(batch.data.glob("*/n5/node"))
-            if is_behind:
+            if behind == "folder":
+                process.kill()
+                (site / "hold-5").unlink()
+                eventually(lambda: run.status().record.saved >= 8, 240)
+            elif behind == "disk":
                 for each in (vaults := [each for each in processes_in(site) if is_vault(each)]):
                     each.suspend()
                 shutil.copytree(disk, site / "disk")
@@ -89,7 +93,7 @@ def test_it_leaves_the_copies_fit_for_the_job_that_it_advises(
                 eventually(lambda: len(batch.lines()) == 6, 240)
         finally:
             kill(processes_in(site))
-    if is_behind:  # Its disk has not heard of the last result.
+    if behind == "disk":  # Its disk has not heard of the last result.
         shutil.rmtree(disk)
         (site / "disk").rename(disk)
     for hold in site.glob("hold-*"):
@@ -97,9 +101,10 @@ def test_it_leaves_the_copies_fit_for_the_job_that_it_advises(
     before = batch.lines()
 
     allot(second)
-    refused = lockstep(*command, check=False)
-    assert "takes over" in refused.stdout and f"--nodelist={advice}`" in refused.stderr
-    allot({host: int(host >= "n3") for host in advice.split(",")})
+    if advice:
+        refused = lockstep(*command, check=False)
+        assert "takes over" in refused.stdout and f"--nodelist={advice}`" in refused.stderr
+        allot({host: int(host >= "n3") for host in advice.split(",")})
     done = lockstep(*command)
     assert batch.lines()[: len(before)] == before and len(batch.lines()) == 14, done.stdout
     assert not (batch.out / "superseded").exists()

@@ -3,7 +3,11 @@
 import contextlib
 import shutil
 
+import msgspec
+
 import lockstep as api
+from lockstep.cluster.hosts import ClusterFile, divide
+from lockstep.net.authority import Authority
 from tests.launch.rig import free_ports, lockstep, refusal, synthetic
 
 
@@ -59,11 +63,14 @@ def test_a_host_brings_its_runs_to_new_keys_but_not_to_another_cluster(tmp_path,
         assert share.read_bytes() == before and not site.cluster("course").runs()
         lockstep("cluster", "stop", course)
 
-        shutil.rmtree(tmp_path / "lab.state")
+        earlier = (tmp_path / "lab.state").rename(tmp_path / "earlier")
         (tmp_path / "data/b/share.json").write_text("{")  # Damage keeps no host down.
         lockstep("cluster", "start", lab)
         site.cluster("lab").run(run).fetch(tmp_path / "out")
         lockstep("cluster", "stop", lab)
+        # The host may as well have been lent to a cluster with the very same control hosts.
+        back = earlier / "hosts/c.json"
+        assert "data of another cluster" in refusal("cluster", "host", "start", back)
 
         shutil.rmtree(tmp_path / "lab.state")
         moved = site.write("lab", "cab")
@@ -85,6 +92,10 @@ def test_a_copy_of_the_state_folder_erases_no_host_of_the_original(tmp_path, etc
         shutil.copytree(tmp_path / "backup", tmp_path / "trial.state")
         trial = site.write("trial", "de")
         assert "nothing is erased" in refusal("cluster", "stop", trial, "--erase")
+        (broken := tmp_path / "broken.toml").write_text(trial.read_text().replace('["d"]', '["a"]'))
+        state = tmp_path / "trial.state"
+        refused = lockstep("cluster", "stop", broken, "--erase", "--state", state, check=False)
+        assert refused.returncode == 1 and "nothing is erased" in refused.stderr
         assert "leaves a, b, c alone" in lockstep("cluster", "start", trial).stderr
         lockstep("cluster", "stop", trial, "--erase")
         (tmp_path / "far").rename(tmp_path / "lab.state")
@@ -101,3 +112,13 @@ def test_a_copy_of_the_state_folder_erases_no_host_of_the_original(tmp_path, etc
 
         lockstep("cluster", "stop", lab, "--erase")
         assert not list(tmp_path.glob("data/*"))
+
+
+def test_two_of_three_control_hosts_do_not_make_the_same_cluster(tmp_path):
+    def share(keys, hosts):
+        cluster = msgspec.convert({"hosts": list(hosts), "data": "/data"}, ClusterFile)
+        return divide(cluster, Authority(tmp_path / keys))[0]
+
+    lab = share("lab", "abcd")
+    assert share("new", "abce").follows(lab) and share("lab", "ade").follows(lab)
+    assert not share("course", "ab").follows(lab) and not lab.follows(share("course", "ab"))

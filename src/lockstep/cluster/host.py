@@ -27,6 +27,7 @@ from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import format_address
 
 _STORES = ("node", "etcd")
+_FORMER = "former-keys-"
 
 
 def data_folder(setting: str) -> Path:
@@ -55,7 +56,7 @@ def run(share: Share, adopt: bool = False) -> None:
     """
     folder = folder_of(share)
     if not adopt:
-        _require_no_foreign_data(share)
+        _take_data(share)
     with daemon.claim(folder):
         write_private(folder / "share.json", msgspec.json.encode(share))
         if Role.NODE in share.credentials:
@@ -71,7 +72,7 @@ def start(share: Share) -> None:
         if not share.has_settings_of(read_share((folder / "share.json").read_bytes())):
             raise LockstepError(f"{folder} is in use with other settings: stop that cluster first")
         return
-    _require_no_foreign_data(share)
+    _take_data(share)
     with daemon.claim(folder):
         write_private(folder / "share.json", content)
     daemon.detach(folder, ["cluster", "host", "run", str(folder / "share.json")])
@@ -113,7 +114,8 @@ def delete(folder: Path) -> None:
         if (folder / name).exists():
             shutil.rmtree(folder / name)
     files = (*(f"{role}.pem" for role in Role), "launcher.log", "ready", daemon.FAILURE, "lock")
-    for name in (*files, "share.json"):  # That one last, so that a second try finds the rest.
+    former = [path.name for path in folder.glob(f"{_FORMER}*")]
+    for name in (*files, *former, "share.json"):  # That one last, so a second try finds the rest.
         (folder / name).unlink(missing_ok=True)
     with contextlib.suppress(OSError):
         folder.rmdir()
@@ -153,18 +155,24 @@ def _is_own(share: Share) -> bool:
     return cluster_in(folder_of(share)) in (None, share.cluster)
 
 
-def _require_no_foreign_data(share: Share) -> None:
-    """A node's disk brings its runs, deletions and drains to whichever cluster it joins."""
+def _take_data(share: Share) -> None:
+    """A node's disk brings its runs, deletions and drains to whichever cluster it joins.
+
+    What looks like a change of keys may be a loan, so data never goes back to its earlier keys.
+    """
     folder = folder_of(share)
     try:
         before = read_share((folder / "share.json").read_bytes())
     except (OSError, LockstepError):
         return
-    if not share.follows(before) and any((folder / name).exists() for name in _STORES):
+    if before.cluster == share.cluster or not any((folder / name).exists() for name in _STORES):
+        return
+    if not share.follows(before) or (folder / f"{_FORMER}{share.cluster}").exists():
         raise LockstepError(
-            f"{folder} has data of another cluster, with other keys and control hosts: choose "
-            "another `data`. If the data is this cluster's, delete share.json in that folder"
+            f"{folder} has data of another cluster: choose another `data`. "
+            "If the data is this cluster's, delete share.json in that folder"
         )
+    write_private(folder / f"{_FORMER}{before.cluster}", b"")
 
 
 def _has_data(share: Share) -> bool:

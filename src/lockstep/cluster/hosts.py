@@ -81,8 +81,7 @@ class Share(Struct, kw_only=True):
 
     def follows(self, earlier: "Share") -> bool:
         """Whether it is of the same cluster, which may change its keys or its control hosts."""
-        kept = set(self.controllers).intersection(earlier.controllers)
-        return self.cluster == earlier.cluster or 2 * len(kept) > len(earlier.controllers)
+        return self.cluster == earlier.cluster or {*self.controllers} == {*earlier.controllers}
 
     def at(self, offset: int) -> str:
         return format_address(self.address, self.port + offset)

@@ -47,8 +47,8 @@ def stop(
         if erase:
             local_data.erase(state, warn)
         return was_running
-    named = _named(state, file, warn) or launch
-    if erase and named is not launch and (foreign := launch.foreign_to(named.shares, state)):
+    named = _named(state, file, warn) or Launch(launch.cluster, [])
+    if erase and file and (foreign := launch.foreign_to(named.shares, state)):
         raise LockstepError(
             f"nothing is erased, as the last start in {state} had data on {few(foreign)}, which "
             f"{file} has not. To erase those hosts, name only `--state {state}`"

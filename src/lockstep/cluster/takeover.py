@@ -77,9 +77,9 @@ def bring_to_rest(
             given_up.add(name)
         is_outdated = record.phase is Phase.RUNNING and not _has_program(record, packed, out)
         # Also without a mistake in the program: an earlier takeover may have had other hosts.
-        # With all holders here, a lost result costs less than the steps since the checkpoint.
+        # A lost result is made again, and `save` compares it with the folder's.
+        has_failed = record.phase is Phase.FAILED and not record.rivals
         is_forked = _is_forked(record)
-        has_failed = record.phase is Phase.FAILED and not (record.rivals or (is_forked and seen))
         may_resume = is_forked not in resumed and packed.manifest.steps > record.reach
         if (is_outdated or has_failed) and may_resume:
             run.restart(packed, packed.spec())
