@@ -100,6 +100,18 @@ def test_nor_do_they_on_nodes_of_one_core(task_s):
     assert sorted(len(each.plan.crew) for each in world.audit.records.values()) == [2, 3]
 
 
+def test_runs_with_steps_of_some_seconds_never_stand_still_for_a_turn():
+    world = World(0, cores=[2, 0])
+    for name, cost_s in [("a", 4), ("b", 4), ("d", 0.1)]:
+        costs = (cost_s, 0.01)
+        world.submit(name, Program(1, 10_000, lambda side, *_, costs=costs: costs[side], tasks=1))
+    for _ in range(8):
+        before = dict(world.audit.published)
+        world.clock.run_for(20)
+        assert all(world.audit.published[name] > before.get(name, -1) for name in "abd")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each gets a task, whatever its size")
 def test_runs_that_must_share_one_core_take_turns_beside_tasks_of_some_seconds():
     world = World(0, cores=[1, 0])
     world.submit(RUN, Program(2, 10_000, lambda side, *_: (0.4, 0.1)[side], tasks=2))

@@ -203,7 +203,9 @@ class Node:
                 self._long_tasks.look(self.table, now),
                 now + self._hardware.unix_offset_s,
             )
-            stuck = self._turns.tick(self._open_lanes(), long_tasks, unix_s)
+            plans = (run.record.plan for run in self._live)
+            leaves = any(self.me.name in p.workers and self.me.name not in p.crew for p in plans)
+            stuck = self._turns.tick(self._open_lanes(), long_tasks, leaves, unix_s)
             self._out += [SuspendProgram(run, True) for run in stuck]
 
     def _on_control(self, controller: str, message: control.ToNode, now: float) -> None:

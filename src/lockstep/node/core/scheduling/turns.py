@@ -32,7 +32,11 @@ class Turns:
         return run not in self.suspended and self._turn not in self.suspended
 
     def tick(
-        self, lanes: Sequence[ReadyQueue], long_tasks: Sequence[LongTask], unix_s: float
+        self,
+        lanes: Sequence[ReadyQueue],
+        long_tasks: Sequence[LongTask],
+        is_handed_over: bool,
+        unix_s: float,
     ) -> Iterator[str]:
         """The runs to suspend. `lanes` are those of every run that has its program here."""
         table, runs = self._table, sorted({lane.tenant[0] for lane in lanes} | self.suspended)
@@ -46,7 +50,7 @@ class Turns:
         stuck = [t for t in long_tasks if t.run != turn and 0 < t.cores == table.held_by(t.run)]
         if turn not in self.suspended:
             own = [each for each in lanes if each.tenant[0] == turn]
-            stuck = [task for task in stuck if task.age_s >= self._patience_s(own)]
+            stuck = [task for task in stuck if task.age_s >= self._patience_s(own, is_handed_over)]
             if table.needed_by(own) <= len(table.rows) - sum(task.cores for task in stuck):
                 return
         for task in stuck:
@@ -62,8 +66,11 @@ class Turns:
                 self.suspended.remove(run)
                 yield run
 
-    def _patience_s(self, own: Sequence[ReadyQueue]) -> float:
-        """Without a core for each run, one may wait for a whole task in each of its halo rounds."""
-        if len(self._table.granted) <= len(self._table.rows):
+    def _patience_s(self, own: Sequence[ReadyQueue], is_handed_over: bool) -> float:
+        """A run that waits for a whole task in each halo round would never get off a single core.
+
+        At other times, turns would stop runs with short steps for longer than a heal may take.
+        """
+        if not (is_handed_over and len(self._table.rows) == 1 and len(self._table.granted) == 2):
             return _STUCK_S
         return min(_STUCK_S, _OWN_TASKS_MAX * max(each.predictor.longest_s for each in own))
