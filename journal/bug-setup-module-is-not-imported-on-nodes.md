@@ -6,4 +6,5 @@
 - **Fix.** The check imports what a node may, in a node's order, and so refuses the program. Another order excuses only a container, and one that such a module fills is no cache.
   Code that calls `import_module` may reach any module, so it is checked as before. It costs a refusal if such a module changes a value that no task uses.
 - **Found later,** by a model tester of this fix: a module that the nodes reach through a pickle was no longer checked. The rest of a package is now imported last, and compared too.
+  The order of those imports, and a class that one of them adds to a dict of classes, were then refused. Both are excused, so a task that loops over such a dict misses that class.
 - **Test.** `test_a_module_is_checked_as_a_node_imports_it` in `tests/model/test_what_a_script_sets_up.py`.

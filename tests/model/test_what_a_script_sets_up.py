@@ -17,7 +17,11 @@ from tests.model.test_same_program_everywhere import on_a_node, python
 
 LAB = {
     "__init__": "",
-    "params": "RATE, TERMS = 1, []",
+    "params": "RATE, TERMS, KINDS = 1, [], {'lj': int}",
+    "morse": "from lab import params; params.KINDS['morse'] = float",
+    "report": "FIGURES = []",
+    "energy": "from lab import report; report.FIGURES.append(1)",
+    "rdf": "from lab import report; report.FIGURES.append(2)",
     "model": "from lab import params\nanalyse = lambda step: step.publish('rate', params.RATE)",
     "hot": "from lab import params; params.RATE = 5",
     "cold": "from lab import params; params.RATE = 0",
@@ -46,6 +50,8 @@ lockstep.run(program, out="out", nodes=2, cores=1, virtual_cores=True).wait()
         ("field", "model", "lab.params.TERMS"),
         ("hot, lab.cold", "both", "lab.params.RATE"),
         ("plots", "model", ""),
+        ("rdf, lab.energy", "model", ""),
+        ("morse", "model", ""),
         ("plots; lab.plots.STYLE = 2", "model", "lab.plots.STYLE"),
         ("field", "plugins", ""),
     ],

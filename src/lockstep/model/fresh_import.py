@@ -75,7 +75,8 @@ class Importer:
         return [at for at in self.assigned if at[0] in modules]
 
     def in_users_order(self) -> "Importer":
-        return replace(self, needed=[name for name in [*sys.modules] if name in self.needed])
+        modules = [name for name in [*sys.modules] if name in self.modules]
+        return replace(self, modules=modules, needed=[n for n in modules if n in self.needed])
 
     def _copy(self, scratch: Path, folders: Mapping[str, str]) -> None:
         _within(scratch, Path.cwd()).mkdir(parents=True)
@@ -133,9 +134,11 @@ def _child(
     # The rest of a package comes last. A node may still reach it, as through a pickle.
     if others := [name for name in importer.modules if name not in sys.modules]:
         _add(found, importer, others, answer)
-        later = module_digests.of({at[0] for at in caches}, (), found.rounds[0][1])
+        later = module_digests.of(found.rounds[0][0], (), found.rounds[0][1])
         # A container that begins empty is no cache if one of those modules fills it.
         found.digests |= {at: caches[at] for at in caches.keys() & later.containers - later.empty}
+        # They may add their classes to a registry. Its earlier members still count one by one.
+        found.digests |= {at: later.digests[at] for at in later.registries & found.digests.keys()}
         answer.write_bytes(pickle.dumps(found))
 
 

@@ -40,6 +40,7 @@ class Digests:
     digests: dict[Place, bytes] = field(default_factory=dict)
     containers: set[Place] = field(default_factory=set)  # Values that may change in place.
     empty: set[Place] = field(default_factory=set)
+    registries: set[Place] = field(default_factory=set)  # Dicts of classes.
     names: dict[str, set[str]] = field(default_factory=dict)  # By module.
 
 
@@ -57,6 +58,12 @@ def of(modules: Collection[str], assigned: Collection[Place], holders: Holders) 
                         result.containers.update([place] if may_change(part) else ())
                         if isinstance(value, dict | list | set) and not value:
                             result.empty.add(place)
+                        elif (
+                            isinstance(part, dict)
+                            and part
+                            and all(map(inspect.isclass, part.values()))
+                        ):
+                            result.registries.add(place)
     for at in assigned:
         with contextlib.suppress(Exception):  # Its import has failed, or it cannot be pickled.
             value = functools.reduce(getattr, at[1:], sys.modules[at[0]])
