@@ -95,3 +95,26 @@ def test_a_run_keeps_its_distance_when_it_resumes_without_its_input(tmp_path):
         with lockstep.run(tmp_path / "run.toml", **options) as run:
             assert list(run)[-1]["mean_coordination"] == 14
         (tmp_path / "ta.data").unlink(missing_ok=True)
+
+
+def test_a_toolkit_program_may_treat_every_block_as_having_a_row_for_each_atom():
+    atoms = bulk("Pb", cubic=True) * 5
+    system = toolkit.make_system(
+        lengths=2 * atoms.cell.lengths(), atoms=500, grid=(1, 1, 1), cutoff=6, units="metal"
+    )
+    keep = lockstep.task(lambda block, ids: block[ids > 1])
+
+    def simulate(step):
+        arrays = {name: keep(step.previous(name), step.previous("ids")) for name in step.names}
+        toolkit.save_atoms(step, system, **arrays)
+
+    program = lockstep.Program(
+        start=lambda step: toolkit.save_atoms(
+            step, system, ids=np.arange(1, 501), positions=atoms.positions
+        ),
+        simulate=simulate,
+        analyse=toolkit.make_analysis(system, frame_every=0).declare,
+        partitions=1,
+        steps=2,
+    )
+    assert [each["clusters"] for each in lockstep.run_inline(program)] == [1, 1]

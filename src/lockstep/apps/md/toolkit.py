@@ -178,7 +178,7 @@ def make_analysis(system: System, arrays: Container[str] = (), **table: Any) -> 
             f"the analysis has a {taken[0]!r} of its own, so give your array another name"
         )
     settings = lockstep.read_settings(table, AnalysisSettings)
-    return Analysis(system, settings, arrays=arrays, finds_gap=True)
+    return Analysis(system, settings, arrays=arrays)
 
 
 def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> None:
@@ -201,10 +201,8 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
     blocks = take_in.options(outputs=len(names))(staying, offers, step.partition)
     for name, block in zip(names, blocks, strict=True):
         step.save(name, block)
-    if GAP in step.names:
-        step.save(GAP, step.previous(GAP))
-    elif system.units != "lj" and (not before or step.when(lambda number: number == 0)):
-        # Not in the middle of an earlier release's run, which keeps its distance.
+    # An earlier release's run goes on without it, and so keeps its distance.
+    if system.units != "lj" and (GAP in step.names or not before or step.when(lambda n: n == 0)):
         step.save(GAP, declare_gap(step, system, blocks[names.index(snapshot.POSITIONS)]))
 
 

@@ -27,6 +27,7 @@ from lockstep.apps.md.analysis.settings import (
     Distances,
     in_view,
     settings_of_views,
+    widest_default,
 )
 from lockstep.apps.md.analysis.shells import GAP
 from lockstep.apps.md.analysis.surroundings import Region
@@ -47,7 +48,6 @@ class Analysis:
 
     `replicas` is how many copies of the system share one result. `arrays` are the names of further
     blocks in the snapshot, with a row for each atom. `needs` then says which of them are used.
-    If it `finds_gap`, the default neighbour distance is that of the snapshot's block `GAP`.
     """
 
     def __init__(
@@ -57,15 +57,13 @@ class Analysis:
         replicas: int = 1,
         *,
         arrays: Container[str] = (),
-        finds_gap: bool = False,
     ) -> None:
         self.system = system
         self._settings = settings
         views = settings_of_views(settings)
-        self._distances = distances = Distances(system, views[""], finds_gap)
+        self._distances = distances = Distances(system, views[""])
         self._rule = pairs.PairRule(distances.rdf, settings.rdf_bins, distances.neighbour)
         self._near = self._rule._replace(rdf_bins=0) if distances.rdf_is_far else self._rule
-        self._with_gap = lockstep.task(outputs=2)(self.with_gap)
 
         own = Workshop(arrays)
         self._measures = [UserFunction("measure", each, own) for each in _list(settings.measure)]
@@ -129,12 +127,15 @@ class Analysis:
         ids, positions = values[snapshot.IDS], values[snapshot.POSITIONS]
         bounds = system.bounds(step.partition).tolist()
         distances, rule, near_rule = self._distances, self._rule, self._near
-        shells = distances.structure(system, distances.neighbour_max) * ("structure" in self.needs)
+        has_gap = GAP in step.names and not settings.neighbour_distance
+        neighbour = widest_default(self.system) if has_gap else distances.neighbour  # At most.
+        shells = distances.structure(system, neighbour) * ("structure" in self.needs)
         opposite, searched = distances.centrosymmetry, shells
-        if distances.finds_gap:
-            gap = step.snapshot(GAP) if GAP in step.names else [0.0]
-            near_rule, searched = self._with_gap(gap, system)
-        reach = max(distances.halo, shells, opposite * ("centrosymmetry" in self.needs))
+        if has_gap:
+            near_rule, searched = up_to_gap(
+                step.snapshot(GAP), neighbour, near_rule, distances, system
+            )
+        reach = max(distances.halo, neighbour, shells, opposite * ("centrosymmetry" in self.needs))
         around = halo.Around.within(system, step.partition, periodic, reach, self._picture_depth)
         depth = max(reach, self._picture_depth)
         border, rows = halo.find_border(positions, values[snapshot.TYPES], bounds, depth)
@@ -166,12 +167,6 @@ class Analysis:
             function.declare_total(step, values)
         for view in self._views:
             view.declare(step, now, values, ghosts, (around, rows))
-
-    def with_gap(self, gap: Any, system: System) -> tuple[pairs.PairRule, float]:
-        """The rule for near pairs, and how far to look for a structure."""
-        neighbour = min(float(gap[0]) or self._distances.neighbour, self._distances.neighbour_max)
-        rule = self._near._replace(neighbour_distance=neighbour)
-        return rule, self._distances.structure(system, neighbour)
 
     def _centrosymmetry(self, *near: Any) -> Any:
         return centrosymmetry_of(*near, self._settings.centrosymmetry_neighbours)
@@ -215,6 +210,15 @@ def find_neighbours(
     counts, coordination, roots = pairs.count_pairs(positions, ghosts, lengths, rule)
     labelled = clusters.label_components(roots, *to_label) if to_label else ()
     return ghosts, counts, coordination, *labelled
+
+
+@lockstep.task(outputs=2)
+def up_to_gap(
+    gaps: Array, most: float, rule: pairs.PairRule, distances: Distances, system: System
+) -> tuple[pairs.PairRule, float]:
+    """The rule for near pairs, and how far to look for a structure."""
+    neighbour = min(float(gaps.max(initial=0)) or rule.neighbour_distance, most)
+    return rule._replace(neighbour_distance=neighbour), distances.structure(system, neighbour)
 
 
 @lockstep.task

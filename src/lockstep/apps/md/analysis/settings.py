@@ -149,15 +149,13 @@ def is_due(every: int, step: int) -> bool:
 class Distances:
     """The settings' lengths, with defaults that suit the system's units and box."""
 
-    def __init__(self, system: System, settings: AnalysisSettings, finds_gap: bool = False) -> None:
-        """If the analysis `finds_gap`, `neighbour` is only for atoms that have none."""
+    def __init__(self, system: System, settings: AnalysisSettings) -> None:
         reduced = system.units == "lj"
-        self.finds_gap = finds_gap and not (reduced or settings.neighbour_distance)
         shortest = min(system.lengths)
         # Pictures and users' functions get no periodic images, so an undivided axis has all atoms.
         is_divided = [count > 1 for count in system.grid.shape]
         divided = min(itertools.compress(system.lengths, is_divided), default=math.inf)
-        widest = min(system.cutoff, shortest / 2)
+        widest = widest_default(system)
 
         self.centrosymmetry = settings.structure_distance or system.cutoff
         self._structure = settings.structure_distance
@@ -165,7 +163,6 @@ class Distances:
 
         self.rdf = settings.rdf_distance or widest
         self.neighbour = settings.neighbour_distance or min(1.5 if reduced else 3.2, widest)
-        self.neighbour_max = widest if self.finds_gap else self.neighbour
         radius = settings.radius or min(0.5 if reduced else 1.25, system.cutoff / TOUCHING / 1.01)
         self.radii = radius if isinstance(radius, list) else [radius] * len(system.masses)
         if len(self.radii) != len(system.masses):
@@ -178,7 +175,7 @@ class Distances:
 
         self.rdf_is_far = settings.rdf_bins > 0 and self.rdf > FAR * self.neighbour
         is_near = settings.rdf_bins and not self.rdf_is_far
-        self.halo = max(self.rdf if is_near else 0, self.neighbour_max)
+        self.halo = max(self.rdf if is_near else 0, self.neighbour)
         _check("rdf_distance", self.rdf * bool(settings.rdf_bins), shortest)
         _check("neighbour_distance", self.neighbour, shortest)
         self.picture = max(self.occlusion, TOUCHING * max(self.radii))
@@ -192,6 +189,10 @@ class Distances:
         usual = min(_STRUCTURE_SPACINGS * spacing, _STRUCTURE_NEIGHBOURS * neighbour)
         usual = min(usual, CUTOFFS_MAX * system.cutoff)
         return float(self._structure or usual)
+
+
+def widest_default(system: System) -> float:
+    return min(system.cutoff, min(system.lengths) / 2)
 
 
 @functools.lru_cache(maxsize=4)

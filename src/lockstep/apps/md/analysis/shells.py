@@ -11,7 +11,7 @@ from lockstep.apps.md.kernel import Array
 from lockstep.apps.md.snapshot import System
 
 GAP = "first shell"
-"""A block of one number: the gap among the first atoms, or 0 if they had none."""
+"""The gap among the first atoms, or 0. It has a row for each atom, like all blocks beside it."""
 
 SAMPLE_ATOMS = 1500
 _CENTRES = 150
@@ -56,10 +56,23 @@ def with_gap(settings: AnalysisSettings, system: System, gap: float | None) -> A
     return msgspec.structs.replace(settings, neighbour_distance=gap)
 
 
-def declare_gap(step: lockstep.Step, system: System, positions: Any) -> Any:
+def declare_gap(step: lockstep.SimulationStep, system: System, positions: Any) -> Any:
     """The block `GAP`, for a program that shows no atoms while it loads."""
+    if GAP in step.names:  # A partition that had no atoms has lost it.
+        return _for_each(step.allreduce(max, _largest(step.previous(GAP))), positions)
     middle = np.add(system.origin, np.divide(system.lengths, 2)).tolist()
-    return step.broadcast(_gap_of(step.reduce(_nearest, _sample(positions, middle))))
+    gap = step.broadcast(_gap_of(step.reduce(_nearest, _sample(positions, middle))))
+    return _for_each(gap, positions)
+
+
+@lockstep.task
+def _largest(gaps: Array) -> float:
+    return float(gaps.max(initial=0))
+
+
+@lockstep.task
+def _for_each(gap: float, positions: Array) -> Array:
+    return np.full(len(positions), gap)
 
 
 @lockstep.task
@@ -74,5 +87,5 @@ def _nearest(*parts: Array) -> Array:
 
 
 @lockstep.task
-def _gap_of(sample: Array) -> Array:
-    return np.array([find_gap(sample) or 0.0])
+def _gap_of(sample: Array) -> float:
+    return find_gap(sample) or 0.0
