@@ -152,3 +152,15 @@ def test_a_node_is_not_taken_from_a_run_while_its_task_is_suspended_there():
     world.clock.run_for(2)
     meter = world.leader.core.leader.docket.runs["long"].accounts.meters["node-0"]
     assert any(gauge.running or gauge.ready for gauge in meter.gauges)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old run leaves after its steps")
+def test_a_run_has_its_share_while_one_of_long_tasks_hands_it_nodes_of_one_core():
+    world = World(0, cores=[1] * 6)
+    world.submit("long", Program(12, 10_000, lambda *_: 48, tasks=4))
+    world.clock.run_for(5)
+    world.submit(RUN, Program(12, 10_000, lambda side, *_: (0.4, 0.1)[side], tasks=2))
+    world.clock.run_for(30)
+    first = world.audit.published[RUN]
+    world.clock.run_for(60)
+    assert (world.audit.published[RUN] - first) * 12 * 0.5 / 60 > 2  # Its share is 3 cores.
