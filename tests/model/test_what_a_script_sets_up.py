@@ -19,6 +19,7 @@ LAB = {
     "__init__": "",
     "params": "RATE, TERMS, KINDS = 1, [], {'lj': int}",
     "morse": "from lab import params; params.KINDS['morse'] = float",
+    "kinds": "from lab import params\nanalyse = lambda step: step.publish('all', [*params.KINDS])",
     "report": "FIGURES = []",
     "energy": "from lab import report; report.FIGURES.append(1)",
     "rdf": "from lab import report; report.FIGURES.append(2)",
@@ -52,6 +53,12 @@ lockstep.run(program, out="out", nodes=2, cores=1, virtual_cores=True).wait()
         ("plots", "model", ""),
         ("rdf, lab.energy", "model", ""),
         ("morse", "model", ""),
+        pytest.param(
+            *("morse", "kinds", "lab.params.KINDS"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it passes for an unused registry"
+            ),
+        ),
         ("plots; lab.plots.STYLE = 2", "model", "lab.plots.STYLE"),
         ("field", "plugins", ""),
     ],
