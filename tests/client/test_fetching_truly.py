@@ -326,8 +326,13 @@ def test_a_resume_that_fails_leaves_a_running_run_going(cluster, tmp_path, monke
     assert [each["x"] for each in run] == [1, 2, 3, 4, 5]
 
 
-def test_a_resume_whose_cancel_is_put_off_gives_no_other_order(cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_resume_whose_cancel_is_put_off_gives_no_other_order(
+    cluster, tmp_path, monkeypatch, is_stopped
+):
     run, call, orders = at_gate(cluster, tmp_path, 5), Leader.call, []
+    if is_stopped:
+        run.cancel()
 
     def putting_off(self, request):
         if isinstance(request, ask.Cancel | ask.Resume):

@@ -251,6 +251,20 @@ def test_a_resume_holds_although_the_nodes_have_the_run_as_paused_later(shown):
     story.reach(25)
 
 
+def test_a_resume_is_not_repeated_on_a_run_that_was_changed_since_the_backup():
+    story = Story(nodes=2, steps=999).reach(3)
+    story.owners[RUN].holds = 1
+    order(story, client.Pause(RUN), Phase.PAUSED)
+    backup = dict(story.ledger.keys)
+    order(story, client.Resume(RUN, structs.replace(story.record.spec, steps=500)), Phase.RUNNING)
+    order(story.reach(12), client.Cancel(RUN), Phase.CANCELLED)
+    story.wait(1)
+    restored_before_its_nodes(story, backup)
+    story.spawn(story.request(client.Resume(RUN)))
+    story.wait(20)
+    assert status_of(story).record.phase is Phase.CANCELLED
+
+
 def test_a_resume_from_before_the_backup_is_not_repeated():
     story = Story(nodes=2, steps=999).reach(3)
     story.owners[RUN].holds = 1

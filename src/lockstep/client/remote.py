@@ -240,9 +240,10 @@ class Run:
             kept = ("policy", "trace", "nodes_min", "nodes_max")
             spec = packed.spec(**{name: getattr(spec, name) for name in kept})
             spec = structs.replace(spec, name=old.name)
+        # Whatever the record shows, since a later one may have another program or policy.
+        self._leader.ask(ask.Cancel(self.id, to_change=True))
         if record.phase.stopped:
             return self.restart(packed, spec)
-        self._stop_for(spec)  # If that is refused, there is nothing to take back.
         try:
             return self.restart(packed, spec)
         except LockstepError as error:
@@ -337,14 +338,11 @@ class Run:
 
     def restart(self, packed: Packed | None, spec: RunSpec) -> RunStatus:
         """The steps of `resume`, for a program that is already packed."""
-        self._stop_for(spec)
+        if not (record := self.status().record).phase.stopped:
+            self._leader.ask(ask.Cancel(self.id, to_change=spec != record.spec))
         if packed:
             stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
         return self._leader.ask(ask.Resume(self.id, spec, packed.topology if packed else None))
-
-    def _stop_for(self, spec: RunSpec) -> None:
-        if not (record := self.status().record).phase.stopped:
-            self._leader.ask(ask.Cancel(self.id, to_change=spec != record.spec))
 
     def _require_uploaded(self, record: RunRecord) -> None:
         never_began = record.phase is Phase.CANCELLED and not record.attempt

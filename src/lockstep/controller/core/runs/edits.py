@@ -140,7 +140,8 @@ def _last_order(ours: RunRecord, theirs: RunRecord) -> client.Request | None:
     # To resume a run that has failed can give up results, which takes a user who has seen why.
     is_held = theirs.phase in (Phase.PAUSED, Phase.CANCELLED) and not theirs.error
     is_open = ours.phase.active or ours.phase is Phase.QUEUED
-    return client.Resume(ours.id) if is_open and is_held and not may_be_older else None
+    is_meant = is_open and theirs.spec == ours.spec and not may_be_older
+    return client.Resume(ours.id) if is_meant and is_held else None
 
 
 def _with_stop(record: RunRecord, number: int) -> RunRecord:
