@@ -7,5 +7,6 @@
 - **Fix.** A job resumes such a run, and goes on if the results still follow the folder's. A job without a keeper starts no recovery if the folder is ahead of its disks.
 - **Cost.** A result that is not in the output folder may be computed again from its saved step. A reader of the earlier job's cluster may have seen it.
 - **Failed attempt.** Resuming only with every earlier host. A second tester kept the failed host down, and the run was stuck.
+  A third found that a former keeper among the hosts let such a recovery begin. Only the present keepers count now.
 - **Considered.** Taking over a copy of each disk needs twice the space. Refusing every takeover without a keeper would repeat saved steps where witnesses show that no result is lost.
 - **Test.** `tests/launch/test_job_keepers.py`.

@@ -9,3 +9,5 @@
 - **Left as it is.** A `delete` holds, whatever the backup showed.
 - **Cost.** After a change of leader, such a resume needs all of the run's machines but one, or both holders of a piece. The run itself needed them before.
 - **Test.** `tests/simulation/test_backups.py`, from `test_a_stop_holds_although_the_backup_showed_the_run_as_stopped_already` on.
+- **Found later,** by a model tester of this fix: `resume --policy` made its new spec from the backup's record, waited for the nodes, and so put the old program back.
+  It now waits before it reads the record. The test is `test_a_resume_takes_nothing_from_a_record_that_may_be_a_backup` in `tests/client/test_fetching_truly.py`.

@@ -346,6 +346,22 @@ def test_a_resume_whose_cancel_is_put_off_gives_no_other_order(
     assert orders == [ask.Cancel(run.id, to_change=True)]
 
 
+def test_a_resume_takes_nothing_from_a_record_that_may_be_a_backup(cluster, tmp_path, monkeypatch):
+    run, call = at_gate(cluster, tmp_path, 5), Leader.call
+    backups = [run.status()]
+    mended = run.resume(model(tmp_path, 2, 7, gated=3)).record.spec
+
+    def restored(self, request):
+        if getattr(request, "to_change", False):  # The leader answers that once the nodes are back.
+            backups.clear()
+        return backups[0] if backups and isinstance(request, ask.Inspect) else call(self, request)
+
+    monkeypatch.setattr(Leader, "call", restored)
+    spec = run.resume(policy="turns").record.spec
+    assert (spec.bundle, spec.steps) == (mended.bundle, 7)
+    run.cancel()
+
+
 def test_a_request_that_cannot_be_sent_is_not_blamed_on_the_cluster(cluster, tmp_path):
     path = model(tmp_path, 1, 2)
     assert cluster.submit(path, nodes_max=np.int64(2)).status().record.spec.nodes_max == 2

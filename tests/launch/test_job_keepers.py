@@ -2,10 +2,12 @@
 
 import shutil
 import subprocess
+from types import SimpleNamespace
 
 import pytest
 
 from lockstep import connect
+from lockstep.cluster import starts, takeover
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.node.cpus import usable_cpus
 from tests.launch.batch import Batch
@@ -108,3 +110,16 @@ def test_it_goes_on_or_leaves_the_copies_fit_for_the_job_that_it_advises(
     done = lockstep(*command)
     assert batch.lines()[: len(before)] == before and len(batch.lines()) == 14, done.stdout
     assert not (batch.out / "superseded").exists()
+
+
+def test_a_former_keeper_does_not_stand_in_for_the_present_ones(tmp_path, monkeypatch):
+    keepers = ("n1", "n3")
+    record = SimpleNamespace(
+        attempt=1, published=4, last_credited=8, keepers=keepers, archives=(*keepers, "n2")
+    )
+    run = SimpleNamespace(status=lambda: SimpleNamespace(record=record))
+    monkeypatch.setattr(takeover, "Leader", lambda _: None)
+    monkeypatch.setattr(takeover, "_find", lambda *_: run)
+    monkeypatch.setattr(takeover.folder, "last_step", lambda _: 5)
+    with pytest.raises(takeover.Lacking, match="only n1, n3 can have result 5"):
+        takeover.bring_to_rest(None, "run", None, tmp_path, {"n2", "n4"}, starts.Seen(), print)

@@ -218,10 +218,11 @@ class Run:
         accept_changed_inputs: bool = False,
     ) -> RunStatus:
         """Queues a stopped run, if you like with a corrected program or one with more steps."""
-        record = self.status().record
+        changes = program is not None or policy is not None
+        record = self._leader.ask(ask.Inspect(self.id, to_change=changes)).record
         if program is None or record.first_result:
             self._require_uploaded(record)
-        if program is None and policy is None:
+        if not changes:
             if record.phase.active and record.stop_after is not None:  # It would stop regardless.
                 log.warning("Run %s is about to stop, and is resumed once it has.", self.id)
                 self._until(lambda now: now.record.stop_after is None or now.record.phase.stopped)

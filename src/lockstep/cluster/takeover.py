@@ -68,8 +68,8 @@ def bring_to_rest(
         record = (status := run.status()).record
         if seen and (seen.attempt > record.attempt or last > record.last_credited):
             raise Lacking(_OUT_OF_DATE)
-        if seen and last > record.published and hosts.isdisjoint(record.archives):
-            raise Lacking(f"only {few(list(record.archives))} can have result {last}")
+        if seen and last > record.published and hosts.isdisjoint(record.keepers):
+            raise Lacking(f"only {few(list(record.keepers))} can have result {last}")
         on_record(record)
         present = {node.member.name for node in cluster.status().nodes if node.state != "silent"}
         for name in sorted(gone({*record.plan.member, *record.plan.away} - present - given_up)):

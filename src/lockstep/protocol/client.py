@@ -74,6 +74,7 @@ class Inspect(Message, frozen=True):
     """The run's status with its whole plan, which says who holds each piece."""
 
     run: str
+    to_change: bool = False  # A new spec is made from it, so it waits for silent nodes.
 
 
 class Watch(Message, frozen=True):

@@ -88,6 +88,8 @@ class ClientApi:
             unsure = seen or run is not None or self._roster.warming_up(now)
             reason = f"there is no run {request.run!r}: `lockstep list` shows their ids"
             self._reply(link, NotNow(reason) if unsure else Refused(reason))
+        elif isinstance(request, client.Inspect) and request.to_change and self._may_be_old(run):
+            self._reply(link, NotNow(_not_yet(run), leads=True))
         elif isinstance(request, client.Inspect):
             status = self._status(run, now)
             self._reply(link, structs.replace(status, record=run.record, unsettled=run.unsettled))
@@ -187,13 +189,16 @@ class ClientApi:
         # The ledger may be a backup, and a node's later record may yet replace this one.
         changes = request.to_change if isinstance(request, client.Cancel) else False
         changes |= steered.spec != record.spec
-        if changes and freshness.may_have_published(record, term, self._roster):
-            return edits.NotYet(f"run {record.id} cannot be changed yet, since {run.incomplete}")
+        if changes and self._may_be_old(run):
+            return edits.NotYet(_not_yet(run))
         if isinstance(request, client.Resume):
             counts = record.phase is not Phase.UPLOADING and not steered.phase.stopped
         else:
             counts = isinstance(request, client.Pause | client.Cancel) and record.phase.stopped
         return edits.with_order_noted(steered, term) if counts else steered
+
+    def _may_be_old(self, run: Coordinator) -> bool:
+        return bool(freshness.may_have_published(run.record, self._office.term, self._roster))
 
     def _administer(
         self, link: LinkId, user: User, request: client.Administration, now: float
@@ -256,3 +261,7 @@ class ClientApi:
             )
             self._survey = (now, status)
         return self._survey[1]
+
+
+def _not_yet(run: Coordinator) -> str:
+    return f"run {run.record.id} cannot be changed yet, since {run.incomplete}"
