@@ -10,5 +10,6 @@
 - **Found later,** by a model tester of the clients: a closure's dataclass or library function, a class from a factory, and a new name that the code asks for with `getattr`. These count now.
 - **Tried in vain.** To go by a function's name alone refused modules whose tasks reseed a generator, as a model tester of the fix showed.
   To count every cell that a notebook has run refused it for good. Cells before a `reload`, and values that the nodes assign themselves, are left out.
+- **Found later,** by a model tester of that: `self.options = ...` or a method `setup` in a class that travels hid the script's `model.options = ...` or its own `setup`. Owners and qualified names are now compared.
 - **Open.** Such state is still missed in a value that is replaced in another way, as by `setattr`.
-- **Test.** `test_every_kind_of_setting_counts`, and the six after it, in `tests/model/test_changed_modules.py`.
+- **Test.** `test_every_kind_of_setting_counts`, and the seven after it, in `tests/model/test_changed_modules.py`.

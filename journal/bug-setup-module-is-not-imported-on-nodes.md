@@ -7,4 +7,6 @@
   Code that calls `import_module` may reach any module, so it is checked as before. It costs a refusal if such a module changes a value that no task uses.
 - **Found later,** by a model tester of this fix: a module that the nodes reach through a pickle was no longer checked. The rest of a package is now imported last, and compared too.
   The order of those imports, and a class that one of them adds to a dict of classes, were then refused. Both are excused, so a task that loops over such a dict misses that class.
+  That excuse hid a replaced class in a dict keyed by pairs. It now holds only for a dict whose members are each compared, so an addition to any other is refused.
+- **Open.** A package's module that only the script uses gets the program refused if it reads the command line, or a variable that the nodes lack.
 - **Test.** `test_a_module_is_checked_as_a_node_imports_it` in `tests/model/test_what_a_script_sets_up.py`.

@@ -128,6 +128,13 @@ def test_an_assignment_that_the_nodes_make_or_a_reload_has_undone_does_not_count
     assert not refusal(tmp_path, use, "import os; A = B = os.getpid()").strip()
 
 
+@pytest.mark.parametrize("method", ["setup(self): pass", "other(self): self.options = 1"])
+def test_a_like_name_in_a_class_that_travels_hides_no_assignment(tmp_path, method):
+    change = "def setup(): params.options = {'heat': 500}\nsetup()\n"
+    change += f"class Walker:\n    def {method}\nid = lambda step: Walker()"
+    assert refusal(tmp_path, change, "options = {}").startswith("params.options changed")
+
+
 def test_a_function_that_the_nodes_call_may_set_what_it_likes(tmp_path):
     setter = "def {}(n):\n    global rng\n    rng = random.Random(n)\n".format
     params = "import random\nrng = random.Random()\nadvance = lambda n: reseed(n)\n"

@@ -19,6 +19,9 @@ LAB = {
     "__init__": "",
     "params": "RATE, TERMS, KINDS = 1, [], {'lj': int}",
     "morse": "from lab import params; params.KINDS['morse'] = float",
+    "pairs": "PAIRS = {('Cu', 'Cu'): int}",
+    "soft": "from lab import pairs; pairs.PAIRS['Cu', 'Cu'] = float",
+    "options": "import sys; HOT = '--hot' in sys.argv",
     "kinds": "from lab import params\nanalyse = lambda step: step.publish('all', [*params.KINDS])",
     "report": "FIGURES = []",
     "energy": "from lab import report; report.FIGURES.append(1)",
@@ -53,6 +56,13 @@ lockstep.run(program, out="out", nodes=2, cores=1, virtual_cores=True).wait()
         ("plots", "model", ""),
         ("rdf, lab.energy", "model", ""),
         ("morse", "model", ""),
+        ("soft", "pairs", "lab.pairs.PAIRS"),
+        pytest.param(
+            *("model; sys.argv.append('--hot'); import lab.options", "model", ""),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it is imported without the options"
+            ),
+        ),
         pytest.param(
             *("morse", "kinds", "lab.params.KINDS"),
             marks=pytest.mark.xfail(
@@ -87,6 +97,45 @@ def test_a_node_imports_no_library_only_to_set_it(tmp_path):
     refusal(tmp_path, change, "")
     assert '"mpmath":99' in (tmp_path / "node/manifest.json").read_text()
     assert on_a_node(tmp_path / "node") == {"step": 0}
+
+
+JAX = """
+import os
+class Config:
+    _on = "JAX_ENABLE_X64" in os.environ
+    jax_enable_x64 = property(lambda self: self._on)
+    def update(self, name, value): self._on = value
+config = Config()
+"""
+X64 = "import jax; jax.config.update('jax_enable_x64', True)\n"
+
+
+@pytest.mark.parametrize(
+    ("script", "module", "is_double"),
+    [
+        ("import params", X64, False),
+        (X64 + "import params", X64, True),
+        (X64 + "import params", "", True),
+        pytest.param(
+            *("import params\n" + X64, "", False),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the nodes set it before any import"
+            ),
+        ),
+    ],
+)
+def test_a_modules_array_has_the_precision_that_it_had(tmp_path, script, module, is_double):
+    (tmp_path / "jax.py").write_text(JAX)
+    found = "def analyse(step): step.publish('x64', [_AT_IMPORT, jax.config.jax_enable_x64])"
+    (tmp_path / "params.py").write_text(
+        f"import jax\n_AT_IMPORT = jax.config.jax_enable_x64\n{module}{found}"
+    )
+    script += """
+import lockstep, zipfile; from lockstep.client.packing import pack
+made = pack(lockstep.Program(simulate=id, analyse=params.analyse, partitions=1, steps=1))
+zipfile.ZipFile(made.file).extractall("node")"""
+    python(tmp_path, "-c", script)
+    assert on_a_node(tmp_path / "node")["x64"] == [is_double, True]
 
 
 def test_a_module_of_a_class_of_its_own_travels(tmp_path):

@@ -36,7 +36,7 @@ def of_script(
             if is_own_class or (may_change(value) and not isinstance(value, logging.Logger)):
                 owners.setdefault(id(value), (module, name))
     # By name, since a notebook also keeps each earlier version of a cell.
-    skipped, found = {each.co_name for each in travelling}, set[Place]()
+    skipped, found = {each.co_qualname for each in travelling}, set[Place]()
     script = vars(sys.modules["__main__"])
     for code in (each for outer in _code_of_script() for each in _staying(outer, skipped)):
         for owner, name in _uses(code, script):
@@ -50,8 +50,12 @@ def of_script(
                 and owner.__module__ in modules
             ):
                 found.update(at for at in _set_by(owner) if at[0] in modules)
-    on_nodes = {name for code in travelling for _, name in _uses(code, script)}
-    return sorted(at for at in found if at[-1] not in on_nodes)
+    on_nodes = (use for code in travelling for use in _uses(code, script))
+    return sorted(found - {(*owners.get(id(owner), ()), name) for owner, name in on_nodes})
+
+
+def script_has(text: str) -> bool:
+    return any(text in each.co_consts for code in _code_of_script() for each in _staying(code, ()))
 
 
 def optional_names(codes: Collection[CodeType]) -> set[str]:
@@ -85,7 +89,7 @@ def _code_of_script() -> Iterator[CodeType]:
 
 
 def _staying(code: CodeType, skipped: Collection[str]) -> Iterator[CodeType]:
-    if code.co_name not in skipped:
+    if code.co_qualname not in skipped:
         yield code
         for inner in code.co_consts:
             if isinstance(inner, CodeType):

@@ -158,8 +158,9 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
         pickler.dump(program)
     except Exception as error:
         raise ProgramError(f"the program holds something that cannot travel: {error}") from error
+    settings = module_values.settings_for(pickled.getvalue(), pickler.named, pickler.codes)
     read = module_values.require_as_imported(
-        pickler.imports.files, pickler.named, pickler.held, pickler.codes
+        pickler.imports.files, pickler.named, pickler.held, pickler.codes, settings
     )
     entry = Path.cwd() / _PICKLE_NAME
     content, fixed = pickled.getvalue(), loading.script_fixed
@@ -168,8 +169,7 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
         meaning = fingerprint(program, _Pickler(io.BytesIO(), inputs))
     except RecursionError:
         first = meaning = content
-    settings = library_settings.changed()
-    meaning = xxhash.xxh3_128_digest(msgspec.msgpack.encode([meaning, settings]))
+    meaning = xxhash.xxh3_128_digest(msgspec.msgpack.encode([meaning, library_settings.changed()]))
     texts = {each for _, each, _ in pickletools.genops(content) if isinstance(each, str)}
     about = _Object(first, meaning.hex(), settings, inputs.keys() - texts)
     _pack(output, program, entry, content, pickler.imports, inputs, fixed, {}, read, about)

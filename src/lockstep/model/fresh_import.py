@@ -15,7 +15,7 @@ from types import CodeType
 
 from lockstep import linux
 from lockstep.errors import ProgramError
-from lockstep.model import dry_run, library_settings, loading, module_digests, variables
+from lockstep.model import dry_run, loading, module_digests, variables
 from lockstep.model.afresh import SourceLoader
 from lockstep.model.imports import import_from, top_of
 from lockstep.model.module_digests import Holders, Place
@@ -40,6 +40,7 @@ class Importer:
     modules: list[str]
     needed: list[str]  # Those of them that a node may import.
     assigned: Collection[Place]
+    environment: dict[str, str]  # What a node sets before it loads the program.
     # Otherwise in a copy of what travels, as on a node, where no relative path reaches the user's.
     in_place: bool = False
 
@@ -56,7 +57,7 @@ class Importer:
             answer = scratch / "found"
             given = self, folders, loading.script_inputs, terminals, answer
             path = [os.path.join(Path.cwd(), each) for each in sys.path]  # noqa: PTH118
-            as_on_a_node = os.environ | library_settings.variables(library_settings.changed())
+            as_on_a_node = os.environ | self.environment
             child = subprocess.run(
                 [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD],
                 input=pickle.dumps([path, sys.argv[:1], pickle.dumps(given)]),

@@ -8,6 +8,9 @@ import sys
 from collections.abc import Callable, Container, Mapping
 from typing import Any, NamedTuple
 
+JAX_OPTION = "jax_enable_x64"
+BY_IMPORT = "by import"  # In place of True, where one of the program's modules turns it on.
+
 
 class _Setting(NamedTuple):
     read: Callable[[Any], Any]
@@ -40,7 +43,7 @@ _SETTINGS = {
     ),
     "jax": _Setting(
         lambda jax: bool(jax.config.jax_enable_x64),
-        lambda jax, value: jax.config.update("jax_enable_x64", value),
+        lambda jax, value: jax.config.update(JAX_OPTION, bool(value)),
         False,
     ),
     "mpmath": _Setting(
@@ -70,7 +73,7 @@ def changed() -> dict[str, Any]:
 
 def variables(settings: Mapping[str, Any]) -> dict[str, str]:
     """To set before the program loads, since JAX rounds the arrays that it unpickles."""
-    return {"JAX_ENABLE_X64": "1"} if settings.get("jax") else {}
+    return {"JAX_ENABLE_X64": "1"} if settings.get("jax") is True else {}
 
 
 def apply(settings: Mapping[str, Any], packages: Container[str]) -> None:

@@ -40,14 +40,14 @@ class Digests:
     digests: dict[Place, bytes] = field(default_factory=dict)
     containers: set[Place] = field(default_factory=set)  # Values that may change in place.
     empty: set[Place] = field(default_factory=set)
-    registries: set[Place] = field(default_factory=set)  # Dicts of classes.
+    registries: set[Place] = field(default_factory=set)  # Dicts of classes that each have a digest.
     names: dict[str, set[str]] = field(default_factory=dict)  # By module.
 
 
 def of(modules: Collection[str], assigned: Collection[Place], holders: Holders) -> Digests:
     """What is `assigned` counts with all that it holds, too."""
     result, known, namer = Digests(), Known(), _Namer(holders)
-    found = result.digests
+    found, members = result.digests, dict[Place, set[Place]]()
     for name in filter(sys.modules.__contains__, modules):
         result.names[name] = {*vars(sys.modules[name])}
         for at, value in _values(sys.modules[name], (name,)):
@@ -63,7 +63,8 @@ def of(modules: Collection[str], assigned: Collection[Place], holders: Holders) 
                             and part
                             and all(map(inspect.isclass, part.values()))
                         ):
-                            result.registries.add(place)
+                            members[place] = {(*place, f"__{key!r}") for key in part}
+    result.registries = {at for at, each in members.items() if each <= found.keys()}
     for at in assigned:
         with contextlib.suppress(Exception):  # Its import has failed, or it cannot be pickled.
             value = functools.reduce(getattr, at[1:], sys.modules[at[0]])

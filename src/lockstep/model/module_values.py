@@ -4,16 +4,18 @@ Only a fresh import can tell, so a child process makes one. No value travels: a 
 well describe this process, and would then be wrong on a node.
 """
 
+import os
 import sys
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import replace
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
+from typing import Any
 
 from lockstep import linux
 from lockstep.errors import ProgramError
-from lockstep.model import assignments, module_digests, variables
+from lockstep.model import assignments, library_settings, module_digests, variables
 from lockstep.model.afresh import SourceLoader
 from lockstep.model.fresh_import import Found, Importer
 from lockstep.model.imports import Imports
@@ -28,6 +30,7 @@ def require_as_imported(
     named: Collection[str],
     held: Collection[str],
     codes: Collection[tuple[CodeType, str]],
+    settings: Mapping[str, Any],
 ) -> variables.Reads:
     """For the `Imports.files` of a pickle, the modules and functions that it names, and its code.
 
@@ -44,7 +47,7 @@ def require_as_imported(
     functions = (code for code in reached.codes if code.co_name != "<module>")
     called = {*held, *(name for code in functions for name in code.co_names)}
     assigned = assignments.of_script(modules, [code for code, _ in codes], called)
-    importer = Importer(files, modules, needed, assigned)
+    importer = Importer(files, modules, needed, assigned, library_settings.variables(settings))
     first = fresh = importer.run(0)
     changed = _changed(importer, first, optional)
     if (changed or first.failed) and linux.can_confine_writes():
@@ -67,6 +70,20 @@ def require_as_imported(
         changed = [at for at in changed if at not in reordered]
     _refuse(changed)
     return first.read | fresh.read
+
+
+def settings_for(
+    pickled: bytes, named: Collection[str], codes: Collection[tuple[CodeType, str]]
+) -> dict[str, Any]:
+    """Arrays that were made before a module turned on JAX's precision must stay single."""
+    settings, option = library_settings.changed(), library_settings.JAX_OPTION
+    holds_array = b"jax._src.array" in pickled  # It may be unpickled before that module's import.
+    if "jax" not in settings or holds_array or option.upper() in os.environ:
+        return settings
+    tops = (code for code in _reached(named, codes).codes if code.co_name == "<module>")
+    if any(option in code.co_consts for code in tops) and not assignments.script_has(option):
+        settings["jax"] = library_settings.BY_IMPORT
+    return settings
 
 
 def _reached(named: Collection[str], codes: Collection[tuple[CodeType, str]]) -> Imports:
