@@ -63,6 +63,7 @@ def test_msd_counts_from_the_start_of_the_first_run(tmp_path):
         "change_box all boundary p p f z delta -5 5",
         "change_box all z delta -5 5",
         "change_box all x scale 1 remap boundary p p f z delta -5 5",
+        "change_box all x scale 1 remap z delta -5 5",
         "neigh_modify every 1 delay 0 check no; set group all image 0 0 0",
         "set atom 9* image 1 NULL 2; reset_atoms id sort yes; change_box all x delta 0 5",
         "set group all image 3 0 0; run 0; set atom *99 image 0 1 0",
@@ -112,7 +113,7 @@ def test_default_distances_do_not_depend_on_steps(tmp_path):
     assert first["rdf_r"] == whole["rdf_r"]
 
 
-@pytest.mark.parametrize("more", ["", "boundary p p p"])
+@pytest.mark.parametrize("more", ["", "boundary p p p", "remap x scale 1.1"])
 def test_msd_has_a_stretch_that_moves_the_atoms(more, tmp_path):
     script = f"{LIQUID}; compute m all msd; thermo_style custom c_m[4]; run 10"
     script += f"; change_box all z scale 1.1 {more} remap; run 10"
@@ -229,3 +230,13 @@ def test_a_script_that_ends_early_has_no_further_steps(tmp_path):
     script = f"{LIQUID}; variable t equal step; fix 2 all halt 1 v_t >= 20; run 50"
     results = lockstep.run_inline(comparing.load(tmp_path, script))
     assert [each["timestep"] for each in results] == [10, 20]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole axis counts as a jump")
+def test_msd_has_a_stretch_of_an_axis_that_the_same_command_then_widens(tmp_path):
+    script = f"{LIQUID}; run 10; change_box all z scale 1.1 remap{{}} z delta -5 5; run 10"
+    one, two = (
+        [*lockstep.run_inline(comparing.load(tmp_path, script.format(each)))][-1]["msd"]
+        for each in ("", "; change_box all")
+    )
+    assert one == pytest.approx(two)

@@ -118,3 +118,38 @@ def test_a_toolkit_program_may_treat_every_block_as_having_a_row_for_each_atom()
         steps=2,
     )
     assert [each["clusters"] for each in lockstep.run_inline(program)] == [1, 1]
+
+
+def test_the_toolkit_finds_the_gap_beside_a_large_void_in_the_middle():
+    atoms = bulk("Pb", cubic=True) * 26
+    lengths, places = atoms.cell.lengths(), atoms.positions + 1.2
+    places = places[np.linalg.norm(places - lengths / 2, axis=1) > 58]
+    ids = np.arange(len(places)) + 1
+    system = toolkit.make_system(
+        lengths=lengths, atoms=len(ids), grid=(1, 1, 1), cutoff=6, units="metal"
+    )
+    program = lockstep.Program(
+        simulate=lambda step: toolkit.save_atoms(step, system, ids=ids, positions=places),
+        analyse=toolkit.make_analysis(system, frame_every=0, rdf_bins=0).declare,
+        partitions=1,
+        steps=1,
+    )
+    [result] = lockstep.run_inline(program)
+    assert 11 < result["mean_coordination"] < 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`first shell` is among them")
+def test_a_toolkit_program_sees_only_the_names_of_its_atoms_arrays():
+    system = toolkit.make_system(
+        lengths=(20, 20, 20), atoms=1, grid=(1, 1, 1), cutoff=6, units="metal"
+    )
+    seen = set()
+
+    def save(step):
+        seen.update(step.names)
+        toolkit.save_atoms(step, system, ids=[1], positions=[[1, 1, 1]])
+
+    analyse = toolkit.make_analysis(system, frame_every=0).declare
+    program = lockstep.Program(start=save, simulate=save, analyse=analyse, partitions=1, steps=1)
+    list(lockstep.run_inline(program))
+    assert seen == {"ids", "images", "positions", "types"}

@@ -23,9 +23,11 @@ def unwraps_anew(words: list[str]) -> bool:
 
 
 def jumping_axes(words: list[str], before: atoms.Box, after: atoms.Box) -> NDArray[np.bool_]:
-    """A `remap` does move the atoms. An axis that it also opens still loses its image flags."""
-    is_opened = np.greater(before.periodic, after.periodic)
-    return np.asarray(is_opened | (words[0] != "change_box" or "remap" not in words[2:]))
+    """A `remap` moves the atoms with the changes before it. An opened axis loses its flags."""
+    if words[0] != "change_box" or "remap" not in words[2:]:
+        return np.ones(3, bool)
+    is_changed_later = np.isin(["x", "y", "z"], words[len(words) - words[::-1].index("remap") :])
+    return np.asarray(np.greater(before.periodic, after.periodic) | is_changed_later)
 
 
 def add_jumps(

@@ -61,7 +61,9 @@ def declare_gap(step: lockstep.SimulationStep, system: System, positions: Any) -
     if GAP in step.names:  # A partition that had no atoms has lost it.
         return _for_each(step.allreduce(max, _largest(step.previous(GAP))), positions)
     middle = np.add(system.origin, np.divide(system.lengths, 2)).tolist()
-    gap = step.broadcast(_gap_of(step.reduce(_nearest, _sample(positions, middle))))
+    # The atoms round a void are one thin layer, so the sample is centred on an atom.
+    centre = step.broadcast(_first(step.reduce(_nearest, _sample(positions, middle)), middle))
+    gap = step.broadcast(_gap_of(step.reduce(_nearest, _sample(positions, centre))))
     return _for_each(gap, positions)
 
 
@@ -78,6 +80,11 @@ def _for_each(gap: float, positions: Array) -> Array:
 @lockstep.task
 def _sample(positions: Array, middle: list[float]) -> Array:
     return _nearest(positions - middle)
+
+
+@lockstep.task
+def _first(sample: Array, middle: list[float]) -> Any:
+    return (sample[0] + middle).tolist() if len(sample) else middle
 
 
 def _nearest(*parts: Array) -> Array:
