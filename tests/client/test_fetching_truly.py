@@ -1,5 +1,6 @@
 """A fetch or a checkpoint succeeds only with this run's own results, and with all of them."""
 
+import contextlib
 import json
 import shutil
 import threading
@@ -373,7 +374,13 @@ def test_a_request_that_cannot_be_sent_is_not_blamed_on_the_cluster(cluster, tmp
 def test_a_leader_that_puts_a_request_off_is_not_called_absent(cluster, monkeypatch):
     monkeypatch.setattr(leader.Channel, "receive", lambda _: ask.NotNow("no node", leads=True))
     race = leader._Race(cluster._leader.access, ask.Survey())
-    race._try_once(cluster._leader.access.controllers[0])
+
+    def is_answered():  # The controller may still be starting.
+        with contextlib.suppress(ConnectionRefusedError):
+            race._try_once(cluster._leader.access.controllers[0])
+            return True
+
+    eventually(is_answered)
     monkeypatch.undo()
     with pytest.raises(Unreachable, match="the leader cannot take the request: no node"):
         race.run(0, lambda: None)
