@@ -7,6 +7,7 @@ import pytest
 
 from lockstep.client.packing import pack
 from lockstep.errors import ProgramError
+from lockstep.model import variables
 from tests.model.test_same_program_everywhere import on_a_node, python, unpack
 
 PARAMS = """
@@ -118,9 +119,9 @@ def test_a_node_refuses_a_program_that_has_read_a_variable_which_it_lacks(tmp_pa
     assert "hunter" not in (tmp_path / "node/manifest.json").read_text()
     with pytest.raises(AssertionError, match=r"reads RATE.*TEMP from the environment"):
         on_a_node(tmp_path / "node")
-    for name, value in {"RATE": "hunter", "TEMP": "300", "SCRATCH": "b", "HEAT": "on"}.items():
+    for name, value in {"RATE": "hunter", "TEMP": "300", "SCRATCH": "/b"}.items():
         monkeypatch.setenv(name, value)
-    assert on_a_node(tmp_path / "node")["found"] == ["hunter", "on", "b"]
+    assert on_a_node(tmp_path / "node")["found"] == ["hunter", None, "/b"]
 
 
 def test_so_it_does_if_only_the_node_has_the_variable(tmp_path, monkeypatch):
@@ -150,30 +151,36 @@ def asking(folder, lookups):
     return folder / "node"
 
 
-def test_so_it_does_if_the_default_comes_after_the_lookup(tmp_path, monkeypatch):
+def test_so_it_does_whatever_the_program_makes_of_the_answer(tmp_path, monkeypatch):
     node = asking(
         tmp_path,
         "MODE = os.getenv('MODE') or 'nve'\n"
         "HEAT = float(os.environ['HEAT']) if 'HEAT' in os.environ else 300\n"
         "rate = os.environ.get('RATE'); RATE = 1 if rate is None else float(rate)\n"
-        "GPU, SITE = os.getenv('MY_GPU') or 0, os.getenv('SITE')\n"
-        "if os.getenv('BATCH') or os.getenv('QUIET'): print = id",
+        "WALL, SHORT = os.getenv('WALL') == 'soft', bool(os.getenv('SHORT'))\n"
+        "if 'STYLE' not in os.environ: os.environ['STYLE'] = 'lj'\n"
+        "[*map(os.getenv, ['MEMBRANE', 'REPORT_EVERY', 'MY_GPU', 'LAB_HOST', 'PBS_JOBID'])]",
     )
-    for name, value in {"MY_GPU": "3", "SITE": "west", "BATCH": "1", "MODE": ""}.items():
+    for name, value in {"MY_GPU": "3", "LAB_HOST": "west", "PBS_JOBID": "17"}.items():
         monkeypatch.setenv(name, value)
     assert on_a_node(node) == {"step": 0}
-    for name, value in {"HEAT": "900", "MODE": "nvt", "RATE": "1e-3"}.items():
-        monkeypatch.setenv(name, value)
-    with pytest.raises(AssertionError, match="reads HEAT, MODE, RATE from the environment"):
-        on_a_node(node)
+    for values in (
+        {"HEAT": "900", "MODE": "nvt", "RATE": "1e-3"},
+        {"SHORT": "1", "STYLE": "eam", "WALL": "soft"},
+        {"MEMBRANE": "thin", "REPORT_EVERY": "5"},
+    ):
+        with monkeypatch.context() as patch:
+            for name, value in values.items():
+                patch.setenv(name, value)
+            with pytest.raises(AssertionError, match=f"reads {', '.join(values)} from the env"):
+                on_a_node(node)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it seems to ask where it is")
-def test_so_it_does_if_a_word_is_tested_for_before_its_default(tmp_path, monkeypatch):
-    node = asking(tmp_path, "mode = os.getenv('MODE'); MODE = 'nve' if mode is None else mode")
-    monkeypatch.setenv("MODE", "nvt")
-    with pytest.raises(AssertionError, match="reads MODE from the environment"):
-        on_a_node(node)
+def test_a_run_of_0_6_0_goes_on_with_the_word_that_its_nodes_have_had():
+    submitted = {"MODE": "6bfccd"}  # That release's digest for any word.
+    variables.require_same(submitted, "salt", {"MODE": "nvt"})
+    with pytest.raises(ProgramError, match="reads MODE"):
+        variables.require_same(submitted, "salt", {"MODE": "300"})
 
 
 def test_so_it_does_if_a_module_of_a_program_object_has_read_it(tmp_path):

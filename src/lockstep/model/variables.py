@@ -1,15 +1,12 @@
 """Environment variables do not travel. A node must agree on those that a program has read."""
 
-import dis
 import hashlib
-import itertools
 import os
 import re
 import sys
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
-from types import FrameType
 from typing import Any
 
 from lockstep.errors import ProgramError
@@ -22,10 +19,12 @@ _OF_A_MACHINE = re.compile(
     r"|(G?OMP|KMP|OPENBLAS|LC|LD|LOCKSTEP|SLURM|SSH|XDG)_.*"
 )
 _OF_A_FOLDER = re.compile(r"TE?MP|WORK|LAMMPS_POTENTIALS|.*(DIR|HOME|PATH|ROOT|SCRATCH)")
-_OF_A_PLACE = re.compile(r"HOST|NODE|RANK|[CG]PU|CORE|THREAD|DEVICE|JOB|PORT|MEM")
-_NUMBER = re.compile(r"(?![01]$)[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?")  # 0 and 1 are flags.
-_NO_NUMBER = "\0"  # It stands for every other value. No variable can have it.
-_OR = ("JUMP_IF_TRUE_OR_POP", "COPY POP_JUMP_IF_TRUE", "COPY TO_BOOL POP_JUMP_IF_TRUE")
+_OF_A_PLACE = re.compile(
+    r"(?<![A-Z])N?(HOST|NODE|RANK|[CG]PU|CORE|THREAD|DEVICE|JOB|PORT|MEM(ORY)?(?![A-Z]))"
+)
+# In a manifest of 0.6.0, this stands for every value that is no number other than 0 and 1.
+_NO_NUMBER = "\0"
+_NUMBER = re.compile(r"(?![01]$)[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?")
 _PASSING_ON = ("os", "collections.abc", __name__)
 
 Reads = dict[str, set[str | None]]
@@ -36,12 +35,10 @@ Reads = dict[str, set[str | None]]
 def noting_reads(copy_in: str = "") -> Iterator[Reads]:
     """Gives those that the user's own code looks up by name meanwhile, and has not set itself.
 
-    One that is unset counts if the code has a default for it. Without one, it may ask where it
-    runs, so a node may have any value but a number.
+    One that is unset counts too, unless the code has no default for it and its name is a place's.
     `copy_in` is what the paths of the user's files begin with, if a copy of them runs.
     """
     read: Reads = {}
-    asked: Reads = {}
     defaulted: set[str] = set()
     given, assigned, is_own = dict(os.environ), set[str](), Imports().is_own
     plain: Any = type(os.environ)
@@ -81,13 +78,10 @@ def noting_reads(copy_in: str = "") -> Iterator[Reads]:
                 frame = frame.f_back
             is_ours = frame.f_globals.get("__name__", "").partition(".")[0] == "lockstep"
             file = frame.f_globals.get("__file__")
-            if file and not (is_copy or is_ours or name in assigned) and is_own(Path(file)):
-                if name in given or name in defaulted:
-                    read.setdefault(name, {given.get(name)})
-                elif not _OF_A_PLACE.search(name) and _is_before_or(frame):
-                    asked[name] = {None, ""}
-                elif not _OF_A_PLACE.search(name):
-                    asked.setdefault(name, {None, _NO_NUMBER})
+            asks_where = _OF_A_PLACE.search(name) and not (name in given or name in defaulted)
+            is_exempt = is_copy or is_ours or asks_where or name in assigned
+            if file and not is_exempt and is_own(Path(file)):
+                read.setdefault(name, {given.get(name)})
             return super().__getitem__(name)
 
     os.environ.__class__ = Noting
@@ -95,14 +89,6 @@ def noting_reads(copy_in: str = "") -> Iterator[Reads]:
         yield read
     finally:
         os.environ.__class__ = plain
-        read.update({name: asked[name] for name in asked.keys() - read.keys() - assigned})
-
-
-def _is_before_or(frame: FrameType) -> bool:
-    """Whether the call under way is the left side of an `or` that gives a value."""
-    later = (each for each in dis.get_instructions(frame.f_code) if each.offset > frame.f_lasti)
-    names = (each.opname for each in later if each.opname != "EXTENDED_ARG")
-    return " ".join(itertools.islice(names, 3)).startswith(_OR)
 
 
 def digests(read: Reads, salt: str) -> dict[str, str]:
@@ -127,7 +113,7 @@ def require_same(submitted: Mapping[str, str], salt: str, before: Mapping[str, s
         raise ProgramError(
             f"the program reads {few(other)} from the environment, which differs here from where "
             "it was submitted. Environment variables do not travel: read such values from an "
-            "input_file"
+            "input_file, or a node's own value in warm_up"
         )
 
 
