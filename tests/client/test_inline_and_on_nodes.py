@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.model import loading
+from tests.model.test_same_program_everywhere import on_a_node, python
 
 SHAPE = {"nodes": 2, "cores": 1, "virtual_cores": True}
 PROGRAM = """
@@ -84,9 +84,17 @@ def test_a_name_that_is_not_utf_8_is_refused(tmp_path, name):
         lockstep.run(path, out=tmp_path / "out", **SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a script resolves the link")
-def test_a_program_objects_linked_input_has_the_name_that_nodes_know(tmp_path, monkeypatch):
-    monkeypatch.setattr(loading, "script_inputs", {})
-    (tmp_path / "T300.txt").touch()
-    (tmp_path / "latest.txt").symlink_to("T300.txt")
-    assert lockstep.input_file(tmp_path / "latest.txt", may_change=True).name == "latest.txt"
+def test_a_program_objects_linked_input_has_the_name_that_nodes_know(tmp_path):
+    (tmp_path / "T300.txt").write_text("300")
+    (link := tmp_path / "latest.txt").symlink_to("T300.txt")
+    top = 'LINK = lockstep.input_file("latest.txt"); TARGET = LINK.resolve()'
+    path = write(tmp_path / "main.py", top, '{"name": LINK.name, "text": TARGET.read_text()}')
+    script = """
+import zipfile; from lockstep.client.packing import pack
+zipfile.ZipFile((made := pack(program)).file).extractall("node")
+print(next(lockstep.run_inline(program)))
+"""
+    inline = python(tmp_path, "-c", path.read_text() + script)
+    link.unlink(), (tmp_path / "T300.txt").unlink()
+    result = {"step": 0, "name": "latest.txt", "text": "300"}
+    assert on_a_node(tmp_path / "node") == result == eval(inline)

@@ -219,9 +219,11 @@ def test_a_setting_counts_although_its_module_makes_a_folder_that_is_there_by_th
     assert refusal(tmp_path, "params.RATE = 5", params).startswith("params.RATE changed")
 
 
-def test_a_modules_input_may_be_a_link(tmp_path):
+@pytest.mark.parametrize("name", ["'table'", "pathlib.Path(__file__).parent / '../table'"])
+def test_a_modules_input_may_be_a_link(tmp_path, name):
     (tmp_path / "copper").touch(), (tmp_path / "table").symlink_to("copper")
-    assert not refusal(tmp_path, "", "import lockstep; T = lockstep.input_file('table')").strip()
+    params = f"import lockstep, pathlib; T = lockstep.input_file({name}); NAME = T.name"
+    assert not refusal(tmp_path, NO_LANDLOCK, params).strip()
 
 
 def test_a_module_may_ask_whether_it_has_a_terminal(tmp_path):

@@ -214,7 +214,8 @@ class _Pickler(pickling.Pickler):
         self.named: dict[str, None] = {}  # Modules, in the order in which a node imports them.
         self.held: set[str] = set()  # The functions that go by their names.
         self.codes: list[tuple[CodeType, str]] = []  # What goes in by value, and its package.
-        self._input_names = {path: name for name, path in inputs.items()}
+        self._input_names = {path.resolve(): name for name, path in inputs.items()}
+        self._input_names |= {path: name for name, path in inputs.items()}
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, Path) and value in self._input_names:
