@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.client import access, checkpoint, collect, folder, inline, leader, stores
+from lockstep.client import access, checkpoint, collect, folder, inline, leader, remote, stores
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.feed import Feed
 from lockstep.client.leader import Leader, Unreachable
@@ -325,6 +325,28 @@ def test_a_resume_that_fails_leaves_a_running_run_going(cluster, tmp_path, monke
         run.resume(model(tmp_path, 2, 5))
     (tmp_path / "gate").touch()
     assert [each["x"] for each in run] == [1, 2, 3, 4, 5]
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_resume_that_fails_undoes_no_order_that_came_while_it_packed(
+    cluster, tmp_path, monkeypatch, is_resumed
+):
+    run, pack = at_gate(cluster, tmp_path, 5), remote.pack
+    if is_resumed:
+        run.cancel()
+
+    def packing(*arguments):
+        run.resume() if is_resumed else run.cancel()
+        return pack(*arguments)
+
+    def fail(*_):
+        raise lockstep.LockstepError("the program could not be stored")
+
+    monkeypatch.setattr(remote, "pack", packing)
+    monkeypatch.setattr(stores, "upload", fail)
+    with pytest.raises(lockstep.LockstepError, match="could not be stored"):
+        run.resume(model(tmp_path, 2, 5))
+    assert run.status().record.phase.stopped != is_resumed
 
 
 @pytest.mark.parametrize("is_stopped", [False, True])

@@ -302,6 +302,38 @@ def test_nor_is_it_cancelled_for_a_change_that_would_be_refused():
     story.run_until(lambda: story.record.phase is Phase.CANCELLED)
 
 
+def test_a_run_that_only_a_backup_shows_as_stopped_is_not_deleted():
+    story = Story(nodes=2, steps=999).reach(3)
+    story.owners[RUN].holds = 1
+    order(story, client.Pause(RUN), Phase.PAUSED)
+    backup, replies = dict(story.ledger.keys), []
+    order(story, client.Resume(RUN), Phase.RUNNING)
+    restored_before_its_nodes(story.reach(12), backup)
+
+    def delete():
+        replies.append((yield from story.request(client.Delete(RUN))))
+
+    story.spawn(delete())
+    story.run_until(lambda: replies)
+    assert isinstance(replies[0], client.Refused) and "cancel it first" in replies[0].reason
+    story.reach(20)
+
+
+@pytest.mark.parametrize("nodes", [2, 3])
+def test_a_delete_after_a_failover_waits_only_for_a_node_that_could_have_gone_on(nodes):
+    story = Story(nodes=nodes, steps=4).reach(3)
+    story.wait(2)
+    story.hosts[0].stop()
+    story.begin(faults.kill_controllers, 1)
+    story.wait(7)
+    story.spawn(story.request(client.Delete(RUN)))
+    if nodes == 2:
+        story.wait(5)
+        assert story.record.phase is Phase.FINISHED
+        story.spawn(story.request(client.Drain(story.hosts[0].name, give_up=True)))
+    story.run_until(lambda: story.record.phase is Phase.DELETED, limit_s=5)
+
+
 def test_a_needless_stop_is_not_repeated_after_a_resume():
     story = Story(nodes=2, steps=999).reach(3)
     story.owners[RUN].holds = 1

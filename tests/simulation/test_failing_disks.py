@@ -42,6 +42,25 @@ def test_a_run_starts_although_a_disk_fails_as_it_is_unpacked(lasts_s):
     story.finish()
 
 
+def test_a_term_that_is_written_again_does_not_replace_a_newer_one():
+    story = Story().reach(3)
+    host = story.hosts[0]
+    node = host.agent.node
+    with faults.changed(host.drive, "failing", True):
+        for _ in range(2):
+            story.wait(0.05)
+            term = node.follower.term
+            story.begin(faults.stop_leader, 1)
+            story.run_until(lambda old=term: node.follower.term != old, every_s=0.00005)
+    term = node.follower.term
+    story.wait(2)
+    story.begin(faults.kill_controllers, 100)
+    host.stop()
+    host.restart()
+    story.wait(1)
+    assert host.agent.node is not node and host.agent.node.follower.term == term
+
+
 @pytest.mark.parametrize("victim", range(4))
 def test_a_run_goes_on_without_a_disk_that_hangs(victim):
     story = Story().reach(3)

@@ -20,7 +20,7 @@ from lockstep.file_system import FileSystem
 from lockstep.net import streams
 from lockstep.vault import service
 from lockstep.vault.__main__ import main
-from lockstep.vault.store import scrub
+from lockstep.vault.store import run, scrub
 
 real_sync, real_write, real_read = os.fdatasync, os.pwrite, os.pread
 real_open = FileSystem.open
@@ -70,7 +70,7 @@ def open_file(fs, path, *more):
 
 
 if fault("scrubbing").exists():
-    scrub.FIRST_AFTER_S = scrub.EVERY_S = 0.1
+    scrub.FIRST_AFTER_S = scrub.EVERY_S = run.STILL_S = 0.1
     service._IDLE_TICK_S = 0.1
 if fault("no-libssl").exists():
     streams.lib = None

@@ -34,12 +34,12 @@ def pair(lab):
     return hurt.start(), lab.node()
 
 
-def stop(nodes, published):
+def stop(nodes, published, phase=Phase.PAUSED):
     names = tuple(node.name for node in nodes)
     layout = Layout(0, names, pack_indices([0] * 32 + [1] * 32), names[::-1])
     plan = Plan(members=tuple(node.member for node in nodes), layouts=(layout,))
     for node in nodes:
-        node.keep(published, nodes=nodes, phase=Phase.PAUSED, plan=plan)
+        node.keep(published, nodes=nodes, phase=phase, plan=plan)
 
 
 def rot(node, needle):
@@ -82,13 +82,14 @@ def test_a_rotten_result_is_mended_before_its_twin_is_lost(pair):
         assert client.result(RUN, 3) == packed_result(3, nbytes=50_000)
 
 
+@pytest.mark.parametrize("phase", [Phase.PAUSED, Phase.RECOVERING, Phase.RUNNING])
 @pytest.mark.parametrize("kind", [Kind.PIECE, Kind.CARRY])
-def test_a_stopped_run_s_rotten_copy_is_mended(pair, kind):
+def test_a_rotten_copy_of_a_run_that_is_stopped_or_waits_is_mended(pair, kind, phase):
     hurt, whole = pair
     data = noise(3_000_000)
     for node in pair:
         copy = node.write(key(1, 40, kind=kind), a=data)
-    stop(pair, 0)
+    stop(pair, 0, phase)
     rot(hurt, data[2_000_000:2_000_016])
     until(lambda: hurt.survey() == ({copy}, False))
     whole.kill()

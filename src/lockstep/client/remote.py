@@ -241,9 +241,11 @@ class Run:
             kept = ("policy", "trace", "nodes_min", "nodes_max")
             spec = packed.spec(**{name: getattr(spec, name) for name in kept})
             spec = structs.replace(spec, name=old.name)
+        # Packing takes time, in which someone else may have stopped or resumed the run.
+        orders = self._leader.ask(ask.Inspect(self.id, to_change=True)).record.orders
         # Whatever the record shows, since a later one may have another program or policy.
-        self._leader.ask(ask.Cancel(self.id, to_change=True))
-        if record.phase.stopped:
+        halted = self._leader.ask(ask.Cancel(self.id, to_change=True)).record
+        if halted.phase is not Phase.CANCELLED or halted.orders == orders:
             return self.restart(packed, spec)
         try:
             return self.restart(packed, spec)

@@ -284,7 +284,7 @@ class Node:
         elif self.follower.follow(controller, message.term):
             self._greet(now)
         else:
-            self._out.append(AskVault(vault.KeepTerm(message.term)))
+            self._out.append(AskVault(self._retries.renew(vault.KeepTerm(message.term))))
 
     def _greet(self, now: float) -> None:
         hardware = self._hardware
@@ -340,7 +340,7 @@ class Node:
                 self._leaving.add(name)
                 if run.record.phase is not Phase.DELETED:
                     self._take(run.record.tombstone(), now)
-        self._out.append(AskVault(vault.KeepDeletions(deletions)))
+        self._out.append(AskVault(self._retries.renew(vault.KeepDeletions(deletions))))
 
     def _take(self, record: RunRecord, now: float) -> None:
         run = self.runs.get(record.id) or self._add_run(record)

@@ -33,6 +33,7 @@ Respond = Callable[[Reply], None]
 
 FENCED = Failed(Cause.FENCED, "the run has moved on to a later generation")
 
+STILL_S = 3600.0
 _IDLE_S = 30.0
 
 log = logging.getLogger(__name__)
@@ -63,6 +64,7 @@ class Run:
         self._tidying: BatchPool[None] = BatchPool(self._tidy)
         self._step_bytes = 0
         self._attempt_tidied = 0
+        self._moved_at = threads.now()
         self._counting = threads.lock()
         self.lack: Lack | None = None  # For `Disk.lacking`.
         self.sought_in_vain = b""  # The last bundle that no other node gave it.
@@ -124,9 +126,13 @@ class Run:
         """Of a piece or carried state."""
         return (self.carried if key.kind is Kind.CARRY else self.pieces).lists(key)
 
+    def lies_still(self, kept: RunRecord) -> bool:
+        """Whether its snapshots stay for long. An active run, too, can wait for days."""
+        return not kept.phase.active or threads.now() - self._moved_at > STILL_S
+
     def rotten(self, kept: RunRecord) -> list[list[Key]]:
-        """By kind, the copies that were found bad here. An active run recovers instead."""
-        shelves = () if kept.phase.active else (self.pieces, self.carried)
+        """By kind, the copies that were found bad here. A run that gets on replaces them."""
+        shelves = (self.pieces, self.carried) if self.lies_still(kept) else ()
         return [keys for shelf in shelves if (keys := shelf.dropped(kept))]
 
     def count_lacking(self) -> int:
@@ -193,6 +199,8 @@ class Run:
                 if self.latest is None or self.latest.plan.serial != record.plan.serial:
                     self._step_bytes = rules.step_bytes(record, self._node)
                 fences = self.latest is None or rules.is_fenced(record, self.latest.generation)
+                if self.latest is None or _place(record) != _place(self.latest):
+                    self._moved_at = threads.now()
                 self.latest = record
                 if fences:
                     self.changed.notify_all()
@@ -347,3 +355,7 @@ def _chores(record: RunRecord | None) -> object:
     holders = record.keepers, record.plan.homes.serial
     at_rest = replicas.is_at_rest(record) and record.revision
     return steps, holders, at_rest, record.phase, record.attempt, record.spec.bundle
+
+
+def _place(record: RunRecord) -> object:
+    return record.saved, record.published, record.phase.active

@@ -61,7 +61,7 @@ def _read_back(run: Run) -> Iterator[int]:
     if kept is None or rules.is_deleted(kept) or kept.phase is Phase.UPLOADING:
         return
     run.drop_old_bundles()
-    if not kept.phase.active:  # A running run replaces its snapshots within seconds.
+    if run.lies_still(kept):
         yield from run.pieces.read_back(kept)
         yield from run.carried.read_back(kept)
     if run.is_keeper:

@@ -98,6 +98,8 @@ class ClientApi:
             self._update(link, watcher, self._status(run, now))
         elif user.name != run.record.user and not user.admin:
             self._reply(link, Refused(f"run {request.run} belongs to {run.record.user}"))
+        elif isinstance(request, Delete) and not run.record.mark.deleted and self._may_be_old(run):
+            self._reply(link, NotNow(_not_yet(run), leads=True))  # It may be running by now.
         elif isinstance(request, client.Prepare | client.Submit) and not self._can_keep(
             run.record, now
         ):

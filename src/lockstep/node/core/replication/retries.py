@@ -30,10 +30,16 @@ def run_of(request: Request) -> str:
 class Retries:
     def __init__(self) -> None:
         self._failed: dict[tuple[type, str], tuple[float, Request]] = {}
+        self._newest: dict[type, Request] = {}
 
     @property
     def failing(self) -> bool:
         return bool(self._failed)
+
+    def renew(self, request: vault.KeepTerm | vault.KeepDeletions) -> Request:
+        """From now on a retry of its kind writes this value, and never an older one over it."""
+        self._newest[type(request)] = request
+        return request
 
     def note(self, request: Request, reply: Reply, now: float) -> None:
         """A later failure replaces an earlier one of its kind, so few requests ever wait."""
@@ -49,6 +55,10 @@ class Retries:
         self._failed = {key: each for key, each in self._failed.items() if key[1] != run}
 
     def due(self, now: float) -> list[Request]:
-        due = {key: request for key, (at, request) in self._failed.items() if at <= now}
+        due = {
+            key: self._newest.get(type(request), request)
+            for key, (at, request) in self._failed.items()
+            if at <= now
+        }
         self._failed.update((key, (math.inf, request)) for key, request in due.items())
         return list(due.values())
