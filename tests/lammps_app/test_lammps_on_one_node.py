@@ -1,5 +1,7 @@
 """What Lockstep adds to a script on one node has that script's masses, files and last atoms."""
 
+import weakref
+
 import numpy as np
 import pytest
 from click.testing import CliRunner
@@ -7,6 +9,7 @@ from click.testing import CliRunner
 import lockstep
 from benchmarks.lammps import differential
 from lockstep.apps.lammps import library
+from lockstep.apps.lammps.image import Instance
 from lockstep.cli import main
 from lockstep.model import loading
 from tests.lammps_app import comparing
@@ -232,11 +235,76 @@ def test_a_script_that_ends_early_has_no_further_steps(tmp_path):
     assert [each["timestep"] for each in results] == [10, 20]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole axis counts as a jump")
-def test_msd_has_a_stretch_of_an_axis_that_the_same_command_then_widens(tmp_path):
-    script = f"{LIQUID}; run 10; change_box all z scale 1.1 remap{{}} z delta -5 5; run 10"
-    one, two = (
-        [*lockstep.run_inline(comparing.load(tmp_path, script.format(each)))][-1]["msd"]
-        for each in ("", "; change_box all")
+def msd_around(change, folder):
+    """Before and after, of atoms that have crossed the box, and do not move meanwhile."""
+    script = f"{LIQUID}; neigh_modify every 1 delay 0 check no; run 20; unfix 1; {change}; run 10"
+    results = [*lockstep.run_inline(comparing.load(folder, script.replace("* * 1 1", "* * 0 1")))]
+    return results[1]["msd"], results[-1]["msd"]
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        "z scale 1.1 remap | z delta -5 5",
+        "z scale 1.1 remap | boundary p p f z delta -5 5",
+        "boundary p p f | z scale 1.1 remap",
+        "x delta -1 2 | set z scale 1.1 remap",
+        "x scale 1.2 y volume remap | x scale 0.9 remap | y delta 0 3",
+        "z scale 1.1 remap | z scale 0.8",
+    ],
+)
+def test_msd_is_the_same_whether_one_command_changes_the_box_or_several(parts, tmp_path):
+    (before, one), (_, several) = (
+        msd_around(f"change_box all {parts.replace(' |', joint)}", tmp_path)
+        for joint in ("", "; change_box all")
     )
-    assert one == pytest.approx(two)
+    assert one == pytest.approx(several) and one > before + 0.01
+
+
+def test_msd_has_only_the_stretch_that_follows_a_set(tmp_path):
+    widened, plain = (
+        msd_around(f"change_box all {each} z scale 1.1 remap", tmp_path)
+        for each in ("z delta -2 2 set", "")
+    )
+    assert widened == pytest.approx(plain)
+
+
+def test_msd_has_the_stretch_of_a_remapped_group_alone(tmp_path):
+    groups = "group gone id 1; group g id 1:256:3; group gone delete"
+    length = 4 * (4 / 0.8442) ** (1 / 3)
+    stretch = f"variable dz atom 0.1*(c_u-{length / 2}); compute u all property/atom zu"
+    moved = f"{stretch}; dump d all custom 99 u.dump v_dz; run 0; displace_atoms g move 0 0 v_dz"
+    (before, remapped), (_, displaced) = (
+        msd_around(f"{groups}; {each}", tmp_path)
+        for each in ("change_box g z scale 1.1 remap", f"{moved} units box")
+    )
+    assert remapped == pytest.approx(displaced) and remapped > before + 0.01
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "group none empty; change_box none z scale 1.5 remap",
+        "change_box all triclinic xy final 1 z delta -5 5; change_box all xy final 0",
+        "write_data a.data nocoeff; read_data a.data add append shift 0 0 20 group new; "
+        "delete_atoms group new compress no",
+    ],
+)
+def test_msd_does_not_jump_however_the_box_grows(change, tmp_path):
+    before, after = msd_around(change, tmp_path)
+    assert after == pytest.approx(before)
+
+
+def test_a_step_holds_one_spare_copy_of_lammps_at_a_time(tmp_path, monkeypatch):
+    copies, held, undoer = weakref.WeakSet(), [], Instance.undoer
+
+    def counted(instance):
+        copies.add(undo := undoer(instance))
+        held.append(len(copies))
+        return undo
+
+    monkeypatch.setattr(Instance, "undoer", counted)
+    script = f"atom_modify map yes; {LIQUID}; compute sites all voronoi/atom occupation; run 10"
+    table = 'dump_every = 1\ndump_columns = ["id", "c_sites[1]"]'
+    list(lockstep.run_inline(with_analysis(tmp_path, script, table)))
+    assert max(held) == 1

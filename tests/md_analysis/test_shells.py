@@ -9,6 +9,29 @@ from lockstep.apps.md import build, toolkit
 from lockstep.apps.md.analysis.shells import find_gap
 from tests.md_analysis.scenes import liquid
 
+DRIFTING = """
+import numpy as np, lockstep
+from lockstep.apps.md import toolkit
+cells = np.indices((8, 4, 4)).reshape(3, -1).T[:, None]
+places = (cells + [[0, 0, 0], [0.5, 0.5, 0], [0.5, 0, 0.5], [0, 0.5, 0.5]]).reshape(-1, 3) * 5 + 1
+system = toolkit.make_system(
+    lengths=(40, 20, 20), atoms=512, grid=(2, 1, 1), cutoff=6, units="metal"
+)
+def start(step):
+    rows = np.flatnonzero(places[:, 0] // 20 == step.partition)
+    toolkit.save_atoms(step, system, ids=rows + 1, positions=places[rows])
+@lockstep.task
+def move(ids, types, positions, images):
+    return positions + 1
+def simulate(step):
+    old = {name: step.previous(name) for name in step.names}
+    toolkit.save_atoms(step, system, ids=old["ids"], positions=move(**old))
+program = lockstep.Program(
+    start=start, simulate=simulate, analyse=toolkit.make_analysis(system, frame_every=0).declare,
+    partitions=2, neighbours=system.grid, steps=4, keep_every=1,
+)
+"""
+
 
 @pytest.mark.parametrize("shake", [0, 0.03])
 @pytest.mark.parametrize("cells", [3, 9])
@@ -138,18 +161,58 @@ def test_the_toolkit_finds_the_gap_beside_a_large_void_in_the_middle():
     assert 11 < result["mean_coordination"] < 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`first shell` is among them")
-def test_a_toolkit_program_sees_only_the_names_of_its_atoms_arrays():
+def lead(simulate, start=None):
+    atoms = bulk("Pb", cubic=True) * 5
     system = toolkit.make_system(
-        lengths=(20, 20, 20), atoms=1, grid=(1, 1, 1), cutoff=6, units="metal"
+        lengths=atoms.cell.lengths(), atoms=500, grid=(1, 1, 1), cutoff=6, units="metal"
     )
-    seen = set()
+    given = {"ids": np.arange(1, 501), "positions": atoms.positions}
 
     def save(step):
-        seen.update(step.names)
-        toolkit.save_atoms(step, system, ids=[1], positions=[[1, 1, 1]])
+        toolkit.save_atoms(step, system, **given)
 
-    analyse = toolkit.make_analysis(system, frame_every=0).declare
-    program = lockstep.Program(start=save, simulate=save, analyse=analyse, partitions=1, steps=1)
-    list(lockstep.run_inline(program))
-    assert seen == {"ids", "images", "positions", "types"}
+    return lockstep.Program(
+        start=start or save,
+        simulate=lambda step: simulate(step, save),
+        analyse=toolkit.make_analysis(system, frame_every=0).declare,
+        partitions=1,
+        steps=3,
+    )
+
+
+def test_a_toolkit_program_sees_only_its_atoms_arrays_and_may_hand_those_on():
+    def simulate(step, save):
+        assert step.names == ("ids", "images", "positions", "types")
+        if step.number == 1:
+            for name in step.names:
+                step.save(name, step.previous(name))
+        else:
+            save(step)
+
+    assert [each["mean_coordination"] for each in lockstep.run_inline(lead(simulate))] == [12] * 3
+
+
+def test_a_toolkit_run_that_began_with_the_gap_among_its_names_keeps_it_there():
+    def start(step):  # As 0.6.0 saved it, with a distance behind the second shell.
+        positions = (bulk("Pb", cubic=True) * 5).positions
+        blocks = {"ids": np.arange(1, 501), "positions": positions, "types": np.ones(500, np.int32)}
+        blocks |= {"images": np.zeros((500, 3), np.int32), "first shell": np.full(500, 5.5)}
+        for name, block in blocks.items():
+            step.save(name, block)
+
+    def simulate(step, save):
+        assert "first shell" in step.names
+        save(step)
+
+    results = lockstep.run_inline(lead(simulate, start))
+    assert [each["mean_coordination"] for each in results] == [18] * 3
+
+
+def test_a_toolkit_run_keeps_its_unlisted_gap_on_nodes_and_in_a_kept_snapshot(tmp_path):
+    (tmp_path / "lead.py").write_text(DRIFTING)
+    options = {"out": tmp_path / "out", "nodes": 2, "cores": 1, "virtual_cores": True}
+    with lockstep.run(tmp_path / "lead.py", **options) as run:
+        assert [each["mean_coordination"] for each in run] == [12] * 4
+    piece = lockstep.read_snapshot(tmp_path / "out").piece(1)
+    assert {*piece} == {"first shell", "ids", "images", "positions", "types"}
+    assert len(piece["positions"]) == len(piece["first shell"]) == 256

@@ -19,7 +19,7 @@ from lockstep.client.file_errors import own_errors
 from lockstep.errors import LockstepError, check_format
 from lockstep.net.checked_files import copy_head, read_chunks, read_manifest
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest
-from lockstep.protocol.graph import add_digests
+from lockstep.protocol.graph import UNLISTED, add_digests
 from lockstep.protocol.record import Key, Kind
 from lockstep.words import few
 
@@ -157,7 +157,9 @@ class _Piece(Mapping[str, Any]):
         self._manifest = manifest
         self._offsets = {}
         for name, blob in manifest.blobs.items():
-            self._offsets[name], offset = offset, offset + blob.nbytes
+            if not name.startswith(UNLISTED):
+                self._offsets[name] = offset
+            offset += blob.nbytes
 
     def __len__(self) -> int:
         return len(self._offsets)

@@ -12,7 +12,7 @@ import numpy as np
 from lockstep.errors import ProgramError
 from lockstep.model import loop
 from lockstep.model.builder import COUNT, ELSEWHERE, Block, Builder, Turn
-from lockstep.protocol.graph import COUNTER, DIGEST, REUSES_MAX, Validity
+from lockstep.protocol.graph import COUNTER, DIGEST, REUSES_MAX, UNLISTED, Validity
 
 FAN_IN = 8
 """Children of a node in a reduction tree. It fixes the order of sums, so it never changes."""
@@ -49,7 +49,10 @@ class Step:
         self.cores = cores
         """Of the nodes that compute this step. It may shape the graph, but no result."""
         self.neighbours = tuple(neighbours)
-        self.names = tuple(sorted(piece))
+        marks = {name for name in piece if name.startswith(UNLISTED)}
+        self.unlisted = tuple(sorted(mark.removeprefix(UNLISTED) for mark in marks))
+        """The blocks that were saved with `listed=False`."""
+        self.names = tuple(sorted(piece.keys() - {*marks, *self.unlisted}))
         """What this partition's piece holds: the names for `previous` or `snapshot`."""
         self._builder = builder
         self._given = {name: builder.known(load) for name, load in sorted(piece.items())}
@@ -296,9 +299,19 @@ class SimulationStep(Step):
         """A block that this partition saved in the step before, or in `start`."""
         return self._from_piece(name, self._number - 1)
 
-    def save(self, name: str, block: Any) -> None:
-        """Adds a block to this partition's piece of the snapshot: the whole restart state."""
+    def save(self, name: str, block: Any, *, listed: bool = True) -> None:
+        """Adds a block to this partition's piece of the snapshot: the whole restart state.
+
+        A library's own block is not `listed` in `names`, and so stays until it is replaced.
+        """
         self._keep("save", name, block)
+        if not listed:
+            self._keep("save", UNLISTED + name, self._given.get(UNLISTED + name))
+
+    def _hand_on_unlisted(self) -> None:
+        for name in self.unlisted:
+            if name not in self._builder.graph.kept:
+                self.save(name, self.previous(name), listed=False)
 
 
 class AnalysisStep(Step):

@@ -27,6 +27,7 @@ def unfold(
         if side is Side.SIMULATION:
             declared: Step = (simulation := SimulationStep(*arguments))
             (program.start if step == START else program.simulate)(simulation)
+            simulation._hand_on_unlisted()
         else:
             declared = analysis = AnalysisStep(*arguments)
             program.analyse(analysis)

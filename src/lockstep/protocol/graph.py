@@ -11,6 +11,9 @@ from msgspec import Meta, Struct
 START = -1
 """The step that makes the initial state. It is never saved or analysed."""
 
+UNLISTED = "lockstep unlisted: "
+"""An empty block of this name and another's keeps that other out of `step.names`."""
+
 DIGEST_MODULUS = 1 << 128
 
 RANK_SHIFT = 39

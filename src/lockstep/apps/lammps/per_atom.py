@@ -57,6 +57,7 @@ def read(
     with instance.files.unwritten():
         for name in own:
             if remembers:  # What an earlier name has stored must outlast this one's failure.
+                del undo  # Or there would be two copies of LAMMPS's memory at once.
                 undo = instance.undoer()
             try:
                 found[name] = _extract(instance, name[0], name[2:], span)

@@ -19,6 +19,7 @@ from lockstep.apps.lammps import (
     atoms,
     columns,
     inputs,
+    jumps,
     outputs,
     per_atom,
     renumbering,
@@ -200,7 +201,7 @@ def _analyse(step: lockstep.AnalysisStep, analysis: Analysis, follows_atoms: boo
         solo.replace_carried(ORIGINS, None)
         solo.replace_carried(CHANGES, None)
     solo.publish_all(({} if report.time is None else {"time": report.time}) | report.values)
-    for name, follow in (("renumbered", renumbering.renumber), ("jumps", renumbering.move_origins)):
+    for name, follow in (("renumbered", renumbering.renumber), ("jumps", jumps.move_origins)):
         if follows_atoms and name in step.names and step.snapshot(name).value is not None:
             solo.replace_carried(ORIGINS, follow(carried_origins(alone), step.snapshot(name)))
             solo.replace_carried(CHANGES, None)

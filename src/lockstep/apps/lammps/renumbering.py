@@ -1,4 +1,4 @@
-"""Follows atoms through the commands that change their ids or image flags, for `msd`."""
+"""Follows atoms through the commands that change their ids, for `msd`."""
 
 from typing import Any
 
@@ -13,35 +13,6 @@ _CELLS = 1 << 32
 
 Pairs = NDArray[np.int64]
 """Two rows: an atom's earlier id, and its later one. An atom that is gone has no column."""
-Jumps = NDArray[np.float64]
-"""A row for each atom: its id, and what has been added to its unwrapped position."""
-
-
-def unwraps_anew(words: list[str]) -> bool:
-    """Whether a command may change unwrapped positions without moving the atoms."""
-    return words[0] == "change_box" or (words[0] in ("set", "reset_atoms") and "image" in words)
-
-
-def jumping_axes(words: list[str], before: atoms.Box, after: atoms.Box) -> NDArray[np.bool_]:
-    """A `remap` moves the atoms with the changes before it. An opened axis loses its flags."""
-    if words[0] != "change_box" or "remap" not in words[2:]:
-        return np.ones(3, bool)
-    is_changed_later = np.isin(["x", "y", "z"], words[len(words) - words[::-1].index("remap") :])
-    return np.asarray(np.greater(before.periodic, after.periodic) | is_changed_later)
-
-
-def add_jumps(
-    earlier: Jumps | None, before: Jumps | None, after: Jumps | None, axes: NDArray[np.bool_]
-) -> Jumps | None:
-    """Extends `earlier` over one more command, given `atoms.read_starts` on each side of it."""
-    if before is None or after is None:
-        return earlier
-    _, was, now = np.intersect1d(before[:, 0], after[:, 0], return_indices=True)
-    jumps: Jumps = np.column_stack([after[now, 0], (after[now, 1:] - before[was, 1:]) * axes])
-    if earlier is not None:
-        _, old, new = np.intersect1d(earlier[:, 0], jumps[:, 0], return_indices=True)
-        jumps[new, 1:] += earlier[old, 1:]
-    return jumps
 
 
 def places_of(lammps: Any, box: atoms.Box | None) -> tuple[NDArray[Any], NDArray[np.int64]]:
@@ -80,13 +51,3 @@ def renumber(records: NDArray[Any] | None, pairs: Pairs) -> NDArray[Any] | None:
     kept = records[rows]
     kept["id"] = pairs[1][columns]
     return kept
-
-
-@lockstep.task
-def move_origins(records: NDArray[Any] | None, jumps: Jumps) -> NDArray[Any] | None:
-    if records is None:
-        return None
-    _, rows, found = np.intersect1d(records["id"], jumps[:, 0], return_indices=True)
-    moved = records.copy()
-    moved["position"][rows] += jumps[found, 1:]
-    return moved

@@ -15,7 +15,7 @@ class Solo:
         self._step = step
         self._published: list[Any] = []
         self._sent: dict[Hashable, Any] = {}
-        self.number, self.names = step.number, step.names
+        self.number, self.names, self.unlisted = step.number, step.names, step.unlisted
         self._carried: dict[str, Any] = {}
         self._added: dict[str, Any] = {}
         self.carry = step.carry

@@ -18,6 +18,7 @@ from lockstep.apps.lammps import (
     atoms,
     image,
     interpreter,
+    jumps,
     outputs,
     per_atom,
     renumbering,
@@ -26,8 +27,9 @@ from lockstep.apps.lammps import (
 )
 from lockstep.apps.lammps.image import Image, Instance, Piece, Span
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run
+from lockstep.apps.lammps.jumps import Jumps
 from lockstep.apps.lammps.rehearsal import Survey
-from lockstep.apps.lammps.script import Line
+from lockstep.apps.lammps.script import Line, unquoted
 from lockstep.apps.md.snapshot import STARTS
 
 FORMAT = 5
@@ -87,7 +89,7 @@ class _State(_Head, kw_only=True):
 class _Live(Interpreter):
     seen: list[Any]  # The blocks from `renumbered` on, as of the last run or minimisation.
     renumbered: renumbering.Pairs | None = None
-    jumps: renumbering.Jumps | None = None  # By the ids that the atoms now have.
+    jumps: Jumps | None = None  # By the ids that the atoms now have.
     follows_atoms = False
     wanted: tuple[str, ...] = ()
     starts: Any = None  # Where the atoms were when the first run began, if it has just done so.
@@ -122,12 +124,10 @@ class _Live(Interpreter):
             first = self.instance.timestep
             self.begin(Run(self._line, first, first + int(words[3]), {}, " ".join(words)))
             return
-        if self.follows_atoms and renumbering.unwraps_anew(words):
-            was, old = atoms.read_starts(self.lammps), atoms.read_box(self.lammps)
+        if self.follows_atoms and jumps.may_cause(plain := [*map(unquoted, words)]):
+            placed = jumps.Placed.read(self.lammps)
             super().execute(words)
-            now, new = atoms.read_starts(self.lammps), atoms.read_box(self.lammps)
-            axes = renumbering.jumping_axes(words, old, new)
-            self.jumps = renumbering.add_jumps(self.jumps, was, now, axes)
+            self.jumps = jumps.add(self.jumps, plain, placed, self.lammps)
         elif self.follows_atoms and words[0] in renumbering.COMMANDS:
             box = atoms.read_box(self.lammps) if self.lammps.get_natoms() else None
             before = renumbering.places_of(self.lammps, box)

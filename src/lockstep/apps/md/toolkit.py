@@ -18,7 +18,7 @@ from lockstep.apps.md import elements, snapshot
 from lockstep.apps.md.analysis import Analysis, AnalysisSettings
 from lockstep.apps.md.analysis.halo import Around, check_partitions
 from lockstep.apps.md.analysis.quantities import TAKEN_NAMES
-from lockstep.apps.md.analysis.shells import GAP, declare_gap
+from lockstep.apps.md.analysis.shells import GAP, declare_gap, has_gap
 from lockstep.apps.md.inputs import read_configuration
 from lockstep.apps.md.inputs.configuration import Configuration
 from lockstep.apps.md.inputs.source import Atoms
@@ -186,7 +186,7 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
     if missing := {snapshot.IDS, snapshot.POSITIONS} - arrays.keys():
         raise ProgramError(f"save_atoms() needs {' and '.join(sorted(missing))}")
     check_partitions(step, system)
-    arrays.pop(GAP, None)  # A caller may hand on all blocks of the step before.
+    arrays.pop(GAP, None)  # A caller may hand on all blocks of a snapshot.
     names = sorted({*arrays, snapshot.TYPES, snapshot.IMAGES})
     around, before = Around(system.grid, step.partition), []
     # A caller may keep atoms that the step before has handed to a neighbour. All partitions take
@@ -201,9 +201,10 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
     blocks = take_in.options(outputs=len(names))(staying, offers, step.partition)
     for name, block in zip(names, blocks, strict=True):
         step.save(name, block)
-    # An earlier release's run goes on without it, and so keeps its distance.
-    if system.units != "lj" and (GAP in step.names or not before or step.when(lambda n: n == 0)):
-        step.save(GAP, declare_gap(step, system, blocks[names.index(snapshot.POSITIONS)]))
+    # An earlier release's run goes on as it began: without it, or with it among the names.
+    if system.units != "lj" and (has_gap(step) or not before or step.when(lambda n: n == 0)):
+        gap = declare_gap(step, system, blocks[names.index(snapshot.POSITIONS)])
+        step.save(GAP, gap, listed=GAP in step.names)
 
 
 @lockstep.task

@@ -29,7 +29,7 @@ from lockstep.apps.md.analysis.settings import (
     settings_of_views,
     widest_default,
 )
-from lockstep.apps.md.analysis.shells import GAP
+from lockstep.apps.md.analysis.shells import GAP, has_gap
 from lockstep.apps.md.analysis.surroundings import Region
 from lockstep.apps.md.analysis.view import Moment, View
 from lockstep.apps.md.exact_numpy import exact_numpy
@@ -127,11 +127,11 @@ class Analysis:
         ids, positions = values[snapshot.IDS], values[snapshot.POSITIONS]
         bounds = system.bounds(step.partition).tolist()
         distances, rule, near_rule = self._distances, self._rule, self._near
-        has_gap = GAP in step.names and not settings.neighbour_distance
-        neighbour = widest_default(self.system) if has_gap else distances.neighbour  # At most.
+        by_gap = has_gap(step) and not settings.neighbour_distance
+        neighbour = widest_default(self.system) if by_gap else distances.neighbour  # At most.
         shells = distances.structure(system, neighbour) * ("structure" in self.needs)
         opposite, searched = distances.centrosymmetry, shells
-        if has_gap:
+        if by_gap:
             near_rule, searched = up_to_gap(
                 step.snapshot(GAP), neighbour, near_rule, distances, system
             )

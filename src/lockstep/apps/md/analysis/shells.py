@@ -56,9 +56,13 @@ def with_gap(settings: AnalysisSettings, system: System, gap: float | None) -> A
     return msgspec.structs.replace(settings, neighbour_distance=gap)
 
 
+def has_gap(step: lockstep.Step) -> bool:
+    return GAP in (*step.unlisted, *step.names)
+
+
 def declare_gap(step: lockstep.SimulationStep, system: System, positions: Any) -> Any:
     """The block `GAP`, for a program that shows no atoms while it loads."""
-    if GAP in step.names:  # A partition that had no atoms has lost it.
+    if has_gap(step):  # A partition that had no atoms has lost it.
         return _for_each(step.allreduce(max, _largest(step.previous(GAP))), positions)
     middle = np.add(system.origin, np.divide(system.lengths, 2)).tolist()
     # The atoms round a void are one thin layer, so the sample is centred on an atom.

@@ -1,0 +1,114 @@
+"""Tells the motion of atoms from what else a command adds to their unwrapped positions."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+import lockstep
+from lockstep.apps.lammps import atoms
+
+Array = NDArray[Any]
+Jumps = NDArray[np.float64]
+"""A row for each atom: its id, and what has been added to its unwrapped position."""
+
+_FLAT = 1e-6  # Of the box's length. A thinner layer does not show how it is stretched.
+
+
+class Placed(NamedTuple):
+    """The atoms and their box, which may be tilted."""
+
+    ids: Array
+    masks: Array
+    positions: Array
+    images: Array
+    low: Array
+    high: Array
+    tilts: Array
+    periodic: Array
+
+    @classmethod
+    def read(cls, lammps: Any) -> "Placed | None":
+        if not lammps.get_natoms() or not atoms.read(lammps, "id").all():
+            return None
+        ids, masks, positions, packed = (
+            atoms.read(lammps, name) for name in ("id", "mask", "x", "image")
+        )
+        images = atoms.unpack_images(packed, lammps.extract_setting("IMGBITS"))
+        low, high, *tilts, periodic, _ = lammps.extract_box()
+        return cls(ids, masks, positions, images, *map(np.array, (low, high, tilts, periodic)))
+
+    def take(self, rows: Array) -> "Placed":
+        return Placed._make([*(each[rows] for each in self[:4]), *self[4:]])
+
+    @property
+    def lengths(self) -> Array:
+        return np.asarray(self.high - self.low)
+
+    @property
+    def unwrapped(self) -> Array:
+        (xy, yz, xz), (_, y, z) = self.tilts, self.images.T
+        leaning = np.column_stack([xy * y + xz * z, yz * z, 0 * z])
+        return np.asarray(self.positions + self.images * self.lengths + leaning)
+
+
+def may_cause(words: list[str]) -> bool:
+    """Whether a command may change unwrapped positions without moving the atoms."""
+    sets_flags = words[0] in ("set", "reset_atoms") and "image" in words
+    return sets_flags or words[0] in ("change_box", "read_data")
+
+
+def add(
+    earlier: Jumps | None, words: list[str], before: Placed | None, lammps: Any
+) -> Jumps | None:
+    """Extends `earlier` over the command that LAMMPS has just executed."""
+    if before is None or (after := Placed.read(lammps)) is None:
+        return earlier
+    _, was, now = np.intersect1d(before.ids, after.ids, return_indices=True)
+    before, after = before.take(was), after.take(now)
+    added = after.unwrapped - before.unwrapped
+    if words[0] == "change_box" and "remap" in words[2:]:  # Only that moves atoms.
+        bit = lammps.available_ids("group").index(words[1])
+        if len(rows := np.flatnonzero(after.masks >> bit & 1)):
+            added[rows] -= _motion(words[2:], before.take(rows), after.take(rows))
+    jumps: Jumps = np.column_stack([after.ids, added])
+    if earlier is not None:
+        _, old, new = np.intersect1d(earlier[:, 0], jumps[:, 0], return_indices=True)
+        jumps[new, 1:] += earlier[old, 1:]
+    return jumps
+
+
+def _motion(keywords: list[str], before: Placed, after: Placed) -> Array:
+    """Of remapped atoms: their own moves in the box, and the same stretch for their images."""
+    if before.tilts.any() or after.tilts.any():
+        return np.asarray(after.unwrapped - before.unwrapped)
+    # LAMMPS wraps them first. Rounding decides the side for an atom on a face.
+    below = (before.positions < before.low) * before.periodic
+    start = before.positions + below * before.lengths
+    above = (start >= before.high) * before.periodic
+    start, images = start - above * before.lengths, before.images - below + above
+    laps = (after.images - images * _stays_periodic(keywords)) * after.periodic
+    moves = after.positions + laps * after.lengths - start
+
+    first, last, axes = start.argmin(axis=0), start.argmax(axis=0), range(3)
+    width, widening = (each[last, axes] - each[first, axes] for each in (start, moves))
+    strain = after.lengths / before.lengths - 1
+    np.divide(widening, width, out=strain, where=width > _FLAT * before.lengths)
+    images = images * _stays_periodic(keywords[: keywords.index("remap")])
+    return np.asarray(moves + strain * images * before.lengths)
+
+
+def _stays_periodic(keywords: list[str]) -> Array:
+    """For each axis. One that is opened loses its image flags."""
+    faces = [keywords[at + 1 : at + 4] for at, word in enumerate(keywords) if word == "boundary"]
+    return np.array([all(each[axis] == "p" for each in faces) for axis in range(3)])
+
+
+@lockstep.task
+def move_origins(records: Array | None, jumps: Jumps) -> Array | None:
+    if records is None:
+        return None
+    _, rows, found = np.intersect1d(records["id"], jumps[:, 0], return_indices=True)
+    moved = records.copy()
+    moved["position"][rows] += jumps[found, 1:]
+    return moved
