@@ -114,6 +114,19 @@ def test_so_does_all_of_a_value_that_the_script_assigns(tmp_path):
     assert named == "BOND, EXTRA, LOCKED.bond, RANDOM, SPLINE, WELL"
 
 
+def test_so_does_what_is_set_on_a_function_or_in_a_context(tmp_path):
+    params = (
+        "import contextvars, functools\n"
+        "SCALE, UNSET = contextvars.ContextVar('scale', default=1), contextvars.ContextVar('')\n"
+        "energy, other = (functools.singledispatch(lambda x: 1) for _ in range(2))\n"
+        "def force(): force.calls += 1\n"
+        "force.k, force.calls = 1, 0\nother.register(int, lambda x: 2)"
+    )
+    change = "params.energy.register(int, abs); params.force.k = 5; params.SCALE.set(5)\n"
+    said = refusal(tmp_path, change + "params.force(), params.other(1)", params)
+    assert said.replace("params.", "").startswith("SCALE, energy, force.k changed")
+
+
 def test_so_does_all_of_one_that_a_modules_function_sets_for_the_script(tmp_path):
     setter = "MEMO = {}\ndef configure(k):\n    global BOND, MEMO\n    BOND = Bond(k); MEMO = {}"
     said = refusal(tmp_path, "params.configure(2); params.MEMO[1] = 1", BOND + setter)

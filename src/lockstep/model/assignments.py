@@ -32,8 +32,8 @@ def of_script(
     owners: dict[int, Place] = {id(sys.modules[name]): (name,) for name in modules}
     for module in modules:
         for name, value in [*vars(sys.modules[module]).items()]:
-            is_own_class = isinstance(value, type) and value.__module__ == module
-            if is_own_class or (may_change(value) and not isinstance(value, logging.Logger)):
+            is_own = isinstance(value, type | FunctionType) and value.__module__ == module
+            if is_own or (may_change(value) and not isinstance(value, logging.Logger)):
                 owners.setdefault(id(value), (module, name))
     # By name, since a notebook also keeps each earlier version of a cell.
     skipped, found = {each.co_qualname for each in travelling}, set[Place]()

@@ -53,6 +53,7 @@ from lockstep.words import few
 
 BUNDLE_BYTES_MAX = 4 << 30
 _PICKLE_NAME = "program.pickle"
+_NO_HOME = ("builtins", *pickling.SCRIPT)
 
 
 @dataclass
@@ -152,10 +153,12 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
     program.check()
     inputs = {name: path for name, path in loading.script_inputs.items() if path.is_file()}
     cloudpickle.register_pickle_by_value(sys.modules["__main__"])  # It may have another name.
-    pickled = io.BytesIO()
-    pickler = _Pickler(pickled, inputs)
+    pickler = _Pickler(pickled := io.BytesIO(), inputs)
     try:
         pickler.dump(program)
+        if homes := module_values.homes_of(pickler.copied, pickler.named, pickler.codes):
+            pickler = _Pickler(pickled := io.BytesIO(), inputs, homes)
+            pickler.dump(program)
     except Exception as error:
         raise ProgramError(f"the program holds something that cannot travel: {error}") from error
     settings = module_values.settings_for(pickled.getvalue(), pickler.named, pickler.codes)
@@ -208,8 +211,12 @@ def users_errors() -> Iterator[None]:
 class _Pickler(pickling.Pickler):
     """Notes the modules that the pickle names, and points input files at their copies."""
 
-    def __init__(self, file: io.BytesIO, inputs: dict[str, Path]) -> None:
+    def __init__(
+        self, file: io.BytesIO, inputs: dict[str, Path], homes: module_values.Homes | None = None
+    ) -> None:
         super().__init__(file)
+        self._homes = homes or {}
+        self.copied: set[int] = set()  # The ids of the classes that go in whole.
         self.imports = Imports()
         self.named: dict[str, None] = {}  # Modules, in the order in which a node imports them.
         self.held: set[str] = set()  # The functions that go by their names.
@@ -220,7 +227,11 @@ class _Pickler(pickling.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, Path) and value in self._input_names:
             return loading.input_file, (self._input_names[value],)
+        if id(value) in self._homes:
+            return getattr, self._homes[id(value)]
         reduced = super().reducer_override(value)
+        if isinstance(value, type) and reduced is not NotImplemented:
+            self.copied.update(() if value.__module__ in _NO_HOME else [id(value)])
         if isinstance(value, FunctionType) and reduced is not NotImplemented:
             self.codes.append((value.__code__, value.__globals__.get("__package__") or ""))
             self.imports.add_code(*self.codes[-1])

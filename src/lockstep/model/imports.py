@@ -31,7 +31,7 @@ class Imports:
         self.codes: list[CodeType] = []  # With those of inner functions.
         self._whole_packages = whole_packages
         self._installed: set[str] = set()
-        self._seen: set[str] = set()
+        self.seen: set[str] = set()  # The own modules that have been named.
         libraries = [sysconfig.get_path("stdlib"), site.getusersitepackages()]
         self._libraries = [Path(each).resolve() for each in libraries + site.getsitepackages()]
 
@@ -55,14 +55,14 @@ class Imports:
     def add_module(self, name: str, required: bool = True) -> None:
         """An installed module that is not `required` is left out."""
         top = name.partition(".")[0]
-        if name in self._seen or top in ("", "lockstep", *SCRIPT, *sys.builtin_module_names):
+        if name in self.seen or top in ("", "lockstep", *SCRIPT, *sys.builtin_module_names):
             return
         places = _places(name)
         if top in APP_PACKAGES or not any(map(self.is_own, places or _places(top))):
             if required and top not in sys.stdlib_module_names:
                 self._installed.add(top)
             return
-        self._seen.add(name)
+        self.seen.add(name)
         self.add_module(name.rpartition(".")[0], required=False)
         base = name.replace(".", "/")
         for place in places:

@@ -8,6 +8,7 @@ import itertools
 import sys
 import threading
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from contextvars import ContextVar
 from dataclasses import dataclass, field, is_dataclass
 from enum import Enum
 from numbers import Number
@@ -86,6 +87,10 @@ def _values(owner: Any, at: Place) -> Iterator[tuple[Place, Any]]:
         if not name.startswith("_"):
             # A module may stand in place of None once it has been needed.
             yield (*place, "__module") if isinstance(value, ModuleType) else place, value
+            if type(value) is ContextVar:
+                yield (*place, "__value"), value.get(None)
+            elif type(value) is FunctionType and hasattr(value, "dispatch"):  # `singledispatch`.
+                yield (*place, "__registry"), dict(vars(value).get("registry", ()))
         if not isinstance(value, type):
             yield from _of_function(value, place)
         elif (value.__module__, *value.__qualname__.split(".")) == place:

@@ -24,6 +24,9 @@ from lockstep.words import few
 
 _IMPORTS_MAX = 10  # The order of a set of two is the same in all of them once in 500 times.
 
+Homes = Mapping[int, tuple[ModuleType, str]]
+"""By the id of a class, a module and a variable of it that holds the class."""
+
 
 def require_as_imported(
     files: Mapping[str, Path],
@@ -84,6 +87,19 @@ def settings_for(
     if any(option in code.co_consts for code in tops) and not assignments.script_has(option):
         settings["jax"] = library_settings.BY_IMPORT
     return settings
+
+
+def homes_of(
+    classes: Collection[int], named: Collection[str], codes: Collection[tuple[CodeType, str]]
+) -> Homes:
+    """A node makes these classes as it imports a module, so a copy would be a second class."""
+    modules = filter(None, map(sys.modules.get, map(_module_of, _reached(named, codes).files)))
+    return {
+        id(value): (module, name)
+        for module in modules
+        for name, value in [*vars(module).items()]
+        if id(value) in classes and not name.startswith("_")
+    }
 
 
 def _reached(named: Collection[str], codes: Collection[tuple[CodeType, str]]) -> Imports:

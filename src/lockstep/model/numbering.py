@@ -154,7 +154,7 @@ def _marks() -> dict[Line, _Marks]:
     variables = [each for each in places.find(modules, {*map(id, everyone)}) if len(each) > 1]
     unwrapper, known, found = _Unwrapper(type(everyone[0])), Known(), {}
     for line, tasks in lines.items():
-        digests = [_digest(task, unwrapper, known) for task in tasks]
+        digests = [_digest(task.function, unwrapper, known) for task in tasks]
         found[line] = marks = _Marks(digests)
         numbers = {id(task): number for number, task in enumerate(tasks)}
         for number, digest in enumerate(digests):
@@ -196,9 +196,14 @@ class _Unwrapper(Pickler):
             return str, (getattr(value, "__name__", None),)
 
 
-def _digest(task: Any, unwrapper: _Unwrapper, known: Known) -> bytes | None:
+def digest_of(value: Any, task: type[Any]) -> bytes | None:
+    """Of what it holds, as far as that is the same in every load. `task` is the class of tasks."""
+    return _digest(value, _Unwrapper(task), Known())
+
+
+def _digest(value: Any, unwrapper: _Unwrapper, known: Known) -> bytes | None:
     try:
-        return fingerprint(task.function, unwrapper, known, str(_bundle or ""))
+        return fingerprint(value, unwrapper, known, str(_bundle or ""))
     except Exception:
         return None
 

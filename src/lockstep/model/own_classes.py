@@ -1,39 +1,58 @@
-"""Gives a stored block the classes that its program has now.
+"""Gives a stored block the classes and functions that its program has now.
 
-A block names the program's classes. Those of a script or notebook it also holds whole, for a
+A block names them. Those of a script or notebook it also holds whole, for a
 reader that lacks the script. Release 0.3.0 only held them whole.
 """
 
 import enum
 import functools
+import importlib.util
 import inspect
 import io
 import pickle
 import sys
 from collections.abc import Iterable, Sequence
+from pathlib import Path
+from types import FunctionType
 from typing import Any
 
 import cloudpickle
 
 from lockstep.errors import LockstepError
+from lockstep.model import class_copies
+from lockstep.model.imports import Imports
 from lockstep.model.pickling import SCRIPT
 from lockstep.model.program import Program
 
 MODULE_NAME = "lockstep_program"
 """What a program's file is called once it is loaded."""
 
+file: Path | None = None
+"""On a node, the program's own."""
+ids_in_script: dict[type, str] = {}
+"""For the classes that came whole with a `Program` object."""
+
+_FUNCTION = "def "  # Before the name of one, in a block.
 _of_script: dict[str, type] = {}
+_functions_of_script: dict[str, FunctionType] = {}
 
 
 def load_program(data: bytes) -> Program:
-    """Unpickles a `Program` object, and notes the classes that its script defined."""
+    """Unpickles a `Program` object, and notes what its script defined."""
     unpickler = pickle.Unpickler(io.BytesIO(data))
     program: Program = unpickler.load()
     made: Iterable[object] = unpickler.memo.copy().values()
     classes = {each for each in made if isinstance(each, type) and each.__module__ in SCRIPT}
+    ids_in_script.update(class_copies.ids_among(made))
     names = [each.__name__ for each in classes]
     _of_script.clear()
     _of_script.update({each.__name__: each for each in classes if names.count(each.__name__) == 1})
+    functions = [each for each in made if type(each) is FunctionType and each.__module__ in SCRIPT]
+    places = [each.__code__.co_qualname for each in functions]
+    _functions_of_script.clear()
+    for place, function in zip(places, functions, strict=True):
+        if place.isidentifier() and places.count(place) == 1:
+            _functions_of_script[place] = function
     return program
 
 
@@ -45,29 +64,29 @@ def loads(data: Any, buffers: Sequence[memoryview] = ()) -> Any:
     return _Unpickler(data, buffers, present).load() if present else value
 
 
-class _Unpickler(pickle.Unpickler):
-    def __init__(self, data: Any, buffers: Sequence[memoryview], present: dict[int, type]) -> None:
-        """`present` takes the place of some of `copies`, the classes that the block holds whole."""
-        super().__init__(io.BytesIO(data), buffers=buffers)
-        self.copies: list[type] = []
-        self._present = present
+class _Unpickler(class_copies.Unpickler):
+    """A run may go on as a file, as a script or by an import, whichever way it began."""
 
     def find_class(self, module: str, name: str) -> Any:
-        if module == MODULE_NAME:
+        if module == MODULE_NAME or (file and module == file.stem and not _is_apart(file)):
             outer, *inner = name.split(".")
             return functools.reduce(getattr, inner, _defined(outer))
-        found = super().find_class(module, name)
-        if module.startswith("cloudpickle") and name.startswith("_make_skeleton"):
-            return functools.partial(_begin_class, found, self.copies, self._present)
-        if module.startswith("cloudpickle") and name == "_class_setstate":
-            kept = [*self._present.values()]
-            return lambda kind, state: kind in kept or found(kind, state)
-        return found
+        try:
+            return super().find_class(module, name)
+        except ModuleNotFoundError as error:
+            moved = class_copies.of_program.get(name.rpartition(".")[2])
+            if moved is None or not f"{module}.".startswith(f"{error.name}."):
+                raise
+            return moved
 
 
-def _begin_class(make: Any, copies: list[type], present: dict[int, type], *parts: Any) -> type:
-    copies.append(present.get(len(copies)) or make(*parts))
-    return copies[-1]
+@functools.cache
+def _is_apart(path: Path) -> bool:
+    """Whether the module of its name is another file, or one that the program itself imports."""
+    (imports := Imports()).add_file(path.name, path)
+    spec = importlib.util.find_spec(path.stem)
+    is_it = spec and spec.origin and Path(spec.origin).resolve() == path.resolve()
+    return not is_it or path.stem in imports.seen
 
 
 def _successor(old: type) -> type | None:
@@ -90,7 +109,11 @@ def _homes(kind: type) -> set[str]:
 
 
 def reduce(value: object) -> tuple[Any, ...] | None:
-    """For a pickler of blocks. None unless a class of the value's name came with the program."""
+    """For a pickler of blocks. None unless the script has defined something of the value's name."""
+    if type(value) is FunctionType and value.__module__ in SCRIPT:
+        own = _functions_of_script.get(place := value.__code__.co_qualname)
+        if own and own.__code__ == value.__code__:  # A task's argument is a copy.
+            return _script_class, (_FUNCTION + place, _whole(own))
     if not (
         isinstance(value, type) and value.__module__ in SCRIPT and value.__name__ in _of_script
     ):
@@ -101,18 +124,29 @@ def reduce(value: object) -> tuple[Any, ...] | None:
 
 
 @functools.cache
-def _whole(kind: type) -> bytes:
-    return bytes(cloudpickle.dumps(kind))
+def _whole(defined: object) -> bytes:
+    return bytes(cloudpickle.dumps(defined))
 
 
 def _script_class(name: str, whole: bytes) -> Any:
     """Stored blocks name this function."""
-    return _of_script.get(name) or pickle.loads(whole)
+    if name.startswith(_FUNCTION):
+        return _function(name.removeprefix(_FUNCTION)) or class_copies.loads(whole)
+    return _of_script.get(name) or class_copies.of_program.get(name) or class_copies.loads(whole)
+
+
+def _function(name: str) -> FunctionType | None:
+    """Without its decorators, which a block holds apart."""
+    in_file: Any = getattr(sys.modules.get(MODULE_NAME), name, None) if file else None
+    found = _functions_of_script.get(name) or inspect.unwrap(in_file)
+    return found if type(found) is FunctionType and found.__code__.co_qualname == name else None
 
 
 def _defined(name: str) -> Any:
     """A script that reads a snapshot has imported the program's file under its own name."""
     if found := getattr(sys.modules.get(MODULE_NAME), name, None) or _of_script.get(name):
+        return found
+    if found := class_copies.of_program.get(name):
         return found
     spaces = (getattr(each, "__dict__", {}) for each in list(sys.modules.values()))
     programs = (each for each in spaces if isinstance(each.get("program"), Program))

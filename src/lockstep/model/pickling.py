@@ -35,7 +35,7 @@ def _cached(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
     return functools.lru_cache(**parameters)(function)
 
 
-def _has_name(value: Any) -> bool:
+def has_name(value: Any) -> bool:
     """Whether another process can import it."""
     found = sys.modules.get(value.__module__)
     for part in getattr(value, "__qualname__", "").split("."):
@@ -51,7 +51,7 @@ class NamingPickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_special = issubclass(type(value), ModuleType) and type(value) is not ModuleType
         if is_special and sys.modules.get(name := value.__name__) is value:  # As mpmath is.
             return importlib.import_module, (name,)
-        if type(value) is _CACHED and not _has_name(value):
+        if type(value) is _CACHED and not has_name(value):
             return _cached, (value.__wrapped__, value.cache_parameters())
         return super().reducer_override(value)
 

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from lockstep import linux
 from lockstep.errors import LockstepError
-from lockstep.model import bundle, numbering
+from lockstep.model import bundle, numbering, program_classes
 from lockstep.model.own_classes import MODULE_NAME
 from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
@@ -58,6 +58,7 @@ def _load(folder: Path) -> Program:
     numbering.settle(folder, MODULE_NAME)
     with bundle.users_errors():
         program.warm_up()
+    program_classes.settle(folder)
     return program
 
 

@@ -1,0 +1,9 @@
+# A class that no import finds was another class in each worker
+
+- **Found by** a model tester of the clients.
+- **It showed** as other numbers in every run, with exit 0, since `phase is Phase.HEAT` failed. The class was made in a function, by `make_dataclass`, or under another name than its variable's.
+- **Cause.** Such a class is pickled whole, and each worker drew its own random id for it.
+- **Fix.** Once the program has loaded, a node gives each of the user's classes its name as an id, or a digest of what it holds if several have one name. A `Program` object names a class that a module's variable holds, and no longer copies it.
+  It costs each load one pass over all classes. Stored blocks keep their format.
+- **Open.** A class that is made after the load is still each worker's own. A script's copy still differs from a module's class that no public variable of the module holds.
+- **Test.** The first four in `tests/model/test_one_class_everywhere.py`.
