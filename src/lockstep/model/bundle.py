@@ -15,7 +15,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
-from types import CodeType, FunctionType, ModuleType
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import IO, Any
 
 import cloudpickle
@@ -30,6 +30,7 @@ from lockstep.model import (
     module_values,
     parallel,
     pickling,
+    script_copies,
     tracebacks,
     variables,
 )
@@ -53,7 +54,6 @@ from lockstep.words import few
 
 BUNDLE_BYTES_MAX = 4 << 30
 _PICKLE_NAME = "program.pickle"
-_NO_HOME = ("builtins", *pickling.SCRIPT)
 
 
 @dataclass
@@ -153,14 +153,15 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
     program.check()
     inputs = {name: path for name, path in loading.script_inputs.items() if path.is_file()}
     cloudpickle.register_pickle_by_value(sys.modules["__main__"])  # It may have another name.
-    pickler = _Pickler(pickled := io.BytesIO(), inputs)
+    pickler = _Sender(pickled := io.BytesIO(), inputs, {})
     try:
         pickler.dump(program)
         if homes := module_values.homes_of(pickler.copied, pickler.named, pickler.codes):
-            pickler = _Pickler(pickled := io.BytesIO(), inputs, homes)
+            pickler = _Sender(pickled := io.BytesIO(), inputs, homes)
             pickler.dump(program)
     except Exception as error:
         raise ProgramError(f"the program holds something that cannot travel: {error}") from error
+    module_values.require_subclasses(pickler.copied, pickler.named, pickler.codes)
     settings = module_values.settings_for(pickled.getvalue(), pickler.named, pickler.codes)
     read = module_values.require_as_imported(
         pickler.imports.files, pickler.named, pickler.held, pickler.codes, settings
@@ -211,12 +212,8 @@ def users_errors() -> Iterator[None]:
 class _Pickler(pickling.Pickler):
     """Notes the modules that the pickle names, and points input files at their copies."""
 
-    def __init__(
-        self, file: io.BytesIO, inputs: dict[str, Path], homes: module_values.Homes | None = None
-    ) -> None:
+    def __init__(self, file: io.BytesIO, inputs: dict[str, Path]) -> None:
         super().__init__(file)
-        self._homes = homes or {}
-        self.copied: set[int] = set()  # The ids of the classes that go in whole.
         self.imports = Imports()
         self.named: dict[str, None] = {}  # Modules, in the order in which a node imports them.
         self.held: set[str] = set()  # The functions that go by their names.
@@ -227,11 +224,7 @@ class _Pickler(pickling.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, Path) and value in self._input_names:
             return loading.input_file, (self._input_names[value],)
-        if id(value) in self._homes:
-            return getattr, self._homes[id(value)]
         reduced = super().reducer_override(value)
-        if isinstance(value, type) and reduced is not NotImplemented:
-            self.copied.update(() if value.__module__ in _NO_HOME else [id(value)])
         if isinstance(value, FunctionType) and reduced is not NotImplemented:
             self.codes.append((value.__code__, value.__globals__.get("__package__") or ""))
             self.imports.add_code(*self.codes[-1])
@@ -243,6 +236,25 @@ class _Pickler(pickling.Pickler):
             self.imports.add_module(name)
             self.named[name] = None
         return reduced
+
+
+class _Sender(_Pickler):
+    """Makes the pickle that travels. The digests of a program's versions do without this."""
+
+    def __init__(self, file: io.BytesIO, inputs: dict[str, Path], homes: module_values.Homes):
+        super().__init__(file, inputs)
+        self.copied: dict[int, type] = {}  # The classes that go in whole, by their ids.
+        self._homes, self._cells = homes, dict[int, CellType]()
+
+    def reducer_override(self, value: Any) -> Any:
+        if id(value) in self._homes:
+            return getattr, self._homes[id(value)]
+        reduced = super().reducer_override(value)
+        if reduced is NotImplemented or len(reduced) < 3:
+            return reduced
+        if isinstance(value, type):
+            self.copied[id(value)] = value
+        return script_copies.mended(value, reduced, self._cells)
 
 
 def _pack(

@@ -6,7 +6,7 @@ well describe this process, and would then be wrong on a node.
 
 import os
 import sys
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import replace
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
@@ -15,11 +15,12 @@ from typing import Any
 
 from lockstep import linux
 from lockstep.errors import ProgramError
-from lockstep.model import assignments, library_settings, module_digests, variables
+from lockstep.model import assignments, library_settings, module_digests, script_copies, variables
 from lockstep.model.afresh import SourceLoader
 from lockstep.model.fresh_import import Found, Importer
 from lockstep.model.imports import Imports
 from lockstep.model.module_digests import CODE, WHOLE, Place
+from lockstep.model.pickling import SCRIPT
 from lockstep.words import few
 
 _IMPORTS_MAX = 10  # The order of a set of two is the same in all of them once in 500 times.
@@ -90,16 +91,30 @@ def settings_for(
 
 
 def homes_of(
-    classes: Collection[int], named: Collection[str], codes: Collection[tuple[CodeType, str]]
+    copied: Collection[int], named: Collection[str], codes: Collection[tuple[CodeType, str]]
 ) -> Homes:
     """A node makes these classes as it imports a module, so a copy would be a second class."""
-    modules = filter(None, map(sys.modules.get, map(_module_of, _reached(named, codes).files)))
     return {
-        id(value): (module, name)
-        for module in modules
-        for name, value in [*vars(module).items()]
-        if id(value) in classes and not name.startswith("_")
+        id(kind): (module, name)
+        for module, name, kind in _classes_in(_reached(named, codes))
+        if id(kind) in copied and kind.__module__ not in SCRIPT and not name.startswith("_")
     }
+
+
+def require_subclasses(
+    copied: Mapping[int, type], named: Collection[str], codes: Collection[tuple[CodeType, str]]
+) -> None:
+    reached = _reached(named, codes)
+    if any("__subclasses__" in code.co_names for code in reached.codes):
+        own = (kind for at, _, kind in _classes_in(reached) if kind.__module__ == at.__name__)
+        script_copies.require_subclasses([*copied.values(), *own], copied)
+
+
+def _classes_in(reached: Imports) -> Iterator[tuple[ModuleType, str, type]]:
+    for module in filter(None, map(sys.modules.get, map(_module_of, reached.files))):
+        for name, value in [*vars(module).items()]:
+            if issubclass(type(value), type):
+                yield module, name, value
 
 
 def _reached(named: Collection[str], codes: Collection[tuple[CodeType, str]]) -> Imports:

@@ -19,7 +19,7 @@ from typing import Any
 import cloudpickle
 
 from lockstep.errors import LockstepError
-from lockstep.model import class_copies
+from lockstep.model import class_copies, script_copies
 from lockstep.model.imports import Imports
 from lockstep.model.pickling import SCRIPT
 from lockstep.model.program import Program
@@ -39,7 +39,7 @@ _functions_of_script: dict[str, FunctionType] = {}
 
 def load_program(data: bytes) -> Program:
     """Unpickles a `Program` object, and notes what its script defined."""
-    unpickler = pickle.Unpickler(io.BytesIO(data))
+    unpickler = script_copies.Unpickler(io.BytesIO(data))
     program: Program = unpickler.load()
     made: Iterable[object] = unpickler.memo.copy().values()
     classes = {each for each in made if isinstance(each, type) and each.__module__ in SCRIPT}
