@@ -8,5 +8,5 @@
   It costs each load one pass over what such tasks hold, and over the containers in their modules. The first fix had only the digests, and left tasks that differ inside a pointer.
 - **Second fix.** A program that picks from a list in a varying order mostly keeps a list or dict of names beside it. A call carries its task's entry in each such variable, and is refused if it would go by the order while another load has those names in another order.
 - **Open.** Workers that load for themselves still go by the order if nothing else differs: the tasks are in a list, hold and were made from handles alone, and no variable has their names.
-  A refusal would stop every such program, although nearly all make them in a fixed order.
+  A refusal would stop every such program, although nearly all make them in a fixed order. Two loads of such a program look alike whether or not their order differs, so no check can refuse only the others.
 - **Test.** `tests/model/test_numbered_tasks.py`. Its last test shows what is open.

@@ -34,6 +34,10 @@ LAB = {
     "plots": "from lab import params; STYLE = 1",
     "plugins": "import importlib, lab.params\nload = lambda name: importlib.import_module(name)",
 }
+SUBMIT = """
+import lockstep, zipfile; from lockstep.client.packing import pack
+made = pack(lockstep.Program(simulate=id, analyse=params.analyse, partitions=1, steps=1))
+zipfile.ZipFile(made.file).extractall("node")"""
 SETTINGS = """
 import decimal, sys, numpy as np, lockstep
 np.seterr(over="raise"); decimal.getcontext().prec = 40
@@ -63,22 +67,31 @@ lockstep.run(program, out="out", nodes=2, cores=1, virtual_cores=True).wait()
                 strict=True, raises=AssertionError, reason="it is imported without the options"
             ),
         ),
-        pytest.param(
-            *("morse", "kinds", "lab.params.KINDS"),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it passes for an unused registry"
-            ),
-        ),
         ("plots; lab.plots.STYLE = 2", "model", "lab.plots.STYLE"),
         ("field", "plugins", ""),
     ],
 )
 def test_a_module_is_checked_as_a_node_imports_it(tmp_path, imported, used, said):
-    (tmp_path / "lab").mkdir()
-    for name, text in LAB.items():
-        (tmp_path / f"lab/{name}.py").write_text(text)
+    write_lab(tmp_path)
     change = f"import lab.{imported}; from lab import {used} as params; del lab"
     assert refusal(tmp_path, change, "").partition(" ")[0].strip() == said
+
+
+def write_lab(folder):
+    (folder / "lab").mkdir()
+    for name, text in LAB.items():
+        (folder / f"lab/{name}.py").write_text(text)
+
+
+def test_the_nodes_import_a_module_that_adds_to_a_dict_of_classes_and_no_other(tmp_path):
+    write_lab(tmp_path)
+    (tmp_path / "lab/window.py").write_text("import lab.morse; open('opened', 'w')")
+    meanings = set()
+    for imports, kinds in ("lab", ["lj"]), ("lab.window", ["lj", "morse"]):
+        python(tmp_path, "-c", f"import {imports}; from lab import kinds as params{SUBMIT}")
+        assert on_a_node(tmp_path / "node")["all"] == kinds
+        meanings.add(json.loads((tmp_path / "node/manifest.json").read_text())["meaning"])
+    assert len(meanings) == 2 and not [*tmp_path.glob("node/**/opened")]
 
 
 def test_the_nodes_get_the_settings_of_libraries(tmp_path):
@@ -116,12 +129,7 @@ X64 = "import jax; jax.config.update('jax_enable_x64', True)\n"
         ("import params", X64, False),
         (X64 + "import params", X64, True),
         (X64 + "import params", "", True),
-        pytest.param(
-            *("import params\n" + X64, "", False),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the nodes set it before any import"
-            ),
-        ),
+        ("import params\n" + X64, "", False),
     ],
 )
 def test_a_modules_array_has_the_precision_that_it_had(tmp_path, script, module, is_double):
@@ -130,11 +138,7 @@ def test_a_modules_array_has_the_precision_that_it_had(tmp_path, script, module,
     (tmp_path / "params.py").write_text(
         f"import jax\n_AT_IMPORT = jax.config.jax_enable_x64\n{module}{found}"
     )
-    script += """
-import lockstep, zipfile; from lockstep.client.packing import pack
-made = pack(lockstep.Program(simulate=id, analyse=params.analyse, partitions=1, steps=1))
-zipfile.ZipFile(made.file).extractall("node")"""
-    python(tmp_path, "-c", script)
+    python(tmp_path, "-c", script + SUBMIT)
     assert on_a_node(tmp_path / "node")["x64"] == [is_double, True]
 
 

@@ -38,8 +38,10 @@ def of_script(
     # By name, since a notebook also keeps each earlier version of a cell.
     skipped, found = {each.co_qualname for each in travelling}, set[Place]()
     script = vars(sys.modules["__main__"])
-    for code in (each for outer in _code_of_script() for each in _staying(outer, skipped)):
-        for owner, name in _uses(code, script):
+    codes = [each for outer in _code_of_script() for each in _staying(outer, skipped)]
+    texts = {text for code in codes for text in _texts(code.co_consts)}
+    for code in codes:
+        for owner, name in _uses(code, script, texts):
             place = (*owners.get(id(owner), ()), name)
             if name and place[1:] and not any(each.startswith("_") for each in place[1:]):
                 value = inspect.getattr_static(owner, name, None)
@@ -50,7 +52,7 @@ def of_script(
                 and owner.__module__ in modules
             ):
                 found.update(at for at in _set_by(owner) if at[0] in modules)
-    on_nodes = (use for code in travelling for use in _uses(code, script))
+    on_nodes = (use for code in travelling for use in _uses(code, script, texts))
     return sorted(found - {(*owners.get(id(owner), ()), name) for owner, name in on_nodes})
 
 
@@ -108,10 +110,27 @@ def _set_by(function: FunctionType) -> Iterator[Place]:
         is_given &= not step.opname.startswith(("STORE", "POP"))
 
 
-def _uses(code: CodeType, script: Mapping[str, Any]) -> Iterator[tuple[Any, str]]:
-    """Each value that the code reaches as `a.b.c`, and the attribute that it then sets, if any."""
-    value = None
+def _texts(constants: Collection[Any]) -> Iterator[str]:
+    for each in constants:
+        yield from _texts(each) if type(each) is tuple else [each] * (type(each) is str)
+
+
+def _uses(
+    code: CodeType, script: Mapping[str, Any], texts: Collection[str]
+) -> Iterator[tuple[Any, str]]:
+    """Each value that the code reaches as `a.b.c`, and the attribute that it then sets, if any.
+
+    If `setattr` is given a computed name, that may be any of the `texts`.
+    """
+    value, is_target = None, False
     for step in dis.get_instructions(code):
+        if value is None and is_target:
+            is_target = step.opname in ("PUSH_NULL", "EXTENDED_ARG", "LOAD_NAME", "LOAD_GLOBAL")
+        elif is_target and step.opname not in ("LOAD_ATTR", "EXTENDED_ARG"):
+            names = _texts([step.argval]) if step.opname == "LOAD_CONST" else texts
+            yield from ((value, name) for name in names if name in getattr(value, "__dict__", ()))
+            is_target = False
+        is_target |= step.argval == "setattr" and step.opname != "LOAD_CONST"
         if step.opname == "STORE_ATTR":
             yield value, step.argval
         if step.opname in ("LOAD_NAME", "LOAD_GLOBAL"):

@@ -4,6 +4,7 @@ The same program and inputs give the same bytes. Files keep their places relativ
 """
 
 import io
+import operator
 import os
 import pickle
 import pickletools
@@ -153,29 +154,27 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
     program.check()
     inputs = {name: path for name, path in loading.script_inputs.items() if path.is_file()}
     cloudpickle.register_pickle_by_value(sys.modules["__main__"])  # It may have another name.
-    pickler = _Sender(pickled := io.BytesIO(), inputs, {})
-    try:
-        pickler.dump(program)
-        if homes := module_values.homes_of(pickler.copied, pickler.named, pickler.codes):
-            pickler = _Sender(pickled := io.BytesIO(), inputs, homes)
-            pickler.dump(program)
-    except Exception as error:
-        raise ProgramError(f"the program holds something that cannot travel: {error}") from error
+    pickler = _Sender(program, inputs, {})
+    if homes := module_values.homes_of(pickler.copied, pickler.named, pickler.codes):
+        pickler = _Sender(program, inputs, homes)
     module_values.require_subclasses(pickler.copied, pickler.named, pickler.codes)
-    settings = module_values.settings_for(pickled.getvalue(), pickler.named, pickler.codes)
-    read = module_values.require_as_imported(
+    settings = module_values.settings_for(pickler.content, pickler.named, pickler.codes)
+    needs = module_values.require_as_imported(
         pickler.imports.files, pickler.named, pickler.held, pickler.codes, settings
     )
+    if needs.plugins:
+        pickler = _Sender(_WithImports(program, needs.plugins), inputs, homes)
     entry = Path.cwd() / _PICKLE_NAME
-    content, fixed = pickled.getvalue(), loading.script_fixed
+    content, fixed, read = pickler.content, loading.script_fixed, needs.read
     try:
         first = _first_digest(program, inputs)
         meaning = fingerprint(program, _Pickler(io.BytesIO(), inputs))
     except RecursionError:
         first = meaning = content
-    meaning = xxhash.xxh3_128_digest(msgspec.msgpack.encode([meaning, library_settings.changed()]))
+    parts = [meaning, library_settings.changed(), *sorted(needs.plugins)]
+    meaning = xxhash.xxh3_128_digest(msgspec.msgpack.encode(parts))
     texts = {each for _, each, _ in pickletools.genops(content) if isinstance(each, str)}
-    about = _Object(first, meaning.hex(), settings, inputs.keys() - texts)
+    about = _Object(first, meaning.hex(), needs.settings, inputs.keys() - texts)
     _pack(output, program, entry, content, pickler.imports, inputs, fixed, {}, read, about)
 
 
@@ -238,13 +237,30 @@ class _Pickler(pickling.Pickler):
         return reduced
 
 
+@dataclass
+class _WithImports:
+    """It is unpickled as the program, once these modules have been imported too."""
+
+    program: Program
+    modules: list[str]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return operator.getitem, ((self.program, *map(sys.modules.get, self.modules)), 0)
+
+
 class _Sender(_Pickler):
     """Makes the pickle that travels. The digests of a program's versions do without this."""
 
-    def __init__(self, file: io.BytesIO, inputs: dict[str, Path], homes: module_values.Homes):
-        super().__init__(file, inputs)
+    def __init__(self, program: object, inputs: dict[str, Path], homes: module_values.Homes):
+        super().__init__(file := io.BytesIO(), inputs)
         self.copied: dict[int, type] = {}  # The classes that go in whole, by their ids.
         self._homes, self._cells = homes, dict[int, CellType]()
+        try:
+            self.dump(program)
+        except Exception as error:
+            problem = f"the program holds something that cannot travel: {error}"
+            raise ProgramError(problem) from error
+        self.content = file.getvalue()
 
     def reducer_override(self, value: Any) -> Any:
         if id(value) in self._homes:

@@ -1,5 +1,6 @@
 """Imports the user's modules in a child process, which leaves the user's files alone."""
 
+import contextlib
 import importlib
 import os
 import pickle
@@ -12,10 +13,11 @@ from dataclasses import dataclass, field, replace
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import CodeType
+from typing import Any
 
 from lockstep import linux
 from lockstep.errors import ProgramError
-from lockstep.model import dry_run, loading, module_digests, variables
+from lockstep.model import dry_run, library_settings, loading, module_digests, variables
 from lockstep.model.afresh import SourceLoader
 from lockstep.model.imports import import_from, top_of
 from lockstep.model.module_digests import Holders, Place
@@ -32,15 +34,16 @@ class Found(module_digests.Digests):
     failed: set[str] = field(default_factory=set)  # Modules.
     rounds: list[tuple[list[str], Holders]] = field(default_factory=list)  # As they were imported.
     read: variables.Reads = field(default_factory=dict)
+    plugins: list[str] = field(default_factory=list)  # Other modules that add to a dict of classes.
 
 
 @dataclass(frozen=True)
 class Importer:
     files: Mapping[str, Path]
-    modules: list[str]
+    modules: list[str]  # In the order in which the user's imports have ended.
     needed: list[str]  # Those of them that a node may import.
     assigned: Collection[Place]
-    environment: dict[str, str]  # What a node sets before it loads the program.
+    settings: Mapping[str, Any]  # Of libraries.
     # Otherwise in a copy of what travels, as on a node, where no relative path reaches the user's.
     in_place: bool = False
 
@@ -57,7 +60,7 @@ class Importer:
             answer = scratch / "found"
             given = self, folders, loading.script_inputs, terminals, answer
             path = [os.path.join(Path.cwd(), each) for each in sys.path]  # noqa: PTH118
-            as_on_a_node = os.environ | self.environment
+            as_on_a_node = os.environ | library_settings.variables(self.settings)
             child = subprocess.run(
                 [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD],
                 input=pickle.dumps([path, sys.argv[:1], pickle.dumps(given)]),
@@ -76,8 +79,7 @@ class Importer:
         return [at for at in self.assigned if at[0] in modules]
 
     def in_users_order(self) -> "Importer":
-        modules = [name for name in [*sys.modules] if name in self.modules]
-        return replace(self, modules=modules, needed=[n for n in modules if n in self.needed])
+        return replace(self, needed=[name for name in self.modules if name in self.needed])
 
     def _copy(self, scratch: Path, folders: Mapping[str, str]) -> None:
         _within(scratch, Path.cwd()).mkdir(parents=True)
@@ -146,7 +148,16 @@ def _child(
 def _add(found: Found, importer: Importer, names: list[str], answer: Path) -> dict[Place, bytes]:
     """Imports these modules. Returns the digests of their empty containers, which it leaves out."""
     with variables.noting_reads(f"{answer.parent}/{_COPY}") as read:
-        failed = {name for name in names if not _imports(name)}
+        with contextlib.suppress(Exception, SystemExit):  # Its import is tried again below.
+            library_settings.begin(importer.settings)
+        failed = set[str]()
+        registries = module_digests.registries_in(*found.rounds[0]) if found.rounds else []
+        for name in names:
+            sizes = [*map(len, registries)]
+            if not _imports(name):
+                failed.add(name)
+            elif sizes != [*map(len, registries)]:
+                found.plugins.append(name)
     found.failed |= failed.intersection(importer.needed)
     found.read = read | found.read
     modules = [name for name in importer.modules if name in sys.modules and name not in found.names]

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 JAX_OPTION = "jax_enable_x64"
 BY_IMPORT = "by import"  # In place of True, where one of the program's modules turns it on.
+# Or a list of the modules that were imported before the script did so.
 
 
 class _Setting(NamedTuple):
@@ -74,6 +75,14 @@ def changed() -> dict[str, Any]:
 def variables(settings: Mapping[str, Any]) -> dict[str, str]:
     """To set before the program loads, since JAX rounds the arrays that it unpickles."""
     return {"JAX_ENABLE_X64": "1"} if settings.get("jax") is True else {}
+
+
+def begin(settings: Mapping[str, Any]) -> None:
+    """As the program loads, before its pickle is read."""
+    if isinstance(earlier := settings.get("jax"), list):
+        for name in earlier:
+            importlib.import_module(name)
+        _SETTINGS["jax"].write(importlib.import_module("jax"), True)
 
 
 def apply(settings: Mapping[str, Any], packages: Container[str]) -> None:

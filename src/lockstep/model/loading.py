@@ -13,7 +13,7 @@ from pathlib import Path
 from types import ModuleType
 
 from lockstep.errors import ProgramError
-from lockstep.model import afresh, builder, context
+from lockstep.model import afresh, builder, context, library_settings
 from lockstep.model.imports import Imports
 from lockstep.model.manifest import Input, Manifest, digest_of
 from lockstep.model.numbering import registering
@@ -207,6 +207,8 @@ def _load(path: Path) -> Program:
         case ".toml":
             return _from_run_file(path)
         case ".pickle":
+            if origin.has_travelled and origin.earlier:
+                library_settings.begin(origin.earlier.library_settings)
             return load_program(path.read_bytes())
     if _LAMMPS_COMMAND.search(path.read_bytes()):
         return _built("lammps", {"input": path.name})

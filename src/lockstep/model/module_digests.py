@@ -59,11 +59,7 @@ def of(modules: Collection[str], assigned: Collection[Place], holders: Holders) 
                         result.containers.update([place] if may_change(part) else ())
                         if isinstance(value, dict | list | set) and not value:
                             result.empty.add(place)
-                        elif (
-                            isinstance(part, dict)
-                            and part
-                            and all(map(inspect.isclass, part.values()))
-                        ):
+                        elif _is_registry(part):
                             members[place] = {(*place, f"__{key!r}") for key in part}
     result.registries = {at for at, each in members.items() if each <= found.keys()}
     for at in assigned:
@@ -74,6 +70,16 @@ def of(modules: Collection[str], assigned: Collection[Place], holders: Holders) 
                     value
                 )
     return result
+
+
+def registries_in(modules: Collection[str], holders: Holders) -> list[Any]:
+    namer = _Namer(holders)
+    values = (each for name in modules for each in _values(sys.modules[name], (name,)))
+    return [part for each in values for _, part in namer.with_members(*each) if _is_registry(part)]
+
+
+def _is_registry(value: Any) -> bool:
+    return isinstance(value, dict) and bool(value) and all(map(inspect.isclass, value.values()))
 
 
 def _values(owner: Any, at: Place) -> Iterator[tuple[Place, Any]]:

@@ -7,7 +7,7 @@ well describe this process, and would then be wrong on a node.
 import os
 import sys
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
@@ -29,29 +29,39 @@ Homes = Mapping[int, tuple[ModuleType, str]]
 """By the id of a class, a module and a variable of it that holds the class."""
 
 
+@dataclass
+class Needs:
+    """What a node needs to have the modules as they are here."""
+
+    settings: dict[str, Any]  # Of libraries.
+    read: variables.Reads = field(default_factory=dict)  # By their import.
+    plugins: list[str] = field(default_factory=list)  # To import, though the pickle names none.
+
+
 def require_as_imported(
     files: Mapping[str, Path],
     named: Collection[str],
     held: Collection[str],
     codes: Collection[tuple[CodeType, str]],
-    settings: Mapping[str, Any],
-) -> variables.Reads:
-    """For the `Imports.files` of a pickle, the modules and functions that it names, and its code.
-
-    Returns the environment variables that their import reads.
-    """
-    modules = [name for file in files if (name := _module_of(file)) in sys.modules]
+    settings: dict[str, Any],
+) -> Needs:
+    """For a pickle's `Imports.files`, the modules and functions that it names, and its code."""
+    travelling = {*map(_module_of, files)}
+    modules = [name for name in [*sys.modules] if name in travelling]
     if not modules:
-        return {}
+        return Needs(settings)
     reached = _reached(named, codes)
-    further = modules if reached.computes_names() else []
+    further = map(_module_of, files) if reached.computes_names() else []
     in_order = dict.fromkeys([*named, *map(_module_of, reached.files), *further])
     needed = [name for name in in_order if name in modules]
     optional = assignments.optional_names(reached.codes)
     functions = (code for code in reached.codes if code.co_name != "<module>")
     called = {*held, *(name for code in functions for name in code.co_names)}
     assigned = assignments.of_script(modules, [code for code, _ in codes], called)
-    importer = Importer(files, modules, needed, assigned, library_settings.variables(settings))
+    importer = Importer(files, modules, needed, assigned, settings)
+    if settings.get("jax") is True and (earlier := _imported_before_jax_option(importer)):
+        settings = settings | {"jax": earlier}
+        importer = replace(importer, settings=settings)
     first = fresh = importer.run(0)
     changed = _changed(importer, first, optional)
     if (changed or first.failed) and linux.can_confine_writes():
@@ -73,7 +83,21 @@ def require_as_imported(
         reordered = {at for at in fresh.containers if again.get(at) != fresh.digests[at]}
         changed = [at for at in changed if at not in reordered]
     _refuse(changed)
-    return first.read | fresh.read
+    return Needs(settings, first.read | fresh.read, first.plugins)
+
+
+def _imported_before_jax_option(importer: Importer) -> list[str]:
+    """The modules whose values, private ones too, are those of an import in single precision."""
+    places = [(name, key) for name in importer.needed for key in [*vars(sys.modules[name])]]
+    importer = replace(importer, assigned=[at for at in places if not at[1].startswith("__")])
+    ours = _digests_here(importer, double := importer.run(0))
+    if all(ours.get(at, digest) == digest for at, digest in double.digests.items()):
+        return []
+    single = replace(importer, settings={}).run(0).digests
+    telling = [at for at in ours.keys() & single.keys() if single[at] != double.digests.get(at)]
+    earlier = {at[0] for at in telling if ours[at] == single[at]}
+    earlier -= {at[0] for at in telling if ours[at] == double.digests.get(at)}
+    return [name for name in importer.needed if name in earlier]
 
 
 def settings_for(
@@ -127,10 +151,15 @@ def _reached(named: Collection[str], codes: Collection[tuple[CodeType, str]]) ->
     return imports
 
 
-def _changed(importer: Importer, fresh: Found, optional: set[str]) -> list[Place]:
+def _digests_here(importer: Importer, fresh: Found) -> dict[Place, bytes]:
     ours: dict[Place, bytes] = {}
     for modules, holders in fresh.rounds:
         ours |= module_digests.of(modules, importer.assigned_in(modules), holders).digests
+    return ours
+
+
+def _changed(importer: Importer, fresh: Found, optional: set[str]) -> list[Place]:
+    ours = _digests_here(importer, fresh)
     changed = (at for at, digest in sorted(fresh.digests.items()) if ours.get(at, digest) != digest)
     added = (
         (module, name, WHOLE)
