@@ -2,6 +2,8 @@
 
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -98,3 +100,24 @@ print(next(lockstep.run_inline(program)))
     link.unlink(), (tmp_path / "T300.txt").unlink()
     result = {"step": 0, "name": "latest.txt", "text": "300"}
     assert on_a_node(tmp_path / "node") == result == eval(inline)
+
+
+def test_inline_runs_in_two_threads_keep_their_own_values():
+    def last(seed):
+        kick = lockstep.task(lambda random, x: x + random.integers(9))
+        program = lockstep.Program(
+            start=lambda step: step.save("x", 1000 * seed),
+            simulate=lambda step: step.save("x", kick(generator(seed), step.previous("x"))),
+            analyse=lambda step: step.publish("x", step.snapshot("x")),
+            partitions=1,
+            steps=20,
+        )
+        return [*lockstep.run_inline(program)][-1]
+
+    with ThreadPoolExecutor(2) as pool:
+        assert [*pool.map(last, range(4))] == [*map(last, range(4))]
+
+
+def generator(seed):
+    time.sleep(0.001)  # Another thread gets to run while the step unfolds.
+    return np.random.default_rng(seed)

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import sys
+import threading
 from collections.abc import Generator, Iterator
 from pathlib import Path
 from typing import Any
@@ -34,6 +35,7 @@ from lockstep.worker.values import Heap
 Pieces = dict[int, dict[str, Blob]]
 
 _RUN = "inline"
+_turns: dict[int, threading.RLock] = {}  # By process, since a fork may copy one that is held.
 
 
 def run_inline(program: Program | str | os.PathLike[str]) -> Iterator[dict[str, Any]]:
@@ -43,11 +45,22 @@ def run_inline(program: Program | str | os.PathLike[str]) -> Iterator[dict[str, 
     A file runs in a child process with a worker's hash seed. A `Program` runs in this one.
     """
     if isinstance(program, Program) or not seeded.is_needed():
-        results = inline_results(program)
+        results = _in_turn(inline_results(program))
     else:
         results = seeded.results(Path(program))
     with contextlib.closing(results):
         yield from map(values_of, results)
+
+
+def _in_turn(results: Generator[Result, None, None]) -> Generator[Result, None, None]:
+    """A step unfolds and runs in global variables, so threads make one step at a time."""
+    with contextlib.closing(results):
+        while True:
+            with _turns.setdefault(os.getpid(), threading.RLock()):
+                result = next(results, None)
+            if result is None:
+                return
+            yield result
 
 
 def write_inline(path: Path, out: Path) -> Iterator[Result]:
