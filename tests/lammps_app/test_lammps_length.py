@@ -117,3 +117,24 @@ def test_an_inline_run_keeps_the_step_at_which_the_script_ends(tmp_path):
     comparing.load(tmp_path, f"{LIQUID}; {HALT} 20; run 50")
     command("run", tmp_path / "run.toml", "--inline", "--out", out := tmp_path / "out")
     assert lockstep.kept_steps(out) == [1] and lockstep.verify(out).steps_planned == 2
+
+
+@pytest.mark.parametrize("ending", ["{}", 'if "$(temp) < 0.99" then {}'])
+def test_a_script_that_gives_up_publishes_its_files_and_then_fails(ending, tmp_path):
+    lines = ['"print last file a.txt"', '"quit 3"']
+    ending = ending.format(" ".join(lines) if "if" in ending else "; ".join(e[1:-1] for e in lines))
+    results = []
+    with pytest.raises(lockstep.ProgramError, match=r"in\.test has quit with status 3"):
+        results += lockstep.run_inline(comparing.load(tmp_path, f"{LIQUID}; run 20; {ending}"))
+    assert [each["timestep"] for each in results] == [10, 20]
+    assert (results[-1]["quit"], results[-1]["a.txt"]) == (3, b"last\n")
+
+
+def test_other_replicas_finish_before_a_run_fails_for_one_that_quit(tmp_path):
+    comparing.load(tmp_path, f"variable s index 0; {LIQUID}; run $(40-10*v_s); quit $s")
+    path = tmp_path / "run.toml"
+    path.write_text(f"variables.s = [0, 3]\n{path.read_text()}")
+    with pytest.raises(lockstep.RunFailed, match="status 3 in replica 1"):
+        lockstep.run(path, out=tmp_path / "out", **CLUSTER).wait()
+    lines = (tmp_path / "out/results.jsonl").read_text().splitlines()
+    assert [json.loads(each)["replica0.timestep"] for each in lines] == [10, 20, 30, 40]

@@ -308,3 +308,26 @@ def test_a_step_holds_one_spare_copy_of_lammps_at_a_time(tmp_path, monkeypatch):
     table = 'dump_every = 1\ndump_columns = ["id", "c_sites[1]"]'
     list(lockstep.run_inline(with_analysis(tmp_path, script, table)))
     assert max(held) == 1
+
+
+@pytest.mark.parametrize("restart", ["0", "3 a.*.restart"])
+def test_an_added_atom_counts_anew_although_it_has_the_id_of_one_that_has_gone(restart, tmp_path):
+    script = (
+        f"{LIQUID}; change_box all z delta 0 4; region top block 0 4 0 4 5.5 6.5; "
+        "group ions empty; fix e ions evaporate 6 5 top 1; "
+        "fix d ions deposit 99 1 6 7 region top near 1 {}; "
+        f"restart {restart}; run 30"
+    )
+
+    def results(ids):
+        return [*lockstep.run_inline(comparing.load(tmp_path, script.format(ids)))]
+
+    unique, reused = results("id next"), results("")
+    assert [each["atoms"] for each in reused] == [257, 257, 256]
+    assert [each["msd"] for each in reused] == pytest.approx([each["msd"] for each in unique])
+    written = {
+        name: data for name, data in differential.joined(reused).files.items() if "a." in name
+    }
+    theirs = differential.unbroken(tmp_path / "in.test").files
+    assert len(written) == 10 * (restart != "0")
+    assert written == {name: theirs[name] for name in written}

@@ -7,6 +7,7 @@ import subprocess
 import sys
 from unittest import mock
 
+import numpy as np
 import psutil
 import pytest
 
@@ -22,6 +23,7 @@ from lockstep.apps.lammps.spread import (
     vocabulary,
 )
 from tests.lammps_app import comparing, random_scripts
+from tests.lammps_app.test_lammps_on_one_node import with_analysis
 from tests.waiting import eventually
 
 pytest.importorskip("lammps")
@@ -389,3 +391,38 @@ def test_a_random_command_has_all_that_it_names(before, command, is_spread, tmp_
     program = comparing.load(tmp_path, script)
     assert comparing.differences(tmp_path, program) == []
     assert ("runs across nodes" in program.description) == is_spread
+
+
+def analysed(folder, script, columns):
+    """Whether the script is spread, and the last dump of its analysis."""
+    table = f"dump_every = 1\ndump_columns = {['id', *columns.split()]}"
+    *_, last = lockstep.run_inline(with_analysis(folder, script, table))
+    rows = np.loadtxt(last["dump"].splitlines()[9:])
+    return "threads" not in last, rows[rows[:, 0].argsort()]
+
+
+@pytest.mark.parametrize(
+    ("fix", "is_spread"),
+    [
+        ("fix 2 low setforce 0 NULL 1; fix 3 top addforce 1 0 0", True),
+        ("fix 2 all langevin 300 300 0.1 1", False),
+    ],
+)
+@pytest.mark.parametrize("columns", ["fx fy fz", "v_f"])
+def test_the_analysis_has_what_a_later_fix_does_to_the_forces(fix, is_spread, columns, tmp_path):
+    dumped = f"dump d all custom 10 own.txt id {columns}; {PRECISE} sort id" * is_spread
+    script = f"{NVE}; variable f atom fx+fz; run 10; {fix}; {dumped}; run 10"
+    was_spread, ours = analysed(tmp_path, script, columns)
+    assert was_spread == is_spread and np.isfinite(ours).all()
+    if is_spread:
+        written = comparing.differential.unbroken(tmp_path / "in.test").files["own.txt"]
+        assert ours == pytest.approx(np.loadtxt(written.splitlines()[-len(ours) :]), abs=1e-8)
+
+
+@pytest.mark.parametrize(("again", "is_spread"), [(ORDER, False), ("", True)])
+def test_a_script_is_spread_only_if_each_run_has_what_the_analysis_names(
+    again, is_spread, tmp_path
+):
+    script = f"{NVE}; compute c all pe/atom; variable e atom c_c; run 10; uncompute c; {again}{RUN}"
+    was_spread, ours = analysed(tmp_path, script, "c_c v_e")
+    assert was_spread == is_spread == np.isnan(ours).any()

@@ -148,3 +148,10 @@ def test_a_kept_snapshot_renders_again_as_it_did(script, tmp_path):
     assert "shown: 28" in done.output
     name = "frame-000001.png"
     assert (tmp_path / name).read_bytes() == (out / "frames" / name).read_bytes()
+
+
+def test_centrosymmetry_finds_a_vacancy_in_a_wide_lattice(script):
+    wide = SCRIPT.replace("bcc 3.3", "fcc 5.26").replace("morse 5.0", "morse 8.5")
+    script.write_text(wide.replace("run 20", "run 1"))
+    [result] = run(script, 1, show={"centrosymmetry": [3, 1000]}, dump_every=1, frame_every=0)
+    assert result["shown"] == 24

@@ -86,6 +86,8 @@ def start(instance: Instance, variables: dict[str, str], threads: int, has_omp: 
 
 
 class Interpreter:
+    status = 0  # With which the script has quit.
+
     def __init__(self, instance: Instance, cursor: Cursor, allowed: Collection[str]) -> None:
         self.instance, self.cursor, self.allowed = instance, cursor, allowed
 
@@ -162,8 +164,10 @@ class Interpreter:
             case ["if", *_]:
                 chosen = [without_comment(unquoted(each)) for each in self._choose(words)]
                 cursor.pending[-1] += [line._replace(text=text) for text in chosen[::-1]]
-            case ["quit", *_]:
-                self.quit()
+            case ["quit", *status]:
+                if status and not re.fullmatch(r"[+-]?\d+", status[0]):
+                    raise ProgramError("`quit` needs a whole number as its status")
+                self.quit(int(status[0]) if status else 0)
             case ["next", *variables]:
                 self.execute(words)
                 cursor.skip_jump |= not all(self.lammps.has_id("variable", v) for v in variables)
@@ -172,7 +176,8 @@ class Interpreter:
             case _ if not _is_ignored(plain):
                 self.execute(words)
 
-    def quit(self) -> None:
+    def quit(self, status: int = 0) -> None:
+        self.status = status
         self.cursor.pending.clear()
         self.cursor.loops.clear()
 

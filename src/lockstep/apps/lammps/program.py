@@ -4,7 +4,6 @@ import dataclasses
 import hashlib
 import json
 import math
-import operator
 import os
 from collections.abc import Mapping
 from pathlib import Path, PurePath
@@ -134,7 +133,10 @@ def _on_one_node(
         before = {name: step.previous(name) for name in names if name in step.names}
         has_ended = "state" in before and before["state"].value is None
         has_work = not has_ended or bool(before["backlog"].value)
-        _end_unless(step.reduce(operator.or_, has_work))
+        status = before["report"].value.values.get(stepping.QUIT) if has_ended else None
+        which = f" in replica {step.partition}" * (len(replicas) > 1)
+        failure = status and f"{replicas[0].script} has quit with status {status}{which}"
+        _end_unless(step.reduce(_either, (has_work, failure)))
         if has_ended:
             last: Report = before["report"].value
             files = publish_files(step.partition, step.number, before["backlog"])
@@ -185,10 +187,15 @@ def _on_one_node(
     )
 
 
+def _either(one: tuple[bool, Any], other: tuple[bool, Any]) -> tuple[bool, Any]:
+    return one[0] or other[0], one[1] or other[1]
+
+
 @lockstep.task
-def _end_unless(has_work: bool) -> None:
+def _end_unless(outlook: tuple[bool, str | None]) -> None:
+    has_work, failure = outlook
     if not has_work:
-        raise Ended
+        raise ProgramError(f"{failure}: see its log in files/") if failure else Ended
 
 
 def _analyse(step: lockstep.AnalysisStep, analysis: Analysis, follows_atoms: bool) -> None:
@@ -332,7 +339,9 @@ def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
         survey.sample, survey.sampled_atoms, settings.timesteps_per_step, settings.analysis
     )
     largest = dataclasses.replace(system, atoms=survey.atoms)
-    analysis = Analysis(largest, chosen, replicas, arrays=per_atom.AnyName())
+    analysis = Analysis(
+        largest, chosen, replicas, arrays=per_atom.AnyName(), shells=survey.sample.outer_shells
+    )
     if VIRIALS in analysis.needs:
         raise ProgramError(
             f"{settings.input} stays on one node, where [analysis] has no stresses of its own. "

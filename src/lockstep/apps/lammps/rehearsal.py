@@ -63,6 +63,11 @@ class Sample(Struct, frozen=True):
     dt: float
     gap: float | None  # Behind the first shell of neighbours.
 
+    @property
+    def outer_shells(self) -> float:
+        """An atom at a defect or a surface finds its nearest twelve within this, if it is known."""
+        return 2 * (self.gap or 0)
+
     def short_range(self, count: int, neighbour_distance: float | None = None) -> float:
         """What the analysis takes for the cutoff, with so many atoms in the box."""
         spacing = (math.prod(self.box.lengths) / max(1, count)) ** (1 / 3)
@@ -219,6 +224,11 @@ class _Rehearsal(Interpreter):
             if words[0] == "variable" and not self.lammps.has_id("variable", words[1]):
                 self.lammps.command(f"variable {words[1]} equal 1")
         return None
+
+    def quit(self, status: int = 0) -> None:
+        super().quit(status)
+        if status:  # A further step fails, once this one has published its files.
+            self._survey.open_at = self._survey.open_at or self._line
 
     def check(self, words: list[str]) -> None:
         super().check(words)

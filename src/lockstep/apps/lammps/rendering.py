@@ -33,4 +33,6 @@ def _render(step: int, piece: Mapping[str, Any], run_file: Mapping[str, Any]) ->
     system = as_reported(first, box, report)
     now = Moment(step, report.timestep, report.time or 0.0, system, box.periodic)
     blocks = {name: piece[name] for name in atoms.BLOCKS} | piece["per_atom"]
-    return render_again(first, now, lambda _: blocks, settings, piece["per_atom"])
+    return render_again(
+        first, now, lambda _: blocks, settings, piece["per_atom"], sample.outer_shells
+    )

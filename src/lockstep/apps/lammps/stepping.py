@@ -19,6 +19,7 @@ from lockstep.apps.lammps import (
     image,
     interpreter,
     jumps,
+    newcomers,
     outputs,
     per_atom,
     renumbering,
@@ -36,6 +37,9 @@ FORMAT = 5
 _ONLY_ADDED_FIELDS = ((2, 5), (3, 5), (4, 5))
 STATE = ("pages", "state", "backlog")
 BLOCKS = (*STATE, "outputs", STARTS, "renumbered", "report", *atoms.BLOCKS, "per_atom", "jumps")
+
+QUIT = "quit"
+"""A value of the report: the status with which the script has given up."""
 
 _MINIMISING = "minimising"
 _THREADS_GROWTH = 4
@@ -73,7 +77,8 @@ class Report(Struct, frozen=True):
 
     def idle(self) -> "Report":
         """For a later step in which the script computes nothing, and so has no thermo line."""
-        return Report(None, self.timestep, {"timestep": self.timestep})
+        status = {QUIT: self.values[QUIT]} if QUIT in self.values else {}
+        return Report(None, self.timestep, {"timestep": self.timestep, **status})
 
 
 class _Head(Struct):
@@ -193,7 +198,7 @@ class _Live(Interpreter):
 def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[Any]:
     """The blocks in `BLOCKS`, from those in `STATE` and the last report."""
     with image.session(replica.files, lockstep.cores()) as instance:
-        remarks = {}
+        remarks: dict[str, Any] = {}
         # The node that declared the task has judged by its own build, which may not be this one's.
         if "state" in before and not can_load(before["state"]) and replay.BLOCKS[0] in before:
             saved, before = before, {**before, **_replay(instance, replica, step, before)}
@@ -222,7 +227,7 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
             if may_end and _finishes(live, replica, is_last):  # As after `write_data`.
                 seen, starts, state = live.seen, live.starts, [None, None]
                 pieces += instance.files.take_pieces()
-    seen[1].values.update(remarks)
+    seen[1].values.update(remarks | ({QUIT: live.status} if live.status else {}))
     if starts is not None and seen[0] is not None:
         starts, seen[0] = renumbering.renumber_starts(starts, seen[0]), None
     return [*state, *publish(replica, step, pieces), starts, *seen]
@@ -365,22 +370,29 @@ def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> N
             live.cursor.is_preparing, live.jumps = False, None
             # Starts replace an earlier system's origins. Without any, those must be dropped.
             live.renumbered = np.empty((2, 0), np.int64) if live.starts is None else None
-        if ahead:
-            live.run(_AHEAD)
-            # Other threads round otherwise, and in a crystal at rest all motion is rounding.
-            if not np.allclose(_fingerprint(live), ahead, rtol=1e-7, atol=1e-14 * ahead[1]):
-                raise ProgramError(
-                    f"{run.line}: the saved LAMMPS does not go on as the one that saved it did. "
-                    "A style of this script keeps state outside LAMMPS: run it in plain LAMMPS"
-                )
-            ahead = None
-        if live.cursor.run and (
-            left := begin + replica.timesteps_per_step - live.instance.timestep
-        ):
-            live.run(left)
+        with newcomers.watched(live.instance, live.features) as watch:
+            if ahead:
+                _check_ahead(live, run, ahead)
+                ahead = None
+            if live.cursor.run and (
+                left := begin + replica.timesteps_per_step - live.instance.timestep
+            ):
+                live.run(left)
+        if (ids := watch.stayers) is not None:
+            live.renumbered = renumbering.follow(live.renumbered, (ids, ids), (ids, ids))
         if live.instance.timestep > begin:  # LAMMPS ignores runs after a `fix halt`.
             live.look()
             break
+
+
+def _check_ahead(live: _Live, run: Run, ahead: list[float]) -> None:
+    live.run(_AHEAD)
+    # Other threads round otherwise, and in a crystal at rest all motion is rounding.
+    if not np.allclose(_fingerprint(live), ahead, rtol=1e-7, atol=1e-14 * ahead[1]):
+        raise ProgramError(
+            f"{run.line}: the saved LAMMPS does not go on as the one that saved it did. "
+            "A style of this script keeps state outside LAMMPS: run it in plain LAMMPS"
+        )
 
 
 def _without_atoms(report: Report, renumbered: Any = None, jumps: Any = None) -> list[Any]:

@@ -21,8 +21,8 @@ class Observer(ABC):
     """Whether its pieces have the block `dense`."""
 
     @abstractmethod
-    def needs_virials(self, arrays: Collection[str]) -> bool:
-        """Is called once, with those of its `arrays` that the analysis uses."""
+    def needs_virials(self, needs: Collection[str]) -> bool:
+        """Is called once, with the names of all that the analysis uses."""
 
     @abstractmethod
     def change(self, step: lockstep.SimulationStep, system: System, stage: Stage) -> Piece:
@@ -35,7 +35,7 @@ class Observer(ABC):
         """The values of `thermo`, and its own."""
 
     @abstractmethod
-    def per_atom(self, step: lockstep.Step, system: System, piece: Piece) -> Piece:
+    def per_atom(self, step: lockstep.Step, system: System, stage: Stage, piece: Piece) -> Piece:
         """The `arrays` that are used."""
 
     @abstractmethod

@@ -92,7 +92,7 @@ def assemble(
 
     has_starts = settings.analysis.msd or "displacement" in analysis.needs
     analyses = observer is None or observer.analyses
-    needs_virials = observer and observer.needs_virials(analysis.needs.intersection(arrays))
+    needs_virials = observer and observer.needs_virials(analysis.needs)
     if needs_virials or snapshot.VIRIALS in analysis.needs:
         choice.potential.tally_stresses()
     choice.potential.counts_dense = bool(observer and observer.counts_dense)
@@ -114,7 +114,7 @@ def assemble(
         piece, seen = staging.declare(step, pauses, changed)
         if observer:
             observer.save(step, system, staging.stage, seen)
-            piece |= observer.per_atom(step, system, piece)
+            piece |= observer.per_atom(step, system, staging.stage, piece)
         if snapshot.STARTS in step.names and (settings.keep_every or step.when(lambda n: n == 0)):
             piece[snapshot.STARTS] = step.previous(snapshot.STARTS)
         for name, block in piece.items():

@@ -74,6 +74,8 @@ class Files:
         self._streams: dict[int, Stream] = {}
         self._originals: dict[int, int] = {}
         self._taken: dict[str, int] = {}  # Of files that go on: the bytes that are in pieces.
+        self.on_binary: Callable[[bool], None] | None = None
+        """Hears when LAMMPS opens a binary file to write it, and when it closes that."""
 
     def open(self, name: str, mode: str, program: str | None = None) -> int:
         free = (self._base + STREAM_BYTES * slot for slot in range(STREAMS_MAX))
@@ -92,6 +94,8 @@ class Files:
                 Path(local).parent.mkdir(parents=True, exist_ok=True)
                 shutil.copyfile(self._inputs[plain_name(name)], local)
                 self._taken[local] = Path(local).stat().st_size
+        if self.on_binary and mode == "wb":
+            self.on_binary(True)
         return self._open_at(address, Stream(name, mode, program), mode)
 
     def open_pipe(self, command: str, mode: str) -> int:
@@ -146,6 +150,8 @@ class Files:
         if stream is None:  # It is from `tmpfile`, or LAMMPS closes it for the second time.
             is_ours = 0 <= address - self._base < STREAM_BYTES * STREAMS_MAX
             return -1 if is_ours else int(libc.fclose(handle))
+        if self.on_binary and stream.mode == "wb":
+            self.on_binary(False)
         failed = libc.fflush(handle) if stream.writes else 0
         libc.setvbuf(handle, None, _UNBUFFERED, 0)  # Frees its buffer.
         close = libc.pclose if stream.program else libc.fclose

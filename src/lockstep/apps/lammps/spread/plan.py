@@ -7,8 +7,8 @@ from msgspec import Struct, field
 
 from lockstep.apps.md.analysis import AnalysisSettings
 
-FORMAT = 4
-"""It only adds to formats 1 to 3."""
+FORMAT = 5
+"""It only adds to formats 1 to 4."""
 
 Formula = Any
 """A number, the name of one of md's values, or a list of an operator and its operands.
@@ -157,6 +157,7 @@ class Run(Struct, kw_only=True):
     heading: int | None = None  # Which of `periodic` is the head of the log's table.
     reductions: list[Reduction] = []  # They give the values `reduced.0` and so on.
     per_atom: dict[str, Formula] = {}  # For the analysis. Several columns are a list after "row".
+    lacking: list[str] = []  # What LAMMPS would have for the analysis, and md has not.
     fresh: list[str] = []  # The averages that begin with it.
     opening: Handover | None = None  # It changes the atoms that the run before has left.
     periodic: list[Periodic] = []

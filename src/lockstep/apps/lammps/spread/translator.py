@@ -170,6 +170,7 @@ class Translator(Interpreter):
             self.seeds += fix.arguments[3:4] * (fix.style in fixes.RANDOM)
         box_changes = "barostat" in stage or "deform" in stage or "s" in self.defined.boundary
         vocabulary.has_fixed_box &= not box_changes
+        per_atom, lacking = vocabulary.arrays()
         made = plan.Run(
             line=str(run.line),
             first=run.first,
@@ -180,7 +181,8 @@ class Translator(Interpreter):
             opening=opening,
             stray=vocabulary.faces.stray,
             reductions=vocabulary.reductions,
-            per_atom=vocabulary.arrays(),
+            per_atom=per_atom,
+            lacking=lacking,
             random=[name for name, fix in self.defined.fixes.items() if fix.style in fixes.RANDOM],
         )
         shows_volume = box_changes or any(fix.style == "balance" for fix in active)

@@ -6,6 +6,7 @@ import re
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+from lockstep.apps.lammps.per_atom import AnyName, defined_in
 from lockstep.apps.lammps.result_dependence import FORESEEN, NAME
 from lockstep.apps.lammps.spread import formulas
 from lockstep.apps.lammps.spread.faces import Faces
@@ -13,6 +14,7 @@ from lockstep.apps.lammps.spread.fixes import Unfit
 from lockstep.apps.lammps.spread.formulas import Unknown
 from lockstep.apps.lammps.spread.per_atom import PLAIN, are_the_atoms_own
 from lockstep.apps.lammps.spread.plan import Formula, Reduction
+from lockstep.apps.md.snapshot import NET_FORCES
 from lockstep.apps.md.units import UNITS
 
 WHOLE_NUMBERS = {"step": "timestep", "elapsed": "elapsed", "atoms": "atoms"}
@@ -149,18 +151,29 @@ class Vocabulary:
             return f"atom.{word}"
         return formulas.parse(word, self._of_atom)
 
-    def arrays(self) -> dict[str, Formula]:
-        """What the analysis can have of the script's values for each atom."""
-        found = {}
+    def arrays(self) -> tuple[dict[str, Formula], list[str]]:
+        """What the analysis can have of the script's values for each atom, and what it cannot."""
+        found, lacking = {}, []
+        if any(fix.style == "langevin" for fix in self.forcing):
+            lacking.append(NET_FORCES)
+        elif self.forcing:
+            found[NET_FORCES] = ["row", *(self._force(axis, self.forcing) for axis in "xyz")]
+        forced = formulas.names_in(*found.values())  # md has the groups of those fixes.
         for name in (*(f"c_{n}" for n in self.computes), *(f"v_{n}" for n in self.atom_variables)):
-            with contextlib.suppress(Unknown, Unfit):
+            try:
                 is_tensor = name[0] == "c" and self.computes[name[2:]].style == "stress/atom"
                 words = self.expanded([f"{name}[*]"]) if is_tensor else [name]
                 with self.without_effect():
                     columns = [*map(self._per_atom, words)]
-                if are_the_atoms_own(columns) and "atom.in." not in str(columns):
+                others = formulas.names_in(*columns) - forced
+                if are_the_atoms_own(columns) and "atom.in." not in str(others):
                     found[name] = ["row", *columns] if is_tensor else columns[0]
-        return found
+                    continue
+            except (Unknown, Unfit) as error:
+                if str(error) in AnyName() and str(error) not in defined_in(self.lammps):
+                    continue  # It names what the script has removed, so LAMMPS has no value either.
+            lacking.append(name)
+        return found, lacking
 
     @contextlib.contextmanager
     def without_effect(self) -> Iterator[None]:

@@ -143,20 +143,25 @@ class Writer(Observer):
 
         return _MARK.sub(value, text)
 
-    def needs_virials(self, arrays: Collection[str]) -> bool:
-        self._used, runs = sorted(arrays), self._plan.runs
-        wanted = [*self._plan.formulas(), *(r.per_atom.get(n) for r in runs for n in arrays)]
+    def needs_virials(self, needs: Collection[str]) -> bool:
+        needs = [snapshot.NET_FORCES if name == snapshot.FORCES else name for name in needs]
+        self._used, runs = sorted({*self.arrays}.intersection(needs)), self._plan.runs
+        for run in runs:
+            for name in sorted({*run.lacking}.intersection(needs)):
+                what = "the random forces" if name == snapshot.NET_FORCES else name
+                raise Obstacle.at(run.line, f"[analysis] needs {what}, which md lacks in this run")
+        wanted = [*self._plan.formulas(), *(r.per_atom.get(n) for r in runs for n in self._used)]
         return snapshot.VIRIALS in per_atom.blocks_for("all", *wanted)
 
     def per_atom(
-        self, step: lockstep.Step, system: System, piece: dict[str, Any]
+        self, step: lockstep.Step, system: System, stage: Stage, piece: dict[str, Any]
     ) -> dict[str, Any]:
         if not self._used:
             return {}
         known, found = self._plan.runs[step.when(lambda each: self._place(each)[0])].per_atom, {}
         for name in (name for name in self._used if name in known):
             blocks = {each: piece[each] for each in sorted(per_atom.blocks_for("all", known[name]))}
-            found[name] = per_atom.column(known[name], blocks, _constants(system, ()))
+            found[name] = per_atom.column(known[name], blocks, _constants(system, stage.groups))
         return found
 
     def measure(

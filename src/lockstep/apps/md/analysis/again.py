@@ -9,7 +9,7 @@ import lockstep
 from lockstep.apps.md.analysis.analysis import Analysis
 from lockstep.apps.md.analysis.settings import AnalysisSettings
 from lockstep.apps.md.analysis.view import Moment
-from lockstep.apps.md.snapshot import FORCES, VIRIALS, System
+from lockstep.apps.md.snapshot import FORCES, NET_FORCES, VIRIALS, System
 
 
 class _RunFile(msgspec.Struct):
@@ -27,6 +27,7 @@ def render_again(
     piece: Callable[[int], Mapping[str, Any]],
     settings: AnalysisSettings,
     arrays: Container[str] = (),
+    shells: float = 0,
 ) -> dict[str, Any]:
     """What the step would publish of its views, each of which is made whether it is due or not.
 
@@ -42,7 +43,7 @@ def render_again(
         measure=[],
         total=[],
     )
-    analysis = Analysis(first, settings, arrays=arrays)
+    analysis = Analysis(first, settings, arrays=arrays, shells=shells)
     if "displacement" in analysis.needs:
         raise lockstep.ProgramError(
             "one snapshot does not say where its atoms began, so it has no displacement"
@@ -56,7 +57,7 @@ def render_again(
     def restore(step: lockstep.SimulationStep) -> None:
         lockstep.show_progress("Reading the snapshot", step.partition / step.partitions)
         blocks = piece(step.partition)
-        for name in blocks.keys() & {"ids", "types", "positions", *analysis.needs}:
+        for name in blocks.keys() & {"ids", "types", "positions", NET_FORCES, *analysis.needs}:
             step.save(name, blocks[name])
 
     def analyse(step: lockstep.AnalysisStep) -> None:

@@ -48,6 +48,7 @@ class Analysis:
 
     `replicas` is how many copies of the system share one result. `arrays` are the names of further
     blocks in the snapshot, with a row for each atom. `needs` then says which of them are used.
+    Centrosymmetry looks at least as far as `shells`, for a system whose cutoff is only a guess.
     """
 
     def __init__(
@@ -57,11 +58,13 @@ class Analysis:
         replicas: int = 1,
         *,
         arrays: Container[str] = (),
+        shells: float = 0,
     ) -> None:
         self.system = system
         self._settings = settings
         views = settings_of_views(settings)
         self._distances = distances = Distances(system, views[""])
+        distances.centrosymmetry = settings.structure_distance or max(system.cutoff, shells)
         self._rule = pairs.PairRule(distances.rdf, settings.rdf_bins, distances.neighbour)
         self._near = self._rule._replace(rdf_bins=0) if distances.rdf_is_far else self._rule
 

@@ -83,6 +83,8 @@ class Values(dict[str, Any]):
 
     def __init__(self, step: lockstep.AnalysisStep) -> None:
         super().__init__((name, step.snapshot(name)) for name in step.names)
+        if snapshot.NET_FORCES in self:
+            self[snapshot.FORCES] = self[snapshot.NET_FORCES]
         self.makers: dict[str, Callable[[], Any]] = {}
 
     def __missing__(self, name: str) -> Any:
