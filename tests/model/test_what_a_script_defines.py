@@ -13,11 +13,11 @@ program = lockstep.Program(
 zipfile.ZipFile((made := pack(program)).file).extractall("node")
 """
 DEFINED = """
-import enum
-class Term:
+import enum, typing
+class Term(typing.Generic[typing.TypeVar("T")]):
     names = []
     def __init_subclass__(kind, label): Term.names.append(label)
-class Bond(Term, label="bond"): pass
+class Bond(Term[int], label="bond"): pass
 class Element(enum.Enum):
     CU = COPPER = 29, 63
     def __init__(self, number, mass): self.mass = mass

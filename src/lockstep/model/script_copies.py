@@ -5,7 +5,7 @@ import gc
 import itertools
 import pickle
 from collections.abc import Collection, Iterable
-from types import CellType, FunctionType
+from types import CellType, FunctionType, resolve_bases
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -67,8 +67,9 @@ class Unpickler(pickle.Unpickler):
 
 
 def _begin_class(metaclass: type, name: str, bases: tuple[type, ...], *rest: Any) -> Any:
-    above = {each for base in bases for each in base.__mro__ if each.__module__ in SCRIPT}
-    hooks = {each: vars(each)[_HOOK] for each in above if _HOOK in vars(each)}
+    above = (each for base in resolve_bases(bases) for each in base.__mro__)  # As of `Base[int]`.
+    own = (each for each in above if each.__module__ in SCRIPT)
+    hooks = {each: vars(each)[_HOOK] for each in own if _HOOK in vars(each)}
     for each in hooks:
         type.__delattr__(each, _HOOK)
     try:
