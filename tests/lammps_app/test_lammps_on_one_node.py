@@ -295,6 +295,20 @@ def test_msd_does_not_jump_however_the_box_grows(change, tmp_path):
     assert after == pytest.approx(before)
 
 
+@pytest.mark.parametrize(
+    "command", ["reset_atoms id sort yes", "delete_atoms overlap 0.01 all all"]
+)
+def test_msd_follows_atoms_that_get_new_ids_while_the_box_is_tilted(command, tmp_path):
+    tilted = "change_box all triclinic xy final 1 yz final -1 xz final 0.5 remap"
+    upright = "change_box all xy final 0 yz final 0 xz final 0 remap"
+    script = f"{LIQUID}; neigh_modify delay 99; run 10; {tilted}; run 10; {{}}; {upright}; run 10"
+    renumbered, plain = (
+        [*lockstep.run_inline(comparing.load(tmp_path, script.format(each)))][-1]["msd"]
+        for each in (command, "")
+    )
+    assert renumbered == pytest.approx(plain)
+
+
 def test_a_step_holds_one_spare_copy_of_lammps_at_a_time(tmp_path, monkeypatch):
     copies, held, undoer = weakref.WeakSet(), [], Instance.undoer
 
