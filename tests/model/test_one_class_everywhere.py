@@ -130,6 +130,19 @@ def test_a_saved_function_of_a_script_gets_its_new_code(tmp_path, second):
     assert in_two_workers(tmp_path, "old", "new") == [[True, 100, 200]]
 
 
+@pytest.mark.parametrize("second", ["script", "file"])
+def test_so_does_a_frozen_dataclass_with_slots(tmp_path, second):
+    (tmp_path / "other.py").write_text("class State: pass")
+    text = (
+        "import dataclasses, lockstep, other\n@dataclasses.dataclass(frozen=True, slots=True)\n"
+        "class State:\n    x: int\n    def rate(self): return RATE\n"
+        "make, judge = lambda: State(1), lambda saved: [saved == State(1), saved.rate()]\n"
+    )
+    submit(tmp_path, "script", text + "RATE = 1", "old")
+    submit(tmp_path, second, text + "RATE = 100", "new")
+    assert in_two_workers(tmp_path, "old", "new") == [[True, 100]]
+
+
 SWEEP = """
 import lockstep
 class State:

@@ -8,7 +8,7 @@ import functools
 import io
 import pickle
 import weakref
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -17,12 +17,24 @@ of_program: dict[str, type] = {}
 """On a node, the classes that loading the program has made, by names that every load agrees on."""
 
 _BEGIN, _SEPARATOR = "_make_skeleton", "@"
+_OPTIONS = "__dataclass_params__"
 _copies = weakref.WeakSet[type]()
 
 
 def ids_among(values: Iterable[object]) -> dict[type, str]:
     ids = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
     return {each: ids[each] for each in values if isinstance(each, type) and each in ids}
+
+
+def without_drafts(classes: Collection[type]) -> list[type]:
+    """`dataclass(slots=True)` makes a second class, whose methods may keep the first alive."""
+    slotted = (vars(each) for each in classes if "__slots__" in vars(each))
+    finished = {id(each[_OPTIONS]) for each in slotted if _OPTIONS in each}
+    return [
+        each
+        for each in classes
+        if "__slots__" in vars(each) or id(vars(each).get(_OPTIONS)) not in finished
+    ]
 
 
 def identify(kind: type, name: str, elsewhere: str) -> None:

@@ -42,7 +42,8 @@ def load_program(data: bytes) -> Program:
     unpickler = script_copies.Unpickler(io.BytesIO(data))
     program: Program = unpickler.load()
     made: Iterable[object] = unpickler.memo.copy().values()
-    classes = {each for each in made if isinstance(each, type) and each.__module__ in SCRIPT}
+    own = {each for each in made if isinstance(each, type) and each.__module__ in SCRIPT}
+    classes = class_copies.without_drafts(own)
     ids_in_script.update(class_copies.ids_among(made))
     names = [each.__name__ for each in classes]
     _of_script.clear()
@@ -132,13 +133,18 @@ def _script_class(name: str, whole: bytes) -> Any:
     """Stored blocks name this function."""
     if name.startswith(_FUNCTION):
         return _function(name.removeprefix(_FUNCTION)) or class_copies.loads(whole)
+    if isinstance(found := _in_file(name), type):
+        return found
     return _of_script.get(name) or class_copies.of_program.get(name) or class_copies.loads(whole)
+
+
+def _in_file(name: str) -> Any:
+    return getattr(sys.modules.get(MODULE_NAME), name, None) if file else None
 
 
 def _function(name: str) -> FunctionType | None:
     """Without its decorators, which a block holds apart."""
-    in_file: Any = getattr(sys.modules.get(MODULE_NAME), name, None) if file else None
-    found = _functions_of_script.get(name) or inspect.unwrap(in_file)
+    found = _functions_of_script.get(name) or inspect.unwrap(_in_file(name))
     return found if type(found) is FunctionType and found.__code__.co_qualname == name else None
 
 

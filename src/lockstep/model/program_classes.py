@@ -61,4 +61,5 @@ def _users_classes() -> list[type]:
         files = filter(None, (space.get("__file__") for space in spaces))
         return top not in _FOREIGN and all(is_own(Path(file)) for file in files)
 
-    return [kind for module, kinds in by_module.items() if is_users(module) for kind in kinds]
+    own = [kind for module, kinds in by_module.items() if is_users(module) for kind in kinds]
+    return class_copies.without_drafts(own)
