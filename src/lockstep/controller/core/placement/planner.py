@@ -178,6 +178,8 @@ class Planner:
         self, record: RunRecord, step: int, held_from: int, ready: Sequence[str]
     ) -> tuple[Layout, ...]:
         last = record.plan.layouts[-1]
+        if self._awaits_room(record, ready):
+            return ()
         before = _owners(last, record)
         owners: Sequence[str] = before
         balancer, (costs, rates) = self.balancer_of(record), self._measure(record, ready)
@@ -202,6 +204,17 @@ class Planner:
             return ()
         self._moved_at = step
         return (structs.replace(layout, early_steps=held_from - step),)
+
+    def _awaits_room(self, record: RunRecord, ready: Sequence[str]) -> bool:
+        """Partitions leave a node only once enough of the crew has loaded to hold them."""
+        loading = any(name in self._roster.up and name not in ready for name in record.plan.crew)
+        leaving = set(record.plan.layouts[-1].nodes).difference(ready)
+        return loading and bool(leaving) and not self._fits(record, ready)
+
+    def _fits(self, record: RunRecord, nodes: Iterable[str]) -> bool:
+        nbytes = max(self.costs.measured_bytes or 0, record.spec.snapshot_bytes)
+        room = sum(self._roster.up[name].hello.memory_bytes for name in nodes)
+        return nbytes * SNAPSHOTS_IN_MEMORY <= room
 
     def _within_memory(
         self,
@@ -260,12 +273,9 @@ class Planner:
         self, record: RunRecord, slow: frozenset[str], crew: Sequence[str]
     ) -> frozenset[str]:
         """The slow nodes, if the others are known to hold the run without them."""
-        measured, stated = self.costs.measured_bytes, record.spec.snapshot_bytes
-        if measured is None and not stated:
+        if self.costs.measured_bytes is None and not record.spec.snapshot_bytes:
             return slow - record.plan.owners if record.phase is Phase.RUNNING else frozenset()
-        room = sum(self._roster.up[name].hello.memory_bytes for name in crew if name not in slow)
-        nbytes = max(measured or 0, stated)
-        return slow if nbytes * SNAPSHOTS_IN_MEMORY <= room else frozenset()
+        return slow if self._fits(record, set(crew) - slow) else frozenset()
 
     def _layout(
         self,

@@ -1,6 +1,7 @@
 """Seats runs on nodes: where they already are, alone if there is room, and else evenly."""
 
 import heapq
+import math
 from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
@@ -8,6 +9,7 @@ from lockstep.controller.core.membership.nodes import NodeState
 from lockstep.controller.core.membership.speeds import too_slow
 
 _WORTH_A_MOVE = 0.15  # Of a node's cores.
+_WORTH_A_TRADE = 1.5  # One run's gain, over the other's loss.
 
 
 @dataclass(frozen=True)
@@ -18,25 +20,34 @@ class PackingRequest:
     crew: Sequence[str]  # Its nodes so far.
     kept: Set[str] = frozenset()  # Those of them that it must not leave.
     moves: bool = False  # Its policy takes its work off a slow node.
+    measured_bytes: float | None = 0  # The memory that it needs in all. None if nobody knows yet.
+
+
+def slow_nodes(nodes: Mapping[str, NodeState]) -> frozenset[str]:
+    return too_slow({name: n.report.speed * n.report.clock for name, n in nodes.items()}, ())
 
 
 def seat(
-    parties: Mapping[str, PackingRequest], nodes: Mapping[str, NodeState]
+    parties: Mapping[str, PackingRequest], nodes: Mapping[str, NodeState], shunned: Set[str]
 ) -> dict[str, list[str]]:
-    return _Seating(parties, nodes).run()
+    """The `shunned` nodes were slow lately, and may seem well only because they are idle."""
+    return _Seating(parties, nodes, shunned).run()
 
 
 class _Seating:
     def __init__(
-        self, parties: Mapping[str, PackingRequest], nodes: Mapping[str, NodeState]
+        self,
+        parties: Mapping[str, PackingRequest],
+        nodes: Mapping[str, NodeState],
+        shunned: Set[str],
     ) -> None:
         self._parties = parties
         self._nodes = nodes
         self._order = {name: at for at, name in enumerate(nodes)}
         self._crews: dict[str, set[str]] = {run: set() for run in parties}
         self._tenants: dict[str, list[str]] = {name: [] for name in nodes}
-        speeds = {name: node.report.speed * node.report.clock for name, node in nodes.items()}
-        self._slow = too_slow(speeds, ())
+        self._slow = slow_nodes(nodes)
+        self._shunned = shunned
 
     def run(self) -> dict[str, list[str]]:
         parties, crews = self._parties, self._crews
@@ -56,7 +67,76 @@ class _Seating:
         for run, party in parties.items():
             for name in sorted((crews[run] & self._slow) - party.kept) if party.moves else ():
                 self._replace(run, name)
+        self._trade()
         return {run: sorted(crew, key=self._order.__getitem__) for run, crew in crews.items()}
+
+    def _trade(self) -> None:
+        """Sizes count average nodes, so a run that is short of cores trades up its smallest."""
+        parties, nodes = self._parties, self._nodes
+        if len({node.cores for node in nodes.values()}) < 2:
+            return
+        # A run stays where it is in its last step, after a fault, and until it has been measured.
+        free = {
+            run
+            for run, party in parties.items()
+            if party.claim and not party.kept and party.measured_bytes is not None
+        }
+        on_offer = [
+            name
+            for name, tenants in self._tenants.items()
+            if len(tenants) < 2 and free.issuperset(tenants) and name not in self._slow
+            if tenants or name not in self._shunned
+        ]
+        lacks = {run: self._lack(run) for run in parties if run in free}
+        for run in sorted(lacks, key=lambda each: -lacks[each]):
+            while trade := self._best_trade(run, on_offer, lacks):
+                small, large = trade
+                moves = [(run, small, large), *((o, large, small) for o in self._tenants[large])]
+                for each, old, new in moves:
+                    self._leave(each, old)
+                    self._enter(each, new)
+                lacks |= {each: self._lack(each) for each, _, _ in moves}
+
+    def _best_trade(
+        self, run: str, on_offer: Sequence[str], lacks: Mapping[str, float]
+    ) -> tuple[str, str] | None:
+        def cores(name: str) -> int:
+            return self._nodes[name].cores
+
+        def relief(each: str, added: int) -> float:
+            """By the square, so that the runs end up short by equal parts of their shares."""
+            party, lack = self._parties[each], lacks[each]
+            return (max(lack, 0) ** 2 - max(lack - added, 0) ** 2) / (party.claim * party.size)
+
+        crew = self._crews[run]
+        small = min((name for name in on_offer if name in crew), key=cores, default=None)
+        if small is None or lacks[run] <= _WORTH_A_MOVE * cores(small):
+            return None
+        gains = {}
+        for name in on_offer:
+            if (added := cores(name) - cores(small)) > 0 and name not in crew:
+                loss = -sum(relief(other, -added) for other in self._tenants[name])
+                if (gain := relief(run, added) - _WORTH_A_TRADE * loss) > 0:
+                    gains[name] = gain
+        for large in sorted(gains, key=lambda name: (-gains[name], cores(name))):
+            others_fit = all(self._fits_instead(o, large, small) for o in self._tenants[large])
+            if others_fit and self._fits_instead(run, small, large):
+                return small, large
+        return None
+
+    def _lack(self, run: str) -> float:
+        """How many cores of its share its nodes do not give it."""
+        party, claims_met = self._parties[run], (1 / self._pressure(n) for n in self._crews[run])
+        return party.claim * (party.size - math.fsum(claims_met))
+
+    def _fits_instead(self, run: str, old: str, new: str) -> bool:
+        def memory(name: str) -> float:
+            return self._nodes[name].hello.memory_bytes
+
+        party, crew = self._parties[run], self._crews[run]
+        needed = max(party.memory_bytes * party.size, party.measured_bytes or 0)
+        others = sum(memory(name) / len(self._tenants[name]) for name in crew - {old})
+        return memory(new) >= min(memory(old), max(needed - others, needed / party.size))
 
     def _replace(self, run: str, slow: str) -> None:
         """A run's planner compares only the run's own nodes, which may all be slow."""

@@ -30,6 +30,8 @@ _GROW_ABOVE, _SHRINK_BELOW = 0.25, 0.1  # Of a node.
 _HEALED_S = 30.0
 """For so long after a node heals, it keeps its seats and its runs give up no other node."""
 
+_SHUNNED_S = 600.0  # For so long after a node was slow, no run leaves another node for its cores.
+
 
 def refusal(record: RunRecord, nodes: Sequence[NodeState]) -> str:
     """Why a run can never fit on these nodes, if so."""
@@ -69,6 +71,7 @@ class Queue:
         self._claims: dict[str, float] = {}  # Cores on each node of its crew.
         self._seats: dict[str, dict[str, float]] = {}  # By run and node: until when it is kept.
         self._had: dict[str, dict[str, float]] = {}  # The same: when it was last in the crew.
+        self._shunned: dict[str, float] = {}  # By node: until when.
 
     def divide(self, cores: int, runs: Sequence[str], turn: int) -> list[int]:
         """A node's cores, among the runs that work on it."""
@@ -110,6 +113,7 @@ class Queue:
         self._spend_idle_nodes(admitted, sizes, room)
         claims = {run: fair[run] / size for run, size in sizes.items()}
         self._claims = {run: claim or self._claims.get(run, 1.0) for run, claim in claims.items()}
+        measured = {each.record.id: _measured_memory(each) for each in entrants}
         parties = {
             r.id: packing.PackingRequest(
                 sizes[r.id],
@@ -118,10 +122,13 @@ class Queue:
                 held[r.id],
                 healed[r.id],
                 r.spec.policy.moves,
+                measured[r.id],
             )
             for r in admitted
         }
-        return packing.seat(parties, nodes)
+        self._shunned = {name: until for name, until in self._shunned.items() if now < until}
+        self._shunned |= dict.fromkeys(packing.slow_nodes(nodes), now + _SHUNNED_S)
+        return packing.seat(parties, nodes, self._shunned.keys())
 
     def _welcome_back(
         self,
@@ -169,7 +176,7 @@ class Queue:
         record = entrant.record
         if record.phase is Phase.RUNNING and record.saved >= max(record.last_step - 1, 0):
             return 0.0
-        return min(self._appetites[record.id].cores, room.ceiling(record) * room.node_cores)
+        return min(self._appetites[record.id].cores, room.cores_max(record))
 
     def _admit(
         self, records: list[RunRecord], wants: Mapping[str, float], room: "_Room"
@@ -224,6 +231,7 @@ class _Room:
         self.node_cores = self.cores / self.nodes
         self.memory_bytes = sum(node.hello.memory_bytes for node in nodes.values())
         self.seats = max(_RUNS_PER_NODE_MIN * self.nodes, self.cores // _CORES_PER_RUN_MIN)
+        self._largest_first = sorted((node.cores for node in nodes.values()), reverse=True)
         self._node_memory = statistics.median_low(n.hello.memory_bytes for n in nodes.values())
 
     def floor(self, record: RunRecord) -> int:
@@ -237,9 +245,19 @@ class _Room:
         spec = record.spec
         return min(self.nodes, spec.nodes_max or max(spec.partitions, spec.nodes_min))
 
+    def cores_max(self, record: RunRecord) -> int:
+        return sum(self._largest_first[: self.ceiling(record)])
+
 
 def _memory(record: RunRecord) -> int:
     return record.spec.snapshot_bytes * SNAPSHOTS_IN_MEMORY
+
+
+def _measured_memory(entrant: Candidate) -> int | None:
+    """A run that has no nodes yet is taken at its word."""
+    if entrant.step_bytes is None and entrant.crew:
+        return None
+    return (entrant.step_bytes or 0) * SNAPSHOTS_IN_MEMORY
 
 
 def _obstacle(
