@@ -299,7 +299,7 @@ def test_a_job_that_cannot_go_on_gives_its_hosts_back(site, lost, code, said):
     """The ledger of two hosts is on the first."""
     batch = Batch(site)
     impatient = "from lockstep import cli, cluster; import lockstep.cluster.escort; "
-    impatient += "cluster.escort._STUCK_S = 15; cli.main()"
+    impatient += "cluster.escort.STUCK_S = 15; cli.main()"
     arguments = ["cluster", "job", *batch.command(100_000, "--stand-in")[1:]]
     with batch.log.open("w") as log:
         process = subprocess.Popen(

@@ -6,7 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from lockstep import connect
+from lockstep import connect, verify
+from lockstep.client.output import Output
 from lockstep.cluster import starts, takeover
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.node.cpus import usable_cpus
@@ -14,6 +15,7 @@ from tests.launch.batch import Batch
 from tests.launch.rig import lockstep, processes_in
 from tests.launch.test_batch_job import kill, pytestmark, site
 from tests.launch.test_job_copies import show_idle_hosts
+from tests.launch.test_job_takeovers import job, taken_over
 from tests.waiting import eventually
 
 __all__ = ["pytestmark", "site"]
@@ -46,19 +48,8 @@ def is_vault(process):
     return "lockstep.vault" in process.cmdline()
 
 
-@pytest.mark.skipif(len(usable_cpus()) < 3, reason="needs three cores")
-@pytest.mark.parametrize(
-    ("second", "behind", "advice"),
-    [
-        ({"n5": 1, "n6": 1}, "", ""),
-        ({"n5": 1, "n6": 1}, "disk", "n3,n4,n5"),
-        ({"n1": 1, "n2": 0, "n5": 0}, "folder", "n1,n2,n3,n4,n5"),
-    ],
-    ids=["level", "behind", "moved"],
-)
-def test_it_goes_on_or_leaves_the_copies_fit_for_the_job_that_it_advises(
-    site, monkeypatch, second, behind, advice
-):
+def kill_first_job(site, monkeypatch, behind):
+    """Also returns a job's command, what gives it its hosts, and the last saved steps."""
     batch, usual = Batch(site), (srun := site / "bin/srun").read_text()
 
     def allot(cores):
@@ -80,26 +71,45 @@ def test_it_goes_on_or_leaves_the_copies_fit_for_the_job_that_it_advises(
             [run] = connect(next(site.glob("my out.jobs/*/access.pem"))).runs()
             eventually(lambda: run.status().record.saved >= 7, 240)
             assert run.status().record.archives == ("n3", "n4")
-            disk = next(batch.data.glob("*/n5/node"))
-            if behind == "folder":
+            live, disk = run.status().record.live, next(batch.data.glob("*/n5/node"))
+            if "folder" in behind:
                 process.kill()
-                (site / "hold-5").unlink()
-                eventually(lambda: run.status().record.saved >= 8, 240)
-            elif behind == "disk":
+            if "disk" in behind:
                 for each in (vaults := [each for each in processes_in(site) if is_vault(each)]):
                     each.suspend()
                 shutil.copytree(disk, site / "disk")
                 for each in vaults:
                     each.resume()
+            if behind:
                 (site / "hold-5").unlink()
+            if "folder" in behind:
+                eventually(lambda: run.status().record.saved >= 8, 240)
+            elif behind:
                 eventually(lambda: len(batch.lines()) == 6, 240)
         finally:
             kill(processes_in(site))
-    if behind == "disk":  # Its disk has not heard of the last result.
+    if "disk" in behind:  # Its disk has not heard of the last result.
         shutil.rmtree(disk)
         (site / "disk").rename(disk)
     for hold in site.glob("hold-*"):
         hold.unlink()
+    return batch, command, allot, live
+
+
+@pytest.mark.skipif(len(usable_cpus()) < 3, reason="needs three cores")
+@pytest.mark.parametrize(
+    ("second", "behind", "advice"),
+    [
+        ({"n5": 1, "n6": 1}, "", ""),
+        ({"n5": 1, "n6": 1}, "disk", "n3,n4,n5"),
+        ({"n1": 1, "n2": 0, "n5": 0}, "folder", "n1,n2,n3,n4,n5"),
+    ],
+    ids=["level", "behind", "moved"],
+)
+def test_it_goes_on_or_leaves_the_copies_fit_for_the_job_that_it_advises(
+    site, monkeypatch, second, behind, advice
+):
+    batch, command, allot, _ = kill_first_job(site, monkeypatch, behind)
     before = batch.lines()
 
     allot(second)
@@ -110,6 +120,26 @@ def test_it_goes_on_or_leaves_the_copies_fit_for_the_job_that_it_advises(
     done = lockstep(*command)
     assert batch.lines()[: len(before)] == before and len(batch.lines()) == 14, done.stdout
     assert not (batch.out / "superseded").exists()
+
+
+@pytest.mark.skipif(len(usable_cpus()) < 3, reason="needs three cores")
+def test_a_result_that_only_its_keepers_had_is_no_obstacle_after_a_takeover_is_killed(
+    site, monkeypatch
+):
+    """That takeover has made the result again, so the run has two histories."""
+    batch, command, allot, live = kill_first_job(site, monkeypatch, "folder and disk")
+    before = batch.lines()
+    (hold := site / "hold-7").touch()
+    allot({"n5": 2, "n6": 1})
+    with job(site, *command):
+        eventually(lambda: (record := taken_over(site)) and record.published == 6, 100)
+    hold.unlink()
+    allot({"n3": 0, "n4": 0, "n5": 1, "n6": 1})
+    done = lockstep(*command)
+    assert batch.lines()[:5] == before and len(batch.lines()) == 14, done.stdout
+    with Output(batch.out) as output:
+        assert all(output.seal_at(each.step).snapshot == each.digest.hex() for each in live)
+    assert verify(batch.out).problems == []
 
 
 def test_a_former_keeper_does_not_stand_in_for_the_present_ones(tmp_path, monkeypatch):

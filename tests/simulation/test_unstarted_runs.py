@@ -11,6 +11,8 @@ from lockstep.controller.core.sharing import queue
 from lockstep.protocol import client
 from lockstep.protocol.control import Disk
 from lockstep.protocol.record import Kind, Phase, RunSpec
+from lockstep.vault.store.bundles import Bundles
+from lockstep.vault.util import threads
 from tests.promises.checkers import saved_snapshots
 from tests.simulation import faults, resting
 from tests.simulation.program import Program
@@ -111,11 +113,32 @@ def test_a_queued_run_does_not_wait_for_its_drained_arbiter():
     assert judge(world) == [] and world.audit.records[RUN].phase is Phase.FINISHED
 
 
-def test_an_abandoned_upload_holds_up_no_drain():
+@pytest.mark.parametrize("stop", [client.Pause, client.Cancel])
+def test_a_drain_waits_for_the_program_of_a_run_that_was_stopped_in_the_queue(stop, monkeypatch):
+    world, fetch = queued(4, nodes_min=5), Bundles.fetch
+    world.owners[RUN].holds = 1
+    world.spawn(world.request(stop(RUN)))
+    world.run_until(lambda: world.audit.records[RUN].phase.stopped)
+
+    def slowly(*arguments):
+        threads.sleep(20)
+        fetch(*arguments)
+
+    monkeypatch.setattr(Bundles, "fetch", slowly)
+    keeper = world.host(world.audit.records[RUN].keepers[0])
+    assert resting.drain(world, keeper) == []
+    assert sum(bool(host.disk.bundles) for host in world.hosts if host is not keeper) >= 2
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_an_abandoned_upload_holds_up_no_drain(is_cancelled):
     world = World(0, cores=[2] * 4)
     spec = RunSpec(name=RUN, bundle=BUNDLE_DIGEST, partitions=2, steps=2)
     world.spawn(world.request(client.Submit(RUN, spec)))
     world.clock.run_for(6)
+    if is_cancelled:
+        world.spawn(world.request(client.Cancel(RUN)))
+        world.run_until(lambda: world.audit.records[RUN].phase.stopped)
     assert resting.drain(world, world.host(world.audit.records[RUN].keepers[0])) == []
 
 

@@ -24,7 +24,7 @@ LOOK_EVERY_S = 0.5
 INQUIRE_AFTER_S = 5.0
 _PERIOD_S = (60.0, 600.0)
 _DUTY = 0.01
-_STUCK_S = 600.0
+STUCK_S = 600.0
 """Slurm gives a job no new hosts, so a run that waits this long for one only wastes the others."""
 
 
@@ -44,7 +44,7 @@ def progress_check() -> Callable[[RunStatus], None]:
         place = (record.saved, record.published)
         if place != seen or (record.phase is Phase.RUNNING and not record.degraded):
             seen, moved_at = place, now
-        if now - moved_at > _STUCK_S:
+        if now - moved_at > STUCK_S:
             raise LockstepError(f"the run does not get on ({status.reason})")
 
     return check
@@ -110,7 +110,7 @@ class Escort:
                 inquired_at = time.monotonic()
             if status.alone and over.is_set():  # The checkpoint copies its saved steps.
                 self._give_up_hosts(all_silent=True)
-            if now - moved_at > _STUCK_S:
+            if now - moved_at > STUCK_S:
                 why = f"the run cannot go on here ({progress.trouble or status.reason})"
                 if progress.trouble or (recovering and status.record.attempt and not status.alone):
                     raise LockstepError(f"{why}: submit the same job again")

@@ -239,7 +239,7 @@ class Job:
     def _take_over(
         self, id: str, packed: Packed, hosts: Allocation, state: Path, earlier: starts.State | None
     ) -> Allocation:
-        """The copies stay unless they become a checkpoint. Returns the hosts that did start."""
+        """The copies stay unless they become a checkpoint. Returns the hosts that are left."""
         if (before := continuing.manifest_of(self.out)) and not self.accept_changed_inputs:
             continuing.require_same_inputs(before, packed.manifest)
         self.say(f"The job takes over the copies of run {id} on {few(list(hosts.holders))}.")
@@ -253,15 +253,17 @@ class Job:
             if earlier:
                 earlier.note_progress(record)
 
+        # The run saves a few more steps, on any of them, and may do so before all have started.
+        hold(holders.union(cluster.hosts))
         try:
-            launch.start_step(cluster, step, self.say)
-            hold(holders.union(cluster.hosts))  # The run saves a few more steps, on any of them.
+            launch.start_step(cluster, step, self.say, takeover.reining_in(id, packed, self.out))
             try:
                 started = set(cluster.hosts).difference(step.failed)
                 seen = earlier.seen() if earlier and holders - hosts.searched else None
                 operator = access.find(state / ACCESS_FILE)
                 run = takeover.bring_to_rest(operator, id, packed, self.out, started, seen, note)
-                self.say(f"Wrote {takeover.save(operator, run, self.checkpoints, seen)}")
+                choices = (self.checkpoints, started, seen, self.give_up_copies)
+                self.say(f"Wrote {takeover.save(operator, run, *choices)}")
             except (Unreachable, OSError):
                 raise  # That says nothing about the copies.
             except LockstepError as error:
@@ -286,7 +288,7 @@ class Job:
                     self._name_stale(holders - hosts.searched)
         finally:
             self._stop(step, erase, rest=False)  # A run that lacks hosts never gets there.
-        return hosts.without(step.failed)
+        return hosts.without(set(cluster.hosts).difference(started).union(step.failed))
 
     def _stop(self, step: Step, erase: bool, rest: bool = True) -> None:
         step.close()

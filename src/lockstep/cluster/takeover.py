@@ -5,11 +5,15 @@ goes on from a checkpoint like any other, with a new run. So a disk that has mis
 a run that has ended, and can never give the current one a second history.
 """
 
+import itertools
+import logging
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
-from lockstep.client import folder
+from lockstep.client import folder, snapshots
 from lockstep.client.access import Access
 from lockstep.client.collect import Incomplete
 from lockstep.client.feed import Feed
@@ -19,16 +23,21 @@ from lockstep.client.output import Output
 from lockstep.client.packing import Packed
 from lockstep.client.remote import Cluster, Run
 from lockstep.cluster import admin, escort, remote
+from lockstep.cluster.launch import Meanwhile
 from lockstep.cluster.origins import Checkpoints
 from lockstep.cluster.starts import Seen
 from lockstep.errors import LockstepError, RunFailed
-from lockstep.protocol.client import RunStatus
+from lockstep.net.vault_client import Unavailable, VaultClient
+from lockstep.protocol.client import Cancel, ClusterStatus, Pause, RunStatus
 from lockstep.protocol.identity import changed_names
-from lockstep.protocol.record import Phase, RunRecord
+from lockstep.protocol.record import Member, Phase, RunRecord
 from lockstep.protocol.result import Result
 from lockstep.words import few
 
 _OUT_OF_DATE = "the copies are out of date"
+_PROBES_AT_ONCE = 32
+
+log = logging.getLogger(__name__)
 
 
 class Lacking(LockstepError):
@@ -45,6 +54,21 @@ def unfinished_run(out: Path, packed: Packed) -> str:
         if not same or changed_names(before.identity, packed.spec().identity):
             return ""
     return before.run
+
+
+def reining_in(id: str, packed: Packed, out: Path) -> Meanwhile:
+    """The run recovers once its holders are up, and must not run free while a host is late."""
+
+    def rein_in(leader: Leader, status: ClusterStatus) -> None:
+        for record in (each.record for each in status.runs):
+            if record.id != id or record.phase is not Phase.RUNNING:
+                continue
+            if not _has_program(record, packed, out):
+                leader.ask(Cancel(id))
+            elif record.stop_after is None:
+                leader.ask(Pause(id))
+
+    return rein_in
 
 
 def bring_to_rest(
@@ -75,13 +99,19 @@ def bring_to_rest(
         for name in sorted(gone({*record.plan.member, *record.plan.away} - present - given_up)):
             admin.give_up(operator, name)
             given_up.add(name)
-        is_outdated = record.phase is Phase.RUNNING and not _has_program(record, packed, out)
+        has_begun = record.phase in (Phase.RUNNING, Phase.CANCELLED)
+        is_outdated = has_begun and not _has_program(record, packed, out)
         # Also without a mistake in the program: an earlier takeover may have had other hosts.
         # A lost result is made again, and `save` compares it with the folder's.
-        has_failed = record.phase is Phase.FAILED and not record.rivals
+        has_failed = record.phase is Phase.FAILED and (
+            not record.rivals or _has_only_redone_results(Leader(operator), status, out)
+        )
         is_forked = _is_forked(record)
         may_resume = is_forked not in resumed and packed.manifest.steps > record.reach
         if (is_outdated or has_failed) and may_resume:
+            if record.rivals:
+                story = record.error.partition("\n")[0]
+                log.warning("The job keeps the history that fits its folder, as %s.", story)
             run.restart(packed, packed.spec())
             resumed.add(is_forked)
         elif record.phase.active:
@@ -102,18 +132,35 @@ def bring_to_rest(
     return run
 
 
-def save(operator: Access, run: Run, checkpoints: Checkpoints, seen: Seen | None) -> Path:
+def save(
+    operator: Access,
+    run: Run,
+    checkpoints: Checkpoints,
+    hosts: set[str],
+    seen: Seen | None,
+    give_up: bool,
+) -> Path:
     """Brings the steps of a run at rest into the folder, and the last one into a checkpoint.
 
-    The run must have the snapshots that were `seen`, which absent hosts may hold.
+    The run must have the snapshots that were `seen`, which absent hosts may hold. They may also
+    have a kept snapshot that these lack, unless the user has chosen to `give_up` their copies.
     """
     leader, status, out = Leader(operator), run.status(), checkpoints.out
-    try:
-        if not (_follows(leader, status, out) and _shares(leader, status, out, seen or Seen())):
-            raise Lacking(_OUT_OF_DATE)
-        run.fetch(out, allow_gaps=True)  # With the last snapshot, if the run has finished.
-    except (Missing, Incomplete) as error:  # A checkpoint would leave that gap for good.
-        raise Lacking(str(error).partition(". ")[0]) from None
+
+    def fetch() -> str:
+        """Returns what could not be had."""
+        try:
+            if not (_follows(leader, status, out) and _shares(leader, status, out, seen or Seen())):
+                raise Lacking(_OUT_OF_DATE)
+            run.fetch(out, allow_gaps=True)  # With the last snapshot, if the run has finished.
+        except (Missing, Incomplete) as error:
+            return str(error).partition(". ")[0]
+        return ""
+
+    if problem := _insist(fetch, leader, hosts):  # A checkpoint would leave that gap for good.
+        if (seen and not give_up) or not _is_past_mending(status.record, checkpoints):
+            raise Lacking(problem)
+        checkpoints.say(f"The job goes on without a kept snapshot: {problem}.")
     try:
         return checkpoints.write(run)
     except LockstepError:
@@ -127,6 +174,46 @@ def alone_with_copies(record: RunRecord, others: set[str]) -> set[str]:
     pairs = [pair for layout in record.plan.layouts for pair in layout.partner_of.items()]
     groups = (*pairs, *record.plan.homes.pairs, record.keepers)
     return {name for group in groups if others.isdisjoint(group) for name in group}
+
+
+def _insist(fetch: Callable[[], str], leader: Leader, hosts: set[str]) -> str:
+    """A lack counts only if all of the job's `hosts` have answered just before it, and after."""
+    gone, problem, is_sure = _absence_check(hosts), fetch(), False
+    deadline = time.monotonic() + escort.STUCK_S
+    while problem:
+        silent = _silent(leader, hosts)
+        if silent := silent - gone(silent):
+            if time.monotonic() > deadline:
+                raise LockstepError(f"{problem}, and {few(sorted(silent))} did not answer")
+            is_sure = False
+            time.sleep(escort.LOOK_EVERY_S)
+        elif is_sure:
+            break
+        else:
+            problem, is_sure = fetch(), True
+    return problem
+
+
+def _silent(leader: Leader, hosts: set[str]) -> set[str]:
+    """Those whose disks this process cannot read now. The leader may well reach them."""
+
+    def answers(member: Member) -> bool:
+        with suppress(OSError, Unavailable), VaultClient(leader.access.credential, member):
+            return True
+        return False
+
+    members = [node.member for node in leader.survey().nodes if node.member.name in hosts]
+    with ThreadPoolExecutor(_PROBES_AT_ONCE) as pool:
+        heard = itertools.compress(members, pool.map(answers, members))
+        return hosts.difference(member.name for member in heard)
+
+
+def _is_past_mending(record: RunRecord, checkpoints: Checkpoints) -> bool:
+    """Whether the folder lacks only kept snapshots that the newest checkpoint would not redo."""
+    lost = snapshots.losses(out := checkpoints.out)
+    is_whole = folder.last_step(out) == record.published and not folder.read_gaps(out)
+    is_behind = bool(lost) and max(lost) <= checkpoints.last_step
+    return is_whole and is_behind and record.phase is not Phase.FINISHED
 
 
 def _find(cluster: Cluster, id: str) -> Run:
@@ -148,7 +235,10 @@ def _has_program(record: RunRecord, packed: Packed, out: Path) -> bool:
 
 
 def _absence_check(hosts: set[str]) -> Callable[[set[str]], set[str]]:
-    """Of the silent hosts, picks those that the job does not have. Its own may answer again."""
+    """Of the silent hosts, picks those that the job does not have. Its own may answer again.
+
+    A host that Slurm has taken out of the job leaves `hosts`.
+    """
     inquire_at = 0.0
 
     def gone(silent: set[str]) -> set[str]:
@@ -168,6 +258,15 @@ def _follows(leader: Leader, status: RunStatus, out: Path) -> bool:
     if chain is None or status.record.published < step:
         return chain in (None, status.record.chain)
     return _result(leader, status, step).previous == chain
+
+
+def _has_only_redone_results(leader: Leader, status: RunStatus, out: Path) -> bool:
+    """Whether a run with two histories may go on, as the takeover that made them would have.
+
+    It has recovered from the other history's last attempt, so it has that one's saved steps.
+    """
+    ended = {each.generation for each in status.record.plan.past}
+    return ended.issuperset(status.record.rivals) and _follows(leader, status, out)
 
 
 def _shares(leader: Leader, status: RunStatus, out: Path, seen: Seen) -> bool:

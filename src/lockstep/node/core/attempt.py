@@ -242,7 +242,7 @@ class Attempt:
         return Progress(self.record.id, self.record.generation, stored, analysed, receipts)
 
     def relies_on(self, member: Member) -> bool:
-        return self.relied_on.get(member, -1) > self.record.published
+        return self.vouching.owes(member) or self.relied_on.get(member, -1) > self.record.published
 
     def held_back(self) -> bool:
         """Whether the simulation has finished all that the lag limit and memory allow."""

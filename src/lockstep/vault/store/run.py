@@ -110,11 +110,13 @@ class Run:
 
     @property
     def is_in_place(self) -> bool:
-        """Whether it is a keeper. For a queued run, that counts only once the program is here."""
+        """Whether it is a keeper. Unless workers have the program, that takes a copy of it."""
         kept = self.kept
         if kept is None or not self.is_keeper:
             return False
-        return kept.phase is not Phase.QUEUED or self.bundles.exists(kept.spec.bundle)
+        if kept.phase.active or kept.phase is Phase.UPLOADING:
+            return True
+        return self.bundles.known(kept.spec.bundle) or self.bundles.exists(kept.spec.bundle)
 
     @property
     def lacks_program(self) -> bool:
