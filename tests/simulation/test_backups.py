@@ -251,18 +251,26 @@ def test_a_resume_holds_although_the_nodes_have_the_run_as_paused_later(shown):
     story.reach(25)
 
 
-def test_a_resume_is_not_repeated_on_a_run_that_was_changed_since_the_backup():
+@pytest.mark.parametrize("shown", [Phase.CANCELLED, Phase.QUEUED])
+def test_a_plain_resume_goes_on_with_the_program_that_came_after_the_backup(shown):
     story = Story(nodes=2, steps=999).reach(3)
     story.owners[RUN].holds = 1
     order(story, client.Pause(RUN), Phase.PAUSED)
-    backup = dict(story.ledger.keys)
-    order(story, client.Resume(RUN, structs.replace(story.record.spec, steps=500)), Phase.RUNNING)
-    order(story.reach(12), client.Cancel(RUN), Phase.CANCELLED)
+    story.wait(1)
+    backup, replies = dict(story.ledger.keys), []
+    spec = structs.replace(story.record.spec, steps=500, nodes_min=2 + (shown is Phase.QUEUED))
+    order(story, client.Resume(RUN, spec), Phase.QUEUED if spec.nodes_min > 2 else Phase.RUNNING)
+    if shown is Phase.CANCELLED:
+        order(story.reach(12), client.Cancel(RUN), shown)
     story.wait(1)
     restored_before_its_nodes(story, backup)
-    story.spawn(story.request(client.Resume(RUN)))
-    story.wait(20)
-    assert status_of(story).record.phase is Phase.CANCELLED
+
+    def resume():
+        replies.append((yield from story.request(client.Resume(RUN))))
+
+    story.spawn(resume())
+    story.reach(25)
+    assert story.record.spec == spec and isinstance(replies[0], client.RunStatus)
 
 
 def test_a_resume_from_before_the_backup_is_not_repeated():

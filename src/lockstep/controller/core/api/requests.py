@@ -98,8 +98,8 @@ class ClientApi:
             self._update(link, watcher, self._status(run, now))
         elif user.name != run.record.user and not user.admin:
             self._reply(link, Refused(f"run {request.run} belongs to {run.record.user}"))
-        elif isinstance(request, Delete) and not run.record.mark.deleted and self._may_be_old(run):
-            self._reply(link, NotNow(_not_yet(run), leads=True))  # It may be running by now.
+        elif _needs_latest(request, run.record) and self._may_be_old(run):
+            self._reply(link, NotNow(_not_yet(run), leads=True))
         elif isinstance(request, client.Prepare | client.Submit) and not self._can_keep(
             run.record, now
         ):
@@ -263,6 +263,12 @@ class ClientApi:
             )
             self._survey = (now, status)
         return self._survey[1]
+
+
+def _needs_latest(request: client.Request, record: RunRecord) -> bool:
+    """By now the run may be running, or have another program than a backup would go on with."""
+    resumes = isinstance(request, client.Resume) and not request.first
+    return (resumes or isinstance(request, Delete)) and record.phase is not Phase.DELETED
 
 
 def _not_yet(run: Coordinator) -> str:
