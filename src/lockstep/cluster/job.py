@@ -256,7 +256,8 @@ class Job:
         # The run saves a few more steps, on any of them, and may do so before all have started.
         hold(holders.union(cluster.hosts))
         try:
-            launch.start_step(cluster, step, self.say, takeover.reining_in(id, packed, self.out))
+            with takeover.reining_in(state / ACCESS_FILE, id, packed, self.out):
+                launch.start_step(cluster, step, self.say)
             try:
                 started = set(cluster.hosts).difference(step.failed)
                 seen = earlier.seen() if earlier and holders - hosts.searched else None

@@ -56,8 +56,6 @@ _STRAGGLER_S = 60.0
 _NOT_JOINED = "its node has not joined"
 
 Warn = Callable[[str], None]
-Meanwhile = Callable[[Leader, ClusterStatus], None]
-"""Is called now and then while the leader answers, and some hosts have yet to join."""
 
 log = logging.getLogger(__name__)
 
@@ -120,12 +118,7 @@ def start_slurm(
         return start_step(cluster, step, warn)
 
 
-def start_step(
-    cluster: ClusterFile,
-    step: Step,
-    warn: Warn = log.warning,
-    meanwhile: Meanwhile = lambda leader, status: None,
-) -> ClusterStatus:
+def start_step(cluster: ClusterFile, step: Step, warn: Warn = log.warning) -> ClusterStatus:
     """Goes on without a few hosts, if they fail meanwhile or keep all the others waiting."""
     state = step.state
     if (state / launch_record.FILE).exists():
@@ -151,7 +144,7 @@ def start_step(
         step.failed |= failed
         names.difference_update(failed)
 
-    status = _await_nodes(state, names, check, meanwhile)
+    status = _await_nodes(state, names, check)
     if step.failed:
         warn(f"The cluster starts without {remote.listed(step.failed)}.")
     return status
@@ -256,12 +249,7 @@ def _await_hosts(launch: Launch, state: Path) -> ClusterStatus:
     return _await_nodes(state, nodes, check)
 
 
-def _await_nodes(
-    state: Path,
-    names: set[str],
-    check: Callable[[set[str]], None],
-    meanwhile: Meanwhile = lambda leader, status: None,
-) -> ClusterStatus:
+def _await_nodes(state: Path, names: set[str], check: Callable[[set[str]], None]) -> ClusterStatus:
     """If `check` takes a name out of `names`, the others get their time anew."""
     leader = Leader(access.find(state / ACCESS_FILE), patience_s=2)
     authority = Authority(state / "authority")
@@ -276,7 +264,6 @@ def _await_nodes(
             missing = names - {node.member.name for node in status.nodes if node.state != "silent"}
             if not missing:
                 return forget_others(leader, status, names)
-            meanwhile(leader, status)
             problem = remote.listed(dict.fromkeys(sorted(missing), _NOT_JOINED))
         except Unreachable as error:
             problem = str(error)

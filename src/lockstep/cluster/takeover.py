@@ -7,13 +7,14 @@ a run that has ended, and can never give the current one a second history.
 
 import itertools
 import logging
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from lockstep.client import folder, snapshots
+from lockstep.client import access, folder, snapshots
 from lockstep.client.access import Access
 from lockstep.client.collect import Incomplete
 from lockstep.client.feed import Feed
@@ -23,12 +24,11 @@ from lockstep.client.output import Output
 from lockstep.client.packing import Packed
 from lockstep.client.remote import Cluster, Run
 from lockstep.cluster import admin, escort, remote
-from lockstep.cluster.launch import Meanwhile
 from lockstep.cluster.origins import Checkpoints
 from lockstep.cluster.starts import Seen
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.net.vault_client import Unavailable, VaultClient
-from lockstep.protocol.client import Cancel, ClusterStatus, Pause, RunStatus
+from lockstep.protocol.client import Cancel, Inspect, Pause, RunStatus
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import Member, Phase, RunRecord
 from lockstep.protocol.result import Result
@@ -36,6 +36,7 @@ from lockstep.words import few
 
 _OUT_OF_DATE = "the copies are out of date"
 _PROBES_AT_ONCE = 32
+_REIN_EVERY_S = 0.1
 
 log = logging.getLogger(__name__)
 
@@ -56,19 +57,28 @@ def unfinished_run(out: Path, packed: Packed) -> str:
     return before.run
 
 
-def reining_in(id: str, packed: Packed, out: Path) -> Meanwhile:
-    """The run recovers once its holders are up, and must not run free while a host is late."""
+@contextmanager
+def reining_in(access_file: Path, id: str, packed: Packed, out: Path) -> Iterator[None]:
+    """For the start. The run recovers once its holders are up, and others may be minutes late."""
+    over = threading.Event()
 
-    def rein_in(leader: Leader, status: ClusterStatus) -> None:
-        for record in (each.record for each in status.runs):
-            if record.id != id or record.phase is not Phase.RUNNING:
-                continue
-            if not _has_program(record, packed, out):
-                leader.ask(Cancel(id))
-            elif record.stop_after is None:
-                leader.ask(Pause(id))
+    def attend() -> None:
+        while not over.wait(_REIN_EVERY_S):
+            with suppress(LockstepError, OSError):
+                leader = Leader(access.find(access_file), patience_s=1)
+                if (record := leader.ask(Inspect(id)).record).phase is not Phase.RUNNING:
+                    continue
+                if not _has_program(record, packed, out):
+                    leader.ask(Cancel(id))
+                elif record.stop_after is None:
+                    leader.ask(Pause(id))
 
-    return rein_in
+    (thread := threading.Thread(target=attend, daemon=True)).start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
 
 
 def bring_to_rest(

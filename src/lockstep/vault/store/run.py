@@ -68,6 +68,7 @@ class Run:
         self._counting = threads.lock()
         self.lack: Lack | None = None  # For `Disk.lacking`.
         self.sought_in_vain = b""  # The last bundle that no other node gave it.
+        self.denied_by_all = b""  # The same, if all of them answered.
 
         lock = threads.rlock()  # For the four values below.
         self.changed = threads.condition(lock)  # A record is on disk, or the fence has moved.
@@ -116,7 +117,9 @@ class Run:
             return False
         if kept.phase.active or kept.phase is Phase.UPLOADING:
             return True
-        return self.bundles.known(kept.spec.bundle) or self.bundles.exists(kept.spec.bundle)
+        digest = kept.spec.bundle
+        is_lost = kept.phase.stopped and self.denied_by_all == digest  # So nothing is on its way.
+        return is_lost or self.bundles.known(digest) or self.bundles.exists(digest)
 
     @property
     def lacks_program(self) -> bool:

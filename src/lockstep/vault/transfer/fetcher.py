@@ -89,7 +89,7 @@ class Fetcher:
                         run.space.refuse(run.id, Urgency.OLDEST)
                 if run.bundles.has(digest):
                     return None
-        run.sought_in_vain = digest
+        run.sought_in_vain, run.denied_by_all = digest, b"" if failed else digest
         return failed
 
     def _bundle_sources(self, record: RunRecord) -> Iterator[tuple[Member, bool]]:
