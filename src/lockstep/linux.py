@@ -10,6 +10,7 @@ import signal
 import socket
 import struct
 import sys
+import termios
 import time
 import weakref
 
@@ -144,6 +145,12 @@ def _schedule(policy: int, reset_on_fork: bool, slice_ns: int) -> None:
 def least_round_trip_s(connection: socket.socket) -> float:
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCPI_MIN_RTT.stop)
     return int.from_bytes(info[_TCPI_MIN_RTT], sys.byteorder) / 1e6
+
+
+def unconfirmed_bytes(connection: socket.socket) -> int:
+    """Those that were written, and that the other machine has yet to acknowledge."""
+    queued = fcntl.ioctl(connection.fileno(), termios.TIOCOUTQ, bytes(4))
+    return int.from_bytes(queued, sys.byteorder)
 
 
 def cpu_time_s(pid: int) -> float:

@@ -136,6 +136,24 @@ def test_a_node_with_a_piece_s_only_copy_can_be_drained_while_a_pair_is_silent(u
     story.finish()
 
 
+def test_a_node_that_is_drained_after_a_power_cut_is_not_waited_for():
+    story = Story(nodes=5, steps=999).reach(4)
+    story.owners[RUN].holds = 1
+    late, leaving = story.holders(0)[0], story.holders(4)[0]
+    for host in story.hosts:
+        story.begin(faults.lose_power, 50 if host is late else 2, host)
+    story.begin(faults.kill_controllers, 2)
+    story.wait(15)
+    story.spawn(story.request(client.Cancel(RUN)))
+    ask(story, leaving)
+    story.run_until(lambda: status_of(story, leaving).state == "drained", limit_s=90)
+    leaving.stop()
+    story.add_node("newcomer", 2)
+    story.wait(50)
+    story.spawn(story.request(client.Resume(RUN)))
+    story.reach(20)
+
+
 def test_a_running_run_that_has_lost_results_lets_its_nodes_go():
     story = Story(nodes=6, costs_s=(0.1, 0.1), steps=100_000).reach(100)
     first = [key for key in storage.stored(story.record) if key.step < 20]

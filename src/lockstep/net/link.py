@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from typing import Generic, TypeVar
 
+from lockstep import linux
 from lockstep.net import tls
 from lockstep.net.frames import HEADER, Codec, ProtocolError, frame
 
@@ -50,6 +51,15 @@ class Link(asyncio.Protocol, Generic[T]):
     def backlog(self) -> int:
         """How many frames and blocks wait for the other side to read."""
         return len(self._outbox)
+
+    @property
+    def is_sending(self) -> bool:
+        """Whether to close it now would drop something that the other machine lacks."""
+        if self._outbox or self._transport is None:
+            return bool(self._outbox)
+        connection = self._transport.get_extra_info("socket")
+        unsent = self._transport.get_write_buffer_size()
+        return bool(unsent or (connection and linux.unconfirmed_bytes(connection)))
 
     @property
     def worn(self) -> bool:

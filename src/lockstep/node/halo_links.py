@@ -132,6 +132,8 @@ class HaloLinks:
             if nbytes := sender.send(order.peer.name, _LOOK_S, _BYTES_BETWEEN_LOOKS):
                 stream.count_written(nbytes)
                 used_at = time.monotonic()
+            elif linux.unconfirmed_bytes(connection):  # A closed socket loses them in silence.
+                used_at = time.monotonic()
             if _has_ended(connection):
                 raise ConnectionResetError("the other side closed the link")
             if sender.backlogs > _BACKLOGS_MAX:

@@ -65,7 +65,8 @@ class Peers:
     def close_idle(self, now: float) -> None:
         """Neighbours change as partitions move. No step needs these, so the node is not told."""
         for peer, link in list(self._links.items()):
-            if now - self._used_at[peer] > _IDLE_S and not self.node.relies_on(peer):
+            is_old = now - self._used_at[peer] > _IDLE_S
+            if is_old and not link.is_sending and not self.node.relies_on(peer):
                 link.on_close = functools.partial(self._forget, peer)
                 link.close()
 

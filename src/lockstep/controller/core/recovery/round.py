@@ -1,7 +1,7 @@
 """One recovery's wait for the nodes' inventories: whom it waits for, and why."""
 
 import dataclasses
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
 
 from msgspec import structs
 
@@ -76,6 +76,14 @@ class InventoryRound:
         is_latest = self._searched_for[1] is Freshness.CONFIRMED
         return self._held is not None and self._held.was_never_saved(key, is_latest)
 
+    def still_awaited(self, record: RunRecord, leaving: Set[str]) -> frozenset[str]:
+        """Those whom a later search would wait for, since no record keeps what they have said."""
+        answers = self._held.answers if self._held else {}
+        held = self._sort(record, {n: each for n, each in answers.items() if n not in leaving})
+        fresh = freshness.of(record, self._term)
+        awaited = freshness.may_know_more(record, held, fresh, self._roster.draining)
+        return frozenset(awaited).intersection(leaving)
+
     def conclude(self, record: RunRecord, asked: Iterable[str], now: float) -> Found | str:
         """Where the run goes on, or else why it cannot yet."""
         roster, patient = self._roster, now < self._began_at + INVENTORY_WAIT_S
@@ -121,13 +129,17 @@ class InventoryRound:
             return structs.replace(record, phase=Phase.FINISHED, error="")
         return structs.replace(record, phase=Phase.FAILED, error=error)
 
+    def _sort(self, record: RunRecord, heard: Mapping[str, Inventory]) -> Inventories:
+        roster = self._roster
+        members = {name: roster.up[name].member for name in heard}
+        blank = {name for name in heard if record.id not in roster.up[name].hello.marks}
+        return Inventories(record, heard, members, roster.given_up, blank)
+
     def _judge(
         self, record: RunRecord, heard: Mapping[str, Inventory], fresh: Freshness
     ) -> Found | Missing | Wait:
         roster, stale = self._roster, fresh is Freshness.STALE
-        members = {name: roster.up[name].member for name in heard}
-        blank = {name for name in heard if record.id not in roster.up[name].hello.marks}
-        held = self._held = Inventories(record, heard, members, roster.given_up, blank)
+        held = self._held = self._sort(record, heard)
         awaited = freshness.may_know_more(record, held, fresh, roster.draining)
         if awaited := awaited or (self._may_have_served(record, held) if stale else []):
             why = f"{few(awaited)} may know a later state of the run"

@@ -188,6 +188,8 @@ class Repairer:
             return self._planner.amend(record, heirs=(*record.plan.heirs, *sorted(heirs)))
         for source, copies in orders.items():
             self._roster.tell(source, Duplicate(self._epoch, record.id, record.generation, copies))
+        if {*inquiry.awaited} - self._roster.draining:  # One that is drained will not return.
+            freed -= inquiry.still_awaited(record, leaving)
         self._copying, self._freed = set(orders), freed
         return record
 

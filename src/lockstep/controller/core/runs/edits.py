@@ -22,6 +22,7 @@ from lockstep.protocol.record import (
 _STEPS_MAX = 1 << 47  # A vault takes no copy of a step much beyond that.
 _IDENTITY_CHARS_MAX = 16_384
 _STOPS_MAX = 32
+_IN_DOUBT = 1 << 32  # In the number of an order: the record that took it may have been a backup.
 _HOLDS_MAX = 4  # A client that is killed leaves its hold behind.
 
 
@@ -113,12 +114,13 @@ def with_stop_noted(old: RunRecord, record: RunRecord, term: Term) -> RunRecord:
     """Gives an order to stop, which `record` is the first to obey, a number of its own."""
     if record.orders == old.orders or record.revision != old.revision or not _stop_of(record):
         return record
-    return _with_stop(record, zlib.crc32(f"{term.holder} {record.revision}".encode()))
+    number = zlib.crc32(f"{term.holder} {record.revision}".encode())
+    return _with_stop(record, number | _IN_DOUBT * (old.confirmed_in != term.epoch))
 
 
 def with_order_noted(record: RunRecord, term: Term) -> RunRecord:
     """For a record that may be a backup: there, even an order that changes nothing counts."""
-    number = zlib.crc32(f"{term.holder} after {record.orders}".encode())
+    number = zlib.crc32(f"{term.holder} after {record.orders}".encode()) | _IN_DOUBT
     return record if number in record.stops else _with_stop(record, number)
 
 
@@ -132,11 +134,13 @@ def with_last_stop(ours: RunRecord, theirs: RunRecord) -> RunRecord:
 
 
 def _last_order(ours: RunRecord, theirs: RunRecord) -> client.Request | None:
+    may_be_older = len(theirs.stops) == _STOPS_MAX and not {*ours.stops} & {*theirs.stops}
+    if may_be_older and not ours.stops[-1] & _IN_DOUBT:  # So it is from before the backup.
+        return None
     if ours.phase in (Phase.FINISHED, Phase.FAILED):
         return client.Pause(ours.id)
     if stop := _stop_of(ours):
         return stop
-    may_be_older = len(theirs.stops) == _STOPS_MAX and not {*ours.stops} & {*theirs.stops}
     # To resume a run that has failed can give up results, which takes a user who has seen why.
     is_held = theirs.phase in (Phase.PAUSED, Phase.CANCELLED) and not theirs.error
     is_open = ours.phase.active or ours.phase is Phase.QUEUED
