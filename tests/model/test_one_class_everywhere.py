@@ -90,16 +90,16 @@ def test_so_it_is_after_a_resume_with_other_code(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "name",
+    "line",
     [
-        "Phase",
+        "Phase = type(HEAT)",
         pytest.param(
-            "_Phase", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy")
+            "", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy")
         ),
     ],
 )
-def test_so_it_is_in_a_script_and_in_the_module_that_made_it(tmp_path, name):
-    (tmp_path / "kinds.py").write_text(f"{UNNAMED}{name} = type(HEAT)")
+def test_so_it_is_in_a_script_and_in_the_module_that_made_it(tmp_path, line):
+    (tmp_path / "kinds.py").write_text(UNNAMED + line)
     submit(tmp_path, "script", f"from kinds import *\n{MAKE}", "node")
     assert in_two_workers(tmp_path, "node", "node") == [[True] * 7] * 2
 
@@ -128,6 +128,13 @@ def test_a_saved_function_of_a_script_gets_its_new_code(tmp_path, second):
     submit(tmp_path, "script", text + "RATE = 1", "old")
     submit(tmp_path, second, text + "RATE = 100", "new")
     assert in_two_workers(tmp_path, "old", "new") == [[True, 100, 200]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the script's may lack a decorator")
+def test_so_does_one_of_a_file_that_goes_on_as_a_script(tmp_path):
+    text = NAMED.replace("VALUES", "[Phase.HEAT, force, twice]") + "RATE = 1"
+    submit(tmp_path, "file", text, "old"), submit(tmp_path, "script", text, "new")
+    assert in_two_workers(tmp_path, "old", "new") == [[True, 1, 2]]
 
 
 @pytest.mark.parametrize("second", ["script", "file"])

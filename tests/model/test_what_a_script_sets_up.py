@@ -83,11 +83,13 @@ def write_lab(folder):
         (folder / f"lab/{name}.py").write_text(text)
 
 
-def test_the_nodes_import_a_module_that_adds_to_a_dict_of_classes_and_no_other(tmp_path):
+@pytest.mark.parametrize("first", [[], ["lj"]])
+def test_the_nodes_import_a_module_that_adds_to_a_dict_of_classes_and_no_other(tmp_path, first):
     write_lab(tmp_path)
+    (tmp_path / "lab/params.py").write_text(f"KINDS = dict.fromkeys({first}, int)")
     (tmp_path / "lab/window.py").write_text("import lab.morse; open('opened', 'w')")
     meanings = set()
-    for imports, kinds in ("lab", ["lj"]), ("lab.window", ["lj", "morse"]):
+    for imports, kinds in ("lab", first), ("lab.window", [*first, "morse"]):
         python(tmp_path, "-c", f"import {imports}; from lab import kinds as params{SUBMIT}")
         assert on_a_node(tmp_path / "node")["all"] == kinds
         meanings.add(json.loads((tmp_path / "node/manifest.json").read_text())["meaning"])

@@ -155,7 +155,8 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
     inputs = {name: path for name, path in loading.script_inputs.items() if path.is_file()}
     cloudpickle.register_pickle_by_value(sys.modules["__main__"])  # It may have another name.
     pickler = _Sender(program, inputs, {})
-    if homes := module_values.homes_of(pickler.copied, pickler.named, pickler.codes):
+    files = pickler.imports.files
+    if homes := module_values.homes_of(pickler.copied, files, pickler.named, pickler.codes):
         pickler = _Sender(program, inputs, homes)
     module_values.require_subclasses(pickler.copied, pickler.named, pickler.codes)
     settings = module_values.settings_for(pickler.content, pickler.named, pickler.codes)
@@ -168,7 +169,9 @@ def pack_program(program: Program, output: IO[bytes]) -> None:
     content, fixed, read = pickler.content, loading.script_fixed, needs.read
     try:
         first = _first_digest(program, inputs)
-        meaning = fingerprint(program, _Pickler(io.BytesIO(), inputs))
+        extras = script_copies.enum_attributes(pickler.copied.values())
+        whole = (program, extras) if extras else program
+        meaning = fingerprint(whole, _Pickler(io.BytesIO(), inputs))
     except RecursionError:
         first = meaning = content
     parts = [meaning, library_settings.changed(), *sorted(needs.plugins)]
@@ -217,8 +220,7 @@ class _Pickler(pickling.Pickler):
         self.named: dict[str, None] = {}  # Modules, in the order in which a node imports them.
         self.held: set[str] = set()  # The functions that go by their names.
         self.codes: list[tuple[CodeType, str]] = []  # What goes in by value, and its package.
-        self._input_names = {path.resolve(): name for name, path in inputs.items()}
-        self._input_names |= {path: name for name, path in inputs.items()}
+        self._input_names = {path: name for name, path in inputs.items()}
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, Path) and value in self._input_names:

@@ -34,6 +34,7 @@ class Found(module_digests.Digests):
     failed: set[str] = field(default_factory=set)  # Modules.
     rounds: list[tuple[list[str], Holders]] = field(default_factory=list)  # As they were imported.
     read: variables.Reads = field(default_factory=dict)
+    classes: dict[tuple[str, str], bytes] = field(default_factory=dict)
     plugins: list[str] = field(default_factory=list)  # Other modules that add to a dict of classes.
 
 
@@ -46,6 +47,7 @@ class Importer:
     settings: Mapping[str, Any]  # Of libraries.
     # Otherwise in a copy of what travels, as on a node, where no relative path reaches the user's.
     in_place: bool = False
+    classes: Collection[tuple[str, str]] = ()  # Variables whose classes are to be compared.
 
     def run(self, seed: int) -> Found:
         with tempfile.TemporaryDirectory() as name:
@@ -151,12 +153,12 @@ def _add(found: Found, importer: Importer, names: list[str], answer: Path) -> di
         with contextlib.suppress(Exception, SystemExit):  # Its import is tried again below.
             library_settings.begin(importer.settings)
         failed = set[str]()
-        registries = module_digests.registries_in(*found.rounds[0]) if found.rounds else []
+        dicts = module_digests.dicts_in(*found.rounds[0]) if found.rounds else []
         for name in names:
-            sizes = [*map(len, registries)]
+            sizes = [(each, len(each)) for each in dicts]
             if not _imports(name):
                 failed.add(name)
-            elif sizes != [*map(len, registries)]:
+            elif any(len(each) != was and module_digests.is_registry(each) for each, was in sizes):
                 found.plugins.append(name)
     found.failed |= failed.intersection(importer.needed)
     found.read = read | found.read
@@ -166,6 +168,7 @@ def _add(found: Found, importer: Importer, names: list[str], answer: Path) -> di
     found.digests |= {at: each for at, each in new.digests.items() if at not in new.empty}
     found.containers |= new.containers - new.empty
     found.names |= new.names
+    found.classes = module_digests.of_classes(importer.classes)
     answer.write_bytes(pickle.dumps(found))
     return {at: new.digests[at] for at in new.empty}
 

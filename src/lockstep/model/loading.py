@@ -63,29 +63,21 @@ def input_file(
     found = _input_file(os.fspath(path), may_change)
     if with_imports:
         imports, folder = Imports(), origin.folder if under_way else Path.cwd()
-        imports.add_file((source := found.resolve()).name, source)
+        imports.add_file(found.name, found)
         for module in imports.files.values():
-            if module != source:
+            if module != found:
                 inside = module.is_relative_to(folder)
                 _input_file(str(module.relative_to(folder) if inside else module), may_change)
     if under_way and not (origin.has_travelled or origin.repeats_script):
-        return _by_its_name(origin.folder, os.fspath(path), found)
+        place = place_of_input(origin.folder, os.fspath(path), found)
+        return found if place.name == found.name else place  # Nodes know only a link's own name.
     return found
-
-
-def _by_its_name(folder: Path, name: str, found: Path) -> Path:
-    """Nodes know only a link's own name."""
-    place = place_of_input(folder, name, found)
-    return found if place.name == found.name else place
 
 
 def _input_file(name: str, may_change: bool) -> Path:
     if under_way:
         if name not in origin.inputs:
-            found, place = find(origin.folder, name), origin.folder / expanded(name)
-            if origin.repeats_script and place.is_symlink():  # In a copy, it leads to the script's.
-                found = place.parent / place.readlink()
-            origin.inputs[name] = _as_submitted(name, found)
+            origin.inputs[name] = _as_submitted(name, find(origin.folder, name))
         if not may_change:
             origin.fixed.add(origin.inputs[name])
         return origin.inputs[name]
@@ -94,7 +86,7 @@ def _input_file(name: str, may_change: bool) -> Path:
             f"input_file({name!r}) is called too late for the file to travel: "
             "call it at the top of the program, and keep the path that it returns"
         )
-    found = _by_its_name(Path.cwd(), name, find(Path.cwd(), name))
+    found = find(Path.cwd(), name)
     if (earlier := script_inputs.get(name, found)) != found:
         script_inputs[str(earlier)] = earlier  # An earlier program may still refer to it.
     script_inputs[name] = found

@@ -19,7 +19,7 @@ from typing import Any
 import numpy as np
 
 from lockstep.model import pickling
-from lockstep.model.fingerprint import Known, Walk
+from lockstep.model.fingerprint import Known, Walk, fingerprint
 from lockstep.model.imports import APP_PACKAGES, Imports
 
 Place = tuple[str, ...]
@@ -59,7 +59,7 @@ def of(modules: Collection[str], assigned: Collection[Place], holders: Holders) 
                         result.containers.update([place] if may_change(part) else ())
                         if isinstance(value, dict | list | set) and not value:
                             result.empty.add(place)
-                        elif _is_registry(part):
+                        elif is_registry(part):
                             members[place] = {(*place, f"__{key!r}") for key in part}
     result.registries = {at for at, each in members.items() if each <= found.keys()}
     for at in assigned:
@@ -72,13 +72,24 @@ def of(modules: Collection[str], assigned: Collection[Place], holders: Holders) 
     return result
 
 
-def registries_in(modules: Collection[str], holders: Holders) -> list[Any]:
+def of_classes(places: Iterable[tuple[str, str]]) -> dict[tuple[str, str], bytes]:
+    """Of all that a copy of each would carry."""
+    found = {}
+    for module, name in places:
+        with contextlib.suppress(Exception):  # The module lacks it, or has failed.
+            kind = vars(sys.modules[module])[name]
+            found[module, name] = fingerprint(kind, pickling.Pickler(io.BytesIO()))
+    return found
+
+
+def dicts_in(modules: Collection[str], holders: Holders) -> list[Any]:
     namer = _Namer(holders)
     values = (each for name in modules for each in _values(sys.modules[name], (name,)))
-    return [part for each in values for _, part in namer.with_members(*each) if _is_registry(part)]
+    parts = (part for each in values for _, part in namer.with_members(*each))
+    return [part for part in parts if isinstance(part, dict)]
 
 
-def _is_registry(value: Any) -> bool:
+def is_registry(value: Any) -> bool:
     return isinstance(value, dict) and bool(value) and all(map(inspect.isclass, value.values()))
 
 

@@ -115,23 +115,34 @@ def settings_for(
 
 
 def homes_of(
-    copied: Collection[int], named: Collection[str], codes: Collection[tuple[CodeType, str]]
+    copied: Collection[int],
+    files: Mapping[str, Path],
+    named: Collection[str],
+    codes: Collection[tuple[CodeType, str]],
 ) -> Homes:
-    """A node makes these classes as it imports a module, so a copy would be a second class."""
-    return {
-        id(kind): (module, name)
+    """A node makes these very classes as it imports a module, so a copy would be a second one."""
+    held = {
+        (module.__name__, name): kind
         for module, name, kind in _classes_in(_reached(named, codes))
-        if id(kind) in copied and kind.__module__ not in SCRIPT and not name.startswith("_")
+        if id(kind) in copied and kind.__module__ not in SCRIPT
     }
+    if not held:
+        return {}
+    modules = [*dict.fromkeys(module for module, _ in held)]
+    fresh = Importer(files, modules, modules, [], {}, classes=[*held]).run(0).classes
+    same = fresh.items() & module_digests.of_classes(held).items()
+    return {id(held[at]): (sys.modules[at[0]], at[1]) for at, _ in sorted(same)}
 
 
 def require_subclasses(
     copied: Mapping[int, type], named: Collection[str], codes: Collection[tuple[CodeType, str]]
 ) -> None:
     reached = _reached(named, codes)
-    if any("__subclasses__" in code.co_names for code in reached.codes):
-        own = (kind for at, _, kind in _classes_in(reached) if kind.__module__ == at.__name__)
-        script_copies.require_subclasses([*copied.values(), *own], copied)
+    own = (kind for at, _, kind in _classes_in(reached) if kind.__module__ == at.__name__)
+    classes = [*copied.values(), *own]
+    for code in reached.codes:
+        if bases := script_copies.asked_for_subclasses(classes, code):
+            script_copies.require_subclasses(bases, copied)
 
 
 def _classes_in(reached: Imports) -> Iterator[tuple[ModuleType, str, type]]:

@@ -16,12 +16,10 @@ from pathlib import Path
 from types import FunctionType
 from typing import Any
 
-import cloudpickle
-
 from lockstep.errors import LockstepError
 from lockstep.model import class_copies, script_copies
 from lockstep.model.imports import Imports
-from lockstep.model.pickling import SCRIPT
+from lockstep.model.pickling import SCRIPT, NamingPickler
 from lockstep.model.program import Program
 
 MODULE_NAME = "lockstep_program"
@@ -113,7 +111,7 @@ def reduce(value: object) -> tuple[Any, ...] | None:
     """For a pickler of blocks. None unless the script has defined something of the value's name."""
     if type(value) is FunctionType and value.__module__ in SCRIPT:
         own = _functions_of_script.get(place := value.__code__.co_qualname)
-        if own and own.__code__ == value.__code__:  # A task's argument is a copy.
+        if own and (own is value or _outline(own) == _outline(value)):  # An argument is a copy.
             return _script_class, (_FUNCTION + place, _whole(own))
     if not (
         isinstance(value, type) and value.__module__ in SCRIPT and value.__name__ in _of_script
@@ -121,12 +119,22 @@ def reduce(value: object) -> tuple[Any, ...] | None:
         return None
     if _of_script[value.__name__] is value:
         return _script_class, (value.__name__, _whole(value))
-    return pickle.loads, (cloudpickle.dumps(value),)  # So that it is never taken for that one.
+    return pickle.loads, (_dumps(value),)  # So that it is never taken for that one.
 
 
 @functools.cache
 def _whole(defined: object) -> bytes:
-    return bytes(cloudpickle.dumps(defined))
+    return _dumps(defined)
+
+
+def _dumps(value: object) -> bytes:
+    NamingPickler(stream := io.BytesIO()).dump(value)
+    return stream.getvalue()
+
+
+def _outline(function: FunctionType) -> tuple[Any, ...]:
+    given = function.__defaults__, function.__kwdefaults__, vars(function)
+    return function.__code__, _dumps(given)
 
 
 def _script_class(name: str, whole: bytes) -> Any:

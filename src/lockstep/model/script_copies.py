@@ -1,11 +1,16 @@
 """Mends what cloudpickle's copies of a script's classes and functions would lose or repeat."""
 
+import copy
+import dis
 import enum
+import functools
 import gc
 import itertools
 import pickle
+import weakref
+from collections import defaultdict
 from collections.abc import Collection, Iterable
-from types import CellType, FunctionType, resolve_bases
+from types import CellType, CodeType, FunctionType, resolve_bases
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -14,7 +19,7 @@ from lockstep.errors import ProgramError
 from lockstep.model.pickling import SCRIPT
 from lockstep.words import few
 
-_HOOK = "__init_subclass__"
+_CONTAINERS = (list, dict, set, defaultdict)
 
 
 def mended(value: object, reduced: tuple[Any, ...], cells: dict[int, CellType]) -> tuple[Any, ...]:
@@ -34,6 +39,12 @@ def mended(value: object, reduced: tuple[Any, ...], cells: dict[int, CellType]) 
     return reduced
 
 
+def enum_attributes(classes: Iterable[type]) -> list[dict[str, Any]]:
+    """What `mended` adds to the members of these classes."""
+    enums: Iterable[Any] = (each for each in classes if isinstance(each, enum.EnumType))
+    return [*filter(None, (_set_by_user(m) for each in enums for m in each.__members__.values()))]
+
+
 def _set_by_user(member: enum.Enum) -> dict[str, Any]:
     return {key: each for key, each in vars(member).items() if not key[0] == "_" == key[-1]}
 
@@ -46,8 +57,18 @@ def _fill_enum(kind: Any, whole: tuple[Any, dict[str, dict[str, Any]]]) -> None:
         vars(kind[key]).update(each)
 
 
+def asked_for_subclasses(classes: list[type], code: CodeType) -> list[type]:
+    """Those on which the code may call `__subclasses__`: the one it names, or is a method of."""
+    if "__subclasses__" not in code.co_names:
+        return []
+    pairs = itertools.pairwise(dis.get_instructions(code))
+    names = {one.argval for one, two in pairs if two.argval == "__subclasses__"}
+    names.update(code.co_qualname.split("."))
+    return [each for each in classes if names & {up.__name__ for up in each.__mro__}] or classes
+
+
 def require_subclasses(bases: Iterable[type], copied: Collection[int]) -> None:
-    """For a program that asks for `__subclasses__`. `copied` has the ids of those that travel."""
+    """`copied` has the ids of the classes that travel."""
     gc.collect()  # A notebook's earlier versions of a class may linger.
     found: Iterable[type] = itertools.chain.from_iterable(map(type.__subclasses__, bases))
     left = {each.__name__ for each in found if each.__module__ in SCRIPT and id(each) not in copied}
@@ -59,21 +80,32 @@ def require_subclasses(bases: Iterable[type], copied: Collection[int]) -> None:
 
 
 class Unpickler(pickle.Unpickler):
-    """Runs no copy of an `__init_subclass__`, since the pickle holds what that has done."""
+    """A script's metaclass or `__init_subclass__` runs again as a class is rebuilt.
+
+    What it does to a module is needed. What it does to the script's values they hold already.
+    """
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
-        return _begin_class if found is cloudpickle._make_skeleton_class else found
+        is_class = found is cloudpickle._make_skeleton_class
+        return functools.partial(_begin_class, weakref.proxy(self)) if is_class else found
 
 
-def _begin_class(metaclass: type, name: str, bases: tuple[type, ...], *rest: Any) -> Any:
+def _begin_class(reader: Unpickler, metaclass: type, name: str, bases: Any, *rest: Any) -> Any:
     above = (each for base in resolve_bases(bases) for each in base.__mro__)  # As of `Base[int]`.
-    own = (each for each in above if each.__module__ in SCRIPT)
-    hooks = {each: vars(each)[_HOOK] for each in own if _HOOK in vars(each)}
-    for each in hooks:
-        type.__delattr__(each, _HOOK)
-    try:
-        return cloudpickle._make_skeleton_class(metaclass, name, bases, *rest)
-    finally:
-        for each, hook in hooks.items():
-            type.__setattr__(each, _HOOK, hook)
+    hooked = [metaclass, *(each for each in above if "__init_subclass__" in vars(each))]
+    made: list[Any] = [*reader.memo.copy().values()] if any(map(_is_of_script, hooked)) else []
+    containers = [(each, copy.copy(each)) for each in made if type(each) in _CONTAINERS]
+    classes = [(each, dict(vars(each))) for each in made if _is_of_script(each)]
+    kind = cloudpickle._make_skeleton_class(metaclass, name, bases, *rest)
+    for each, before in containers:
+        each.clear()
+        each.extend(before) if type(each) is list else each.update(before)
+    for each, before in classes:
+        for key in [key for key, old in before.items() if vars(each).get(key, old) is not old]:
+            setattr(each, key, before[key])
+    return kind
+
+
+def _is_of_script(value: object) -> bool:
+    return isinstance(value, type) and value.__module__ in SCRIPT
