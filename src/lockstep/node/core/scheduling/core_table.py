@@ -33,6 +33,8 @@ LONG_GUEST_S = 0.25
 _GUEST_TASKS_MAX = 2
 """Another run may have it for as long as so many of its owner's tasks take, if that is more."""
 
+_CHARGED_MAX_S = 30.0  # Beside longer tasks, the runs take turns.
+
 
 class Terms(NamedTuple):
     """On which workers take one program's short tasks. With lending, rows count for both."""
@@ -69,6 +71,7 @@ class CoreTable:
         self._shifts: Counter[ReadyQueue] = Counter()
         self._typical_s = 0.0  # The mean of recent tasks.
         self._left_at: dict[str, float] = {}  # By run: when it last gave a row back.
+        self._even_at: dict[str, float] = {}  # By run: when its share will have paid for its tasks.
         # For runs with wide tasks: the analysis's core-seconds before the latest one, and since.
         self._analysis_s: dict[str, list[float]] = {}
 
@@ -178,6 +181,11 @@ class CoreTable:
             held_s = max(0.0, held_s + item.idle_before_s - item.lane.board.idle_s([index]))
         if item.lane.side is Side.ANALYSIS and (spent := self._analysis_s.get(item.lane.tenant[0])):
             spent[1] += held_s
+        if len(self.granted) > len(self.rows):
+            since = max(row.started_at, now - _CHARGED_MAX_S)
+            paid_s = (now - since) * len(row.rows) * len(self.granted) / len(self.rows)
+            even_at = max(self._even_at.get(run, since), since) + paid_s
+            self._even_at[run] = min(even_at, now + _CHARGED_MAX_S)
         if not self._suspended.pop((run, index), None):
             self._vacate(row, item)
         row.rows = (index,)
@@ -191,6 +199,7 @@ class CoreTable:
             del self.running[run, side]
         self._analysis_s.pop(run, None)
         self._left_at.pop(run, None)
+        self._even_at.pop(run, None)
         return True
 
     def validate(self) -> None:
@@ -269,10 +278,31 @@ class CoreTable:
 
     def _unbarred(self, lanes: Sequence[ReadyQueue], now: float) -> Sequence[ReadyQueue]:
         def is_barred(lane: ReadyQueue) -> bool:
+            if lane.waiting and self._owed_time(lane, lanes, now) >= len(self.free):
+                return True
             borrows = lane.waiting > 0 and self._has_its_share(lane.tenant[0])
             return borrows and self._kept_from(lane.head(), lanes, now) >= len(self.free)
 
         return lanes if len(self.granted) < 2 else [each for each in lanes if not is_barred(each)]
+
+    def _owed_time(self, lane: ReadyQueue, lanes: Sequence[ReadyQueue], now: float) -> int:
+        """Where runs outnumber cores: how many of much shorter tasks go before one that is ahead.
+
+        A task each would leave them nearly no time. They keep their place between two tasks.
+        """
+
+        def is_ahead(run: str) -> bool:
+            return now < self._even_at.get(run, now)
+
+        def is_at_work(other: ReadyQueue) -> bool:
+            away_s = now - self._left_at.get(other.tenant[0], -math.inf)
+            return (other.open and other.waiting > 0) or away_s < LONG_GUEST_S
+
+        if len(self.granted) <= len(self.rows) or not is_ahead(lane.tenant[0]):
+            return 0
+        runs = {o.tenant[0] for o in lanes if is_at_work(o) and _would_stall(lane.head(), o)}
+        own = self._even_at[lane.tenant[0]]
+        return sum(not self.held_by(run) and self._even_at.get(run, now) < own for run in runs)
 
     def _kept_from(self, guest: Item, lanes: Sequence[ReadyQueue], now: float) -> int:
         """The idle rows that runs of much shorter tasks are about to want back.
