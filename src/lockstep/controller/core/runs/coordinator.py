@@ -106,6 +106,10 @@ class Coordinator:
         return recovering and self._generation.inquiry.lacks_only_a_machine
 
     @property
+    def awaits_machines(self) -> bool:
+        return bool(self._generation.inquiry.awaited)
+
+    @property
     def incomplete(self) -> str:
         """Why readers may have seen results that the record does not call published, if so."""
         record = self.record

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.membership.known_nodes import KnownNodes
 from lockstep.controller.core.membership.nodes import Membership
+from lockstep.controller.core.repair import shortage
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.controller.core.sharing import queue, rota
 from lockstep.protocol.deletions import Serial
@@ -145,7 +146,13 @@ class RunRegistry:
         willing = {name: node for name, node in usable.items() if name not in roster.draining}
         too_large = self._too_large_for_now()
         entrants = [
-            queue.Candidate(run.record, run.accounts, run.crew, run.planner.costs.measured_bytes)
+            queue.Candidate(
+                run.record,
+                run.accounts,
+                run.crew,
+                run.planner.costs.measured_bytes,
+                run.awaits_machines or bool(shortage.lost_program(run.record, roster)),
+            )
             for run_id, run in runs.items()
             if run_id not in too_large
         ]

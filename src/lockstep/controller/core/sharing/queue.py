@@ -30,6 +30,7 @@ _GROW_ABOVE, _SHRINK_BELOW = 0.25, 0.1  # Of a node.
 _HEALED_S = 30.0
 """For so long after a node heals, it keeps its seats and its runs give up no other node."""
 
+_PATIENCE_S = 30.0  # For so long, a run that is blocked keeps its cores.
 _SHUNNED_S = 600.0  # For so long after a node was slow, no run leaves another node for its cores.
 
 
@@ -60,6 +61,7 @@ class Candidate:
     accounts: Accounts
     crew: Sequence[str]
     step_bytes: int | None = 0  # Of its snapshot and carried state, once this leader has seen one.
+    is_blocked: bool = False  # It waits for silent machines, or for a program that is lost.
 
 
 class Queue:
@@ -72,10 +74,16 @@ class Queue:
         self._seats: dict[str, dict[str, float]] = {}  # By run and node: until when it is kept.
         self._had: dict[str, dict[str, float]] = {}  # The same: when it was last in the crew.
         self._shunned: dict[str, float] = {}  # By node: until when.
+        self._waiting_since: dict[str, float] = {}
+        self._dormant: set[str] = set()  # They keep their nodes, where others have their cores.
 
     def divide(self, cores: int, runs: Sequence[str], turn: int) -> list[int]:
         """A node's cores, among the runs that work on it."""
-        return fair_share.apportion(cores, [self._claims.get(run, 1.0) for run in runs], turn)
+        claims = {run: self._claims.get(run, 1.0) for run in runs if run not in self._dormant}
+        counts = dict(
+            zip(claims, fair_share.apportion(cores, [*claims.values()], turn), strict=True)
+        )
+        return [counts.get(run, 0) for run in runs]
 
     def allocate(
         self, entrants: Sequence[Candidate], nodes: Mapping[str, NodeState], now: float
@@ -85,6 +93,7 @@ class Queue:
         if not nodes:
             return {}
         room = _Room(nodes)
+        self._find_dormant(entrants, now)
         self._appetites = {each.record.id: self._measure(each, room, now) for each in entrants}
         wants = {each.record.id: self._want(each, room) for each in entrants}
         admitted = self._admit([each.record for each in entrants], wants, room)
@@ -107,10 +116,12 @@ class Queue:
             if nbytes is None and each.record.saved >= 0:  # Only the last leader knew.
                 needed = each.record.spec.nodes_max or room.nodes
             sizes[run] = max(sizes[run], min(needed, len(held[run])))
+            if run in self._dormant:  # It may go on at any moment, and then needs their memory.
+                sizes[run] = max(sizes[run], min(len(each.crew), room.nodes))
         for record in (each for each in admitted if healed[each.id]):
             crew = len(held[record.id])
             sizes[record.id] = max(sizes[record.id], min(crew, record.spec.nodes_max or crew))
-        self._spend_idle_nodes(admitted, sizes, room)
+        self._spend_idle_nodes([r for r in admitted if r.id not in self._dormant], sizes, room)
         claims = {run: fair[run] / size for run, size in sizes.items()}
         self._claims = {run: claim or self._claims.get(run, 1.0) for run, claim in claims.items()}
         measured = {each.record.id: _measured_memory(each) for each in entrants}
@@ -129,6 +140,17 @@ class Queue:
         self._shunned = {name: until for name, until in self._shunned.items() if now < until}
         self._shunned |= dict.fromkeys(packing.slow_nodes(nodes), now + _SHUNNED_S)
         return packing.seat(parties, nodes, self._shunned.keys())
+
+    def _find_dormant(self, entrants: Sequence[Candidate], now: float) -> None:
+        """Such a wait may last until an operator comes. It ends only with the recovery."""
+        before = self._waiting_since
+        self._waiting_since = {
+            each.record.id: before.get(each.record.id, now)
+            for each in entrants
+            if each.record.phase is Phase.RECOVERING
+            and (each.is_blocked or each.record.id in before)
+        }
+        self._dormant = {run for run, at in self._waiting_since.items() if now - at >= _PATIENCE_S}
 
     def _welcome_back(
         self,
@@ -174,6 +196,8 @@ class Queue:
     def _want(self, entrant: Candidate, room: "_Room") -> float:
         """A run in its last step wants nothing, so that its heirs have loaded when it ends."""
         record = entrant.record
+        if record.id in self._dormant:
+            return 0.0
         if record.phase is Phase.RUNNING and record.saved >= max(record.last_step - 1, 0):
             return 0.0
         return min(self._appetites[record.id].cores, room.cores_max(record))
@@ -215,7 +239,7 @@ class Queue:
             limit = min(max(reach, record.spec.nodes_min), room.ceiling(record))
             limits[record.user][record.id] = limit
         users = sorted((sum(sizes[run] for run in runs), user) for user, runs in limits.items())
-        idle = room.nodes - sum(sizes.values())
+        idle = room.nodes - sum(sizes[record.id] for record in admitted)
         while idle > 0 and users:
             count, user = heapq.heappop(users)
             if growing := [run for run, limit in limits[user].items() if sizes[run] < limit]:
