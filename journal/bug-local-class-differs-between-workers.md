@@ -7,4 +7,5 @@
   It costs each load one pass over all classes. Stored blocks keep their format.
 - **Tried in vain.** Naming every such class dropped what the script had set on it, as a model tester of the fix showed.
 - **Open.** A class that is made after the load is still each worker's own. A script's copy still differs from a module's class that no variable of the module holds, or that has changed since the import.
-- **Test.** The first four in `tests/model/test_one_class_everywhere.py`.
+  So does one that 0.6.0 or earlier has saved: such a block does not say whether a task made the class, or which of several it is.
+- **Test.** The first five in `tests/model/test_one_class_everywhere.py`.

@@ -120,11 +120,13 @@ def test_so_does_what_is_set_on_a_function_or_in_a_context(tmp_path):
         "SCALE, UNSET = contextvars.ContextVar('scale', default=1), contextvars.ContextVar('')\n"
         "energy, other = (functools.singledispatch(lambda x: 1) for _ in range(2))\n"
         "def force(): force.calls += 1\n"
+        "class Model: energy, other = map(functools.singledispatchmethod, (id, id))\n"
         "force.k, force.calls = 1, 0\nother.register(int, lambda x: 2)"
     )
     change = "params.energy.register(int, abs); params.force.k = 5; params.SCALE.set(5)\n"
+    change += "params.Model.energy.register(int, max)\n"
     said = refusal(tmp_path, change + "params.force(), params.other(1)", params)
-    assert said.replace("params.", "").startswith("SCALE, energy, force.k changed")
+    assert said.replace("params.", "").startswith("Model.energy, SCALE, energy, force.k ch")
 
 
 def test_so_does_all_of_one_that_a_modules_function_sets_for_the_script(tmp_path):

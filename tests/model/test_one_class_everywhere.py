@@ -89,6 +89,14 @@ def test_so_it_is_after_a_resume_with_other_code(tmp_path):
     assert in_two_workers(tmp_path, "old", "new") == [[True] * 7]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task may have made the saved one")
+def test_so_it_is_if_an_earlier_release_has_saved_it(tmp_path):
+    submit(tmp_path, "file", UNNAMED + MAKE, "node")
+    as_before = WORKER.replace("program = ", "server.program_classes.settle = id\nprogram = ")
+    python(tmp_path, "-P", "-c", as_before, "node")
+    assert json.loads(python(tmp_path, "-P", "-c", WORKER, "node")) == [[True] * 7]
+
+
 @pytest.mark.parametrize(
     "line",
     [

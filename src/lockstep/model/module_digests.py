@@ -108,6 +108,8 @@ def _values(owner: Any, at: Place) -> Iterator[tuple[Place, Any]]:
                 yield (*place, "__value"), value.get(None)
             elif type(value) is FunctionType and hasattr(value, "dispatch"):  # `singledispatch`.
                 yield (*place, "__registry"), dict(vars(value).get("registry", ()))
+            elif type(value) is functools.singledispatchmethod:
+                yield (*place, "__registry"), dict(value.dispatcher.registry)
         if not isinstance(value, type):
             yield from _of_function(value, place)
         elif (value.__module__, *value.__qualname__.split(".")) == place:
