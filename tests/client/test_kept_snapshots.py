@@ -3,11 +3,15 @@
 import shutil
 from collections import Counter
 from contextlib import suppress
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
 import lockstep
+from lockstep.client import kept
+from lockstep.client.checkpoint import Checkpoint
+from lockstep.cluster.origins import Checkpoints
 from lockstep.net.vault_client import VaultClient
 from lockstep.protocol import homes
 from lockstep.protocol.record import Kind
@@ -143,3 +147,28 @@ def test_a_lost_snapshot_is_reported_and_withholds_no_result(program, tmp_path):
     assert [problem.startswith(lost) for problem in verdict.problems] == [True]
     with pytest.raises(lockstep.LockstepError, match=lost):
         lockstep.read_snapshot(out, 2)
+
+
+def test_status_reads_an_inline_folder_and_names_a_lost_snapshot(program, cli, tmp_path):
+    cli("run", program(2, 1), "--inline", "--out", out := tmp_path / "out")
+    assert cli("status", out).strip() == "inline is finished: 2/2 published"
+    (out / "snapshots/step-000000.lost").write_text("a kept snapshot is gone\n")
+    assert cli("status", out).strip().endswith("published; a kept snapshot is gone")
+
+
+def test_a_checkpoint_is_written_and_fails_while_silent_homes_have_a_kept_snapshot(
+    program, tmp_path, monkeypatch
+):
+    out, saved = tmp_path / "out", tmp_path / "saved"
+    with running(tmp_path / "state", 2):
+        run = lockstep.connect().submit(program(3, 4))
+        run.wait()
+        with monkeypatch.context() as patch:
+            patch.setattr(kept, "VaultClient", Mock(side_effect=TimeoutError))
+            patch.setattr(kept, "PATIENCE_S", 0)
+            with pytest.raises(lockstep.LockstepError, match=r"is written, but .* step 0 .* may"):
+                run.checkpoint(saved, out)
+            Checkpoint.find(saved).check()
+            assert Checkpoints(out, print).write(run).is_dir()  # A batch job goes on.
+        assert run.checkpoint(saved, out).is_dir()
+    check(out, [0])

@@ -11,6 +11,7 @@ def test_a_step_that_waits_for_a_second_machine_does_not_hold_up_a_checkpoint(
 ):
     """A recovery has adopted step 8, which no resume on one machine can publish."""
     record = SimpleNamespace(phase=Phase.PAUSED, published=7, saved=7, reach=8, degraded=True)
+    record.first_result = 0
     run = Run(Mock(), "lone")
     run.fetch, run._until, run._halt = Mock(), Mock(), Mock(return_value=record)
     run.resume = Mock(side_effect=[None])  # A second machine may have come, so it tries once.

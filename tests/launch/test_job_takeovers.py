@@ -4,18 +4,20 @@ import contextlib
 import shutil
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
 from lockstep import LockstepError, connect
 from lockstep.client import folder
-from lockstep.cluster import starts
+from lockstep.cluster import starts, takeover
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.node.cpus import usable_cpus
+from lockstep.protocol.record import Phase
 from tests.launch.batch import Batch
 from tests.launch.rig import processes_in
 from tests.launch.test_batch_job import kill, pytestmark, site
-from tests.launch.test_job_copies import write_chain
+from tests.launch.test_job_copies import run_chain, write_chain
 from tests.waiting import eventually
 
 __all__ = ["pytestmark", "site"]
@@ -121,3 +123,22 @@ def test_hosts_that_are_silent_for_a_while_are_not_taken_to_lack_what_they_have(
     with job(site, *words, start=(sys.executable, "-c", CUT_OFF)) as process:
         eventually(lambda: folder.read_provenance(batch.out).run != first or process.poll(), 240)
     assert batch.checkpointed() and snapshot.exists() and batch.lines()[: len(before)] == before
+
+
+@pytest.mark.parametrize(("checkpointed", "goes_on"), [(-1, False), (3, False), (4, True)])
+def test_lost_results_send_a_job_back_only_if_that_makes_them_again(
+    tmp_path, checkpointed, goes_on
+):
+    (tmp_path / folder.RESULTS).write_text("".join(f'{{"step":{n}}}\n' for n in (0, 1, 2, 5, 6)))
+    (tmp_path / folder.GAPS).write_text('[{"first": 3, "last": 4, "reason": "they are gone"}]')
+    record = SimpleNamespace(published=6, phase=Phase.PAUSED)
+    checkpoints = SimpleNamespace(out=tmp_path, last_step=checkpointed)
+    assert takeover._is_past_mending(record, checkpoints) is goes_on
+
+
+def test_a_folder_that_has_lost_a_kept_snapshot_is_no_success(site):
+    batch = Batch(site)
+    assert run_chain(batch, steps=3).returncode == 0
+    (batch.out / "snapshots/step-000000.lost").write_text("a kept snapshot is gone")
+    again = run_chain(batch, steps=3)
+    assert again.returncode == 1 and "but a kept snapshot is gone" in again.stderr

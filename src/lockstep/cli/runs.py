@@ -17,11 +17,12 @@ from lockstep.cli.options import (
     trace_option,
 )
 from lockstep.cli.readout import loading
-from lockstep.client import rewind
+from lockstep.client import rewind, snapshots
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import require_finished
 from lockstep.client.folder import (
     CLUSTER,
+    INLINE_RUN,
     Provenance,
     last_step,
     read_access,
@@ -100,6 +101,8 @@ def status(run: str | None, cluster: Path | None, as_json: bool) -> None:
     """
     if run is not None:
         provenance, out = provenance_of(run), Path(run)
+        if provenance and provenance.run == INLINE_RUN:
+            return _show_at_rest(out, provenance, as_json, "unfinished")  # It may still be running.
         if provenance and provenance.local:
             if daemon.holder(out / CLUSTER) is None:
                 return _show_at_rest(out, provenance, as_json)
@@ -214,10 +217,11 @@ def checkpoint(
         click.echo(f"Wrote step {step} to {path}")
 
 
-def _show_at_rest(out: Path, provenance: Provenance, as_json: bool) -> None:
+def _show_at_rest(out: Path, provenance: Provenance, as_json: bool, short: str = "stopped") -> None:
     """For a `lockstep run` or a Slurm job that has ended, and taken its cluster with it."""
     last, steps = last_step(out), provenance.steps
-    phase, lack = Phase.FINISHED if last + 1 == steps else "stopped", what_it_lacks(out)
+    phase, lack = Phase.FINISHED if last + 1 == steps else short, what_it_lacks(out)
+    lack = lack or next(iter(snapshots.losses(out).values()), "")
     if as_json:
         fields = {"id": provenance.run, "phase": phase, "steps": steps, "published": last}
         print_json(fields | ({"reason": lack} if lack else {}))

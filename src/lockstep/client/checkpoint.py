@@ -26,7 +26,7 @@ import xxhash
 from msgspec import Struct, structs
 
 from lockstep import durable
-from lockstep.client import stores
+from lockstep.client import gaps, snapshots, stores
 from lockstep.client.feed import TICK_S, Feed
 from lockstep.client.leader import PATIENCE_S, Leader
 from lockstep.client.packing import Packed
@@ -54,6 +54,12 @@ _LOCAL_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
 
 class _Gone(LockstepError):
     """No node has a part of the step."""
+
+
+class LeftBehind(LockstepError):
+    """The checkpoint is whole, but silent nodes may have what its output folder lacks."""
+
+    path: Path
 
 
 class Head(Struct, frozen=True, kw_only=True):
@@ -168,6 +174,18 @@ def write_running(leader: Leader, run: str, folder: Path, ready: Ready) -> Check
         finally:
             with suppress(LockstepError):
                 leader.call(Hold(run, holding=False, by=name))
+
+
+def require_nothing_left(written: Checkpoint, out: Path, first: int) -> Path:
+    """People delete a run once its checkpoint has succeeded. `first` is its first result."""
+    if reason := next(filter(gaps.may_return, snapshots.all_losses(out, first)), ""):
+        error = LeftBehind(
+            f"{written.path} is written, but {out} is not complete: {reason}. "
+            "Keep the run, and fetch again when the nodes are back"
+        )
+        error.path = written.path
+        raise error
+    return written.path
 
 
 def _write_held(

@@ -42,6 +42,8 @@ DATA_TURN = f"{HIDDEN}/data-turn"  # The data has the same, unless a copy of thi
 FORKED = f"{HIDDEN}/forked"  # Says that another history of the run has turned up.
 ACCESS_PATH = f"{HIDDEN}/access-path"  # Not a link, through which a copy could take the key.
 
+INLINE_RUN = "inline"  # The id of every run without a cluster.
+
 _READ_BYTES = 1 << 16
 
 FILE_NAME = re.compile(r"(frames|files)/\w[\w .-]*")

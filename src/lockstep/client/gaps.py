@@ -12,6 +12,7 @@ from lockstep.protocol.record import Kind, Member
 from lockstep.words import few, span
 
 _STEPS_AT_ONCE = 4096
+_MAY_BE_ON = "is on no node that is up, but may be on"
 
 
 @dataclass(frozen=True)
@@ -33,8 +34,13 @@ class Missing(LockstepError):
 
 def absence(what: str, silent: list[str]) -> str:
     if silent:
-        return f"{what} is on no node that is up, but may be on {few(silent)}"
+        return f"{what} {_MAY_BE_ON} {few(silent)}"
     return f"{what} is gone: no node has a good copy"
+
+
+def may_return(reason: str) -> bool:
+    """Whether an `absence`, as an output folder has noted it, is due to silent nodes."""
+    return _MAY_BE_ON in reason
 
 
 class Search:

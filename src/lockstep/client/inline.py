@@ -14,7 +14,7 @@ from msgspec import structs
 from lockstep.board import Job, WorkerHandle
 from lockstep.board import pack as pack_graph
 from lockstep.client import seeded, snapshots
-from lockstep.client.folder import Provenance, values_of
+from lockstep.client.folder import INLINE_RUN, Provenance, values_of
 from lockstep.client.output import Output
 from lockstep.client.packing import run_name
 from lockstep.errors import Ended, LockstepError, ProgramError
@@ -34,7 +34,6 @@ from lockstep.worker.values import Heap
 
 Pieces = dict[int, dict[str, Blob]]
 
-_RUN = "inline"
 _turns: dict[int, threading.RLock] = {}  # By process, since a fork may copy one that is held.
 
 
@@ -68,7 +67,7 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
     with Output(out) as output:
         if output.last:
             raise LockstepError(f"{out} holds results already: choose another output folder")
-        if output.provenance and output.provenance.run != _RUN:
+        if output.provenance and output.provenance.run != INLINE_RUN:
             raise LockstepError(
                 f"{out} belongs to run {output.provenance.run}, which may have saved steps to "
                 "go on from: choose another output folder, or leave out --out"
@@ -78,7 +77,7 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
         identity = {str(name): str(value) for name, value in program.identity.items()}
         output.claim(
             Provenance(
-                run=_RUN,
+                run=INLINE_RUN,
                 name=run_name(path),
                 partitions=program.partitions,
                 steps=program.steps,

@@ -283,6 +283,7 @@ class Run:
 
         The cluster may be gone afterwards, so the results up to that step are fetched first:
         into `out`, or else into `path`/results. Without `pause`, the run goes on meanwhile.
+        If silent nodes may have something that those lack, it writes the state and then raises.
         """
         results = Path(path) / "results" if out is None else Path(out)
 
@@ -313,10 +314,9 @@ class Run:
                 return durable.sync(results / folder.RESULTS)
 
         complete_results(-1)  # Refuses a wrong folder while the run still runs.
-        if not pause and not self.status().record.phase.stopped:
-            return checkpoint.write_running(
-                self._leader, self.id, Path(path), complete_results
-            ).path
+        if not pause and not (record := self.status().record).phase.stopped:
+            written = checkpoint.write_running(self._leader, self.id, Path(path), complete_results)
+            return checkpoint.require_nothing_left(written, results, record.first_result)
         record = self._halt()
         while record.reach > record.published and record.phase is not Phase.FAILED:
             self.resume()  # A saved step is never simulated again, so it is published first.
@@ -330,7 +330,8 @@ class Run:
         if record.published < 0:
             raise LockstepError(f"run {self.id} is stopped, but has saved no step to go on from")
 
-        return checkpoint.write(self._leader, record, Path(path), complete_results).path
+        written = checkpoint.write(self._leader, record, Path(path), complete_results)
+        return checkpoint.require_nothing_left(written, results, record.first_result)
 
     def begin(self, packed: Packed, spec: RunSpec, origin: Checkpoint | None = None) -> RunStatus:
         """The steps of `Cluster.submit`, for a program that is already packed."""

@@ -1,6 +1,7 @@
 """What an operator does to a running cluster: give and revoke access, and drain nodes."""
 
 import contextlib
+import re
 import time
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
@@ -28,6 +29,8 @@ ACCESS_FILE = "access.pem"
 
 _TELL_EVERY_S = 3.0
 _SUSPEND_S, _LEADER_S = 60.0, 5.0
+_PASSING = re.compile(r"waiting for (cores:|its turn:|memory:|a place:|[^;]*has gone silent)")
+"""A run comes to rest in spite of these. A node that has just gone silent is soon left out."""
 
 
 @dataclass(frozen=True)
@@ -203,8 +206,8 @@ def _status_of(leader: Leader, node: str) -> NodeStatus | None:
 
 
 def _needs_a_machine(run: RunStatus) -> bool:
-    waits = run.reason.startswith("waiting for") or "lockstep drain" in run.reason
-    return waits or bool(run.unsettled)
+    waits = run.reason.startswith("waiting for") and not _PASSING.match(run.reason)
+    return waits or "lockstep drain" in run.reason or bool(run.unsettled)
 
 
 def _informed(state: Path) -> Authority:

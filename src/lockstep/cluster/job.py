@@ -229,8 +229,8 @@ class Job:
 
     def _whole(self, packed: Packed) -> str:
         """What the folder of a finished run has. Raises if that is less than it should."""
-        if gaps := folder.read_gaps(self.out):
-            raise LockstepError(f"the run has ended, but {gaps[0].reason}: see `lockstep verify`")
+        if lost := snapshots.all_losses(self.out):
+            raise LockstepError(f"the run has ended, but {lost[0]}: see `lockstep verify`")
         provenance, steps = folder.read_provenance(self.out), continuing.steps_of(self.out, packed)
         if provenance and provenance.first_step:  # It began at a checkpoint from elsewhere.
             return span(range(provenance.first_step, steps))

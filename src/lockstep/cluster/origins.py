@@ -34,7 +34,10 @@ class Checkpoints:
 
     def write(self, run: Run, pause: bool = True) -> Path:
         self._set_damaged_aside()
-        path = run.checkpoint(self.path, self.out, pause=pause)
+        try:
+            path = run.checkpoint(self.path, self.out, pause=pause)
+        except checkpoint.LeftBehind as error:  # The job's own fetch reports that.
+            path = error.path
         checkpoint.keep_newest(self.path, KEPT)
         return path
 

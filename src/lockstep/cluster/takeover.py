@@ -153,7 +153,7 @@ def save(
     """Brings the steps of a run at rest into the folder, and the last one into a checkpoint.
 
     The run must have the snapshots that were `seen`, which absent hosts may hold. They may also
-    have a kept snapshot that these lack, unless the user has chosen to `give_up` their copies.
+    have what these lack, unless the user has chosen to `give_up` their copies.
     """
     leader, status, out = Leader(operator), run.status(), checkpoints.out
 
@@ -170,7 +170,7 @@ def save(
     if problem := _insist(fetch, leader, hosts):  # A checkpoint would leave that gap for good.
         if (seen and not give_up) or not _is_past_mending(status.record, checkpoints):
             raise Lacking(problem)
-        checkpoints.say(f"The job goes on without a kept snapshot: {problem}.")
+        checkpoints.say(f"The job goes on, although {problem}.")
     try:
         return checkpoints.write(run)
     except LockstepError:
@@ -219,9 +219,10 @@ def _silent(leader: Leader, hosts: set[str]) -> set[str]:
 
 
 def _is_past_mending(record: RunRecord, checkpoints: Checkpoints) -> bool:
-    """Whether the folder lacks only kept snapshots that the newest checkpoint would not redo."""
-    lost = snapshots.losses(out := checkpoints.out)
-    is_whole = folder.last_step(out) == record.published and not folder.read_gaps(out)
+    """Whether the folder lacks only what the newest checkpoint would not redo."""
+    out = checkpoints.out
+    lost = [*snapshots.losses(out), *(gap.last for gap in folder.read_gaps(out))]
+    is_whole = folder.last_step(out) == record.published
     is_behind = bool(lost) and max(lost) <= checkpoints.last_step
     return is_whole and is_behind and record.phase is not Phase.FINISHED
 

@@ -2,9 +2,11 @@
 
 import socket
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 from lockstep.worker.server import NO_PRELOAD, serve
 
 agent = socket.socket(fileno=int(sys.argv[1]))
-serve(agent, Path(sys.argv[2]), sys.argv[3], preload=NO_PRELOAD not in sys.argv[4:])
+with suppress(ConnectionError):  # The agent has let go of it, as when a run stops while it loads.
+    serve(agent, Path(sys.argv[2]), sys.argv[3], preload=NO_PRELOAD not in sys.argv[4:])
