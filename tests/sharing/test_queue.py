@@ -158,3 +158,10 @@ def test_a_run_keeps_the_seat_of_a_node_that_was_cut_off_before_the_run_gave_it_
     floor.play(5)
     floor.nodes[name] = node
     assert (name in floor.play(1)["ann-1"]) == was_cut_off
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the memory it needs comes first")
+def test_a_run_keeps_to_its_nodes_max_whatever_its_size():
+    floor = Floor(4)
+    floor.submit("ann-0", load=10, nodes_max=1, snapshot_bytes=15 * GB)
+    assert len(floor.play(5).get("ann-0", ())) <= 1

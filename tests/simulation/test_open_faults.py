@@ -64,3 +64,24 @@ def test_a_run_on_two_machines_goes_on_with_a_drained_third_when_one_dies_with_t
     before = story.audit.published[RUN]
     story.clock.run_for(30)
     assert story.audit.published[RUN] > before + 4
+
+
+@open_fault(reason="orders are sorted by epoch, and a restored ledger's epochs go back")
+def test_a_drain_after_a_restore_outlasts_an_older_order_that_a_silent_node_brings_back():
+    story = Story(nodes=5, steps=1000, policy="auto").reach(3)
+    witness, others, name = story.hosts[0], story.hosts[1:], story.hosts[4].name
+    backup = dict(story.ledger.keys)
+    for host in others:
+        story.begin(faults.lose_power, 45, host)
+    for _ in range(3):
+        story.begin(faults.kill_leader, 1)
+        story.wait(10)
+    ask(story, story.hosts[4], draining=False)
+    story.wait(5)
+    story.begin(faults.lose_power, 40, witness)
+    story.begin(faults.restore_ledger, 1, backup)
+    story.wait(25)
+    ask(story, story.hosts[4])
+    story.run_until(lambda: story.leader.core.leader.roster.draining == {name})
+    story.wait(40)
+    assert story.leader.core.leader.roster.draining == {name}
