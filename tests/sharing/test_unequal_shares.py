@@ -1,7 +1,6 @@
 """Shares are cores, also where nodes differ in size."""
 
 import random
-from dataclasses import replace
 from unittest import mock
 
 import pytest
@@ -14,10 +13,10 @@ from tests.simulation.stories import RUN
 from tests.simulation.world import World
 
 
-def floor_of(sizes):
+def floor_of(sizes, memory=lambda cores: 60 * GB):
     floor = Floor(len(sizes))
     for node, cores in zip(floor.nodes.values(), sizes, strict=True):
-        node.hello = structs.replace(node.hello, cores=cores, memory_bytes=cores * 6 * GB)
+        node.hello = structs.replace(node.hello, cores=cores, memory_bytes=memory(cores))
     return floor
 
 
@@ -42,15 +41,32 @@ def test_a_run_of_few_nodes_takes_the_large_ones_if_it_can_fill_them():
     assert floor.cores_by_user() == {"ann": 24}
 
 
-@pytest.mark.parametrize(("step_bytes", "cores"), [(GB, 20), (30 * GB, 32), (None, 32)])
-def test_a_run_trades_no_node_whose_memory_it_may_need(step_bytes, cores):
-    floor = floor_of([8] * 4 + [2] * 4)
-    floor.submit("ann-0", load=100, nodes_max=4)
-    floor.play(2)
-    floor.runs["ann-0"] = replace(floor.runs["ann-0"], step_bytes=step_bytes)
-    floor.submit("bob-0", load=100, nodes_max=4)
-    floor.play(10)
-    assert floor.cores_by_user() == {"ann": cores, "bob": 40 - cores}
+@pytest.mark.parametrize(
+    ("sizes", "gigabytes"), [([8, 2, 2], {8: 60, 2: 9}), ([2, 8], {2: 60, 8: 9})]
+)
+def test_a_run_is_not_traded_onto_a_node_with_less_memory(sizes, gigabytes):
+    floor = floor_of(sizes, lambda cores: gigabytes[cores] * GB)
+    floor.submit("ann-0", load=3, partitions=1)
+    assert floor.play(10)["ann-0"] == ["n00"]
+    floor.submit("bob-0", load=100, partitions=1)
+    assert floor.play(10)["ann-0"] == ["n00"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run may need all its memory")
+def test_users_get_equal_cores_where_the_larger_nodes_have_more_memory():
+    floor = floor_of([8] * 4 + [2] * 4, lambda cores: cores * 4 * GB)
+    for run in ("ann-0", "bob-0"):
+        floor.submit(run, load=100)
+        floor.play(10)
+    assert min(floor.cores_by_user().values()) >= 20 - 8
+
+
+def test_one_large_node_keeps_no_run_of_a_sweep_waiting():
+    floor = floor_of([32] + [4] * 7)
+    for number in range(8):
+        floor.submit(f"ann-{number}", load=100, nodes_max=1)
+    assert sorted(floor.play(10).values()) == [[name] for name in floor.nodes]
+    assert not floor.queue.rationed
 
 
 def test_a_run_does_not_go_back_to_a_large_node_that_is_slow_only_under_load():

@@ -10,6 +10,7 @@ from lockstep.controller.core.membership.speeds import too_slow
 
 _WORTH_A_MOVE = 0.15  # Of a node's cores.
 _WORTH_A_TRADE = 1.5  # One run's gain, over the other's loss.
+_SAME_MEMORY = 0.99  # Like machines differ a little in what they report.
 
 
 @dataclass(frozen=True)
@@ -20,7 +21,7 @@ class PackingRequest:
     crew: Sequence[str]  # Its nodes so far.
     kept: Set[str] = frozenset()  # Those of them that it must not leave.
     moves: bool = False  # Its policy takes its work off a slow node.
-    measured_bytes: float | None = 0  # The memory that it needs in all. None if nobody knows yet.
+    trades: bool = True  # Not once it has nodes, until this leader has seen it save a step.
 
 
 def slow_nodes(nodes: Mapping[str, NodeState]) -> frozenset[str]:
@@ -77,9 +78,7 @@ class _Seating:
             return
         # A run stays where it is in its last step, after a fault, and until it has been measured.
         free = {
-            run
-            for run, party in parties.items()
-            if party.claim and not party.kept and party.measured_bytes is not None
+            run for run, party in parties.items() if party.claim and not party.kept and party.trades
         }
         on_offer = [
             name
@@ -119,8 +118,8 @@ class _Seating:
                 if (gain := relief(run, added) - _WORTH_A_TRADE * loss) > 0:
                     gains[name] = gain
         for large in sorted(gains, key=lambda name: (-gains[name], cores(name))):
-            others_fit = all(self._fits_instead(o, large, small) for o in self._tenants[large])
-            if others_fit and self._fits_instead(run, small, large):
+            other_fits = not self._tenants[large] or self._is_as_roomy(small, large)
+            if other_fits and self._is_as_roomy(large, small):
                 return small, large
         return None
 
@@ -129,14 +128,10 @@ class _Seating:
         party, claims_met = self._parties[run], (1 / self._pressure(n) for n in self._crews[run])
         return party.claim * (party.size - math.fsum(claims_met))
 
-    def _fits_instead(self, run: str, old: str, new: str) -> bool:
-        def memory(name: str) -> float:
-            return self._nodes[name].hello.memory_bytes
-
-        party, crew = self._parties[run], self._crews[run]
-        needed = max(party.memory_bytes * party.size, party.measured_bytes or 0)
-        others = sum(memory(name) / len(self._tenants[name]) for name in crew - {old})
-        return memory(new) >= min(memory(old), max(needed - others, needed / party.size))
+    def _is_as_roomy(self, new: str, old: str) -> bool:
+        """Only its snapshots are measured, so a run may need all the memory that it has had."""
+        memory = [self._nodes[name].hello.memory_bytes for name in (new, old)]
+        return memory[0] >= _SAME_MEMORY * memory[1]
 
     def _replace(self, run: str, slow: str) -> None:
         """A run's planner compares only the run's own nodes, which may all be slow."""

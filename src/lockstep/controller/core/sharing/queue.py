@@ -96,11 +96,14 @@ class Queue:
         self._find_dormant(entrants, now)
         self._appetites = {each.record.id: self._measure(each, room, now) for each in entrants}
         wants = {each.record.id: self._want(each, room) for each in entrants}
-        admitted = self._admit([each.record for each in entrants], wants, room)
+        # Only some runs can have the largest nodes, so a sum of wants counts average ones.
+        records = [each.record for each in entrants]
+        usual = {r.id: min(wants[r.id], room.ceiling(r) * room.node_cores) for r in records}
+        admitted = self._admit(records, usual, room)
         users = {record.id: record.user for record in admitted}
         fair = fair_share.fair_shares({run: wants[run] for run in users}, users, room.cores)
         for run, share in fair.items():
-            if share < wants[run] and len(fair) > 1:
+            if share < usual[run] and len(fair) > 1:
                 self.rationed[run] = (
                     f"held to its fair share of {words.count(max(round(share), 1), 'core')}"
                 )
@@ -124,7 +127,7 @@ class Queue:
         self._spend_idle_nodes([r for r in admitted if r.id not in self._dormant], sizes, room)
         claims = {run: fair[run] / size for run, size in sizes.items()}
         self._claims = {run: claim or self._claims.get(run, 1.0) for run, claim in claims.items()}
-        measured = {each.record.id: _measured_memory(each) for each in entrants}
+        unmeasured = {each.record.id for each in entrants if each.crew and each.step_bytes is None}
         parties = {
             r.id: packing.PackingRequest(
                 sizes[r.id],
@@ -133,7 +136,7 @@ class Queue:
                 held[r.id],
                 healed[r.id],
                 r.spec.policy.moves,
-                measured[r.id],
+                r.id not in unmeasured,
             )
             for r in admitted
         }
@@ -275,13 +278,6 @@ class _Room:
 
 def _memory(record: RunRecord) -> int:
     return record.spec.snapshot_bytes * SNAPSHOTS_IN_MEMORY
-
-
-def _measured_memory(entrant: Candidate) -> int | None:
-    """A run that has no nodes yet is taken at its word."""
-    if entrant.step_bytes is None and entrant.crew:
-        return None
-    return (entrant.step_bytes or 0) * SNAPSHOTS_IN_MEMORY
 
 
 def _obstacle(
