@@ -119,10 +119,15 @@ def test_an_inline_run_keeps_the_step_at_which_the_script_ends(tmp_path):
     assert lockstep.kept_steps(out) == [1] and lockstep.verify(out).steps_planned == 2
 
 
-@pytest.mark.parametrize("ending", ["{}", 'if "$(temp) < 0.99" then {}'])
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "print last file a.txt; quit 3",
+        'if "$(temp) < 0.99" then "print last file a.txt" "quit 3"',
+        "print last file a.txt; quit $(3*(temp<0.99))",
+    ],
+)
 def test_a_script_that_gives_up_publishes_its_files_and_then_fails(ending, tmp_path):
-    lines = ['"print last file a.txt"', '"quit 3"']
-    ending = ending.format(" ".join(lines) if "if" in ending else "; ".join(e[1:-1] for e in lines))
     results = []
     with pytest.raises(lockstep.ProgramError, match=r"in\.test has quit with status 3"):
         results += lockstep.run_inline(comparing.load(tmp_path, f"{LIQUID}; run 20; {ending}"))
@@ -138,3 +143,11 @@ def test_other_replicas_finish_before_a_run_fails_for_one_that_quit(tmp_path):
         lockstep.run(path, out=tmp_path / "out", **CLUSTER).wait()
     lines = (tmp_path / "out/results.jsonl").read_text().splitlines()
     assert [json.loads(each)["replica0.timestep"] for each in lines] == [10, 20, 30, 40]
+
+
+def test_a_script_that_gives_up_in_the_last_of_its_steps_fails_too(tmp_path):
+    for steps, words, published in [(2, "set steps = 3, and resume", 1), (3, "see its log", 2)]:
+        comparing.load(tmp_path, f"{LIQUID}; run 20; quit 3", steps=steps)
+        with pytest.raises(lockstep.RunFailed, match=f"status 3.*{words}"):
+            lockstep.run(tmp_path / "run.toml", out=tmp_path / "out", **CLUSTER).wait()
+        assert len((tmp_path / "out/results.jsonl").read_text().splitlines()) == published

@@ -261,6 +261,23 @@ def test_msd_is_the_same_whether_one_command_changes_the_box_or_several(parts, t
     assert one == pytest.approx(several) and one > before + 0.01
 
 
+@pytest.mark.parametrize(
+    "parts",
+    [
+        "xy final 0 yz final 0 xz final 0 remap | z delta -5 5",
+        "boundary p f p | xy final 0 yz final 0 xz final 0 x scale 1.1 remap",
+        "xy final 0.5 yz final 0 remap | xy final 0 xz final 0",
+    ],
+)
+def test_so_it_is_in_a_tilted_box(parts, tmp_path):
+    tilt = "change_box all triclinic xy final 1 yz final -1 xz final 0.5 remap"
+    (_, one), (_, several) = (
+        msd_around(f"{tilt}; change_box all {parts.replace(' |', joint)}", tmp_path)
+        for joint in ("", "; change_box all")
+    )
+    assert one == pytest.approx(several)
+
+
 def test_msd_has_only_the_stretch_that_follows_a_set(tmp_path):
     widened, plain = (
         msd_around(f"change_box all {each} z scale 1.1 remap", tmp_path)
@@ -330,7 +347,7 @@ def test_an_added_atom_counts_anew_although_it_has_the_id_of_one_that_has_gone(r
         f"{LIQUID}; change_box all z delta 0 4; region top block 0 4 0 4 5.5 6.5; "
         "group ions empty; fix e ions evaporate 6 5 top 1; "
         "fix d ions deposit 99 1 6 7 region top near 1 {}; "
-        f"restart {restart}; run 30"
+        f"restart {restart}; run 10; dump b all atom 5 t.bin; run 20"
     )
 
     def results(ids):

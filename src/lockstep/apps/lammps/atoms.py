@@ -96,6 +96,14 @@ def unpack_images(packed: NDArray[Any], bits: int) -> NDArray[Any]:
     return np.asarray((packed[:, None] >> bits * np.arange(3) & (1 << bits) - 1) - (1 << bits - 1))
 
 
+def without_tilt(positions: NDArray[Any], origin: Any, lengths: Any, tilts: Any) -> NDArray[Any]:
+    """The same fractions of the edges in an upright box. `tilts` are xy, yz and xz."""
+    (x, y, z), (xy, yz, xz) = positions.T, tilts
+    up = (z - origin[2]) / lengths[2]
+    y = y - yz * up
+    return np.column_stack([x - xy * (y - origin[1]) / lengths[1] - xz * up, y, z])
+
+
 def read_starts(lammps: Any) -> NDArray[np.float64] | None:
     """The block `starts`, from which displacements count."""
     if obstacle_to_analysis(lammps):

@@ -46,10 +46,17 @@ class Placed(NamedTuple):
         return np.asarray(self.high - self.low)
 
     @property
+    def edges(self) -> Array:
+        """A row for each."""
+        (x, y, z), (xy, yz, xz) = self.lengths, self.tilts
+        return np.array([[x, 0, 0], [xy, y, 0], [xz, yz, z]])
+
+    @property
     def unwrapped(self) -> Array:
-        (xy, yz, xz), (_, y, z) = self.tilts, self.images.T
-        leaning = np.column_stack([xy * y + xz * z, yz * z, 0 * z])
-        return np.asarray(self.positions + self.images * self.lengths + leaning)
+        return np.asarray(self.positions + _times(self.images, self.edges))
+
+    def upright(self, positions: Array) -> Array:
+        return atoms.without_tilt(positions, self.low, self.lengths, self.tilts)
 
 
 def may_cause(words: list[str]) -> bool:
@@ -80,22 +87,38 @@ def add(
 
 def _motion(keywords: list[str], before: Placed, after: Placed) -> Array:
     """Of remapped atoms: their own moves in the box, and the same stretch for their images."""
-    if before.tilts.any() or after.tilts.any():
-        return np.asarray(after.unwrapped - before.unwrapped)
     # LAMMPS wraps them first. Rounding decides the side for an atom on a face.
-    below = (before.positions < before.low) * before.periodic
-    start = before.positions + below * before.lengths
-    above = (start >= before.high) * before.periodic
-    start, images = start - above * before.lengths, before.images - below + above
+    upright = before.upright(before.positions)
+    below = (upright < before.low) * before.periodic
+    above: Array = upright + below * before.lengths >= before.high
+    crossed = above * before.periodic - below
+    start, images = before.positions - _times(crossed, before.edges), before.images + crossed
     laps = (after.images - images * _stays_periodic(keywords)) * after.periodic
-    moves = after.positions + laps * after.lengths - start
+    end = after.positions + _times(laps, after.edges)
 
-    first, last, axes = start.argmin(axis=0), start.argmax(axis=0), range(3)
-    width, widening = (each[last, axes] - each[first, axes] for each in (start, moves))
-    strain = after.lengths / before.lengths - 1
-    np.divide(widening, width, out=strain, where=width > _FLAT * before.lengths)
+    edges = _fitted(before.upright(start) / before.lengths, end, after.edges)
     images = images * _stays_periodic(keywords[: keywords.index("remap")])
-    return np.asarray(moves + strain * images * before.lengths)
+    return np.asarray(end - start + _times(images, edges - before.edges))
+
+
+def _fitted(fractions: Array, ends: Array, guess: Array) -> Array:
+    """The edges that take the fractions to the ends, by least squares. Flat atoms keep `guess`."""
+    edges, rest = guess, ends - _times(fractions, guess)
+    rest -= rest.mean(axis=0)
+    columns, mixes = (fractions - fractions.mean(axis=0)).T.copy(), np.eye(3)
+    for at, column in enumerate(columns):  # Gram and Schmidt's method.
+        if (size := np.square(column).mean()) > _FLAT**2:
+            edges = edges + np.outer(mixes[at], (column[:, None] * rest).mean(axis=0) / size)
+            for later in range(at + 1, 3):
+                share = (column * columns[later]).mean() / size
+                columns[later] -= share * column
+                mixes[later] -= share * mixes[at]
+    return edges
+
+
+def _times(rows: Array, matrix: Array) -> Array:
+    """Unlike `@`, it rounds alike on every processor."""
+    return np.asarray(sum(rows[:, at, None] * matrix[at] for at in range(3)))
 
 
 def _stays_periodic(keywords: list[str]) -> Array:

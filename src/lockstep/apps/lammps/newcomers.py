@@ -39,8 +39,9 @@ def watched(instance: Instance, features: Collection[str]) -> Iterator[Watch]:
         yield watch
         return
     watch.mark(True)
-    if "restart" in features:  # Such a file holds the atoms' groups.
-        instance.files.on_binary = lambda is_open: watch.mark(not is_open)
+    first = instance.timestep
+    if "restart" in features:  # Such a file holds the groups. One that the set-up opens is a dump.
+        instance.files.on_binary = lambda opens: watch.mark(not opens or instance.timestep <= first)
     try:
         yield watch
     finally:

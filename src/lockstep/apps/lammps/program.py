@@ -133,10 +133,10 @@ def _on_one_node(
         before = {name: step.previous(name) for name in names if name in step.names}
         has_ended = "state" in before and before["state"].value is None
         has_work = not has_ended or bool(before["backlog"].value)
-        status = before["report"].value.values.get(stepping.QUIT) if has_ended else None
         which = f" in replica {step.partition}" * (len(replicas) > 1)
-        failure = status and f"{replicas[0].script} has quit with status {status}{which}"
-        _end_unless(step.reduce(_either, (has_work, failure)))
+        quits = f"{replicas[0].script} has quit with status ", which
+        failure = _failure(before["report"].value, *quits) if has_ended else None
+        has_begun = _end_unless(step.reduce(_either, (has_work, failure)))
         if has_ended:
             last: Report = before["report"].value
             files = publish_files(step.partition, step.number, before["backlog"])
@@ -155,6 +155,9 @@ def _on_one_node(
             survey = surveys[step.partition]
             # To render again.
             blocks["sample"] = [msgspec.to_builtins(survey.sample), survey.sampled_atoms]
+        if step.number == replicas[0].steps - 1:  # No later step could report a `quit`.
+            outlook = _outlook(blocks["state"], blocks["report"], quits)
+            _fail_if_over(step.reduce(_either, outlook), step.number + 2, has_begun)
         for name, block in blocks.items():
             step.save(name, block)
 
@@ -185,6 +188,23 @@ def _on_one_node(
         },
         snapshot_bytes=sum(each.memory_bytes + each.atoms * _BYTES_PER_ATOM for each in surveys),
     )
+
+
+def _failure(report: Report, start: str, end: str) -> str | None:
+    return f"{start}{status}{end}" if (status := report.values.get(stepping.QUIT)) else None
+
+
+@lockstep.task
+def _outlook(state: Any, report: Report, words: tuple[str, str]) -> tuple[bool, str | None]:
+    return state is not None, _failure(report, *words)
+
+
+@lockstep.task
+def _fail_if_over(outlook: tuple[bool, str | None], steps: int, _: None) -> None:
+    """The last argument makes it wait for `_end_unless`, whose error says more."""
+    goes_on, failure = outlook
+    if failure and not goes_on:
+        raise ProgramError(f"{failure}. To publish the last step, set steps = {steps}, and resume")
 
 
 def _either(one: tuple[bool, Any], other: tuple[bool, Any]) -> tuple[bool, Any]:

@@ -348,7 +348,7 @@ class _Rehearsal(Interpreter):
                 return not all(re.match("print|write_", each[0]) for each in branches)
             case ["run", *rest] if "upto" in rest and "minimize" in self._survey.features:
                 return True
-        return is_doubtful and words[0] in (*_FLOW, "run", "minimize", "reset_timestep")
+        return is_doubtful and words[0] in (*_FLOW, "run", "minimize", "reset_timestep", "quit")
 
     def _is_clock_unsure(self) -> bool:
         return self._has_branched or self._has_failed or "fix halt" in self._survey.features

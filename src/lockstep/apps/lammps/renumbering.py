@@ -22,12 +22,9 @@ def places_of(lammps: Any, box: atoms.Box | None) -> tuple[NDArray[Any], NDArray
     """
     if box is None or not lammps.get_natoms() or not atoms.read(lammps, "id").all():
         return np.empty(0, "V24"), np.empty(0, np.int64)
-    # In fractions of the edges, which wrapping keeps also while the box is tilted.
-    (x, y, z), (xy, yz, xz) = (atoms.read(lammps, "x") - box.origin).T, lammps.extract_box()[2:5]
-    c = z / box.lengths[2]
-    b = (y - yz * c) / box.lengths[1]
-    a = (x - xy * b - xz * c) / box.lengths[0]
-    cells = np.rint(np.column_stack([a, b, c]) * _CELLS) % _CELLS
+    tilts = lammps.extract_box()[2:5]
+    upright = atoms.without_tilt(atoms.read(lammps, "x"), box.origin, box.lengths, tilts)
+    cells = np.rint((upright - box.origin) / box.lengths * _CELLS) % _CELLS
     return cells.astype(np.int64).view("V24").ravel(), atoms.read(lammps, "id").astype(np.int64)
 
 
