@@ -54,6 +54,7 @@ class Definitions:
         self.thermo, self.thermo_every = Thermo(line), (line, "0")
         self.lists = {"every": "1", "delay": "0"}
         self.has_restarted = False
+        self._restored: Potential | None = None
         self.restarts: dict[int, reports.Restart] = {}  # By the number of their names.
         self.restarted_at: int | None = None  # When one of them last wrote.
         self.settings: list[Definition] = []
@@ -82,6 +83,7 @@ class Definitions:
                     self.fixes[name] = self.fixes[name]._replace(is_set_up=True)
             case ["read_restart", *_]:
                 self.has_restarted, self.potential, self.boundary = True, None, "???"
+                self._restored = Potential.restored(line, self.lammps)
             case ["boundary" | "change_box", *_] if "boundary" in words:
                 faces = words[words.index("boundary") + 1 :][:3]
                 self.boundary = "".join(each[0] if each[0] == each[-1] else "?" for each in faces)
@@ -118,7 +120,7 @@ class Definitions:
             case ["group", _, "dynamic", *_]:
                 raise Unfit("md has no dynamic groups")
             case ["pair_style", *style]:
-                self.potential = Potential(line, style, self.potential)
+                self.potential = Potential(line, style, self.potential or self._restored)
             case ["read_data", file, *rest] if self.potential:
                 self.potential.read_coefficients(self.instance.files.find(file) or Path(file), rest)
             case ["pair_coeff", *rest] if self.potential:

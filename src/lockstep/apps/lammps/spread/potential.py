@@ -30,6 +30,14 @@ class Potential:
             self.modifiers = before.modifiers
             self._inherited = [*before._inherited, *(each[:2] for each in before.coefficients)]
 
+    @classmethod
+    def restored(cls, line: Line, lammps: Any) -> "Potential":
+        """From a restart file, which may have set the pairs that md would mix."""
+        made = cls(line, [lammps.extract_global("pair_style")], None)
+        kinds = map(str, range(1, lammps.extract_setting("ntypes") + 1))
+        made.coefficients = [*map(list, itertools.combinations(kinds, 2))]
+        return made
+
     def read_coefficients(self, path: Path, keywords: list[str]) -> None:
         """Those of a data file."""
         if "nocoeff" in keywords:
