@@ -185,10 +185,10 @@ def test_a_restart_file_s_cross_terms_are_not_mixed_anew(cross, tmp_path):
     style, start = "pair_style lj/cut 2.5; pair_modify shift yes", tmp_path / "in.start"
     first = (
         "lattice fcc 0.8442; region b block 0 5 0 5 0 5; create_box 2 b; create_atoms 1 box; "
-        f"mass * 1; {style}; pair_coeff * * 1 1; pair_coeff 1 2 3 1.1; write_restart saved"
+        f"mass * 1; {style}; pair_coeff * * 1 1; pair_coeff 1 2 3 1.1; write_restart a.restart"
     )
     start.write_text(first.replace("; ", "\n"))
-    (tmp_path / "saved").write_bytes(comparing.differential.unbroken(start).files["saved"])
+    (tmp_path / "saved").write_bytes(comparing.differential.unbroken(start).files["a.restart"])
     script = f"read_restart saved; {style}; pair_coeff 1 1 1 1; pair_coeff 2 2 1 1; {cross}"
     description = comparing.load(tmp_path, f"{script}; fix 1 all nve{RUN}").description
     assert ("md needs every `pair_coeff` again" in description) == (not cross)
