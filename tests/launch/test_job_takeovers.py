@@ -15,9 +15,9 @@ from lockstep.cluster.supervisor import lockstep_command
 from lockstep.node.cpus import usable_cpus
 from lockstep.protocol.record import Phase
 from tests.launch.batch import Batch
-from tests.launch.rig import processes_in
+from tests.launch.rig import lockstep, processes_in
 from tests.launch.test_batch_job import kill, pytestmark, site
-from tests.launch.test_job_copies import run_chain, write_chain
+from tests.launch.test_job_copies import run_chain, seen, write_chain
 from tests.waiting import eventually
 
 __all__ = ["pytestmark", "site"]
@@ -90,6 +90,27 @@ def test_the_run_neither_goes_far_nor_moves_unnoted_while_a_host_is_late(
         eventually(lambda: batch.checkpointed() or process.poll() is not None, 240)
     assert batch.checkpointed()[0] >= old.saved and batch.lines()[: len(before)] == before
     assert len(folder.read_provenance(batch.out).versions) == 1 + is_changed
+
+
+@pytest.mark.skipif(len(usable_cpus()) < 4, reason="needs four cores")
+def test_a_run_that_was_cancelled_for_a_change_goes_on_if_that_is_taken_back(site, monkeypatch):
+    batch, srun = Batch(site), site / "bin/srun"
+    srun.write_text(srun.read_text().replace('SLURMD_NODENAME=$host "$@" &', LATE))
+    (hold := site / "hold").touch()
+    hang = f"(number == 3 and os.path.exists({str(hold)!r}) and time.sleep(1e6) or None)"
+    with job(site, *(words := command(batch, write_chain(site, hang)))) as process:
+        eventually(lambda: (batch.lines() and 3 in seen(site)) or process.poll() is not None, 240)
+
+    write_chain(site, hang, exact_steps=1)
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3,n4")
+    (site / "n4-is-late").touch()
+    with job(site, *words):
+        eventually(lambda: (record := taken_over(site)) and record.phase is Phase.CANCELLED, 50)
+
+    hold.unlink()
+    write_chain(site, hang)
+    monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3")
+    assert "cannot go on" not in lockstep(*words).stdout and len(batch.lines()) == 12
 
 
 @pytest.mark.parametrize("hosts", ["n1,n2", "n1,n3"])

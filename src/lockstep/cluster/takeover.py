@@ -109,8 +109,8 @@ def bring_to_rest(
         for name in sorted(gone({*record.plan.member, *record.plan.away} - present - given_up)):
             admin.give_up(operator, name)
             given_up.add(name)
-        has_begun = record.phase in (Phase.RUNNING, Phase.CANCELLED)
-        is_outdated = has_begun and not _has_program(record, packed, out)
+        is_outdated = record.phase is Phase.RUNNING and not _has_program(record, packed, out)
+        is_cancelled = record.phase is Phase.CANCELLED  # For a change of program, by some job.
         # Also without a mistake in the program: an earlier takeover may have had other hosts.
         # A lost result is made again, and `save` compares it with the folder's.
         has_failed = record.phase is Phase.FAILED and (
@@ -118,7 +118,7 @@ def bring_to_rest(
         )
         is_forked = _is_forked(record)
         may_resume = is_forked not in resumed and packed.manifest.steps > record.reach
-        if (is_outdated or has_failed) and may_resume:
+        if (is_outdated or is_cancelled or has_failed) and may_resume:
             if record.rivals:
                 story = record.error.partition("\n")[0]
                 log.warning("The job keeps the history that fits its folder, as %s.", story)
