@@ -28,3 +28,16 @@ The largest cost is that more LAMMPS scripts [stay on one node](../docs/from-lam
 
 `md` loses 4 to 14%. The workers' overhead grew by 0.01 to 0.04 of the cores' time, which fits [arrays that lie apart](bug-far-overrun.md), but the corrections were not timed one by one.
 Runs on many machines were not measured again.
+
+## All corrections together
+
+0.3.0 (26d455b) and 4af7885, shortly before 0.7.0, ran in the same way, after one untimed turn.
+
+| As a multiple of LAMMPS | 0.3.0 | 0.7.0 | Loss in the median |
+|---|---|---|---|
+| SNAP | 5.21, 4.92, 5.31 | 4.88, 4.81, 5.06 | 6% |
+| MEAM | 2.67, 2.48, 2.66 | 2.46, 2.44, 2.46 | 8% |
+| Tersoff | 2.22, 2.05, 2.09 | 1.78, 1.79, 1.84 | 14% |
+| EAM | 1.01, 0.99, 0.94 | 0.86, 0.82, 0.93 | 13% |
+
+The workers' overhead grew by 0.03 to 0.05 of the cores' time. Runs on many machines were not measured again.

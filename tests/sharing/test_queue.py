@@ -165,3 +165,14 @@ def test_a_run_keeps_to_its_nodes_max_whatever_its_size():
     floor = Floor(4)
     floor.submit("ann-0", load=10, nodes_max=1, snapshot_bytes=15 * GB)
     assert len(floor.play(5).get("ann-0", ())) <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="seats go by cores alone")
+def test_runs_share_no_node_whose_memory_does_not_hold_both():
+    floor, sizes = Floor(3), {"ann-0": 18 * GB, "bob-0": 11 * GB}
+    for run, nbytes in sizes.items():
+        floor.submit(run, load=200, snapshot_bytes=nbytes)
+        crews = floor.play()
+    for name, node in floor.nodes.items():
+        needs = [6 * sizes[run] / len(crew) for run, crew in crews.items() if name in crew]
+        assert sum(needs) <= node.hello.memory_bytes
