@@ -7,7 +7,7 @@
   `lockstep.run` packs an object in the caller's thread, which has them. JAX's is set before the program loads, since it rounds the arrays that it unpickles.
 - **Tried in vain.** To load the program again under the settings forgot the tasks that its modules' factories had made, and ran another in their place, as a model tester of the fix showed.
 - **Found later,** by a model tester of the fix: an array that a module made before another turned on `jax_enable_x64` became double on the nodes. It is no longer set ahead if only the program's modules set it, unless the pickle holds a JAX array.
-- **Last fix.** The array was still double if the script turned it on after the import. The check now imports the modules in both precisions, and compares private values too. The nodes import those that match single precision first, and only then turn it on.
-  It costs a JAX program in double precision up to two more imports at its submission. It was also tried on JAX 0.10.2.
+- **Last fix.** The array was still double if the script turned it on after the import. The check now imports the modules in both precisions, and compares private values too. The nodes first import those in which all that the precision decides is single, and only then turn it on.
+  It costs a JAX program in double precision up to three more imports at its submission. It was also tried on JAX 0.10.2.
 - **Rejected.** Carrying `rcParams` or print options would make a finished run another version whenever a notebook restyles its own plots. Those belong in `warm_up`.
 - **Test.** `test_the_nodes_get_the_settings_of_libraries` and the two after it, in `tests/model/test_what_a_script_sets_up.py`.

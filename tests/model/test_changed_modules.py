@@ -158,19 +158,15 @@ def test_a_function_that_the_nodes_call_may_set_what_it_likes(tmp_path):
     assert not refusal(tmp_path, use, params).strip()
 
 
+AS_A_CACHE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a cache")
+
+
 @pytest.mark.parametrize(
     "change",
     [
         "setattr(params, 'BOND', params.Bond(2))",
-        "for pair in dict(BOND=params.Bond(2)).items(): setattr(params, *pair)",
-        "def put(**new):\n    for key in new: setattr(params, key, new[key])\n"
-        "put(BOND=params.Bond(2))",
-        pytest.param(
-            "vars(params).update(BOND=params.Bond(2))",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="such state is taken for a cache"
-            ),
-        ),
+        pytest.param("name = 'BOND'; setattr(params, name, params.Bond(2))", marks=AS_A_CACHE),
+        pytest.param("vars(params).update(BOND=params.Bond(2))", marks=AS_A_CACHE),
     ],
 )
 def test_so_does_all_of_one_that_is_replaced_in_another_way(tmp_path, change):
@@ -179,6 +175,7 @@ def test_so_does_all_of_one_that_is_replaced_in_another_way(tmp_path, change):
 
 def test_what_setattr_leaves_alone_may_still_vary(tmp_path):
     use = "from params import PID; setattr(params, 'RATE', 1); setattr(id := lambda _: 0, 'PID', 1)"
+    use += "\nfor name in {}: setattr(params, name, 1)"
     assert not refusal(tmp_path, use, "import os; RATE, PID = 1, os.getpid()").strip()
 
 

@@ -145,11 +145,11 @@ def test_so_does_one_of_a_file_that_goes_on_as_a_script(tmp_path):
     assert in_two_workers(tmp_path, "old", "new") == [[True, 1, 2]]
 
 
-@pytest.mark.parametrize("second", ["script", "file"])
-def test_so_does_a_frozen_dataclass_with_slots(tmp_path, second):
+@pytest.mark.parametrize(("second", "frozen"), [("script", True), ("file", True), ("file", False)])
+def test_so_does_a_frozen_dataclass_with_slots(tmp_path, second, frozen):
     (tmp_path / "other.py").write_text("class State: pass")
     text = (
-        "import dataclasses, lockstep, other\n@dataclasses.dataclass(frozen=True, slots=True)\n"
+        f"import dataclasses, lockstep, other\n@dataclasses.dataclass({frozen=}, slots=True)\n"
         "class State:\n    x: int\n    def rate(self): return RATE\n"
         "make, judge = lambda: State(1), lambda saved: [saved == State(1), saved.rate()]\n"
     )

@@ -110,6 +110,13 @@ def test_one_of_another_base_is_not(tmp_path, count):
     assert on_the_nodes(tmp_path, script) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task may call any method")
+def test_nor_is_one_that_only_the_script_has_looked_up(tmp_path):
+    script = "class Term:\n    def first(): return Term.__subclasses__()[0]\n"
+    script += "class Bond(Term): k = 2\nclass Angle(Term): pass\n"
+    assert on_the_nodes(tmp_path, script + "TERM = Term.first(); found = lambda: TERM.k") == 2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy of a class begins empty")
 @pytest.mark.parametrize(
     "base",

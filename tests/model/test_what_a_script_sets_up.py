@@ -96,6 +96,15 @@ def test_the_nodes_import_a_module_that_adds_to_a_dict_of_classes_and_no_other(t
     assert len(meanings) == 2 and not [*tmp_path.glob("node/**/opened")]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a private name may be a cache")
+def test_so_they_do_if_the_dict_is_private(tmp_path):
+    write_lab(tmp_path)
+    for name in "params", "morse", "kinds":
+        (tmp_path / f"lab/{name}.py").write_text(LAB[name].replace("KINDS", "_KINDS"))
+    python(tmp_path, "-c", f"import lab.morse; from lab import kinds as params{SUBMIT}")
+    assert on_a_node(tmp_path / "node")["all"] == ["lj", "morse"]
+
+
 def test_the_nodes_get_the_settings_of_libraries(tmp_path):
     model = "import lockstep\nspring = lambda k: lockstep.task(lambda: k)\nSOFT = spring(2)"
     (tmp_path / "model.py").write_text(model)
@@ -142,6 +151,17 @@ def test_a_modules_array_has_the_precision_that_it_had(tmp_path, script, module,
     )
     python(tmp_path, "-c", script + SUBMIT)
     assert on_a_node(tmp_path / "node")["x64"] == [is_double, True]
+
+
+def test_a_later_module_keeps_its_precision_beside_an_earlier_ones_value(tmp_path):
+    (tmp_path / "jax.py").write_text(JAX)
+    (tmp_path / "first.py").write_text("import jax, os\nK, PID = jax.config._on, os.getpid()")
+    (tmp_path / "params.py").write_text(
+        "import jax; from first import K\n_MIXED = [K, jax.config._on]\n"
+        "def analyse(step): step.publish('x64', _MIXED)"
+    )
+    python(tmp_path, "-c", f"import first\n{X64}import params{SUBMIT}")
+    assert on_a_node(tmp_path / "node")["x64"] == [False, True]
 
 
 def test_a_module_of_a_class_of_its_own_travels(tmp_path):

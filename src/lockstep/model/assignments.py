@@ -38,10 +38,8 @@ def of_script(
     # By name, since a notebook also keeps each earlier version of a cell.
     skipped, found = {each.co_qualname for each in travelling}, set[Place]()
     script = vars(sys.modules["__main__"])
-    codes = [each for outer in _code_of_script() for each in _staying(outer, skipped)]
-    texts = {text for code in codes for text in _texts(code.co_consts)}
-    for code in codes:
-        for owner, name in _uses(code, script, texts):
+    for code in (each for outer in _code_of_script() for each in _staying(outer, skipped)):
+        for owner, name in _uses(code, script):
             place = (*owners.get(id(owner), ()), name)
             if name and place[1:] and not any(each.startswith("_") for each in place[1:]):
                 value = inspect.getattr_static(owner, name, None)
@@ -52,7 +50,7 @@ def of_script(
                 and owner.__module__ in modules
             ):
                 found.update(at for at in _set_by(owner) if at[0] in modules)
-    on_nodes = (use for code in travelling for use in _uses(code, script, texts))
+    on_nodes = (use for code in travelling for use in _uses(code, script))
     return sorted(found - {(*owners.get(id(owner), ()), name) for owner, name in on_nodes})
 
 
@@ -110,25 +108,15 @@ def _set_by(function: FunctionType) -> Iterator[Place]:
         is_given &= not step.opname.startswith(("STORE", "POP"))
 
 
-def _texts(constants: Collection[Any]) -> Iterator[str]:
-    for each in constants:
-        yield from _texts(each) if type(each) is tuple else [each] * (type(each) is str)
-
-
-def _uses(
-    code: CodeType, script: Mapping[str, Any], texts: Collection[str]
-) -> Iterator[tuple[Any, str]]:
-    """Each value that the code reaches as `a.b.c`, and the attribute that it then sets, if any.
-
-    If `setattr` is given a computed name, that may be any of the `texts`.
-    """
+def _uses(code: CodeType, script: Mapping[str, Any]) -> Iterator[tuple[Any, str]]:
+    """Each value that the code reaches as `a.b.c`, and the attribute that it then sets, if any."""
     value, is_target = None, False
     for step in dis.get_instructions(code):
         if value is None and is_target:
             is_target = step.opname in ("PUSH_NULL", "EXTENDED_ARG", "LOAD_NAME", "LOAD_GLOBAL")
         elif is_target and step.opname not in ("LOAD_ATTR", "EXTENDED_ARG"):
-            names = _texts([step.argval]) if step.opname == "LOAD_CONST" else texts
-            yield from ((value, name) for name in names if name in getattr(value, "__dict__", ()))
+            if step.opname == "LOAD_CONST" and step.argval in getattr(value, "__dict__", ()):
+                yield value, step.argval
             is_target = False
         is_target |= step.argval == "setattr" and step.opname != "LOAD_CONST"
         if step.opname == "STORE_ATTR":

@@ -94,9 +94,9 @@ def _imported_before_jax_option(importer: Importer) -> list[str]:
     if all(ours.get(at, digest) == digest for at, digest in double.digests.items()):
         return []
     single = replace(importer, settings={}).run(0).digests
-    telling = [at for at in ours.keys() & single.keys() if single[at] != double.digests.get(at)]
-    earlier = {at[0] for at in telling if ours[at] == single[at]}
-    earlier -= {at[0] for at in telling if ours[at] == double.digests.get(at)}
+    steady = importer.run(0).digests.items() & double.digests.items()
+    telling = [at for at, digest in steady if at in ours and single.get(at, digest) != digest]
+    earlier = {at[0] for at in telling} - {at[0] for at in telling if ours[at] != single[at]}
     return [name for name in importer.needed if name in earlier]
 
 

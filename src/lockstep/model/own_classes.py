@@ -141,9 +141,25 @@ def _script_class(name: str, whole: bytes) -> Any:
     """Stored blocks name this function."""
     if name.startswith(_FUNCTION):
         return _function(name.removeprefix(_FUNCTION)) or class_copies.loads(whole)
-    if isinstance(found := _in_file(name), type):
-        return found
-    return _of_script.get(name) or class_copies.of_program.get(name) or class_copies.loads(whole)
+    if name in _of_script:
+        return _of_script[name]
+    if not isinstance(found := _in_file(name), type):
+        found = class_copies.of_program.get(name)
+    if found is None:
+        return class_copies.loads(whole)
+    has_slots = any(vars(each).get("__slots__") for each in found.__mro__)
+    if has_slots and not hasattr(found, "__setstate__"):
+        found.__setstate__ = _set_slots  # The script's copy had none, and saved a `__dict__`.
+    return found
+
+
+def _set_slots(instance: object, state: Any) -> None:
+    for part in state if isinstance(state, tuple) else [state]:
+        for name, value in (part or {}).items():
+            if inspect.ismemberdescriptor(getattr(type(instance), name, None)):
+                object.__setattr__(instance, name, value)
+            else:
+                vars(instance)[name] = value
 
 
 def _in_file(name: str) -> Any:
