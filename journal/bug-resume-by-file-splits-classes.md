@@ -7,3 +7,4 @@
 - **Found with it,** by a model developer: a frozen dataclass with slots keeps its first version alive, so its name seemed to mean two classes, and a resume kept the old one. That version no longer counts.
 - **Found later,** by a model tester of the fix: a script's copy of a class has no slots, so the file's class could not take its saved state. It now can.
 - **Test.** `test_a_run_keeps_its_classes_when_it_goes_on_in_another_way` and `test_so_does_a_frozen_dataclass_with_slots` in `tests/model/test_one_class_everywhere.py`.
+- **A regression,** found by a tester of the fix: the `__setstate__` that a class with slots is given hid that of a mixin. It now defers to one. Test: `test_a_class_with_slots_hides_no_setstate_of_a_mixin`.

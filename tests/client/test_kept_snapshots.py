@@ -172,3 +172,20 @@ def test_a_checkpoint_is_written_and_fails_while_silent_homes_have_a_kept_snapsh
             assert Checkpoints(out, print).write(run).is_dir()  # A batch job goes on.
         assert run.checkpoint(saved, out).is_dir()
     check(out, [0])
+
+
+def test_a_note_no_longer_names_homes_that_are_back_without_the_snapshot(
+    program, tmp_path, monkeypatch
+):
+    out, saved = tmp_path / "out", tmp_path / "saved"
+    with running(tmp_path / "state", 2):
+        run = lockstep.connect().submit(program(3, 4))
+        run.wait()
+        monkeypatch.setattr(kept, "PATIENCE_S", 0)
+        with monkeypatch.context() as patch:
+            patch.setattr(kept, "VaultClient", Mock(side_effect=TimeoutError))
+            with pytest.raises(lockstep.LockstepError, match="may be on"):
+                run.fetch(out)
+        monkeypatch.setattr(kept.Downloader, "_copies", lambda *_: iter(()))
+        assert run.checkpoint(saved, out).is_dir()
+    assert "is gone" in (out / "snapshots/step-000000.lost").read_text()

@@ -193,6 +193,8 @@ def test_a_restart_file_s_cross_terms_are_not_mixed_anew(cross, tmp_path):
     description = comparing.load(tmp_path, f"{script}; fix 1 all nve{RUN}").description
     assert ("md needs every `pair_coeff` again" in description) == (not cross)
     assert ("stays on one node" in description) == (not cross)
+    script = f"read_restart saved; pair_style lj/cut 2.5; pair_coeff * * 1 1; fix 1 all nve{RUN}"
+    assert "md needs `pair_modify shift` again" in comparing.load(tmp_path, script).description
 
 
 def agree(*_):

@@ -158,6 +158,18 @@ def test_so_does_a_frozen_dataclass_with_slots(tmp_path, second, frozen):
     assert in_two_workers(tmp_path, "old", "new") == [[True, 100]]
 
 
+def test_a_class_with_slots_hides_no_setstate_of_a_mixin(tmp_path):
+    text = (
+        "import lockstep\nclass Point:\n    __slots__ = ('x',)\n"
+        "class Cached:\n    def __setstate__(self, state): self.cache = 'dropped'\n"
+        "class Atom(Point, Cached):\n    def __init__(self): self.cache = 'old'\n"
+        "make, judge = lambda: (Point(), Atom()), lambda saved: saved[1].cache\n"
+    )
+    submit(tmp_path, "script", text, "old")
+    submit(tmp_path, "file", text, "new")
+    assert in_two_workers(tmp_path, "old", "new") == ["dropped"]
+
+
 SWEEP = """
 import lockstep
 class State:

@@ -93,3 +93,16 @@ def test_partitions_leave_a_node_only_when_enough_others_have_loaded_to_hold_the
         crew = ["node-0", "node-2"]  # As after a trade.
         world.run_until(lambda: "node-1" not in world.audit.records[RUN].plan.layouts[-1].nodes, 60)
     assert set(world.audit.records[RUN].plan.layouts[-1].nodes) == set(crew)
+
+
+@pytest.mark.parametrize(("gigabytes", "nodes_used"), [(1, 1), (60, 2)])
+def test_a_run_moves_to_a_freed_node_only_if_that_has_as_much_memory(gigabytes, nodes_used):
+    floor = Floor(2)
+    small = floor.nodes["n01"]
+    small.hello = structs.replace(small.hello, memory_bytes=gigabytes * GB)
+    for run in ("ann-0", "carl-0", "bob-0"):
+        floor.submit(run, load=100, partitions=1)
+        crews = floor.play(10)
+    assert crews["ann-0"] == crews["bob-0"] == ["n00"]
+    del floor.runs["carl-0"]
+    assert len({name for crew in floor.play(10).values() for name in crew}) == nodes_used

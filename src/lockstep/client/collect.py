@@ -162,8 +162,9 @@ class Collector:
     def _fill_gaps(self) -> None:
         """Gets what the nodes have now of the things that the folder went past."""
         output, first = self._output, self.status.record.first_result
-        for step in snapshots.losses(output.path):
-            if first <= step <= self.status.record.published and self._downloader.can_add_to(step):
+        for step, reason in snapshots.losses(output.path).items():
+            is_ours = first <= step <= self.status.record.published
+            if is_ours and self._downloader.has_news_of(step, reason):
                 seal = output.seal_at(step)
                 self._downloader.download(step, bytes.fromhex(seal.snapshot) if seal else None)
         holes = [hole for hole in output.holes() if hole.stop > first]

@@ -49,8 +49,8 @@ class Downloader:
             spec = self._fill(step, writer).spec
             writer.finish(step, digest, spec.name, spec.identity)
 
-    def can_add_to(self, step: int) -> bool:
-        """Whether a node now has a piece that the folder's incomplete snapshot lacks."""
+    def has_news_of(self, step: int, reason: str) -> bool:
+        """Whether a node has a piece that the folder lacks, or all that were silent now answer."""
         record, silent = self._inspect(), set[str]()
         held = snapshots.surviving_pieces(self._out, step)
         lacking = (each for each in range(record.spec.partitions) if each not in held)
@@ -62,7 +62,7 @@ class Downloader:
                 except LinkFailed:
                     silent.add(member.name)
         self._awaited |= silent
-        return found
+        return found or (gaps.may_return(reason) and not silent)
 
     def _fill(self, step: int, writer: Writer) -> RunRecord:
         timeout_s, moved_at, denials = _TIMEOUT_S, time.monotonic(), 0

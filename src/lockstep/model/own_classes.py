@@ -149,11 +149,15 @@ def _script_class(name: str, whole: bytes) -> Any:
         return class_copies.loads(whole)
     has_slots = any(vars(each).get("__slots__") for each in found.__mro__)
     if has_slots and not hasattr(found, "__setstate__"):
-        found.__setstate__ = _set_slots  # The script's copy had none, and saved a `__dict__`.
+        # The script's copy had none, and saved a `__dict__`.
+        found.__setstate__ = functools.partialmethod(_set_slots, found)
     return found
 
 
-def _set_slots(instance: object, state: Any) -> None:
+def _set_slots(instance: object, kind: Any, state: Any) -> None:
+    if of_mixin := getattr(super(kind, instance), "__setstate__", None):
+        of_mixin(state)
+        return
     for part in state if isinstance(state, tuple) else [state]:
         for name, value in (part or {}).items():
             if inspect.ismemberdescriptor(getattr(type(instance), name, None)):

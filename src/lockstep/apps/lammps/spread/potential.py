@@ -26,16 +26,18 @@ class Potential:
         self.coefficients: list[list[str]] = []
         self.modifiers: list[tuple[Line, list[str]]] = []
         self._inherited: list[list[str]] = []  # Pairs of types.
+        self._is_restored = False
         if before and before.style[0] == self.style[0]:  # LAMMPS goes on with the same object.
-            self.modifiers = before.modifiers
+            self.modifiers, self._is_restored = before.modifiers, before._is_restored
             self._inherited = [*before._inherited, *(each[:2] for each in before.coefficients)]
 
     @classmethod
     def restored(cls, line: Line, lammps: Any) -> "Potential":
-        """From a restart file, which may have set the pairs that md would mix."""
+        """From a restart file, which may have set `shift`, and the pairs that md would mix."""
         made = cls(line, [lammps.extract_global("pair_style")], None)
         kinds = map(str, range(1, lammps.extract_setting("ntypes") + 1))
         made.coefficients = [*map(list, itertools.combinations(kinds, 2))]
+        made._is_restored = True
         return made
 
     def read_coefficients(self, path: Path, keywords: list[str]) -> None:
@@ -57,6 +59,8 @@ class Potential:
         given = [each[:2] for each in self.coefficients]
         if ["*", "*"] not in given and any(each not in given for each in self._inherited):
             raise Obstacle.at(self.line, "md needs every `pair_coeff` again after this line")
+        if self._is_restored and not any("shift" in words for _, words in self.modifiers):
+            raise Obstacle.at(self.line, "md needs `pair_modify shift` again after this line")
         if reason := styles.refusal(self.style):
             raise Obstacle.at(self.line, reason)
         for line, words in self.modifiers:

@@ -133,10 +133,13 @@ class _Seating:
         memory = [self._nodes[name].hello.memory_bytes for name in (new, old)]
         return memory[0] >= _SAME_MEMORY * memory[1]
 
+    def _may_move(self, run: str, source: str, target: str) -> bool:
+        return self._fits(run, target) and self._is_as_roomy(target, source)
+
     def _replace(self, run: str, slow: str) -> None:
         """A run's planner compares only the run's own nodes, which may all be slow."""
         idle = (n for n in self._nodes if not self._tenants[n] and n not in self._slow)
-        if target := next((name for name in idle if self._fits(run, name)), None):
+        if target := next((name for name in idle if self._may_move(run, slow, name)), None):
             self._leave(run, slow)
             self._enter(run, target)
 
@@ -152,7 +155,7 @@ class _Seating:
             pressure = self._pressure(source)
             evens = pressure > 1 and pressure - self._pressure(target) > added + _WORTH_A_MOVE
             alone = not self._tenants[target] and target not in self._slow
-            if self._fits(run, target) and (evens or alone):
+            if self._may_move(run, source, target) and (evens or alone):
                 self._leave(run, source)
                 self._enter(run, target)
 
