@@ -61,6 +61,13 @@ def processes_in(folder):
     return found
 
 
+def words_of(process):
+    """Its command line, which is empty if it has ended since it was listed."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.cmdline()
+    return []
+
+
 def alive(processes):
     found = []
     for process in processes:

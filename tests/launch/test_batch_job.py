@@ -17,7 +17,7 @@ from lockstep import connect
 from lockstep.cluster import ending, escort, probe
 from lockstep.node.cpus import usable_cpus
 from tests.launch.batch import Batch
-from tests.launch.rig import alive, lockstep, processes_in, refusal, reserve_ports
+from tests.launch.rig import alive, lockstep, processes_in, refusal, reserve_ports, words_of
 from tests.waiting import eventually
 
 pytestmark = [
@@ -76,12 +76,12 @@ def lead_from(site, name):
     [access] = site.glob("my out.jobs/*/access.pem")
     while (leader := connect(access).status().leader) != name:
         words = {"controller", f"--name={leader}"}
-        kill([each for each in processes_in(site) if words <= set(each.cmdline())])
+        kill([each for each in processes_in(site) if words <= set(words_of(each))])
 
 
 def processes_of(site, name):
     [share] = site.glob(f"my out.jobs/*/hosts/{name}.json")
-    [host] = [each for each in processes_in(site) if str(share) in each.cmdline()]
+    [host] = [each for each in processes_in(site) if str(share) in words_of(each)]
     return [host, *host.children(recursive=True)]
 
 

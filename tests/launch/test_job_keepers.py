@@ -12,7 +12,7 @@ from lockstep.cluster import starts, takeover
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.node.cpus import usable_cpus
 from tests.launch.batch import Batch
-from tests.launch.rig import lockstep, processes_in
+from tests.launch.rig import lockstep, processes_in, words_of
 from tests.launch.test_batch_job import kill, pytestmark, site
 from tests.launch.test_job_copies import show_idle_hosts
 from tests.launch.test_job_takeovers import job, taken_over
@@ -45,7 +45,7 @@ program = lockstep.Program(
 
 
 def is_vault(process):
-    return "lockstep.vault" in process.cmdline()
+    return "lockstep.vault" in words_of(process)
 
 
 def kill_first_job(site, monkeypatch, behind):

@@ -12,7 +12,7 @@ from lockstep.client.leader import Leader
 from lockstep.cluster.local import LocalCluster
 from lockstep.errors import LockstepError
 from lockstep.node.cpus import usable_cpus
-from tests.launch.rig import alive, processes_in
+from tests.launch.rig import alive, processes_in, words_of
 from tests.waiting import eventually
 
 
@@ -59,7 +59,7 @@ def test_a_killed_parent_leaves_nothing_even_if_paused(tmp_path):
             eventually(lambda: len(psutil.Process(parent.pid).children(recursive=True)) >= 7)
             everything = processes_in(tmp_path)
             for node in everything:
-                if "node" in node.cmdline() and node.children():
+                if "node" in words_of(node) and node.children():
                     node.suspend()
         finally:
             parent.kill()

@@ -120,7 +120,11 @@ class Node:
         self.folder = lab.folder / name
         self.credential = lab.authority.issue(Role.NODE, name)
         self.board = shared_board(0)
-        self.port = 0
+        # Bound, but not listening, so that the kernel gives nobody the port during a restart.
+        self.placeholder = socket.socket()
+        self.placeholder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.placeholder.bind(("127.0.0.1", 0))
+        self.port = self.placeholder.getsockname()[1]
         self.process = None
 
     def launch(self, **options):
@@ -256,4 +260,5 @@ class Lab(contextlib.AbstractContextManager):
 
     def __exit__(self, *_):
         for node in self.nodes:
+            node.placeholder.close()
             node.kill()
