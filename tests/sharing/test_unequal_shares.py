@@ -106,3 +106,15 @@ def test_a_run_moves_to_a_freed_node_only_if_that_has_as_much_memory(gigabytes, 
     assert crews["ann-0"] == crews["bob-0"] == ["n00"]
     del floor.runs["carl-0"]
     assert len({name for crew in floor.play(10).values() for name in crew}) == nodes_used
+
+
+def test_a_small_idle_node_hides_no_roomy_one():
+    floor = Floor(3)
+    small = floor.nodes["n01"]
+    small.hello = structs.replace(small.hello, memory_bytes=50 * GB)
+    for run in ("ann-0", "carl-0", "dora-0", "bob-0"):
+        floor.submit(run, load=100, partitions=1)
+        crews = floor.play(10)
+    assert crews["ann-0"] == crews["bob-0"] == ["n00"]
+    del floor.runs["carl-0"], floor.runs["dora-0"]
+    assert sorted(floor.play(10).values()) == [["n00"], ["n02"]]

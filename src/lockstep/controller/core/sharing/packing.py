@@ -2,7 +2,7 @@
 
 import heapq
 import math
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from lockstep.controller.core.membership.nodes import NodeState
@@ -60,7 +60,7 @@ class _Seating:
             for name in heapq.nlargest(surplus, crews[run] - party.kept, self._rank):
                 self._leave(run, name)
         for run in sorted(parties, key=lambda each: -parties[each].claim):
-            for name in self._best(run, parties[run].size - len(crews[run])):
+            for name in self._best(run, parties[run].size - len(crews[run]), self._nodes):
                 self._enter(run, name)
         shared = [name for name, tenants in self._tenants.items() if len(tenants) > 1]
         for name in sorted(shared, key=self._rank, reverse=True):
@@ -133,13 +133,11 @@ class _Seating:
         memory = [self._nodes[name].hello.memory_bytes for name in (new, old)]
         return memory[0] >= _SAME_MEMORY * memory[1]
 
-    def _may_move(self, run: str, source: str, target: str) -> bool:
-        return self._fits(run, target) and self._is_as_roomy(target, source)
-
     def _replace(self, run: str, slow: str) -> None:
         """A run's planner compares only the run's own nodes, which may all be slow."""
         idle = (n for n in self._nodes if not self._tenants[n] and n not in self._slow)
-        if target := next((name for name in idle if self._may_move(run, slow, name)), None):
+        roomy = (name for name in idle if self._is_as_roomy(name, slow))
+        if target := next((name for name in roomy if self._fits(run, name)), None):
             self._leave(run, slow)
             self._enter(run, target)
 
@@ -150,17 +148,18 @@ class _Seating:
         if len(tenants) < 2 or not movable:
             return
         run = min(movable, key=lambda each: self._parties[each].claim)
-        for target in self._best(run, 1):
+        roomy = (name for name in self._nodes if self._is_as_roomy(name, source))
+        for target in self._best(run, 1, roomy):
             added = self._parties[run].claim / self._nodes[target].cores
             pressure = self._pressure(source)
             evens = pressure > 1 and pressure - self._pressure(target) > added + _WORTH_A_MOVE
             alone = not self._tenants[target] and target not in self._slow
-            if self._may_move(run, source, target) and (evens or alone):
+            if self._fits(run, target) and (evens or alone):
                 self._leave(run, source)
                 self._enter(run, target)
 
-    def _best(self, run: str, count: int) -> list[str]:
-        others = (name for name in self._nodes if name not in self._crews[run])
+    def _best(self, run: str, count: int, among: Iterable[str]) -> list[str]:
+        others = (name for name in among if name not in self._crews[run])
         return heapq.nsmallest(count, others, lambda n: (not self._fits(run, n), self._rank(n)))
 
     def _rank(self, name: str) -> tuple[float, int, int]:
