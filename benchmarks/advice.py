@@ -26,7 +26,7 @@ from benchmarks.md.studies import GRAIN, POTENTIALS, STUDIES
 from benchmarks.sharing.lab import Lab
 from benchmarks.strangers import Strangers
 from lockstep.client.remote import Run
-from lockstep.cluster.local import LocalCluster
+from lockstep.cluster.local.local import LocalCluster
 
 _WATCHED_S = 3.0
 _SCRIPT = """units metal

@@ -20,9 +20,9 @@ import click
 from lockstep.client import checkpoint
 from lockstep.client.leader import Leader
 from lockstep.client.remote import Cluster
-from lockstep.cluster.escort import period_s
-from lockstep.cluster.local import LocalCluster
-from lockstep.cluster.origins import KEPT
+from lockstep.cluster.local.local import LocalCluster
+from lockstep.cluster.slurm.job_monitor import period_s
+from lockstep.cluster.slurm.origins import KEPT
 from lockstep.node.cpus import usable_cpus
 
 

@@ -17,7 +17,7 @@ from lockstep.client import stores
 from lockstep.client.leader import Leader
 from lockstep.client.packing import pack
 from lockstep.client.remote import Cluster
-from lockstep.cluster.local import LocalCluster
+from lockstep.cluster.local.local import LocalCluster
 from lockstep.protocol.client import Submit
 
 _SETTLE_S = 8.0  # An idle vault looks every 5 s.

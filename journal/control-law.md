@@ -55,5 +55,5 @@ A first version of the scene boiled under a Langevin thermostat with strong damp
   the limit. 7% gives 0.10%, and smoothing twice as hard 0.22%, with the same steps published. We took 7%.
 - A program that had not yet finished a task was costed at a default of 20 ms. The first grants overshot, and
   moved 10,000 cores for nothing. Such a program now reports no cost, and the law waits.
-- We expected grants to matter for throughput under `auto`. Lending does that work; `docs/performance.md` has
+- We expected grants to matter for throughput under `auto`. Lending does that work; `docs/reference/performance.md` has
   the runs with each loop off.

@@ -12,7 +12,7 @@ Every run is listed, in order. The first turn compiled the kernels, and its mach
 | Tersoff, likewise | `python -m benchmarks.md.grain tersoff --quick` | out of time, 2.15, 2.24 | 2.74, 2.18, 2.22 |
 
 Short tasks lose about 2%. Which correction costs that was not measured. SNAP, MEAM and runs on many machines were not measured again.
-The largest cost is that more LAMMPS scripts [stay on one node](../docs/from-lammps.md).
+The largest cost is that more LAMMPS scripts [stay on one node](../docs/guide/from-lammps.md).
 
 ## 0.5.0
 
@@ -26,7 +26,7 @@ The largest cost is that more LAMMPS scripts [stay on one node](../docs/from-lam
 | Tersoff | 2.09, 2.28, 2.23 | 1.91, 2.06, 1.87 |
 | EAM | 0.96, 0.96, 1.02 | 0.90, 0.90, 0.96 |
 
-`md` loses 4 to 14%. The workers' overhead grew by 0.01 to 0.04 of the cores' time, which fits [arrays that lie apart](bug-far-overrun.md), but the corrections were not timed one by one.
+`md` loses 4 to 14%. The workers' overhead grew by 0.01 to 0.04 of the cores' time, which fits [arrays that lie apart](bugs/far-overrun.md), but the corrections were not timed one by one.
 Runs on many machines were not measured again.
 
 ## All corrections together

@@ -1,6 +1,6 @@
 # Where the older figures came from
 
-`docs/performance.md` gives only the latest answer to each question, and names the release on which it was measured. This entry keeps what that page
+`docs/reference/performance.md` gives only the latest answer to each question, and names the release on which it was measured. This entry keeps what that page
 used to carry besides: the commits and seeds behind its figures, and the comparisons between releases. Release 0.2.0 is 93c67b4, and the release after it is 807a752.
 
 ## Commits and seeds
@@ -69,7 +69,7 @@ On 64 VMs the cores waited for the slowest machines, and 2,407 moves of the 5,20
 
 ## 0.2.0: uneven load, policies, sharing and control
 
-These tables stood in `docs/performance.md` until 0.3.0. The first has runs of 60 steps, and the next two quick runs, all on 24 cores. The last simulated 512 × 32 cores for 60 s.
+These tables stood in `docs/reference/performance.md` until 0.3.0. The first has runs of 60 steps, and the next two quick runs, all on 24 cores. The last simulated 512 × 32 cores for 60 s.
 
 ### Uneven and changing load
 
@@ -144,8 +144,8 @@ the same analysis between its steps. It saves nothing, and its time leaves out i
 - The previous release was measured without LAMMPS, on 2 × 16 cores in three runs. `melt` gave a result every 1.03 s (1.03), and tasks filled 0.834 (0.827) of the cores, which **missed** the goal of 0.90.
   `vapour` gave one every 0.30 s (0.32), and tasks filled 0.639 (0.637), which **missed** the goal of 0.80.
 - With 27,005,076 atoms and snapshots of 2.16 GB (`large lockstep --steps 4 --timesteps 5`), a result came every 3.0 s on 24 cores.
-  The run took 14.2 GB, of which the [memory formula](../docs/sizing.md) allows 13.0 GB for snapshots alone.
-- Forces, energy and pressure agreed with LAMMPS to 2e-14, against a goal of 1e-9 (`pytest tests/md/test_md_lammps.py -rP`). The energy drifted
+  The run took 14.2 GB, of which the [memory formula](../docs/operating/sizing.md) allows 13.0 GB for snapshots alone.
+- Forces, energy and pressure agreed with LAMMPS to 2e-14, against a goal of 1e-9 (`pytest tests/apps/md/test_md_lammps.py -rP`). The energy drifted
   by 2.3e-5 in 10,000 timesteps, and by 0.9e-5 in LAMMPS.
 
 ### Many-body scenes

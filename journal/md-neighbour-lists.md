@@ -74,7 +74,7 @@ before, only a move of 0.49 cutoffs did. It takes a force of about 1,700 in redu
 The demo did, at its 60th step: it is hot, and has five times the usual timestep. So the skin is now at least 25 times the move of a thermal atom in one timestep, from the highest temperature
 that the run file names. That is 2.3 times the usual skin in the demo, and changes nothing for a Lennard-Jones liquid, or for hydrogen in tungsten at 1,500 K and 1 fs.
 Repeating a step with a thicker skin would never stop a run, but a step's graph is fixed before it runs, so every step would carry the tasks of its second try.
-The second try that [came later](bug-hard-collision-stops-md.md) is therefore one task.
+The second try that [came later](bugs/hard-collision-stops-md.md) is therefore one task.
 
 Nanoseconds an atom and timestep, in domains of 1,160 atoms on one Zen 5 core: the EAM kernels take 283, where they took 449 with their two searches, on Zen 4; building lists and routes
 takes 20, spread over 16 timesteps. The Lennard-Jones kernel takes 95 on its list, and rebuilding 45 to 75, so that lists gain it little.

@@ -45,4 +45,4 @@ A partition's tasks in their declared order need what the same code needs under 
 A stall takes a task that is declared after its reader, or blocks that are given out long before they can be read, as in a sweep or a transposition.
 The leader has the second kind widened first, so that feeders elsewhere do not grow with it. Each widening hands out a quarter of the free memory, and lasts for the attempt.
 
-Of the second kind, only the piles in a [knot of waits](bug-stall-widens-other-piles.md) are widened, if there is one.
+Of the second kind, only the piles in a [knot of waits](bugs/stall-widens-other-piles.md) are widened, if there is one.

@@ -2,7 +2,7 @@
 
 The load is `nodes-N-*`: 32 virtual cores a node, 8 partitions a node, 26 neighbours, sleeping tasks of 0.5 s.
 "Busy machine" means 16 CPUs shared with other work, at a load of 40 to 100. Those figures are hints.
-Each figure is one run. Current figures are in `docs/performance.md`.
+Each figure is one run. Current figures are in `docs/reference/performance.md`.
 
 ## 1. Brief tasks waited behind long ones
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import matplotlib
 from PIL import Image, ImageDraw, ImageFont, PngImagePlugin
 
-TARGET = Path(__file__).parents[1] / "src/lockstep/apps/md/analysis/render/glyphs.png"
+TARGET = Path(__file__).parents[1] / "src/lockstep/apps/analysis/render/glyphs.png"
 LETTERS = [*map(chr, range(32, 127)), *"Åµεστ²"]
 HEIGHT = 72
 

@@ -25,7 +25,7 @@ class NaiveLeader(Leader):
 
     def tick(self, now):
         super().tick(now)
-        gauges = [m.gauges for node in self.roster.up.values() for m in node.report.meters]
+        gauges = [m.gauges for node in self.membership.up.values() for m in node.report.meters]
         if gauges and now >= self._steer_at:
             self._steer_at = now + _EVERY_S
             # A step is simulated when its last node is done. Analysis is counted by the tile.
@@ -39,8 +39,8 @@ class NaiveLeader(Leader):
         cores = min(max(round(self._share * node.cores), 1), node.cores - 1)
         shares = [control.Share(m.run, (cores, node.cores - cores)) for m in report.meters]
         if may_grant:
-            grant = control.Grant(self.office.term.epoch, report.nonce, shares)
-            self.roster.tell(node.member.name, grant)
+            grant = control.Grant(self.context.term.epoch, report.nonce, shares)
+            self.membership.tell(node.member.name, grant)
 
 
 @contextlib.contextmanager

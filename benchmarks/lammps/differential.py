@@ -132,7 +132,7 @@ def _take_step(cores: int, *arguments: Any) -> Any:
 
 
 def joined(results: list[dict[str, Any]]) -> Outcome:
-    """Puts the pieces of each file together, as docs/lammps.md says."""
+    """Puts the pieces of each file together, as docs/reference/lammps.md says."""
     files: dict[str, bytes] = {}
     for result in results:
         for name, value in result.items():

@@ -27,7 +27,7 @@ from benchmarks.lammps.examples import REACHES_OUT, shortened
 from lockstep.apps.lammps import rehearsal
 from lockstep.apps.lammps.spread import translator
 from lockstep.apps.md.forces.pair_style import styles
-from lockstep.model import loading
+from lockstep.bundle import loading
 
 _NUMBER = re.compile(rb"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?")
 _ROWS = re.compile(rb"(ITEM: ATOMS id .*\n)((?:\d.*\n)+)")

@@ -26,7 +26,7 @@ import numpy as np
 import lockstep
 from benchmarks.md import scenes, serial
 from benchmarks.md.scenes import BIN, Table
-from lockstep.client.meter import read_timings
+from lockstep.output.meter import read_timings
 
 _BALANCE = "fix balance all balance {every} 1.03"
 PEERS = {

@@ -22,7 +22,7 @@ import click
 import numpy as np
 
 import lockstep
-from lockstep.model import loading
+from lockstep.bundle import loading
 
 ATOMS, TIMESTEPS = 32_000, 100
 _COMMON = f'app = "md"\nsteps = 2\ntimesteps_per_step = {TIMESTEPS}\ndt = 0.005\n'

@@ -15,8 +15,8 @@ import numpy as np
 from lammps import LMP_STYLE_ATOM, LMP_TYPE_VECTOR, lammps
 
 from benchmarks.md.inline_analysis import WORLD, InlineAnalysis
-from lockstep.apps.md import snapshot
-from lockstep.model import loading
+from lockstep.apps.atoms import snapshot
+from lockstep.bundle import loading
 from lockstep.protocol.result import unpack
 
 _IMAGE_BITS = 10

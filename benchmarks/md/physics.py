@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import lockstep
-from lockstep.model import loading
+from lockstep.bundle import loading
 
 TIMESTEPS = 40
 BATH = 'thermostat = {{ kind = "{}", temperature = 900, damping = 0.1 }}\n'.format

@@ -20,7 +20,7 @@ import numpy as np
 import lockstep
 from benchmarks.md import scenes
 from benchmarks.md.scenes import BIN, Table
-from lockstep.model import loading
+from lockstep.bundle import loading
 
 ATOMS_MAX = 5_000_000
 """A larger crystal keeps no snapshots, and a small one stands in for it."""

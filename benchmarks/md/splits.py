@@ -12,7 +12,7 @@ from statistics import median
 import click
 
 from benchmarks.sharing.lab import Lab
-from lockstep.cluster.local import LocalCluster
+from lockstep.cluster.local.local import LocalCluster
 
 SCENE = Path(__file__).parents[2] / "examples/md/boiling.toml"
 

@@ -16,7 +16,7 @@ from typing import Any
 import msgspec
 
 from lockstep import service
-from lockstep.cluster.local import LOOPBACK, reserve_port
+from lockstep.cluster.local.local import LOOPBACK, reserve_port
 from lockstep.controller.core.runs.stored import RUNS_PREFIX
 from lockstep.controller.server import ControllerConfig, _Server
 from lockstep.ledger.sqlite import SqliteLedger
@@ -72,7 +72,7 @@ async def _lead(server: _Server, turns: list[float]) -> None:
     while not (record and record.saving and record.attempt > 1):
         await asyncio.sleep(0.001)
         if leader := server._core.leader:
-            record = leader.docket.runs[_RUN].record
+            record = leader.registry.runs[_RUN].record
         if record and record.generation > 1:
             turns.append(time.thread_time() - before)
         before = time.thread_time()

@@ -24,11 +24,11 @@ import click
 import numpy as np
 from PIL import Image
 
-from lockstep.apps.md.analysis import AnalysisSettings
-from lockstep.apps.md.analysis.halo import Halo
-from lockstep.apps.md.analysis.render import frame
-from lockstep.apps.md.analysis.settings import CameraSettings, Distances
-from tests.md_analysis.scenes import droplets, liquid, system_of
+from lockstep.apps.analysis import AnalysisSettings
+from lockstep.apps.analysis.halo import Halo
+from lockstep.apps.analysis.render import frame
+from lockstep.apps.analysis.settings import CameraSettings, Distances
+from tests.apps.analysis.scenes import droplets, liquid, system_of
 
 HERE = Path(__file__).resolve().parent
 SCENES = {

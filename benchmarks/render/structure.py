@@ -13,11 +13,12 @@ import click
 import numpy as np
 from ase.build import bulk
 
+from lockstep.apps.analysis import AnalysisSettings, halo
+from lockstep.apps.analysis.measures import structure
+from lockstep.apps.analysis.measures.centrosymmetry import centrosymmetry_of
+from lockstep.apps.analysis.settings import Distances
 from lockstep.apps.lammps import library
-from lockstep.apps.md.analysis import AnalysisSettings, halo, structure
-from lockstep.apps.md.analysis.centrosymmetry import centrosymmetry_of
-from lockstep.apps.md.analysis.settings import Distances
-from tests.md_analysis.scenes import system_of
+from tests.apps.analysis.scenes import system_of
 
 SCENES = {  # A lattice whose nearest neighbours are 1.1 apart, its shaking, and cna/atom's cutoff.
     "fcc": ("fcc", 1.1 * 2**0.5, 0.03, 1.33),

@@ -19,7 +19,7 @@ from benchmarks.case import write_case
 from benchmarks.scale.witness import await_nodes, wait_for
 from benchmarks.workloads import Size, long_run
 from lockstep.client.leader import Leader
-from lockstep.cluster.local import LocalCluster
+from lockstep.cluster.local.local import LocalCluster
 from tests.ledger.rig import Etcd
 
 _FIRST_MARK = 1000

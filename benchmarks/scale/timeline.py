@@ -10,7 +10,7 @@ import numpy as np
 import lockstep
 from benchmarks.md.goals import digest_of_folder
 from benchmarks.scale.witness import await_nodes
-from lockstep.client.meter import read_timings
+from lockstep.output.meter import read_timings
 from lockstep.protocol import uses
 
 START_STEPS = 6

@@ -10,7 +10,7 @@ from pathlib import Path
 import lockstep
 from lockstep.client import access
 from lockstep.client.remote import Cluster, Run
-from lockstep.cluster.local import LocalCluster
+from lockstep.cluster.local.local import LocalCluster
 from lockstep.net.credentials import Role
 from lockstep.protocol.record import Phase
 

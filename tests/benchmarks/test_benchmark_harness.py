@@ -13,7 +13,7 @@ from benchmarks.peers import environment
 from benchmarks.peers.graph import Graph
 from benchmarks.peers.ranks import Rank
 from benchmarks.workloads import WORKLOADS, Size
-from lockstep.model import loading
+from lockstep.bundle import loading
 
 
 def rows(case):

@@ -7,8 +7,8 @@ import pytest
 
 import lockstep
 from lockstep.client.exports import write_trace
-from lockstep.client.folder import LOGS
 from lockstep.errors import LockstepError
+from lockstep.output.folder import LOGS
 from tests.board.fatal import Fatal
 
 PROGRAM = """

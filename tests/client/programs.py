@@ -2,7 +2,7 @@
 
 import json
 
-from lockstep.client import folder
+from lockstep.output import folder
 
 SMALL = ("--nodes", 2, "--cores", 2, "--virtual-cores")
 

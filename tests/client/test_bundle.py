@@ -9,8 +9,8 @@ import zipfile
 import pytest
 
 import lockstep
+from lockstep.bundle.imports import Imports
 from lockstep.client.packing import pack
-from lockstep.model.imports import Imports
 
 PROGRAM = """
 import importlib

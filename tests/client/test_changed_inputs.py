@@ -5,9 +5,9 @@ import json
 import pytest
 
 import lockstep
+from lockstep.bundle import loading
 from lockstep.client.continuing import changed_inputs
 from lockstep.client.packing import pack
-from lockstep.model import loading
 from tests.client.test_run_command import SMALL
 from tests.client.test_shared_cluster import running
 

@@ -11,11 +11,12 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.client import access, checkpoint, collect, folder, inline, leader, remote, stores
+from lockstep.client import access, checkpoint, collect, inline, leader, remote, stores
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.feed import Feed
 from lockstep.client.leader import Leader, Unreachable
-from lockstep.client.output import Output
+from lockstep.output import folder
+from lockstep.output.output import Output
 from lockstep.protocol import client as ask
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.record import Phase

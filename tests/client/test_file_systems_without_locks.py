@@ -8,8 +8,8 @@ import pytest
 
 from lockstep import LockstepError
 from lockstep.client import checkpoint
-from lockstep.client.output import Output
 from lockstep.cluster import daemon
+from lockstep.output.output import Output
 
 
 @pytest.mark.parametrize("number", [errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP])

@@ -8,9 +8,9 @@ import time
 import pytest
 
 import lockstep
-from lockstep.client import folder
-from lockstep.client.output import Output
 from lockstep.dashboard.offline import read_status
+from lockstep.output import folder
+from lockstep.output.output import Output
 
 SHAPE = {"nodes": 2, "cores": 1, "virtual": True}
 PROGRAM = """

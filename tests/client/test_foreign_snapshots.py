@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.client import inert
+from lockstep.output import inert
 from lockstep.protocol.arena import aligned
 from lockstep.worker import encoding
 

@@ -6,8 +6,9 @@ import shutil
 import pytest
 
 import lockstep
-from lockstep.client import access, collect, feed, folder, kept
+from lockstep.client import access, collect, feed, kept
 from lockstep.cluster import admin
+from lockstep.output import folder
 from lockstep.protocol import homes
 from lockstep.protocol.record import Kind
 from tests.faults.lab import Lab, Shape

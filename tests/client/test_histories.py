@@ -6,9 +6,10 @@ import pytest
 from msgspec import structs
 
 import lockstep
-from lockstep.client import collect, folder
-from lockstep.client.output import Output
+from lockstep.client import collect
 from lockstep.errors import LockstepError
+from lockstep.output import folder
+from lockstep.output.output import Output
 from lockstep.protocol.client import RunStatus
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
 from tests.client.test_output_folder import results, write

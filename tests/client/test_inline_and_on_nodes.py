@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from tests.model.test_same_program_everywhere import on_a_node, python
+from tests.bundle.test_same_program_everywhere import on_a_node, python
 
 SHAPE = {"nodes": 2, "cores": 1, "virtual_cores": True}
 PROGRAM = """

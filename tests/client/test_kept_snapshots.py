@@ -11,7 +11,7 @@ import pytest
 import lockstep
 from lockstep.client import kept
 from lockstep.client.checkpoint import Checkpoint
-from lockstep.cluster.origins import Checkpoints
+from lockstep.cluster.slurm.origins import Checkpoints
 from lockstep.net.vault_client import VaultClient
 from lockstep.protocol import homes
 from lockstep.protocol.record import Kind

@@ -5,9 +5,9 @@ import shutil
 import pytest
 
 import lockstep
-from lockstep.client import folder
-from lockstep.client.folder import Provenance
-from lockstep.client.output import Output
+from lockstep.output import folder
+from lockstep.output.folder import Provenance
+from lockstep.output.output import Output
 
 
 @pytest.fixture

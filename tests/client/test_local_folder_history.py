@@ -12,10 +12,10 @@ import pytest
 from msgspec import structs
 
 import lockstep
-from lockstep.client import folder, snapshots
-from lockstep.client.folder import NamedGap
-from lockstep.client.output import Output
 from lockstep.client.packing import Packed, pack
+from lockstep.output import folder, snapshots
+from lockstep.output.folder import NamedGap
+from lockstep.output.output import Output
 from lockstep.scratch import OpenFile
 from tests.client.programs import SMALL, keep_lines, model, xs
 from tests.client.test_output_folder import results, visible, write

@@ -4,8 +4,8 @@ import os
 import pytest
 
 import lockstep
-from lockstep.client import snapshots
-from lockstep.client.output import Output
+from lockstep.output import snapshots
+from lockstep.output.output import Output
 from lockstep.protocol.result import Result, hash_of, pack
 from tests.client.test_output_folder import Crash, results, visible, write
 

@@ -10,8 +10,8 @@ from PIL import Image
 
 import lockstep
 from lockstep.cli import main
-from lockstep.client.folder import NamedGap, Provenance
-from lockstep.client.output import InUse, Output
+from lockstep.output.folder import NamedGap, Provenance
+from lockstep.output.output import InUse, Output
 from lockstep.protocol.result import Result, hash_of, pack
 
 

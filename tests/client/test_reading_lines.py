@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lockstep.client import folder
+from lockstep.output import folder
 
 
 def line(step):

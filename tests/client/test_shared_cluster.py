@@ -15,7 +15,7 @@ from lockstep.cli import main
 from lockstep.cli.completion import complete_run
 from lockstep.client import access
 from lockstep.client.remote import Run
-from lockstep.cluster.local import LocalCluster
+from lockstep.cluster.local.local import LocalCluster
 from lockstep.net.vault_client import VaultClient
 
 

@@ -5,8 +5,9 @@ import threading
 import pytest
 
 import lockstep
-from lockstep.client import access, feed, folder
+from lockstep.client import access, feed
 from lockstep.cluster import admin
+from lockstep.output import folder
 from tests.faults.lab import Lab, Shape
 from tests.waiting import eventually
 

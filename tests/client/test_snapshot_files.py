@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from lockstep.board import WorkerHandle, bytes_of
-from lockstep.client import folder, snapshots
-from lockstep.client.snapshots import kept_steps, read_snapshot
 from lockstep.errors import LockstepError
 from lockstep.node.boards import shared_board
+from lockstep.output import folder, snapshots
+from lockstep.output.snapshots import kept_steps, read_snapshot
 from lockstep.protocol.bulk import Damaged, Manifest
 from lockstep.protocol.graph import add_digests
 from lockstep.protocol.record import Key, Kind

@@ -3,7 +3,7 @@ import signal
 
 import pytest
 
-from lockstep.cluster.prints import Prints
+from lockstep.cluster.local.prints import Prints
 
 TALKER = """
 import lockstep

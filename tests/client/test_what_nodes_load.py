@@ -5,8 +5,8 @@ import os
 
 import pytest
 
-from lockstep.model import loading
-from tests.model.test_same_program_everywhere import THREADS, on_a_node, python, unpack
+from lockstep.bundle import loading
+from tests.bundle.test_same_program_everywhere import THREADS, on_a_node, python, unpack
 
 END = """
 analyse = lambda step: step.publish("value", VALUE)

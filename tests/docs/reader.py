@@ -13,11 +13,11 @@ from pathlib import Path
 import click
 
 import lockstep
+from lockstep.bundle import loading
 from lockstep.cli import main
-from lockstep.cluster.hosts import ClusterFile
-from lockstep.model import loading
+from lockstep.cluster.hosts.hosts import ClusterFile
+from tests.apps.md.harness import toml
 from tests.docs.pages import GIVEN, ROOT
-from tests.md.harness import toml
 
 # These are only checked for their spelling. Other tests run them, or they are the tests.
 _ELSEWHERE = re.compile(

@@ -62,7 +62,9 @@ def test_every_link_leads_somewhere(page):
 
 
 def test_the_reference_has_every_public_name():
-    text = "".join((ROOT / "docs" / page).read_text() for page in ("programs.md", "python.md"))
+    text = "".join(
+        (ROOT / "docs/reference" / page).read_text() for page in ("programs.md", "python.md")
+    )
     names = [*dir(lockstep), *inspect.signature(lockstep.Program).parameters]
     for kind in ("Block", "Grid", "SimulationStep", "AnalysisStep", "Cluster", "LocalRun"):
         members = inspect.getmembers(getattr(lockstep, kind), inspect.isfunction)

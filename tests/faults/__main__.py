@@ -12,7 +12,7 @@ from pathlib import Path
 
 import click
 
-from lockstep.cluster.hosts import read_share
+from lockstep.cluster.hosts.hosts import read_share
 from tests.faults import chaos, elsewhere, sandbox
 from tests.faults.catalogue import FAULTS, MOMENTS
 from tests.faults.loads import SLEEPING

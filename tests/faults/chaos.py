@@ -10,7 +10,7 @@ import time
 import psutil
 
 from lockstep.cluster import daemon
-from lockstep.cluster.host import folder_of
+from lockstep.cluster.hosts.host import folder_of
 from tests.faults import loads, sandbox
 from tests.faults.catalogue import MOMENTS
 from tests.faults.lab import Lab, send

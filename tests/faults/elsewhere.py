@@ -11,8 +11,8 @@ import click
 import msgspec
 
 import lockstep
-from lockstep.cluster.host import folder_of
-from lockstep.cluster.hosts import read_share
+from lockstep.cluster.hosts.host import folder_of
+from lockstep.cluster.hosts.hosts import read_share
 from lockstep.cluster.machine import machine_name
 from lockstep.net.authority import Authority
 from lockstep.node.cpus import usable_cpus

@@ -11,13 +11,13 @@ import psutil
 
 import lockstep
 from lockstep.client import access
-from lockstep.cluster.local import crowd_niceness
+from lockstep.cluster.local.local import crowd_niceness
 from lockstep.cluster.supervisor import Service, Supervisor, Tier, arguments
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Role
 from lockstep.net.tls import parse_address
+from tests.cluster.rig import alive, free_ports
 from tests.faults import sandbox
-from tests.launch.rig import alive, free_ports
 from tests.waiting import eventually
 
 _SMALL_DISK_BYTES = 96 << 20

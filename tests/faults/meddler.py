@@ -12,8 +12,8 @@ from lockstep.net.frames import Codec
 from lockstep.net.link import Link
 from lockstep.net.tls import format_address
 from lockstep.protocol import control
+from tests.cluster.rig import free_ports
 from tests.faults import sandbox
-from tests.launch.rig import free_ports
 
 _LATE_S = control.GRANT_VALID_S + 0.1
 

@@ -5,8 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from tests.launch.rig import lockstep
-from tests.launch.test_hosts import cluster_file
+from tests.cluster.rig import lockstep
+from tests.cluster.test_hosts import cluster_file
 from tests.promises import falsify
 from tests.promises import history as h
 from tests.waiting import eventually

@@ -6,11 +6,11 @@ import pytest
 
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError
+from tests.cluster import rig
 from tests.faults import loads
 from tests.faults.lab import Lab, Shape
 from tests.faults.test_errors_and_exits import lines
 from tests.faults.test_two_histories import when
-from tests.launch import rig
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.sandboxed

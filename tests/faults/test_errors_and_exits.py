@@ -14,10 +14,10 @@ import pytest
 
 import lockstep
 from lockstep.cluster.supervisor import lockstep_command
+from tests.cluster.rig import alive
 from tests.faults import loads, sandbox
 from tests.faults.lab import Lab, Shape, send
 from tests.faults.trial import Trial
-from tests.launch.rig import alive
 from tests.signals import heed_signals
 from tests.waiting import eventually
 

@@ -13,10 +13,10 @@ from lockstep.client import access
 from lockstep.cluster import admin
 from lockstep.protocol import homes
 from lockstep.protocol.record import Phase
+from tests.cluster import rig
 from tests.faults import catalogue, disks
 from tests.faults.observers import now
 from tests.faults.test_lost_machines import await_reason, holders, trial_on
-from tests.launch import rig
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.sandboxed

@@ -8,9 +8,9 @@ from lockstep.client import access
 from lockstep.cluster import admin
 from lockstep.errors import LockstepError
 from lockstep.protocol.record import Phase
+from tests.cluster import rig
 from tests.faults import loads
 from tests.faults.lab import Lab, Shape
-from tests.launch import rig
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.sandboxed

@@ -13,13 +13,13 @@ import psutil
 
 import lockstep
 from lockstep.client import access
-from lockstep.client.folder import values_of
 from lockstep.cluster import admin
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError
 from lockstep.linux import die_with_parent
 from lockstep.net.credentials import Credential, Role
+from lockstep.output.folder import values_of
 from lockstep.protocol.record import Kind, Phase
 from tests.faults import loads
 from tests.faults.observers import (

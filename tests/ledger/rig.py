@@ -11,7 +11,7 @@ from lockstep.ledger.interface import Unavailable
 from lockstep.ledger.opening import open_ledger
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Credential, Role
-from tests.launch.rig import alive, free_ports
+from tests.cluster.rig import alive, free_ports
 from tests.waiting import eventually
 
 

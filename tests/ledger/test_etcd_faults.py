@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from lockstep.ledger.interface import Unavailable
-from tests.launch.rig import free_ports
+from tests.cluster.rig import free_ports
 from tests.ledger.rig import Etcd, patiently, statuses
 from tests.waiting import eventually
 

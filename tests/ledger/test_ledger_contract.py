@@ -11,7 +11,7 @@ import time
 
 import pytest
 
-from lockstep.cluster.local import reserve_port
+from lockstep.cluster.local.local import reserve_port
 from lockstep.cluster.supervisor import Service, Supervisor, Tier, arguments
 from lockstep.errors import LockstepError
 from lockstep.ledger.interface import Unavailable

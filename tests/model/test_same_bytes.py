@@ -8,7 +8,7 @@ import lockstep
 from lockstep.client.inline import write_inline
 from lockstep.client.leader import Leader
 from lockstep.client.packing import pack
-from lockstep.cluster.local import LocalCluster
+from lockstep.cluster.local.local import LocalCluster
 from lockstep.protocol.policy import Policy
 
 pytestmark = pytest.mark.xdist_group("same-bytes")

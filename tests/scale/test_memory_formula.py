@@ -1,4 +1,4 @@
-"""Holds a node's memory to the formula in docs/sizing.md, measured from outside."""
+"""Holds a node's memory to the formula in docs/operating/sizing.md, measured from outside."""
 
 import contextlib
 import os
@@ -10,7 +10,7 @@ import pytest
 
 import lockstep
 from lockstep.client.leader import Leader
-from lockstep.cluster.local import LocalCluster
+from lockstep.cluster.local.local import LocalCluster
 
 MB = 1_000_000
 LAG_LIMIT = 3

@@ -19,7 +19,7 @@ def test_a_hot_spot_does_not_push_all_other_partitions_onto_one_node():
 
     world, program = World(0, cores=[1] * 8), Program(32, 16, cost_s, tasks=1)
     world.clock.run_for(5)
-    for node in world.leader.core.leader.roster.nodes.values():
+    for node in world.leader.core.leader.membership.nodes.values():
         node.hello = structs.replace(node.hello, memory_bytes=40 * program.piece_bytes)
     world.submit(RUN, program, nodes_min=8)
     most = 0
@@ -33,7 +33,7 @@ def test_a_hot_spot_does_not_push_all_other_partitions_onto_one_node():
 def test_other_runs_do_not_take_nodes_whose_memory_a_run_has_turned_out_to_need():
     world, program = World(0, cores=[1] * 4), Program(16, 999, lambda *_: 0.05, tasks=1)
     world.clock.run_for(5)
-    for node in world.leader.core.leader.roster.nodes.values():
+    for node in world.leader.core.leader.membership.nodes.values():
         node.hello = structs.replace(node.hello, memory_bytes=26 * program.piece_bytes)
     world.submit(RUN, program, size=1)
     world.run_until(lambda: world.audit.published[RUN] >= 3)
@@ -68,7 +68,7 @@ def test_carried_state_counts_too():
 def test_a_slow_node_keeps_the_partitions_that_no_other_has_room_for():
     world, program = World(0, cores=[2] * 2), Program(4, 999, lambda *_: 0.2, tasks=1)
     world.clock.run_for(5)
-    for node in world.leader.core.leader.roster.nodes.values():
+    for node in world.leader.core.leader.membership.nodes.values():
         node.hello = structs.replace(node.hello, memory_bytes=13 * program.piece_bytes)
     world.submit(RUN, program, nodes_min=2, size=1)
     world.run_until(lambda: world.audit.published[RUN] >= 3)
@@ -84,7 +84,7 @@ def test_a_run_of_unstated_size_starts_on_a_slow_node_too():
     world.submit("other", Program(4, 3, lambda *_: 0.2, tasks=1), nodes_min=2)
     world.run_until(lambda: world.audit.published["other"] >= 2)  # A node measures itself at work.
     world.clock.run_for(1)
-    for node in world.leader.core.leader.roster.nodes.values():
+    for node in world.leader.core.leader.membership.nodes.values():
         node.hello = structs.replace(node.hello, memory_bytes=13 * program.piece_bytes)
     world.submit(RUN, program, nodes_min=2)
     owner = world.owners[RUN]

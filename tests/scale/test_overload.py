@@ -35,7 +35,7 @@ def starve(world, monkeypatch):
 
 def reason(world):
     leader = world.leader.core.leader
-    return summary.reason(leader.docket.runs["run"], leader.roster, world.clock.now)
+    return summary.reason(leader.registry.runs["run"], leader.membership, world.clock.now)
 
 
 def test_a_silent_node_is_evicted_soon_while_the_others_are_punctual():

@@ -54,7 +54,7 @@ def test_a_run_has_its_turn_on_all_its_nodes_at_once(names):
         world.clock.run_for(5)
     crews = [world.audit.records[name].plan.crew for name in names]
     assert sorted(crews) == [("node-0",), ("node-1",)]
-    memory = world.leader.core.leader.roster.up["node-0"].hello.memory_bytes
+    memory = world.leader.core.leader.membership.up["node-0"].hello.memory_bytes
     world.submit(RUN, Program(2, 999, lambda *_: 1), "static:1", nodes_min=2, size=memory // 5)
     world.clock.run_for(40)
     first = world.audit.published[RUN]
@@ -127,7 +127,7 @@ def test_a_run_with_halos_has_its_share_of_several_cores_beside_tasks_of_some_se
         costs = (task_s, 0.01)
         world.submit(name, Program(1, 10_000, lambda side, *_, costs=costs: costs[side], tasks=1))
         world.clock.run_for(5)
-    memory = world.leader.core.leader.roster.up["node-0"].hello.memory_bytes
+    memory = world.leader.core.leader.membership.up["node-0"].hello.memory_bytes
     program = Program(2, 10_000, lambda side, *_: (0.4, 0.1)[side], tasks=2)
     world.submit(RUN, program, nodes_min=2, size=memory // 4)
     world.clock.run_for(120)
@@ -163,7 +163,7 @@ def test_a_node_is_not_taken_from_a_run_while_its_task_is_suspended_there():
     turns = world.hosts[0].agent.node._turns
     world.run_until(lambda: turns.suspended, every_s=1)
     world.clock.run_for(2)
-    meter = world.leader.core.leader.docket.runs["long"].accounts.meters["node-0"]
+    meter = world.leader.core.leader.registry.runs["long"].accounts.meters["node-0"]
     assert any(gauge.running or gauge.ready for gauge in meter.gauges)
 
 

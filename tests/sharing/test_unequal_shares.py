@@ -85,7 +85,7 @@ def test_partitions_leave_a_node_only_when_enough_others_have_loaded_to_hold_the
     world = World(0, cores=[2] * 3, controllers=1)
     world.clock.run_for(6)
     world.hosts[2].load_s = 30
-    memory = world.leader.core.leader.roster.up["node-0"].hello.memory_bytes
+    memory = world.leader.core.leader.membership.up["node-0"].hello.memory_bytes
     with mock.patch.object(Queue, "allocate", lambda *_: {RUN: crew}):
         crew = ["node-0", "node-1"]
         world.submit(RUN, Program(4, 10_000, lambda *_: 0.1), size=memory // 4)

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from lockstep.cluster.run import Options
+from lockstep.cluster.local.run import Options
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.protocol.control import Share
 from lockstep.protocol.graph import Side

@@ -1,6 +1,7 @@
 """What a node's disk holds for certain: the copies and records that no power cut can take.
 
-It reads the files by docs/formats.md and asks no vault, so a vault cannot claim a copy into being.
+It reads the files by docs/internals/formats.md and asks no vault, so a vault cannot claim a copy
+into being.
 """
 
 import functools

@@ -91,7 +91,7 @@ def settle(world, amiss):
 def misplaced(world, run):
     # The audit's record may be a write that a backup undid before any node had heard of it.
     leader = world.leader and world.leader.core.leader
-    known = leader and leader.docket.runs.get(run)
+    known = leader and leader.registry.runs.get(run)
     record = known.record if known else world.audit.records[run]
     for key in stored(record):
         if not (machines := world.audit.holders(key)):

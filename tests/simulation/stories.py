@@ -44,7 +44,7 @@ class Story(World):
 
     def go_on_without(self, host):
         """An operator gives a silent node up, and takes that back once the other runs alone."""
-        self.run_until(lambda: self.leader.core.leader.roster.is_silent(host.name))
+        self.run_until(lambda: self.leader.core.leader.membership.is_silent(host.name))
         self.spawn(self.request(client.Drain(host.name, give_up=True)))
         self.run_until(lambda: self.record.degraded)
         self.spawn(self.request(client.Drain(host.name, draining=False)))

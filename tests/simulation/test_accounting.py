@@ -24,13 +24,13 @@ def world_with(cost_s, seed=0, steps=10_000, write_s=0.001, policy="auto", **mor
 
 
 def coordinator(world):
-    return world.leader.core.leader.docket.runs["run"]
+    return world.leader.core.leader.registry.runs["run"]
 
 
 def verdict(world):
     world.run_until(lambda: world.audit.published.get("run", -1) > 0)
     world.run_until(coordinator(world).accounts.breakdown.window)
-    line = summary.reason(coordinator(world), world.leader.core.leader.roster, world.clock.now)
+    line = summary.reason(coordinator(world), world.leader.core.leader.membership, world.clock.now)
     return line, coordinator(world).accounts.breakdown.window().efficiency
 
 
@@ -86,7 +86,7 @@ def test_a_new_leader_gives_no_figure_for_a_delay_or_cost_that_it_did_not_see():
     world.run_until(lambda: world.audit.records["run"].saved > world.audit.published["run"])
     world.leader.alive = False
     world.run_until(lambda: world.audit.published["run"] > 20)
-    steps = world.leader.core.leader.docket.runs["run"].accounts.history
+    steps = world.leader.core.leader.registry.runs["run"].accounts.history
     for figures in ([s.latency_s for s in steps], [s.simulation_core_s for s in steps]):
         assert figures[0] is None and figures[-1] > 0 and 0 not in figures
     assert {s.simulation_cores + s.analysis_cores for s in steps if s.analysis_cores} == {16}

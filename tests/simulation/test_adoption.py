@@ -121,10 +121,10 @@ def test_a_node_that_was_given_up_is_waited_for_again_once_it_has_returned():
     story.wait(5)
     story.spawn(story.request(client.Drain(host.name, give_up=True)))
     story.wait(2)
-    roster = story.leader.core.leader.roster
-    assert roster.given_up == {host.name}
+    membership = story.leader.core.leader.membership
+    assert membership.given_up == {host.name}
     story.wait(10)
-    assert (roster.given_up, roster.draining) == (set(), {host.name})
+    assert (membership.given_up, membership.draining) == (set(), {host.name})
 
 
 def cut_power(story, off=None):

@@ -55,7 +55,7 @@ def finished(steps=100):
 def test_every_node_can_be_drained_after_a_stopped_run_lost_a_pair(steps, partition):
     story = finished(steps)
     lose_disks(story, story.holders(partition))
-    assert story.leader.core.leader.docket.runs[RUN].unmended.startswith("every copy of")
+    assert story.leader.core.leader.registry.runs[RUN].unmended.startswith("every copy of")
     moved = []
     for host in story.hosts:
         moved += drain(story, host)
@@ -222,7 +222,7 @@ def test_a_former_keeper_waits_for_the_results_that_it_was_sent_and_that_are_not
     homes = structs.replace(record.plan.homes, serial=7, filling=record.published + 4)
     record = structs.replace(record, plan=structs.replace(record.plan, homes=homes))
     record = structs.replace(record, saved=record.published)
-    meter = next(iter(story.leader.core.leader.docket.runs[RUN].accounts.meters.values()))
+    meter = next(iter(story.leader.core.leader.registry.runs[RUN].accounts.meters.values()))
 
     def ahead(revision, simulated):
         meters = dict.fromkeys(

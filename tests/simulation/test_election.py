@@ -53,4 +53,4 @@ def test_a_clock_that_is_behind_changes_neither_the_queue_nor_a_run_s_time():
     before = story.reach(12).record
     assert story.reach(20).record.totals.wall_s > before.totals.wall_s + 2
     leader = story.leader
-    assert leader.core.leader.docket.submission_time(leader.now) > before.submitted_at
+    assert leader.core.leader.registry.submission_time(leader.now) > before.submitted_at

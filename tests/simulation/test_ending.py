@@ -7,7 +7,7 @@ from tests.simulation.stories import RUN, Story
 
 def say_ended(story, step):
     ended = Fatal(RUN, story.record.generation, step, "", is_end=True)
-    coordinator = story.leader.core.leader.docket.runs[RUN]
+    coordinator = story.leader.core.leader.registry.runs[RUN]
     coordinator.on_node(story.holders()[0].name, ended, story.clock.now)
 
 

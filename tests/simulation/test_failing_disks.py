@@ -154,10 +154,10 @@ def test_a_data_folder_whose_maker_died_before_syncing_it_is_made_durable():
 def test_a_burst_of_errors_holds_up_two_machines_for_less_time_than_a_heal_may_take():
     """Several runs that find one fault's damage together count as so many errors."""
     story = Story(nodes=2, steps=999).reach(3)
-    roster, name = story.leader.core.leader.roster, story.hosts[1].name
+    membership, name = story.leader.core.leader.membership, story.hosts[1].name
     for _ in range(3):
-        roster.blame_disk(name, roster.nodes[name].heard_at)
+        membership.blame_disk(name, membership.nodes[name].heard_at)
     story.wait(3)
-    assert name not in roster.up
+    assert name not in membership.up
     held_at = story.record.saved
     story.run_until(lambda: story.record.saved > held_at, limit_s=22)

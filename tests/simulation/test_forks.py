@@ -86,7 +86,7 @@ def test_a_run_that_is_younger_than_the_backup_comes_back_with_its_nodes():
     for index in range(2, 5):
         story.add_node(f"machine-{index}", 2)
     story.wait(55)
-    assert RUN not in story.leader.core.leader.docket.runs
+    assert RUN not in story.leader.core.leader.registry.runs
     story.finish()
 
 
@@ -157,7 +157,7 @@ def test_a_backup_and_any_number_of_old_disks_do_not_outweigh_one_silent_machine
 def forked(steps_on_the_fork, failover):
     """The operator wrongly gives up on the two nodes that know better."""
     story, late = old_ledger_meets_old_nodes(failover)
-    coordinator = lambda: story.leader.core.leader.docket.runs[RUN]  # noqa: E731
+    coordinator = lambda: story.leader.core.leader.registry.runs[RUN]  # noqa: E731
     for host in late:
         story.spawn(story.request(client.Drain(host.name, give_up=True)))
     story.run_until(lambda: coordinator().record.published >= 3 + steps_on_the_fork)
@@ -249,7 +249,7 @@ def test_drains_come_back_from_the_nodes(from_backup):
     story.begin(faults.restore_ledger, 1, backup)
     story.begin(faults.lose_all_power, 1)
     story.wait(40)
-    assert story.leader.core.leader.roster.draining == {kept}
+    assert story.leader.core.leader.membership.draining == {kept}
     assert kept not in {*story.record.plan.holders, *story.record.plan.crew}
 
 
@@ -262,7 +262,7 @@ def test_settings_of_the_first_format_keep_their_drains():
     story.wait(10)
     story.begin(faults.lose_ledger, 1)
     story.wait(15)
-    assert story.leader.core.leader.roster.draining == {"node-4"}
+    assert story.leader.core.leader.membership.draining == {"node-4"}
 
 
 def test_a_node_that_a_first_start_waits_for_is_asked_when_it_returns_drained_and_empty():

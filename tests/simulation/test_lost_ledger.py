@@ -205,7 +205,7 @@ def test_a_restored_ledger_does_not_undo_the_cancel_of_a_queued_run():
     for index in range(4, 8):
         world.add_node(f"machine-{index}", 2)
     world.clock.run_for(40)
-    record = world.leader.core.leader.docket.runs[RUN].record
+    record = world.leader.core.leader.registry.runs[RUN].record
     assert (record.phase, record.published) == (Phase.CANCELLED, -1)
 
 
@@ -219,7 +219,7 @@ def test_a_restored_ledger_takes_no_order_before_it_has_heard_a_node():
     story.begin(faults.restore_ledger, 0.5, backup)
     story.spawn(story.request(client.Cancel(RUN)), 8)
     story.wait(30)
-    record = story.leader.core.leader.docket.runs[RUN].record
+    record = story.leader.core.leader.registry.runs[RUN].record
     assert record.phase is Phase.CANCELLED and record.published >= 8
 
 
@@ -237,7 +237,7 @@ def test_an_order_to_stop_outlasts_the_later_record_that_the_nodes_bring(order, 
     story.add_node("stranger", 2)
     story.spawn(story.request(order(RUN)), 8)
     story.wait(30)
-    record = story.leader.core.leader.docket.runs[RUN].record
+    record = story.leader.core.leader.registry.runs[RUN].record
     assert record.phase is phase and record.published >= 12
 
 

@@ -41,8 +41,8 @@ def test_a_run_has_keepers_although_every_node_is_evicted_in_the_turn_of_its_sub
     world.clock.run_for(5)
     shell, spec = world.leader, RunSpec(name="run", bundle=bytes(16), partitions=1, steps=1)
     shell.core.on_request(-1, User("ann", "0A", False), client.Submit("run", spec), shell.now)
-    for node in shell.core.leader.roster.nodes.values():
-        shell.core.leader.roster._evict(node)
+    for node in shell.core.leader.membership.nodes.values():
+        shell.core.leader.membership._evict(node)
     shell.settle()
     world.clock.run_for(1)
     assert len(world.audit.records["run"].keepers) == 2

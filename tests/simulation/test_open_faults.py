@@ -82,6 +82,6 @@ def test_a_drain_after_a_restore_outlasts_an_older_order_that_a_silent_node_brin
     story.begin(faults.restore_ledger, 1, backup)
     story.wait(25)
     ask(story, story.hosts[4])
-    story.run_until(lambda: story.leader.core.leader.roster.draining == {name})
+    story.run_until(lambda: story.leader.core.leader.membership.draining == {name})
     story.wait(40)
-    assert story.leader.core.leader.roster.draining == {name}
+    assert story.leader.core.leader.membership.draining == {name}

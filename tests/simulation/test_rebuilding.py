@@ -73,7 +73,7 @@ def test_a_former_holder_that_falls_silent_is_not_taken_for_lost():
     source, former = sorted(story.holders(), key=lambda host: host.name)
     for host in (source, former):
         story.spawn(story.request(client.Drain(host.name)))
-    story.run_until(lambda: len(story.leader.core.leader.roster.draining) == 2)
+    story.run_until(lambda: len(story.leader.core.leader.membership.draining) == 2)
     for host in story.hosts:
         host.drive.room = Urgency.ESSENTIAL
     story.begin(faults.kill_node, 0, source)
@@ -195,7 +195,7 @@ def test_a_step_that_an_emptied_disk_helped_to_save_outlasts_a_second_recovery()
     story = Story(nodes=4, partitions=1, costs_s=(0.4, 0.1)).reach(3)
     survivor, emptied = story.holders()
     story.spawn(story.request(client.Drain(emptied.name)))
-    story.run_until(lambda: story.leader.core.leader.roster.draining, every_s=0.001)
+    story.run_until(lambda: story.leader.core.leader.membership.draining, every_s=0.001)
     story.begin(faults.kill_controllers, 3)
     story.wait(2)
     unheard = max(each.step for each in saved_snapshots(story.history))
@@ -262,13 +262,13 @@ def test_a_node_stays_aside_while_it_cannot_reach_the_machine_of_its_peer():
     for machine in story.machines:
         story.add_node(machine, 2)
     story.reach(3).begin(faults.cut_from_peer, 20, *story.machines)
-    roster = story.leader.core.leader.roster
-    roster.nodes["node-0"].cut_from, roster.nodes["node-1"].cut_from = "node-1", "node-2"
-    roster.drain(())
+    membership = story.leader.core.leader.membership
+    membership.nodes["node-0"].cut_from, membership.nodes["node-1"].cut_from = "node-1", "node-2"
+    membership.drain(())
     story.wait(2)
-    assert not {"node-0", "node-1"} & roster.up.keys()
+    assert not {"node-0", "node-1"} & membership.up.keys()
     story.finish()
-    assert len(roster.up) == 4
+    assert len(membership.up) == 4
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -313,7 +313,7 @@ def test_a_node_that_others_cannot_connect_to_stays_aside():
     story.wait(15)
     generation, published = story.record.generation, story.record.published
     story.wait(20)
-    assert story.leader.core.leader.roster.trouble(walled.name) == "cut off"
+    assert story.leader.core.leader.membership.trouble(walled.name) == "cut off"
     assert story.record.generation == generation and story.record.published > published
 
 

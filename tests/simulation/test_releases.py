@@ -55,7 +55,7 @@ def test_a_node_of_another_release_hears_of_revocations(monkeypatch):
     monkeypatch.setattr(controller, "VERSION", "0.2.0")
     host.restart()
     story.wait(3)
-    assert story.leader.core.leader.roster.refusal(host.name)
+    assert story.leader.core.leader.membership.refusal(host.name)
     assert host.agent.node._revoked == {"AA"}
     story.spawn(story.request(client.Revoke("BB")))
     story.wait(2)

@@ -44,7 +44,7 @@ def test_results_wait_for_the_next_step_only_under_skew(hot, prompt):
     world = World(0, cores=[4] * 3)
     world.submit(RUN, Program(12, 30, cost_s, tasks=8), "auto:no-move", nodes_min=3)
     world.run_until(lambda: world.audit.published[RUN] >= 20, limit_s=300)
-    steps = list(world.leader.core.leader.docket.runs[RUN].accounts.history)[5:]
+    steps = list(world.leader.core.leader.registry.runs[RUN].accounts.history)[5:]
     step_s = (steps[-1].published_s - steps[0].published_s) / (len(steps) - 1)
     latency_s = statistics.median(each.latency_s for each in steps)
     assert (latency_s < 0.9 * step_s) == prompt, latency_s / step_s

@@ -12,11 +12,11 @@ from tests.simulation.test_last_machine import left_alone
 
 
 def run_of(story):
-    return story.leader.core.leader.docket.runs[RUN]
+    return story.leader.core.leader.registry.runs[RUN]
 
 
 def status_of(story):
-    return statuses.of_run(run := run_of(story), run._roster, story.clock.now)
+    return statuses.of_run(run := run_of(story), run._membership, story.clock.now)
 
 
 def test_a_run_that_fails_for_a_lost_piece_says_so():

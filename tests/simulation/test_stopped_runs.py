@@ -69,7 +69,7 @@ def test_a_run_from_the_time_of_two_machines_needs_neither_once_there_are_more(s
     first[off].stop()
     story.begin(faults.kill_leader, 1)
     story.wait(20)
-    assert not story.leader.core.leader.docket.runs[RUN].incomplete
+    assert not story.leader.core.leader.registry.runs[RUN].incomplete
     assert first[off].name not in story.record.plan.holders
 
 
@@ -86,7 +86,7 @@ def test_a_cancel_finds_the_steps_that_were_saved_in_that_instant(others_lost):
     story = Story(nodes=2, costs_s=(0.4, 0.1)).reach(3)
     story.run_until(lambda: last_saved(story) > story.record.saved, every_s=0.0001)
     story.owners[RUN].alive = False
-    story.leader.core.leader.docket.runs[RUN].edit(partial(edits.steer, client.Cancel(RUN)))
+    story.leader.core.leader.registry.runs[RUN].edit(partial(edits.steer, client.Cancel(RUN)))
     story.run_until(lambda: story.record.phase.stopped, every_s=0.0001)
     assert story.record.saved < last_saved(story)
     if others_lost:
@@ -154,7 +154,7 @@ def test_an_emptied_disk_is_refilled_while_another_pair_is_silent():
     story.wait(10)
     story.begin(faults.empty_disk, 1, story.holders(2)[0])
     story.wait(10)
-    assert "waiting for" in story.leader.core.leader.docket.runs[RUN].unmended
+    assert "waiting for" in story.leader.core.leader.registry.runs[RUN].unmended
     assert "out of reach" in story.reason and list(resting.single_copies(story)) == []
 
 
@@ -196,8 +196,8 @@ def test_the_status_never_calls_a_run_whole_that_is_not(stop, also):
     for _ in range(300):
         story.wait(0.05)
         leader = story.leader and story.leader.core.leader
-        if leader and RUN in leader.docket.runs and list(resting.single_copies(story)):
-            reason = summary.reason(leader.docket.runs[RUN], leader.roster, story.clock.now)
+        if leader and RUN in leader.registry.runs and list(resting.single_copies(story)):
+            reason = summary.reason(leader.registry.runs[RUN], leader.membership, story.clock.now)
             silent += [round(story.clock.now, 2)] * (not reason)
     assert not silent, f"no word for {len(silent) * 0.05:.2f} s, from {silent[0]} to {silent[-1]}"
 

@@ -122,7 +122,7 @@ def test_a_run_that_the_ledger_has_lost_is_not_taken_for_deleted():
     story.wait(3)
     story.begin(faults.lose_ledger, 1)
     story.wait(20)
-    runs = story.leader.core.leader.docket.runs
+    runs = story.leader.core.leader.registry.runs
     assert {name: run.record.phase for name, run in runs.items()} == {"second": Phase.FINISHED}
     assert len(story.audit.holders(runs["second"].record.key(Kind.RESULT, 0, 0))) == 2
 
@@ -159,7 +159,7 @@ def test_a_home_is_replaced_while_its_run_finishes_no_step(is_drained):
     program = Program(6, 999, lambda side, step, _: 1e6 if step >= 100 else 0.01)
     story.submit(RUN, program, "static:1")
     story.run_until(lambda: story.audit.published[RUN] >= 64)
-    run = story.leader.core.leader.docket.runs[RUN]
+    run = story.leader.core.leader.registry.runs[RUN]
     pair = [story.host(name) for name in run.record.plan.homes.pairs[2]]
     crew = [host.name for host in story.hosts if host not in pair]
     with mock.patch.object(Queue, "allocate", lambda *_: {RUN: crew}):  # As for another user.

@@ -25,7 +25,7 @@ from tests.simulation.world import World
 def cancel(story):
     """At once, and nobody resumes it."""
     story.owners[RUN].holds += 1
-    story.leader.core.leader.docket.runs[RUN].edit(partial(edits.steer, client.Cancel(RUN)))
+    story.leader.core.leader.registry.runs[RUN].edit(partial(edits.steer, client.Cancel(RUN)))
     story.run_until(lambda: story.record.phase.stopped, every_s=0.0001)
 
 
@@ -146,7 +146,7 @@ def test_an_abandoned_upload_holds_up_no_drain(is_cancelled):
 def test_a_run_is_refused_for_its_size_only_when_every_node_is_there(fits):
     world = World(0, cores=[2] * 4)
     world.clock.run_for(6)
-    memory = world.leader.core.leader.roster.up["node-0"].hello.memory_bytes
+    memory = world.leader.core.leader.membership.up["node-0"].hello.memory_bytes
     for host in world.hosts[2:]:
         world.spawn(faults.lose_power(world, 20, host))
     world.spawn(faults.kill_controllers(world, 1))
@@ -200,7 +200,7 @@ def test_new_voters_do_not_spare_a_run_the_check_of_free_disk():
     world = queued(4, nodes_min=5)
     world.host(world.audit.records[RUN].plan.arbiter).stop()
     world.run_until(lambda: world.audit.records[RUN].plan.layouts)
-    nodes = list(world.leader.core.leader.roster.up.values())
+    nodes = list(world.leader.core.leader.membership.up.values())
     for node in nodes:
         node.report = structs.replace(node.report, disk=Disk(free_bytes=1))
     assert "free disk" in queue.refusal(world.audit.records[RUN], nodes)
@@ -210,7 +210,7 @@ def test_a_run_that_stopped_in_its_first_step_is_not_refused_for_the_disk_that_i
     story = Story(costs_s=(5, 0.1), steps=3)
     story.run_until(lambda: RUN in story.audit.records and story.record.attempt)
     cancel(story)
-    nodes = list(story.leader.core.leader.roster.up.values())
+    nodes = list(story.leader.core.leader.membership.up.values())
     for node in nodes:
         node.report = structs.replace(node.report, disk=Disk(free_bytes=1))
     assert story.record.reach == -1 and not queue.refusal(story.record, nodes)

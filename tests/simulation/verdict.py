@@ -54,7 +54,7 @@ def _is_back_in_service(world):
     if not world.retired_in_calm or world.destructions >= len(world.machines):
         return False
     world.clock.run_for(10)  # The last fault may have been the loss of the ledger.
-    return world.retired.name not in world.leader.core.leader.roster.draining
+    return world.retired.name not in world.leader.core.leader.membership.draining
 
 
 def _results(world, run):

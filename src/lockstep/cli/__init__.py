@@ -9,8 +9,8 @@ from typing import Any
 import click
 from click.shell_completion import CompletionItem
 
-from lockstep.client.file_errors import own_errors
 from lockstep.errors import LockstepError
+from lockstep.output.file_errors import own_errors
 
 # By section of the help: each command's module in this package, and its line.
 _SECTIONS = {

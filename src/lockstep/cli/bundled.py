@@ -4,12 +4,12 @@ import importlib
 import importlib.util
 from types import ModuleType
 
-from lockstep.client.snapshots import Snapshot
 from lockstep.errors import LockstepError
+from lockstep.output.snapshots import Snapshot
 
 
 def module_for(snapshot: Snapshot, name: str) -> ModuleType:
-    from lockstep.model.loading import APPS  # It imports NumPy.
+    from lockstep.bundle.loading import APPS  # It imports NumPy.
 
     apps = (f"lockstep.apps.{app}.{name}" for app in APPS if f"{app} format" in snapshot.identity)
     if (module := next(filter(importlib.util.find_spec, apps), None)) is None:

@@ -14,9 +14,11 @@ import msgspec
 from lockstep.cli.live import LiveLine
 from lockstep.cli.options import changed_inputs_option, cluster_option
 from lockstep.client import access
-from lockstep.cluster import admin, allocation, attempts, host, launch, probe, sentinel
-from lockstep.cluster.hosts import read_cluster_file, read_share
-from lockstep.cluster.slurm import use_own_ids
+from lockstep.cluster import admin, launch
+from lockstep.cluster.hosts import host, probe
+from lockstep.cluster.hosts.hosts import read_cluster_file, read_share
+from lockstep.cluster.slurm import allocation, attempts, sentinel
+from lockstep.cluster.slurm.slurm import use_own_ids
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.net.credentials import Role
 from lockstep.protocol.client import ClusterStatus
@@ -195,8 +197,8 @@ def job(
     warnings: list[int] = []
     signal.signal(signal.SIGUSR1, lambda number, _: warnings.append(number))
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
-    from lockstep.cluster.ending import Ending
-    from lockstep.cluster.job import Job
+    from lockstep.cluster.slurm.ending import Ending
+    from lockstep.cluster.slurm.job import Job
 
     use_own_ids()
     with LiveLine() as live:

@@ -13,7 +13,7 @@ from lockstep.cluster import etcd_install
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.doctor import examine_cluster, examine_hosts, examine_machine
 from lockstep.cluster.etcd_program import checked_version, find_etcd
-from lockstep.cluster.hosts import divide, read_cluster_file
+from lockstep.cluster.hosts.hosts import divide, read_cluster_file
 from lockstep.cluster.launch import state_folder
 from lockstep.errors import LockstepError
 from lockstep.net.authority import Authority

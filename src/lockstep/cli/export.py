@@ -6,9 +6,9 @@ import click
 
 from lockstep import durable
 from lockstep.cli.bundled import module_for
-from lockstep.client import folder
-from lockstep.client.snapshots import read_snapshot
 from lockstep.errors import LockstepError
+from lockstep.output import folder
+from lockstep.output.snapshots import read_snapshot
 
 
 @click.command()

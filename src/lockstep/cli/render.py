@@ -9,11 +9,11 @@ import click
 
 from lockstep import durable
 from lockstep.cli.bundled import module_for
-from lockstep.client import linked_files
-from lockstep.client.folder import HIDDEN
-from lockstep.client.snapshots import read_snapshot
 from lockstep.errors import LockstepError
 from lockstep.model.settings import read_toml
+from lockstep.output import linked_files
+from lockstep.output.folder import HIDDEN
+from lockstep.output.snapshots import read_snapshot
 
 _SUFFIXES = {"frame": ".png", "dump": ".lammpstrj"}
 

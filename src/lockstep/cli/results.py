@@ -9,12 +9,14 @@ import msgspec
 from lockstep.cli.completion import run_argument
 from lockstep.cli.options import cluster_option, json_option, print_json
 from lockstep.cli.runs import provenance_of
-from lockstep.client import exports, folder, snapshots
+from lockstep.client import exports
 from lockstep.client.logs import saved_logs
 from lockstep.client.remote import Run, connect
-from lockstep.client.verify import verify
-from lockstep.cluster import daemon, prints
+from lockstep.cluster import daemon
+from lockstep.cluster.local import prints
 from lockstep.errors import LockstepError
+from lockstep.output import folder, snapshots
+from lockstep.output.verify import verify
 from lockstep.words import count, span
 
 _FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
@@ -60,7 +62,7 @@ def verify_command(out: Path, as_json: bool) -> None:
 @click.option("--every", type=click.IntRange(1), default=1, help="Keep one frame in this many.")
 def movie(out: Path, output: Path | None, name: str | None, fps: int, every: int) -> None:
     """Make a movie from DIR's frames: an MP4 where ffmpeg is installed, and otherwise a GIF."""
-    from lockstep.client.movie import make_movie  # Only this command needs Pillow.
+    from lockstep.output.movie import make_movie  # Only this command needs Pillow.
 
     path, frames = make_movie(out, output, name, fps, every)
     click.echo(f"Wrote {count(frames, 'frame')} to {path}")

@@ -24,13 +24,13 @@ from lockstep.cli.options import (
     trace_option,
 )
 from lockstep.cli.readout import loading
-from lockstep.client import folder
 from lockstep.client.collect import Progress
 from lockstep.client.packing import run_name
-from lockstep.cluster.run import Options, run_local
+from lockstep.cluster.local.run import Options, run_local
 from lockstep.errors import ProgramError
 from lockstep.model import tracebacks
 from lockstep.node.cpus import usable_cpus
+from lockstep.output import folder
 from lockstep.protocol.environment import OF_TASKS
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase

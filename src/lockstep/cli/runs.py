@@ -17,10 +17,16 @@ from lockstep.cli.options import (
     trace_option,
 )
 from lockstep.cli.readout import loading
-from lockstep.client import rewind, snapshots
+from lockstep.client import rewind
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import require_finished
-from lockstep.client.folder import (
+from lockstep.client.remote import Run, connect
+from lockstep.cluster import daemon
+from lockstep.cluster.admin import ACCESS_FILE
+from lockstep.cluster.slurm import job_lock
+from lockstep.errors import LockstepError
+from lockstep.output import snapshots
+from lockstep.output.folder import (
     CLUSTER,
     INLINE_RUN,
     Provenance,
@@ -29,10 +35,6 @@ from lockstep.client.folder import (
     read_provenance,
     what_it_lacks,
 )
-from lockstep.client.remote import Run, connect
-from lockstep.cluster import daemon, job_lock
-from lockstep.cluster.admin import ACCESS_FILE
-from lockstep.errors import LockstepError
 from lockstep.protocol.client import RunStatus
 from lockstep.protocol.record import Phase
 from lockstep.words import count

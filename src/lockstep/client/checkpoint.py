@@ -26,7 +26,7 @@ import xxhash
 from msgspec import Struct, structs
 
 from lockstep import durable
-from lockstep.client import gaps, snapshots, stores
+from lockstep.client import gaps, stores
 from lockstep.client.feed import TICK_S, Feed
 from lockstep.client.leader import PATIENCE_S, Leader
 from lockstep.client.packing import Packed
@@ -34,6 +34,7 @@ from lockstep.errors import LockstepError, check_format
 from lockstep.locks import flock, open_lock
 from lockstep.net.checked_files import read_chunks, read_manifest
 from lockstep.net.vault_client import Unavailable
+from lockstep.output import snapshots
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.client import Hold, Inspect, Origin, RunStatus
 from lockstep.protocol.graph import add_digests

@@ -8,20 +8,21 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
-from lockstep.client import feed, folder, histories, last_snapshot, snapshots, stores, versions
+from lockstep.bundle.manifest import Manifest
+from lockstep.client import feed, last_snapshot, stores
 from lockstep.client.feed import Batch, Feed
-from lockstep.client.folder import LocalShape, NamedGap, Provenance
 from lockstep.client.gaps import Gap, Missing, Search
 from lockstep.client.interrupts import deferring_interrupts
 from lockstep.client.kept import Downloader, Stopped
 from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
-from lockstep.client.meter import Meter
-from lockstep.client.output import Output
 from lockstep.client.packing import Packed
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError, RunFailed
-from lockstep.model.manifest import Manifest
 from lockstep.net.vault_client import Unavailable
+from lockstep.output import folder, histories, snapshots, versions
+from lockstep.output.folder import LocalShape, NamedGap, Provenance
+from lockstep.output.meter import Meter
+from lockstep.output.output import Output
 from lockstep.protocol.client import Inspect, RunStatus
 from lockstep.protocol.record import Phase, RunRecord
 from lockstep.protocol.result import Result, hash_of
@@ -267,7 +268,7 @@ class Collector:
             return before
         output.table.rebuild()
         with deferring_interrupts():
-            from lockstep.client import timeline  # Matplotlib takes half a second to import.
+            from lockstep.output import timeline  # Matplotlib takes half a second to import.
 
             timeline.draw(output.path, self.status.record.spec.name, summary)
         output.write_json(folder.SUMMARY, summary)  # Last, as it marks the folder as complete.

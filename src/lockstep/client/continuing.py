@@ -3,11 +3,11 @@
 from contextlib import suppress
 from pathlib import Path
 
-from lockstep.client import folder
-from lockstep.client.folder import Provenance, Version
+from lockstep.bundle.manifest import Input, Manifest
 from lockstep.client.packing import NAMELESS, Packed, differences
 from lockstep.errors import LockstepError
-from lockstep.model.manifest import Input, Manifest
+from lockstep.output import folder
+from lockstep.output.folder import Provenance, Version
 from lockstep.protocol.record import Phase
 from lockstep.words import few
 
@@ -71,7 +71,7 @@ def _is_same(out: Path, version: Version, packed: Packed) -> bool:
     if packed.from_file or version.manifest is None or version.manifest.other_files:
         return False
     # Before 0.4.0, only the pickle itself says what a `Program` object was. The nodes keep it.
-    from lockstep.model.bundle import other_files_of  # It imports NumPy.
+    from lockstep.bundle.bundle import other_files_of  # It imports NumPy.
 
     for bundle in (out / folder.HIDDEN).glob(f"*/nodes/*/runs/*/bundles/{version.bundle}.zip"):
         with suppress(Exception):  # A pickle that no longer loads is another program.

@@ -10,9 +10,9 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec import Struct
 
-from lockstep.client.folder import whole_lines
 from lockstep.client.logs import saved_logs
 from lockstep.errors import LockstepError
+from lockstep.output.folder import whole_lines
 from lockstep.protocol.graph import Side
 
 T = TypeVar("T")

@@ -13,17 +13,19 @@ from msgspec import structs
 
 from lockstep.board import Job, WorkerHandle
 from lockstep.board import pack as pack_graph
-from lockstep.client import seeded, snapshots
-from lockstep.client.folder import INLINE_RUN, Provenance, values_of
-from lockstep.client.output import Output
+from lockstep.bundle import loading, reloading
+from lockstep.client import seeded
 from lockstep.client.packing import run_name
 from lockstep.errors import Ended, LockstepError, ProgramError
-from lockstep.model import afresh, context, loading, numbering
+from lockstep.model import context, numbering
 from lockstep.model.pairing import check_pairing
 from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
 from lockstep.node.core.scheduling.partition_graph import Flow, Part, waits_on
 from lockstep.node.cpus import memory_bytes
+from lockstep.output import snapshots
+from lockstep.output.folder import INLINE_RUN, Provenance, values_of
+from lockstep.output.output import Output
 from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side
 from lockstep.protocol.knots import held_in_knots
@@ -46,7 +48,7 @@ def run_inline(program: Program | str | os.PathLike[str]) -> Iterator[dict[str, 
     if isinstance(program, Program) or not seeded.is_needed():
         results = _in_turn(inline_results(program))
     else:
-        results = seeded.results(Path(program))
+        results = seeded.results(inline_results, Path(program))
     with contextlib.closing(results):
         yield from map(values_of, results)
 
@@ -114,7 +116,7 @@ def inline_results(program: Program | str | os.PathLike[str]) -> Generator[Resul
     path, origin = Path(program).resolve(), loading.origin
     with contextlib.closing(results):
         for result in results:
-            with afresh.set_aside(path, origin.folder), numbering.set_aside():
+            with reloading.set_aside(path, origin.folder), numbering.set_aside():
                 yield result  # The caller may run another file before it asks for the next.
             loading.origin = origin
 

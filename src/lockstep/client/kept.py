@@ -6,11 +6,12 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from lockstep.client import gaps, snapshots
+from lockstep.client import gaps
 from lockstep.client.feed import TICK_S
 from lockstep.client.leader import PATIENCE_S, Leader
-from lockstep.client.snapshots import Writer
 from lockstep.net.vault_client import Unavailable, VaultClient
+from lockstep.output import snapshots
+from lockstep.output.snapshots import Writer
 from lockstep.protocol import homes
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest
 from lockstep.protocol.client import Inspect

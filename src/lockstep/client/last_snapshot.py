@@ -9,11 +9,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from lockstep.client import snapshots
 from lockstep.client.kept import LinkFailed, read_copies
 from lockstep.client.leader import PATIENCE_S, Leader
-from lockstep.client.snapshots import Writer
 from lockstep.errors import LockstepError
+from lockstep.output import snapshots
+from lockstep.output.snapshots import Writer
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.record import Key, Kind, Member, Phase, RunRecord
 

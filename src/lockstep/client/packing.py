@@ -19,16 +19,16 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 import msgspec
 
-from lockstep.client.file_errors import own_errors
-from lockstep.errors import LockstepError, ProgramError, require_utf8
-from lockstep.model.manifest import (
+from lockstep.bundle.manifest import (
     EARLIER_NAME,
     MANIFEST_NAME,
     TOPOLOGY_NAME,
     Manifest,
     read_manifest,
 )
+from lockstep.errors import LockstepError, ProgramError, require_utf8
 from lockstep.net.checked_files import file_digest
+from lockstep.output.file_errors import own_errors
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.layout import Topology
 from lockstep.protocol.record import RunSpec
@@ -177,13 +177,14 @@ def packing(
     if isinstance(source, Packed):
         yield lambda: source
         return
-    if getattr(sys.modules.get("lockstep.model.loading"), "under_way", False):
+    if getattr(sys.modules.get("lockstep.bundle.loading"), "under_way", False):
         raise ProgramError(
             "every node loads the program's file, so it must not start a run by itself: "
             'put that call under `if __name__ == "__main__":`'
         )
     if not isinstance(source, str | os.PathLike):
-        from lockstep.model import bundle, program  # They import NumPy.
+        from lockstep.bundle import bundle  # They import NumPy.
+        from lockstep.model import program  # They import NumPy.
 
         if not isinstance(source, program.Program):
             raise ProgramError(f"a program is a lockstep.Program or a path, not {source!r}")
@@ -219,7 +220,7 @@ def packing(
 def _child(path: Path) -> int:
     with os.fdopen(os.dup(1), "wb") as output:
         os.dup2(2, 1)  # What the program prints must not mix with the bundle.
-        from lockstep.model.bundle import pack_file
+        from lockstep.bundle.bundle import pack_file
 
         earlier = msgspec.json.decode(sys.stdin.buffer.read(), type=Manifest | None)
         try:

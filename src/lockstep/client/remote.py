@@ -15,18 +15,19 @@ from typing import Any
 from msgspec import structs
 
 from lockstep import durable
-from lockstep.client import access, checkpoint, collect, continuing, exports, folder, stores
+from lockstep.bundle.manifest import Manifest
+from lockstep.client import access, checkpoint, collect, continuing, exports, stores
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import Collector, Incomplete, Observer
 from lockstep.client.feed import TICK_S, Feed, Unconfirmed
-from lockstep.client.file_errors import own_errors
 from lockstep.client.leader import Leader, Unreachable, warn_of_wait
 from lockstep.client.logs import read_log, save_logs
-from lockstep.client.output import InUse, Output
 from lockstep.client.packing import Packed, Source, differences, pack
 from lockstep.errors import LockstepError, whole_number
-from lockstep.model.manifest import Manifest
 from lockstep.net.vault_client import Unavailable
+from lockstep.output import folder
+from lockstep.output.file_errors import own_errors
+from lockstep.output.output import InUse, Output
 from lockstep.protocol import client as ask
 from lockstep.protocol.bulk import TRACE_LOGS
 from lockstep.protocol.client import ClusterStatus, RunStatus

@@ -2,10 +2,10 @@
 
 from pathlib import Path
 
-from lockstep.client.aside import Aside
 from lockstep.client.checkpoint import Checkpoint
-from lockstep.client.output import Output
 from lockstep.errors import LockstepError
+from lockstep.output.aside import Aside
+from lockstep.output.output import Output
 
 
 def check(out: Path, origin: Checkpoint | None) -> None:

@@ -7,7 +7,7 @@ import os
 import pickle
 import subprocess
 import sys
-from collections.abc import Generator
+from collections.abc import Callable, Generator, Iterable
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 
@@ -22,7 +22,9 @@ def is_needed() -> bool:
     return bool(differs) and sys.gettrace() is None
 
 
-def results(path: Path) -> Generator[Result, None, None]:
+def results(
+    compute: Callable[[Path], Iterable[Result]], path: Path
+) -> Generator[Result, None, None]:
     """The child computes a step only when asked, and shares the terminal for `breakpoint()`."""
     ours, theirs = Pipe()
     command = [sys.executable, "-P", "-m", __name__, str(theirs.fileno())]
@@ -31,7 +33,7 @@ def results(path: Path) -> Generator[Result, None, None]:
         child = subprocess.Popen(command, env=environment, pass_fds=[theirs.fileno()])
     with child, ours:
         try:
-            ours.send(path)
+            ours.send((compute, path))
             while isinstance(answer := ours.recv(), Result):
                 yield answer
                 ours.send(None)
@@ -54,11 +56,11 @@ def _rebuilt(pickled: bytes, story: str) -> BaseException:
 
 
 def _serve(caller: Connection) -> None:
-    from lockstep.client.inline import inline_results
     from lockstep.model import tracebacks
 
     try:
-        for result in inline_results(caller.recv()):
+        compute, path = caller.recv()
+        for result in compute(path):
             caller.send(result)
             caller.recv()
     except Exception as error:

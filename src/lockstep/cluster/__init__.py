@@ -2,10 +2,9 @@
 
 In reading order:
 
-    One run on this machine  run, background, prints
-    Its processes            local, supervisor, logs, machine
-    A cluster that stays     hosts, launch, launch_record, remote, probe, daemon, host
-    A Slurm job              job, starts, takeover, origins, left_data, slurm, allocation, step
-    Its ledger               etcd_program, etcd_member
-    Operating it             admin, revocations, doctor
+    Processes             supervisor, daemon, logs, machine
+    The ways of starting  local, hosts, slurm
+    A cluster that stays  launch, launch_record, stopping
+    Its ledger            etcd_program, etcd_install, etcd_member
+    Operating it          admin, revocations, doctor
 """

@@ -19,10 +19,10 @@ import msgspec
 from lockstep import linux
 from lockstep.client.access import Access
 from lockstep.client.leader import Leader
-from lockstep.cluster import probe, remote
 from lockstep.cluster.etcd_program import find_etcd
-from lockstep.cluster.host import folder_of
-from lockstep.cluster.hosts import ClusterFile, Share
+from lockstep.cluster.hosts import probe, remote
+from lockstep.cluster.hosts.host import folder_of
+from lockstep.cluster.hosts.hosts import ClusterFile, Share
 from lockstep.cluster.machine import machine_name
 from lockstep.errors import LockstepError
 from lockstep.ledger.interface import Unavailable

@@ -20,15 +20,7 @@ from msgspec import structs
 
 from lockstep.client import access
 from lockstep.client.leader import Leader, Unreachable
-from lockstep.cluster import (
-    allocation,
-    daemon,
-    launch_record,
-    local_data,
-    probe,
-    remote,
-    revocations,
-)
+from lockstep.cluster import daemon, launch_record, revocations
 from lockstep.cluster.admin import (
     ACCESS_FILE,
     answers,
@@ -36,10 +28,13 @@ from lockstep.cluster.admin import (
     exchange_revocations,
     forget_others,
 )
-from lockstep.cluster.hosts import ClusterFile, Share, divide, read_cluster_file
+from lockstep.cluster.hosts import probe, remote
+from lockstep.cluster.hosts.hosts import ClusterFile, Share, divide, read_cluster_file
 from lockstep.cluster.launch_record import Launch, recall
-from lockstep.cluster.local import LocalCluster, account_name
-from lockstep.cluster.step import Step
+from lockstep.cluster.local import local_data
+from lockstep.cluster.local.local import LocalCluster, account_name
+from lockstep.cluster.slurm import allocation
+from lockstep.cluster.slurm.step import Step
 from lockstep.cluster.stopping import stop as stop
 from lockstep.cluster.supervisor import arguments, last_words
 from lockstep.durable import write_private

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import msgspec
 
-from lockstep.cluster import remote
-from lockstep.cluster.hosts import ClusterFile, Share
+from lockstep.cluster.hosts import remote
+from lockstep.cluster.hosts.hosts import ClusterFile, Share
 from lockstep.durable import write_private
 from lockstep.errors import LockstepError, check_format
 

@@ -9,10 +9,12 @@ from msgspec import structs
 
 from lockstep.client import access
 from lockstep.client.leader import PATIENCE_S, Leader
-from lockstep.cluster import daemon, launch_record, local_data, remote
+from lockstep.cluster import daemon, launch_record
 from lockstep.cluster.admin import ACCESS_FILE, answers, suspend
-from lockstep.cluster.hosts import Share, divide, read_cluster_file
+from lockstep.cluster.hosts import remote
+from lockstep.cluster.hosts.hosts import Share, divide, read_cluster_file
 from lockstep.cluster.launch_record import Launch, recall
+from lockstep.cluster.local import local_data
 from lockstep.errors import LockstepError
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Role

@@ -7,10 +7,10 @@ from typing import Any
 
 import msgspec
 
-from lockstep.client import spending
 from lockstep.client.outline import outline
 from lockstep.dashboard.history import SERIES_MAX, History
 from lockstep.dashboard.offline import Offline, Summed
+from lockstep.output import spending
 from lockstep.protocol.client import ClusterStatus, RunStatus, StepStats
 from lockstep.protocol.record import Phase
 

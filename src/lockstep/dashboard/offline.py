@@ -6,10 +6,10 @@ from typing import Any
 
 from msgspec import structs
 
-from lockstep.client import folder
-from lockstep.client.folder import Provenance
 from lockstep.cluster import daemon
 from lockstep.errors import LockstepError
+from lockstep.output import folder
+from lockstep.output.folder import Provenance
 from lockstep.protocol.client import RunStatus
 from lockstep.protocol.record import Phase, RunRecord, RunSpec, Totals
 

@@ -10,13 +10,14 @@ from typing import Protocol
 
 from msgspec import structs
 
-from lockstep.client import access, folder, meter
+from lockstep.client import access
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.dashboard import offline
 from lockstep.errors import LockstepError
 from lockstep.net.credentials import Credential
 from lockstep.net.vault_client import Unavailable, VaultClient
+from lockstep.output import folder, meter
 from lockstep.protocol import result
 from lockstep.protocol.client import ClusterStatus, RunStatus, StepStats
 from lockstep.protocol.result import Result

@@ -2,10 +2,9 @@
 
 In reading order:
 
-    What a researcher writes  program, task, step, context, settings
-    From a step to a graph    unfold, builder, loop, look_ahead
+    What a researcher writes  program, task, step, context, settings, parallel
+    From a step to a graph    unfold, builder, loop, look_ahead, urgency, pairing, topology
     From a graph to a result  tally, publishing
-    From a file to a bundle   loading, imports, pickling, manifest, bundle
-    A class in every process  own_classes, class_copies, program_classes, script_copies
+    Naming code               pickling, numbering, places, class_copies, fingerprint
     Errors                    tracebacks
 """

@@ -13,6 +13,8 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
+from lockstep.protocol.moved_modules import present_name
+
 of_program: dict[str, type] = {}
 """On a node, the classes that loading the program has made, by names that every load agrees on."""
 
@@ -56,7 +58,7 @@ class Unpickler(pickle.Unpickler):
         self._present = present
 
     def find_class(self, module: str, name: str) -> Any:
-        found = super().find_class(module, name)
+        found = super().find_class(present_name(module), name)
         if module.startswith("cloudpickle") and name.startswith(_BEGIN):
             return functools.partial(_begin, found, self.copies, self._present)
         if module.startswith("cloudpickle") and name == "_class_setstate":

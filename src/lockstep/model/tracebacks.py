@@ -4,10 +4,11 @@ import re
 import traceback
 from pathlib import Path
 
+_PACKAGES = ("bundle", "cli", "client", "model", "output", "worker")
 _RUNTIME = (
     "<frozen",
     "src/lockstep/board/",
-    *(f"{Path(__file__).parents[1] / name}/" for name in ("cli", "client", "model", "worker")),
+    *(f"{Path(__file__).parents[1] / name}/" for name in _PACKAGES),
 )
 _UNZIPPED = re.compile(r'(?<=File ")[^"\n]*/[0-9a-f]{32}/files/')
 

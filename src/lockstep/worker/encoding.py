@@ -12,8 +12,9 @@ import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import NDArray
 
+from lockstep.bundle import own_classes
 from lockstep.errors import ProgramError
-from lockstep.model import own_classes, pickling
+from lockstep.model import pickling
 from lockstep.protocol.arena import aligned
 from lockstep.protocol.graph import FORM_BYTES, FORM_INTEGER, FORM_LITERAL, FORM_NONE
 from lockstep.worker import padding

@@ -14,9 +14,10 @@ import traceback
 from pathlib import Path
 
 from lockstep import linux
+from lockstep.bundle import bundle, program_classes
+from lockstep.bundle.own_classes import MODULE_NAME
 from lockstep.errors import LockstepError
-from lockstep.model import bundle, numbering, program_classes
-from lockstep.model.own_classes import MODULE_NAME
+from lockstep.model import numbering
 from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised

@@ -1,4 +1,7 @@
-"""Runs an unchanged LAMMPS input with the live analysis. docs/lammps.md describes the run file."""
+"""Runs an unchanged LAMMPS input with the live analysis.
+
+docs/reference/lammps.md describes the run file.
+"""
 
 from lockstep.apps.lammps.program import build
 

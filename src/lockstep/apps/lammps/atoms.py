@@ -8,9 +8,9 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from lockstep import ProgramError
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.snapshot import Vector
 from lockstep.apps.lammps import library
-from lockstep.apps.md import snapshot
-from lockstep.apps.md.snapshot import Vector
 
 BLOCKS = (
     *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS),

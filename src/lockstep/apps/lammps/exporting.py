@@ -11,10 +11,11 @@ import numpy as np
 
 import lockstep
 from lockstep import LockstepError
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.formats.kept import HEADER, Header
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.stepping import Report
-from lockstep.apps.md import exporting, snapshot
-from lockstep.apps.md.inputs.kept import HEADER, Header
+from lockstep.apps.md import exporting
 
 _CLEARANCE = 1e-4  # Of a length, as LAMMPS leaves it at an `s` face.
 

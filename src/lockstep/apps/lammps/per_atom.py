@@ -9,10 +9,10 @@ from numpy.typing import NDArray
 
 import lockstep
 from lockstep import ProgramError
+from lockstep.apps.analysis.quantities import unknown
+from lockstep.apps.atoms import snapshot
 from lockstep.apps.lammps import atoms, library
 from lockstep.apps.lammps.image import Instance, Span
-from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis.quantities import unknown
 
 MASSES = "masses"
 """Among the values of a step, if its masses belong to atoms and not to types."""

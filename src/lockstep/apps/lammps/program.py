@@ -14,6 +14,11 @@ from msgspec import Meta, Struct, field
 
 import lockstep
 from lockstep import ProgramError
+from lockstep.apps.analysis import Analysis, AnalysisSettings
+from lockstep.apps.analysis.measures.displacement import CHANGES, ORIGINS, carried_origins
+from lockstep.apps.analysis.measures.shells import with_gap
+from lockstep.apps.analysis.settings import Distances
+from lockstep.apps.atoms.snapshot import STARTS, VIRIALS, System
 from lockstep.apps.lammps import (
     atoms,
     columns,
@@ -31,11 +36,6 @@ from lockstep.apps.lammps.rehearsal import Request, Sample, Survey, survey_all
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
 from lockstep.apps.md import remedies
-from lockstep.apps.md.analysis import Analysis, AnalysisSettings
-from lockstep.apps.md.analysis.displacement import CHANGES, ORIGINS, carried_origins
-from lockstep.apps.md.analysis.settings import Distances
-from lockstep.apps.md.analysis.shells import with_gap
-from lockstep.apps.md.snapshot import STARTS, VIRIALS, System
 from lockstep.errors import Ended
 
 Value = str | int | float

@@ -12,13 +12,13 @@ from pathlib import PurePath
 from msgspec import Struct, field
 
 from lockstep import ProgramError
+from lockstep.apps.analysis.measures.shells import find_gap
 from lockstep.apps.lammps import atoms, children, commands, image, interpreter, outputs, per_atom
 from lockstep.apps.lammps.file_names import FileNames
 from lockstep.apps.lammps.inputs import Inputs
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.result_dependence import Foresight
 from lockstep.apps.lammps.script import Line, commands_in, unquoted, words_of
-from lockstep.apps.md.analysis.shells import find_gap
 
 RUNS_MAX = 100_000
 _TURNS_MAX = 20

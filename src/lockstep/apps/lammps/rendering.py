@@ -6,12 +6,12 @@ from typing import Any
 import msgspec
 
 import lockstep
+from lockstep.apps.analysis.again import read_table, render_again
+from lockstep.apps.analysis.view import Moment
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.program import analysed_as, as_reported
 from lockstep.apps.lammps.rehearsal import Sample
 from lockstep.apps.lammps.stepping import Report
-from lockstep.apps.md.analysis.again import read_table, render_again
-from lockstep.apps.md.analysis.view import Moment
 
 
 def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, Any]:

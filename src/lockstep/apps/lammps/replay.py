@@ -21,9 +21,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lockstep import ProgramError
+from lockstep.apps.atoms import snapshot
 from lockstep.apps.lammps.image import Image, instance
 from lockstep.apps.lammps.interpreter import Cursor
-from lockstep.apps.md import snapshot
 
 BLOCKS = (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES)
 """What a snapshot must also hand to the step that replays."""

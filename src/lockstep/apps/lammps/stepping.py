@@ -14,6 +14,7 @@ from msgspec import Struct
 
 import lockstep
 from lockstep import ProgramError
+from lockstep.apps.atoms.snapshot import STARTS
 from lockstep.apps.lammps import (
     atoms,
     image,
@@ -31,7 +32,6 @@ from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run
 from lockstep.apps.lammps.jumps import Jumps
 from lockstep.apps.lammps.rehearsal import Survey
 from lockstep.apps.lammps.script import Line, unquoted
-from lockstep.apps.md.snapshot import STARTS
 
 FORMAT = 5
 _ONLY_ADDED_FIELDS = ((2, 5), (3, 5), (4, 5))

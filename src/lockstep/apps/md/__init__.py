@@ -1,24 +1,19 @@
-"""Molecular dynamics with its live analysis. docs/md.md describes the run file.
+"""Molecular dynamics with its live analysis. docs/reference/md.md describes the run file.
 
 In reading order:
 
-    From a run file to a program  program, settings, units, inputs, potentials, split_check,
-                                  elements, periodic_table, decomposition
-    What is done to the atoms     conditions, stages, groups, opening
-    A step                        snapshot, box, start, staging, simulation
-    Who computes what             domains, charts, balance, histogram_tree
-    A timestep                    timestep, layout, halo, anchors, neighbour_lists, forces,
-                                  integrator, dynamics, couplings, pacing, minimizer, noise
-    What is published             thermo, observer, analysis, first_shell
-    Outside a run of md           exporting, rendering, toolkit
-    Kernels and exact digits      kernel, kernel_cache, simd, rows, grouping, elementary,
-                                  exact_numpy
+    From a run file to a program  program, config
+    Who computes what             domains
+    A step and its timesteps      timestep, forces, integrate
+    For other programs            toolkit, observer
+    Outside a run                 exporting, rendering, remedies, upgrade
 """
 
-from lockstep.apps.md import kernel_cache
+import sys
 
-kernel_cache.ensure_writable()
+from lockstep.apps.kernels import elementary
+from lockstep.apps.md.program import build
 
-from lockstep.apps.md.program import build  # noqa: E402
+sys.modules[f"{__name__}.elementary"] = elementary  # Its public name, as `os.path` has one.
 
-__all__ = ["build"]
+__all__ = ["build", "elementary"]

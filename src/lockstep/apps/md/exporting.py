@@ -8,9 +8,9 @@ from pathlib import PurePath
 import numpy as np
 
 import lockstep
-from lockstep.apps.md.analysis.dump import element_symbols, format_columns, format_header
-from lockstep.apps.md.inputs.kept import Kept
-from lockstep.apps.md.inputs.source import Atoms
+from lockstep.apps.analysis.dump import element_symbols, format_columns, format_header
+from lockstep.apps.atoms.formats.kept import Kept
+from lockstep.apps.atoms.formats.source import Atoms
 
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
 

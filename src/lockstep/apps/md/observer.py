@@ -5,9 +5,9 @@ from collections.abc import Collection, Mapping
 from typing import Any
 
 import lockstep
-from lockstep.apps.md.simulation import Piece
-from lockstep.apps.md.snapshot import System
-from lockstep.apps.md.stages import Stage
+from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.md.config.stages import Stage
+from lockstep.apps.md.timestep.simulation import Piece
 
 _VALUES = "values at pauses"
 

@@ -11,34 +11,26 @@ import msgspec
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.md import (
-    box,
-    elements,
-    first_shell,
-    groups,
-    layout,
-    potentials,
-    remedies,
-    snapshot,
-    stages,
-    thermo,
-    upgrade,
-)
-from lockstep.apps.md.analysis import Analysis
-from lockstep.apps.md.analysis.shells import with_gap
-from lockstep.apps.md.decomposition import choose_grid, divide
+from lockstep.apps.analysis import Analysis
+from lockstep.apps.analysis.measures.shells import with_gap
+from lockstep.apps.atoms import box, snapshot
+from lockstep.apps.atoms.formats import kept, read_configuration
+from lockstep.apps.atoms.formats.source import Source
+from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.atoms.units import UNITS
+from lockstep.apps.md import remedies, upgrade
+from lockstep.apps.md.config import elements, first_shell, potentials, stages
+from lockstep.apps.md.config.lattice import Lattice
+from lockstep.apps.md.config.settings import Settings
+from lockstep.apps.md.config.stages import Stage
+from lockstep.apps.md.domains.decomposition import choose_grid, divide
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.forces.pair_style.commands import note_folders
-from lockstep.apps.md.inputs import kept, read_configuration
-from lockstep.apps.md.inputs.lattice import Lattice
-from lockstep.apps.md.inputs.source import Source
+from lockstep.apps.md.integrate import groups, thermo
 from lockstep.apps.md.observer import Observer
-from lockstep.apps.md.settings import Settings
-from lockstep.apps.md.snapshot import System
-from lockstep.apps.md.stages import Stage
-from lockstep.apps.md.staging import Staging
-from lockstep.apps.md.start import Start
-from lockstep.apps.md.units import UNITS
+from lockstep.apps.md.timestep import layout
+from lockstep.apps.md.timestep.staging import Staging
+from lockstep.apps.md.timestep.start import Start
 
 _FORMAT = "1"  # Of the pieces. A run does not resume across a change.
 _STAGES_SHOWN = 8

@@ -6,12 +6,12 @@ from collections.abc import Mapping
 from typing import Any
 
 import lockstep
-from lockstep.apps.md import first_shell
-from lockstep.apps.md.analysis.again import read_table, render_again
-from lockstep.apps.md.analysis.shells import with_gap
-from lockstep.apps.md.analysis.view import Moment
-from lockstep.apps.md.inputs.kept import Kept
-from lockstep.apps.md.snapshot import System
+from lockstep.apps.analysis.again import read_table, render_again
+from lockstep.apps.analysis.measures.shells import with_gap
+from lockstep.apps.analysis.view import Moment
+from lockstep.apps.atoms.formats.kept import Kept
+from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.md.config import first_shell
 
 
 def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, Any]:

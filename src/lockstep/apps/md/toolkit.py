@@ -1,6 +1,6 @@
 """The readers, the measurements and the renderer, for a simulation of your own.
 
-docs/own-simulation.md describes these names, and later releases keep them.
+docs/guide/own-simulation.md describes these names, and later releases keep them.
 """
 
 import copy
@@ -14,18 +14,19 @@ import numpy as np
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.md import elements, snapshot
-from lockstep.apps.md.analysis import Analysis, AnalysisSettings
-from lockstep.apps.md.analysis.halo import Around, check_partitions
-from lockstep.apps.md.analysis.quantities import TAKEN_NAMES
-from lockstep.apps.md.analysis.shells import GAP, declare_gap, has_gap
-from lockstep.apps.md.inputs import read_configuration
-from lockstep.apps.md.inputs.configuration import Configuration
-from lockstep.apps.md.inputs.source import Atoms
-from lockstep.apps.md.kernel import Array
-from lockstep.apps.md.periodic_table import MASSES, by_label, by_mass
-from lockstep.apps.md.snapshot import System
-from lockstep.apps.md.units import UNITS
+from lockstep.apps.analysis import Analysis, AnalysisSettings
+from lockstep.apps.analysis.halo import Around, check_partitions
+from lockstep.apps.analysis.measures.shells import GAP, declare_gap, has_gap
+from lockstep.apps.analysis.quantities import TAKEN_NAMES
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.formats import read_configuration
+from lockstep.apps.atoms.formats.configuration import Configuration
+from lockstep.apps.atoms.formats.source import Atoms
+from lockstep.apps.atoms.periodic_table import MASSES, by_label, by_mass
+from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.atoms.units import UNITS
+from lockstep.apps.kernels.kernel import Array
+from lockstep.apps.md.config import elements
 
 __all__ = ["make_analysis", "make_system", "read_atoms", "save_atoms"]
 

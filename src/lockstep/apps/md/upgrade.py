@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 import lockstep
-from lockstep.apps.md.stages import Stage
+from lockstep.apps.md.config.stages import Stage
 
 _CORRECTED = (0, 4)
 

@@ -34,7 +34,7 @@ class Controller:
 
     def settle(self, now: float) -> list[Effect]:
         term = self.election.term
-        if self.leader is not None and self.leader.office.term != term:
+        if self.leader is not None and self.leader.context.term != term:
             self.leader = None
             self._out += [Close(link) for link in self._users]  # They must find the new leader.
         if self.leader is not None:
@@ -49,7 +49,7 @@ class Controller:
     def validate(self) -> None:
         """Checks the invariants, which hold after `settle`."""
         if self.leader is not None:
-            assert self.leader.office.term == self.election.term, "it acts for a term that is over"
+            assert self.leader.context.term == self.election.term, "it acts for a term that is over"
             self.leader.validate()
 
     def on_tick(self, now: float) -> None:
@@ -70,9 +70,9 @@ class Controller:
         if isinstance(message, control.Present):
             # A node that is present and yet silent may follow a term that the ledger has lost.
             if (leader := self.leader) and (
-                link not in self._nodes or leader.roster.is_silent(message.name)
+                link not in self._nodes or leader.membership.is_silent(message.name)
             ):
-                self._out.append(Tell(link, control.Leading(leader.office.term, self._version)))
+                self._out.append(Tell(link, control.Leading(leader.context.term, self._version)))
             self._nodes[link] = (message.name, now)
             self._present_at[message.name] = now
             self._strangers.discard(message.name)
@@ -102,7 +102,7 @@ class Controller:
     def _on_loaded(self, term: Term, ledger: dict[str, bytes] | None, now: float) -> None:
         self._loading = None
         if ledger is not None and term == self.election.term:
-            office = LeaderContext(term, self._out, self.election.deposed, self._unix_offset_s)
+            context = LeaderContext(term, self._out, self.election.deposed, self._unix_offset_s)
             links = (self._users, self._present_at)
-            self.leader = Leader(self._name, self._version, office, *links, ledger, now)
+            self.leader = Leader(self._name, self._version, context, *links, ledger, now)
             self._out += [Tell(link, control.Leading(term, self._version)) for link in self._nodes]

@@ -1,4 +1,7 @@
-"""An archive's SQLite file: opened on use, and set aside if it is damaged. See docs/formats.md."""
+"""An archive's SQLite file: opened on use, and set aside if it is damaged.
+
+See docs/internals/formats.md.
+"""
 
 import contextlib
 import errno

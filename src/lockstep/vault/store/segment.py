@@ -1,4 +1,6 @@
-"""A file with some or all of a node's copies of one step, kind and generation. See docs/formats.md.
+"""A file with some or all of a node's copies of one step, kind and generation.
+
+See docs/internals/formats.md.
 
 They all become obsolete together, and then the file is reused with a new salt. Entries are
 checksummed with the salt, so nothing from an earlier use can pass for an entry.

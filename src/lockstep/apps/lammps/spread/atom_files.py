@@ -8,13 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 import lockstep
+from lockstep.apps.analysis.dump import format_columns
+from lockstep.apps.atoms import snapshot
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.spread import per_atom
 from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.per_atom import Blocks, Constants
 from lockstep.apps.lammps.spread.plan import Data, Frame
-from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis.dump import format_columns
 
 WHOLE = ("id", "type", "element", "ix", "iy", "iz")
 DATA_ROW_BYTES = 110  # The longest of either section.

@@ -11,11 +11,11 @@ from typing import Any
 
 import numpy as np
 
+from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.lammps.atoms import Box
 from lockstep.apps.lammps.spread.fixes import YES, Spacing, Stage, Unfit, region_of
 from lockstep.apps.lammps.spread.plan import Rebuilds
-from lockstep.apps.md.conditions import Stretch
-from lockstep.apps.md.units import UNITS
+from lockstep.apps.md.config.conditions import Stretch
 
 _WHY = (
     "depends on when LAMMPS last rebuilt its lists. "

@@ -12,6 +12,8 @@ import numpy as np
 
 import lockstep
 from lockstep import ProgramError
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.lammps import atoms, image, interpreter
 from lockstep.apps.lammps.image import Instance, Piece
 from lockstep.apps.lammps.script import Line
@@ -20,9 +22,7 @@ from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.per_atom import Blocks, Constants
 from lockstep.apps.lammps.spread.plan import Handover
 from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
-from lockstep.apps.md import snapshot
-from lockstep.apps.md.simulation import STATE
-from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.timestep.simulation import STATE
 
 ATOMS_MAX = 4_000_000
 _CLEARANCE = 1e-4  # LAMMPS keeps an `s` face off the atoms by so much of the box's first length.

@@ -6,11 +6,11 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import lockstep
+from lockstep.apps.analysis.measures import mechanics
+from lockstep.apps.atoms import snapshot
 from lockstep.apps.lammps.spread import formulas
 from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.plan import Formula, Reduction
-from lockstep.apps.md import snapshot
-from lockstep.apps.md.analysis import mechanics
 
 PLAIN = (
     *("id", "type", "mass"),

@@ -5,7 +5,7 @@ from typing import Any
 
 from msgspec import Struct, field
 
-from lockstep.apps.md.analysis import AnalysisSettings
+from lockstep.apps.analysis import AnalysisSettings
 
 FORMAT = 5
 """It only adds to formats 1 to 4."""

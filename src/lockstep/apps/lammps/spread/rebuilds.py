@@ -11,11 +11,11 @@ from typing import Any
 import numpy as np
 
 import lockstep
+from lockstep.apps.atoms import box, snapshot
+from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.lammps.spread.per_atom import Blocks
 from lockstep.apps.lammps.spread.plan import Rebuilds, Run
-from lockstep.apps.md import box, snapshot
-from lockstep.apps.md.conditions import Stretch
-from lockstep.apps.md.snapshot import System
+from lockstep.apps.md.config.conditions import Stretch
 
 HELD = "last rebuild"
 """A block of partition 0, as of the timestep before the step's last."""

@@ -9,18 +9,18 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from lockstep.apps.atoms.formats.configuration import Configuration
+from lockstep.apps.atoms.formats.conversion import GROUP_ATOMS, convert
+from lockstep.apps.atoms.formats.frame import Batch, Columns, Frame
+from lockstep.apps.atoms.formats.table import Places
+from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.atoms.units import UNITS
+from lockstep.apps.kernels.kernel import Indices
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.spread.membership import Groups
 from lockstep.apps.lammps.spread.plan import Start
 from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
-from lockstep.apps.md.inputs.configuration import Configuration
-from lockstep.apps.md.inputs.conversion import GROUP_ATOMS, convert
-from lockstep.apps.md.inputs.frame import Batch, Columns, Frame
-from lockstep.apps.md.inputs.table import Places
-from lockstep.apps.md.kernel import Indices
-from lockstep.apps.md.snapshot import System
-from lockstep.apps.md.units import UNITS
 
 _MEMBER = np.dtype("<i8")
 

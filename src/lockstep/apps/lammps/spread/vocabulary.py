@@ -6,6 +6,8 @@ import re
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+from lockstep.apps.atoms.snapshot import NET_FORCES
+from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.lammps.per_atom import AnyName, defined_in
 from lockstep.apps.lammps.result_dependence import FORESEEN, NAME
 from lockstep.apps.lammps.spread import formulas
@@ -14,8 +16,6 @@ from lockstep.apps.lammps.spread.fixes import Unfit
 from lockstep.apps.lammps.spread.formulas import Unknown
 from lockstep.apps.lammps.spread.per_atom import PLAIN, are_the_atoms_own
 from lockstep.apps.lammps.spread.plan import Formula, Reduction
-from lockstep.apps.md.snapshot import NET_FORCES
-from lockstep.apps.md.units import UNITS
 
 WHOLE_NUMBERS = {"step": "timestep", "elapsed": "elapsed", "atoms": "atoms"}
 TIMINGS = ("cpu", "tpcpu", "spcpu", "cpuuse", "cpuremain", "timeremain")

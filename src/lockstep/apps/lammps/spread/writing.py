@@ -11,6 +11,8 @@ import numpy as np
 
 import lockstep
 from lockstep import ProgramError
+from lockstep.apps.atoms import box, snapshot
+from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.lammps import image, outputs
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.spread import (
@@ -38,11 +40,10 @@ from lockstep.apps.lammps.spread.plan import (
     Run,
     Text,
 )
-from lockstep.apps.md import box, snapshot, thermo
+from lockstep.apps.md.config.stages import Stage
+from lockstep.apps.md.integrate import thermo
 from lockstep.apps.md.observer import Observer
-from lockstep.apps.md.simulation import STATE
-from lockstep.apps.md.snapshot import System
-from lockstep.apps.md.stages import Stage
+from lockstep.apps.md.timestep.simulation import STATE
 
 WRITTEN = "written by the set-up"
 """A block of partition 0, in the initial state and in step 0."""

@@ -9,10 +9,10 @@ from typing import Any, ClassVar, NamedTuple
 
 import numpy as np
 
+from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.md.forces import atoms, columns
 from lockstep.apps.md.forces.atoms import Atoms, Sample
-from lockstep.apps.md.kernel import Indices, Reals
-from lockstep.apps.md.layout import ENERGY, FORCE, FULL_TALLY, TALLY, VIRIAL
+from lockstep.apps.md.timestep.layout import ENERGY, FORCE, FULL_TALLY, TALLY, VIRIAL
 
 
 class Cost(NamedTuple):
@@ -94,7 +94,7 @@ class Forces(NamedTuple):
 
 
 class ManyBody(Potential):
-    """It is given owned atoms and ghosts, as docs/potentials.md describes."""
+    """It is given owned atoms and ghosts, as docs/reference/potentials.md describes."""
 
     name: str
     is_pairwise = False

@@ -1,4 +1,4 @@
-"""What a many-body potential is given. docs/potentials.md describes it for users."""
+"""What a many-body potential is given. docs/reference/potentials.md describes it for users."""
 
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -6,9 +6,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from lockstep.apps.kernels.kernel import In2, Indices, IndicesIn, Kernel, Reals, load_all, unsigned
 from lockstep.apps.md.forces import columns
-from lockstep.apps.md.kernel import In2, Indices, IndicesIn, Kernel, Reals, load_all, unsigned
-from lockstep.apps.md.layout import ID, TYPE
+from lockstep.apps.md.timestep.layout import ID, TYPE
 
 
 @dataclass(frozen=True)

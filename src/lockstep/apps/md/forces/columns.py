@@ -11,8 +11,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from lockstep.apps.md import simd
-from lockstep.apps.md.kernel import (
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import (
     In1,
     In2,
     Indices,

@@ -9,12 +9,12 @@ from typing import Any
 import numpy as np
 
 import lockstep
-from lockstep.apps.md.exact_numpy import exact_numpy
+from lockstep.apps.atoms.snapshot import TENSOR
+from lockstep.apps.kernels.exact_numpy import exact_numpy
+from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces import Cost, Points, Potential
 from lockstep.apps.md.forces.pairwise import WIDTH
-from lockstep.apps.md.kernel import Reals
-from lockstep.apps.md.layout import TALLY, TYPE
-from lockstep.apps.md.snapshot import TENSOR
+from lockstep.apps.md.timestep.layout import TALLY, TYPE
 
 
 class CustomPair(Potential):

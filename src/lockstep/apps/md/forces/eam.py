@@ -5,11 +5,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from lockstep.apps.md import simd
-from lockstep.apps.md.forces import Cost, Points, pairwise, splines
-from lockstep.apps.md.forces.pairwise import WIDTH
-from lockstep.apps.md.inputs.eam_files import Tables
-from lockstep.apps.md.kernel import (
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import (
     In2,
     In4,
     IndicesIn,
@@ -19,7 +16,10 @@ from lockstep.apps.md.kernel import (
     load_all,
     unsigned,
 )
-from lockstep.apps.md.layout import ENERGY, POINT, TYPE
+from lockstep.apps.md.forces import Cost, Points, pairwise, splines
+from lockstep.apps.md.forces.eam_files import Tables
+from lockstep.apps.md.forces.pairwise import WIDTH
+from lockstep.apps.md.timestep.layout import ENERGY, POINT, TYPE
 
 # Each interval of a pair of types holds three cubics side by side, to share cache lines.
 _FELT, _GIVEN, _PAIR = 0, 4, 8

@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from lockstep.apps.md import simd
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import In2, In3, IndicesIn, Kernel, Out2, Reals, unsigned
 from lockstep.apps.md.forces import Cost, Points, pairwise
 from lockstep.apps.md.forces.pairwise import WIDTH
-from lockstep.apps.md.kernel import In2, In3, IndicesIn, Kernel, Out2, Reals, unsigned
-from lockstep.apps.md.layout import TYPE
+from lockstep.apps.md.timestep.layout import TYPE
 
 
 class LennardJones(pairwise.Pairwise):

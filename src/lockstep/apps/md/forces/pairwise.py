@@ -10,10 +10,10 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md import simd
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import Indices, Reals, inlined
 from lockstep.apps.md.forces import Potential
-from lockstep.apps.md.kernel import Indices, Reals, inlined
-from lockstep.apps.md.layout import ENERGY, FULL_TALLY, TALLY
+from lockstep.apps.md.timestep.layout import ENERGY, FULL_TALLY, TALLY
 
 WIDTH = simd.DOUBLES
 

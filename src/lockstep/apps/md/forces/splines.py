@@ -4,8 +4,8 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md import simd
-from lockstep.apps.md.kernel import Reals, inlined
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import Reals, inlined
 
 
 def through(values: Reals) -> Reals:

@@ -1,6 +1,7 @@
 """The Stillinger-Weber potential for one element, as LAMMPS's `sw` with p = 4 and q = 0.
 
-It uses nothing but the interface of docs/potentials.md, so it is also the pattern for your own.
+It uses nothing but the interface of docs/reference/potentials.md, so it is also the pattern for
+your own.
 """
 
 from dataclasses import dataclass
@@ -8,9 +9,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from lockstep import ProgramError
-from lockstep.apps.md.elementary import exp
+from lockstep.apps.kernels.elementary import exp
+from lockstep.apps.kernels.kernel import In1, In2, IndicesIn, Kernel, Reals
 from lockstep.apps.md.forces.atoms import Atoms
-from lockstep.apps.md.kernel import In1, In2, IndicesIn, Kernel, Reals
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from lockstep import ProgramError
-from lockstep.apps.md.exact_numpy import exact_numpy
+from lockstep.apps.kernels.exact_numpy import exact_numpy
 from lockstep.apps.md.forces import Cost, Forces, ManyBody, atoms
 from lockstep.apps.md.forces.custom import find_function
 from lockstep.apps.md.forces.stillinger_weber import StillingerWeber

@@ -45,18 +45,18 @@ class ClientApi:
     def __init__(
         self,
         name: str,
-        office: LeaderContext,
-        roster: Membership,
-        docket: RunRegistry,
+        context: LeaderContext,
+        membership: Membership,
+        registry: RunRegistry,
         settings: Settings,
         census: KnownNodes,
         tombstones: Tombstones,
         users: Mapping[LinkId, User],
     ) -> None:
         self._name = name
-        self._office = office
-        self._roster = roster
-        self._docket = docket
+        self._context = context
+        self._membership = membership
+        self._registry = registry
         self._settings = settings
         self._census = census
         self._tombstones = tombstones
@@ -68,9 +68,9 @@ class ClientApi:
     def on_request(self, link: LinkId, user: User, request: client.Request, now: float) -> None:
         if self._is_revoked(user):
             self._reply(link, Refused("this credential has been revoked"))
-        elif self._docket.may_be_behind(now):
+        elif self._registry.may_be_behind(now):
             self._reply(link, NotNow("the nodes have yet to say which runs they know", leads=True))
-        elif not self._roster.nodes and not isinstance(request, _HARMLESS):
+        elif not self._membership.nodes and not isinstance(request, _HARMLESS):
             reason = "no node is up to say whether the ledger is out of date"
             self._reply(link, NotNow(reason, leads=True))
         elif isinstance(request, client.Survey):
@@ -80,12 +80,12 @@ class ClientApi:
         elif self._tombstones.is_recent(request.run):
             gone = Refused(f"run {request.run} was deleted")
             self._reply(link, self._cluster_status(now) if isinstance(request, Delete) else gone)
-        elif isinstance(request, client.Submit) and request.run not in self._docket.runs:
+        elif isinstance(request, client.Submit) and request.run not in self._registry.runs:
             self._submit(link, user, request, now)
-        elif (run := self._docket.runs.get(request.run)) is None or not run.exists:
+        elif (run := self._registry.runs.get(request.run)) is None or not run.exists:
             # After the loss of a ledger, the run may be about to come back from the nodes.
             seen = isinstance(request, client.Watch) and request.seen
-            unsure = seen or run is not None or self._roster.warming_up(now)
+            unsure = seen or run is not None or self._membership.warming_up(now)
             reason = f"there is no run {request.run!r}: `lockstep list` shows their ids"
             self._reply(link, NotNow(reason) if unsure else Refused(reason))
         elif isinstance(request, client.Inspect) and request.to_change and self._may_be_old(run):
@@ -125,7 +125,7 @@ class ClientApi:
             self._update(link, watcher, shared[watcher.run])
 
     def _reply(self, link: LinkId, reply: client.Reply) -> None:
-        self._office.out.append(Tell(link, reply))
+        self._context.out.append(Tell(link, reply))
 
     def _update(self, link: LinkId, watcher: _Watcher, status: RunStatus) -> None:
         history, published = watcher.run.accounts.history, status.record.published
@@ -142,35 +142,35 @@ class ClientApi:
             self._reply(link, declined if refusal else self._status(run, now))
 
         run.edit(edit, done)
-        self._docket.touch(run)
+        self._registry.touch(run)
 
     def _submit(self, link: LinkId, user: User, request: client.Submit, now: float) -> None:
         if not re.fullmatch(r"[a-z0-9-]{1,64}", request.run):
             self._reply(link, Refused("a run's id has 1 to 64 of a-z, 0-9 and '-'"))
         elif problem := edits.check(request.spec, request.origin):
             self._reply(link, Refused(problem))
-        elif machines(self._roster.stores().values()) < 2:
+        elif machines(self._membership.stores().values()) < 2:
             self._reply(link, NotNow("fewer than two machines are up, so nothing can be saved"))
         else:
-            submitted_at = self._docket.submission_time(now)
+            submitted_at = self._registry.submission_time(now)
             record = edits.new_record(request, user.name, submitted_at)
-            record = structs.replace(record, admitted_as=self._docket.next_serial())
-            run = self._docket.add(record, None, now)
+            record = structs.replace(record, admitted_as=self._registry.next_serial())
+            run = self._registry.add(record, None, now)
             # Now, since the nodes that were just counted may be evicted before the edit's turn.
             kept = self._with_live_keepers(run, run.record)
             self._edit(link, run, lambda _: kept)
 
     def _can_keep(self, record: RunRecord, now: float) -> bool:
-        up = self._roster.up
-        if machines(self._roster.stores().values()) < 2:
+        up = self._membership.up
+        if machines(self._membership.stores().values()) < 2:
             return False  # A program with one copy could be lost after it was confirmed.
-        return all(name in up for name in record.keepers) or not self._roster.warming_up(now)
+        return all(name in up for name in record.keepers) or not self._membership.warming_up(now)
 
     def _with_live_keepers(self, run: Coordinator, record: RunRecord) -> RunRecord:
-        records = [each.record for each in self._docket.runs.values()]
+        records = [each.record for each in self._registry.runs.values()]
         kept = [name for each in records if not each.phase.stopped for name in each.keepers]
         return run.planner.amend(
-            run.planner.with_keepers(record, sorted(self._roster.up, key=kept.count))
+            run.planner.with_keepers(record, sorted(self._membership.up, key=kept.count))
         )
 
     def _change(
@@ -185,7 +185,7 @@ class ClientApi:
                 return f"run {record.id} was cancelled while it was submitted"
             case client.Resume(first=True) if record.phase not in (Phase.UPLOADING, Phase.DELETED):
                 return record  # The reply to the same request was lost.
-        steered, term = edits.steer(request, record), self._office.term
+        steered, term = edits.steer(request, record), self._context.term
         if isinstance(steered, str) or freshness.of(record, term) is Freshness.CONFIRMED:
             return steered
         # The ledger may be a backup, and a node's later record may yet replace this one.
@@ -200,7 +200,7 @@ class ClientApi:
         return edits.with_order_noted(steered, term) if counts else steered
 
     def _may_be_old(self, run: Coordinator) -> bool:
-        return bool(freshness.may_have_published(run.record, self._office.term, self._roster))
+        return bool(freshness.may_have_published(run.record, self._context.term, self._membership))
 
     def _administer(
         self, link: LinkId, user: User, request: client.Administration, now: float
@@ -210,9 +210,9 @@ class ClientApi:
         elif isinstance(request, client.Drain) and not self._is_known(request.node):
             self._reply(link, Refused(f"there is no node {request.node!r}"))
         elif isinstance(request, client.Suspend):
-            for run in self._docket.runs.values():
+            for run in self._registry.runs.values():
                 run.suspension.begin(now)
-                self._docket.touch(run)
+                self._registry.touch(run)
             self._administered(link, now)
         elif isinstance(request, client.Unlist):
             self._census.forget(request.nodes, functools.partial(self._administered, link))
@@ -220,15 +220,15 @@ class ClientApi:
             self._settings.change(request, functools.partial(self._administered, link))
 
     def _is_known(self, node: str) -> bool:
-        plans = (run.record.plan for run in self._docket.runs.values())
-        named = node in self._roster.nodes or node in self._roster.draining
+        plans = (run.record.plan for run in self._registry.runs.values())
+        named = node in self._membership.nodes or node in self._membership.draining
         named = named or node in self._census.nodes()
         return named or any(node in plan.member or node in plan.away for plan in plans)
 
     def _administered(self, link: LinkId, now: float) -> None:
         self._survey = None
         self._reply(link, self._cluster_status(now))
-        self._office.out.extend(
+        self._context.out.extend(
             Close(each) for each in self._watchers if self._is_revoked(self._users[each])
         )
 
@@ -236,28 +236,28 @@ class ClientApi:
         return serials.is_revoked(user.name, user.serial, self._settings.revoked)
 
     def _status(self, run: Coordinator, now: float) -> RunStatus:
-        return statuses.of_run(run, self._roster, now)
+        return statuses.of_run(run, self._membership, now)
 
     def _listing(self, node: str, now: float) -> client.ClusterStatus:
         status = self._cluster_status(now)
         if not node or any(each.member.name == node for each in status.nodes):
             return status
-        runs = [run for run in self._docket.runs.values() if run.exists]
-        unlisted = statuses.of_unlisted(node, self._roster, runs)
+        runs = [run for run in self._registry.runs.values() if run.exists]
+        unlisted = statuses.of_unlisted(node, self._membership, runs)
         return structs.replace(status, nodes=[*status.nodes, *unlisted])
 
     def _cluster_status(self, now: float) -> client.ClusterStatus:
         if self._survey is None or now - self._survey[0] > _STATUS_EVERY_S:
             runs = [
                 r
-                for r in self._docket.runs.values()
+                for r in self._registry.runs.values()
                 if r.exists and r.record.phase != Phase.DELETED
             ]
             runs.sort(key=lambda run: run.record.submitted_at)
             status = client.ClusterStatus(
                 self._name,
-                self._office.term.epoch,
-                statuses.of_nodes(self._census.nodes(), self._roster, runs),
+                self._context.term.epoch,
+                statuses.of_nodes(self._census.nodes(), self._membership, runs),
                 [self._status(run, now) for run in runs],
                 list(self._settings.revoked),
             )

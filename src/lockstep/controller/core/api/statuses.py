@@ -15,8 +15,8 @@ from lockstep.protocol.record import Member, Plan
 from lockstep.words import few
 
 
-def of_run(run: Coordinator, roster: Membership, now: float) -> RunStatus:
-    record, accounts, up = run.record, run.accounts, roster.up
+def of_run(run: Coordinator, membership: Membership, now: float) -> RunStatus:
+    record, accounts, up = run.record, run.accounts, membership.up
     active = record.phase.active
     meters = [accounts.meters.get(name) for name in record.plan.owners] if active else []
     simulated = min((meter.simulated if meter else -1 for meter in meters), default=-1)
@@ -27,7 +27,7 @@ def of_run(run: Coordinator, roster: Membership, now: float) -> RunStatus:
         max(simulated, record.saved),
         len(record.plan.crew) * active,
         accounts.cores() if active else (0, 0),
-        summary.reason(run, roster, now),
+        summary.reason(run, membership, now),
         [up[name].member for name in stores if name in up],
         unsettled=run.unsettled,
         incomplete=run.incomplete,
@@ -38,44 +38,46 @@ def of_run(run: Coordinator, roster: Membership, now: float) -> RunStatus:
 
 
 def of_nodes(
-    known: Mapping[str, Known], roster: Membership, runs: list[Coordinator]
+    known: Mapping[str, Known], membership: Membership, runs: list[Coordinator]
 ) -> list[NodeStatus]:
     active = [run for run in runs if run.record.phase.active]
-    listed = {**_awaited(runs, roster), **known}
+    listed = {**_awaited(runs, membership), **known}
     nodes = (
-        _of_node(name, roster, active, runs) if name in roster.nodes else _absent(name, each)
+        _of_node(name, membership, active, runs)
+        if name in membership.nodes
+        else _absent(name, each)
         for name, each in sorted(listed.items(), key=lambda item: (len(item[0]), item[0]))
     )
-    return [_with_risks(n, roster, runs, known) if n.state == "silent" else n for n in nodes]
+    return [_with_risks(n, membership, runs, known) if n.state == "silent" else n for n in nodes]
 
 
-def of_unlisted(name: str, roster: Membership, runs: list[Coordinator]) -> list[NodeStatus]:
+def of_unlisted(name: str, membership: Membership, runs: list[Coordinator]) -> list[NodeStatus]:
     """A node that was forgotten, if a run names it."""
     named = [run.record.plan.member[name] for run in runs if name in run.record.plan.member]
     nodes = [_absent(name, Known(each.machine, 0)) for each in named[:1]]
-    return [_with_risks(each, roster, runs, ()) for each in nodes]
+    return [_with_risks(each, membership, runs, ()) for each in nodes]
 
 
-def _awaited(runs: list[Coordinator], roster: Membership) -> dict[str, Known]:
+def _awaited(runs: list[Coordinator], membership: Membership) -> dict[str, Known]:
     """The ledger may have forgotten a node that a run waits for."""
     return {
         each.name: Known(each.machine, 0)
         for run in runs
-        if run.waiting or run.unmended or shortage.lost_result(run.record, roster)
+        if run.waiting or run.unmended or shortage.lost_result(run.record, membership)
         for each in run.record.plan.members
-        if each.name not in roster.up and each.name not in roster.given_up
-        if _at_risk(run, roster, each.name)
+        if each.name not in membership.up and each.name not in membership.given_up
+        if _at_risk(run, membership, each.name)
     }
 
 
-def _at_risk(run: Coordinator, roster: Membership, name: str) -> str:
-    return retention.at_risk(run.record, roster, run.accounts.meters, name, run.at_risk(name))
+def _at_risk(run: Coordinator, membership: Membership, name: str) -> str:
+    return retention.at_risk(run.record, membership, run.accounts.meters, name, run.at_risk(name))
 
 
 def _with_risks(
-    node: NodeStatus, roster: Membership, runs: list[Coordinator], known: Container[str]
+    node: NodeStatus, membership: Membership, runs: list[Coordinator], known: Container[str]
 ) -> NodeStatus:
-    risks = ((run.record.id, _at_risk(run, roster, node.member.name)) for run in runs)
+    risks = ((run.record.id, _at_risk(run, membership, node.member.name)) for run in runs)
     at_risk = [f"{steps} in run {run}" for run, steps in risks if steps]
     return structs.replace(node, at_risk=at_risk, forgotten=node.member.name not in known)
 
@@ -86,12 +88,12 @@ def _absent(name: str, known: Known) -> NodeStatus:
 
 
 def _of_node(
-    name: str, roster: Membership, active: list[Coordinator], runs: list[Coordinator]
+    name: str, membership: Membership, active: list[Coordinator], runs: list[Coordinator]
 ) -> NodeStatus:
-    node, report = roster.nodes[name], roster.nodes[name].report
-    state, reason = roster.trouble(name) or "up", roster.refusal(name)
-    if state in ("up", "disk failing") and name in roster.draining:
-        reason = next(filter(None, (_need(run, roster, name) for run in runs)), "")
+    node, report = membership.nodes[name], membership.nodes[name].report
+    state, reason = membership.trouble(name) or "up", membership.refusal(name)
+    if state in ("up", "disk failing") and name in membership.draining:
+        reason = next(filter(None, (_need(run, membership, name) for run in runs)), "")
         state = "draining" if reason else "drained"
     here = [run for run in active if name in run.accounts.splits]
     splits = [run.accounts.splits[name] for run in here]
@@ -115,7 +117,7 @@ def _of_node(
     )
 
 
-def _need(run: Coordinator, roster: Membership, name: str) -> str:
+def _need(run: Coordinator, membership: Membership, name: str) -> str:
     record = run.record
     if record.phase.active:
         holds = run.waiting or "it works for the run, or holds its latest snapshots"
@@ -125,11 +127,11 @@ def _need(run: Coordinator, roster: Membership, name: str) -> str:
         holds = stopped_runs.COPYING
     else:
         holds = run.mender.need(name) if record.plan.layouts else run.mender.need_vote()
-    reason = retention.need(record, roster, run.accounts.meters, name, holds)
+    reason = retention.need(record, membership, run.accounts.meters, name, holds)
     if record.rivals and name in run.audience.nodes:
         reason = holds  # The record does not name the holders of the other history.
-    if reason and name in roster.stores():
+    if reason and name in membership.stores():
         reason = "fewer than two other machines are in service"
-    elif reason and (full := [n for n in roster.stores() if roster.up[n].report.disk.full]):
+    elif reason and (full := [n for n in membership.stores() if membership.up[n].report.disk.full]):
         reason += f"; no room is left on {few(full)}"
     return reason and f"run {record.id}: {reason}"

@@ -31,15 +31,19 @@ class _Stored(Struct, frozen=True):
 
 class Tombstones:
     def __init__(
-        self, office: LeaderContext, roster: Membership, docket: RunRegistry, stored: bytes | None
+        self,
+        context: LeaderContext,
+        membership: Membership,
+        registry: RunRegistry,
+        stored: bytes | None,
     ) -> None:
         self._stored = msgspec.msgpack.decode(stored, type=_Stored) if stored else _Stored()
         check_format(self._stored.format, DELETIONS_FORMAT, "the ledger's set of deleted runs")
         self._known = self._stored.deletions  # With those that only nodes remember.
-        self._epoch = office.term.epoch
-        self._roster = roster
-        self._docket = docket
-        self._entry = Entry(office, DELETIONS_KEY, stored)
+        self._epoch = context.term.epoch
+        self._membership = membership
+        self._registry = registry
+        self._entry = Entry(context, DELETIONS_KEY, stored)
         self._swept: Deletions | None = None
 
     def covers(self, record: RunRecord) -> bool:
@@ -51,7 +55,7 @@ class Tombstones:
     def greet(self, hello: Hello) -> None:
         self._known |= hello.deletions
         if self._known != hello.deletions:
-            self._roster.tell(hello.member.name, Forget(self._epoch, self._known))
+            self._membership.tell(hello.member.name, Forget(self._epoch, self._known))
 
     def tick(self, now: float) -> None:
         self._entry.tick(now)
@@ -59,14 +63,14 @@ class Tombstones:
     def settle(self) -> None:
         if self._swept != self._known:
             self._swept = self._known
-            for run in self._docket.runs.values():  # A restored ledger brings deleted runs back.
+            for run in self._registry.runs.values():  # A restored ledger brings deleted runs back.
                 if self.covers(run.record) and run.record.phase is not Phase.DELETED:
                     run.edit(_delete)
-                    self._docket.touch(run)
+                    self._registry.touch(run)
         fresh = []
-        for run in list(self._docket.deleted.values()):
+        for run in list(self._registry.deleted.values()):
             if run.record.serial in self._stored.deletions:
-                self._docket.erase(run)
+                self._registry.erase(run)
             else:
                 fresh.append(run.record)
         if (fresh or self._known != self._stored.deletions) and not self._entry.busy:
@@ -78,8 +82,8 @@ class Tombstones:
     def _landed(self, stored: _Stored, now: float) -> None:
         self._stored = stored
         self._known |= stored.deletions
-        for name in self._roster.nodes:
-            self._roster.tell(name, Forget(self._epoch, stored.deletions))
+        for name in self._membership.nodes:
+            self._membership.tell(name, Forget(self._epoch, stored.deletions))
 
 
 def _delete(record: RunRecord) -> RunRecord:

@@ -26,11 +26,11 @@ class LeaderContext:
 class Entry:
     """Every value is new, since it holds a revision, so comparing values compares revisions."""
 
-    def __init__(self, office: LeaderContext, key: str, value: bytes | None) -> None:
-        self._office = office
+    def __init__(self, context: LeaderContext, key: str, value: bytes | None) -> None:
+        self._context = context
         self._key = key
         self._value = value
-        self._fence = msgspec.msgpack.encode(office.term)
+        self._fence = msgspec.msgpack.encode(context.term)
         self._writing: tuple[dict[str, bytes | None], Callable[[float], None]] | None = None
         self._retry_at: float | None = None
         self._can_wait = False
@@ -58,7 +58,7 @@ class Entry:
         assert self._writing is not None
         expect = {TERM_KEY: self._fence, self._key: self._value}
         then = functools.partial(self._on_swapped, doubtful)
-        self._office.out.append(Swap(expect, self._writing[0], then, self._can_wait))
+        self._context.out.append(Swap(expect, self._writing[0], then, self._can_wait))
 
     def _on_swapped(self, doubtful: bool, applied: bool | None, now: float) -> None:
         assert self._writing is not None
@@ -72,6 +72,6 @@ class Entry:
             # The repeat failed, perhaps because the first try had landed after all.
             then = functools.partial(self._on_swapped, False)
             expect = {TERM_KEY: self._fence, self._key: value}
-            self._office.out.append(Swap(expect, {}, then, self._can_wait))
+            self._context.out.append(Swap(expect, {}, then, self._can_wait))
         else:
-            self._office.deposed(self._office.term)
+            self._context.deposed(self._context.term)

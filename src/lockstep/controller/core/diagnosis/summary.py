@@ -14,19 +14,19 @@ _SATURATED = 0.5
 _QUIET_S = 3 * REPORT_EVERY_S
 
 
-def reason(run: Coordinator, roster: Membership, now: float) -> str:
-    short = shortage.describe(run.record, roster, now)
+def reason(run: Coordinator, membership: Membership, now: float) -> str:
+    short = shortage.describe(run.record, membership, now)
     setbacks = run.setbacks.describe(run.record) if run.record.phase.active else ""
-    return "; ".join(filter(None, (_state(run, roster, now), setbacks, short)))
+    return "; ".join(filter(None, (_state(run, membership, now), setbacks, short)))
 
 
-def _state(run: Coordinator, roster: Membership, now: float) -> str:
+def _state(run: Coordinator, membership: Membership, now: float) -> str:
     record = run.record
-    if record.phase.active and (lost := shortage.lost_program(record, roster)):
+    if record.phase.active and (lost := shortage.lost_program(record, membership)):
         return "; ".join(filter(None, (run.waiting, lost)))
     match record.phase:
-        case Phase.QUEUED if len(roster.up) < record.spec.nodes_min:
-            return f"waiting for nodes: {len(roster.up)} of {record.spec.nodes_min} are up"
+        case Phase.QUEUED if len(membership.up) < record.spec.nodes_min:
+            return f"waiting for nodes: {len(membership.up)} of {record.spec.nodes_min} are up"
         case Phase.QUEUED:
             return "starting" if run.crew else run.rationed or "waiting for a node with cores"
         case Phase.RECOVERING:
@@ -35,18 +35,22 @@ def _state(run: Coordinator, roster: Membership, now: float) -> str:
             )
         case Phase.RUNNING:
             names = sorted(record.plan.holders.union(record.writes_to, record.plan.crew))
-            nodes = {name: roster.up[name] for name in names if name in roster.up}
-            trouble = _halted(run, roster, nodes, now) or shortage.lost_result(record, roster)
-            return trouble or _delay(run, nodes, now) or _bottleneck(run, roster, nodes)
+            nodes = {name: membership.up[name] for name in names if name in membership.up}
+            trouble = _halted(run, membership, nodes, now) or shortage.lost_result(
+                record, membership
+            )
+            return trouble or _delay(run, nodes, now) or _bottleneck(run, membership, nodes)
     error = record.error.partition("\n")[0].rstrip(":")
-    return error or shortage.lost_result(record, roster) or run.unmended or run.incomplete
+    return error or shortage.lost_result(record, membership) or run.unmended or run.incomplete
 
 
-def _halted(run: Coordinator, roster: Membership, nodes: dict[str, NodeState], now: float) -> str:
+def _halted(
+    run: Coordinator, membership: Membership, nodes: dict[str, NodeState], now: float
+) -> str:
     record = run.record
     if record.degraded:
         machine = record.plan.member[record.plan.layouts[0].nodes[0]].machine
-        away = sorted({node.member.machine for node in roster.nodes.values()} - {machine})
+        away = sorted({node.member.machine for node in membership.nodes.values()} - {machine})
         wanted = f"machine {away[0]} or another" if away else "a second machine"
         return f"waiting for {wanted}: only {machine} is up, and a step is saved on two"
     for name, node in nodes.items():
@@ -72,7 +76,7 @@ def _delay(run: Coordinator, nodes: dict[str, NodeState], now: float) -> str:
     return waiting if accounts.step_s() else f"{_MEASURING}; {waiting}"
 
 
-def _bottleneck(run: Coordinator, roster: Membership, nodes: dict[str, NodeState]) -> str:
+def _bottleneck(run: Coordinator, membership: Membership, nodes: dict[str, NodeState]) -> str:
     record = run.record
     if record.saved >= record.last_step:
         return "publishing its last steps"
@@ -84,8 +88,8 @@ def _bottleneck(run: Coordinator, roster: Membership, nodes: dict[str, NodeState
         return f"handing {few(leaving)} over, within four steps{rationed}"
     if any(any(core_s) for name, core_s in window.nodes.items() if name not in crew):
         return f"measuring its steps on fewer nodes{rationed}"
-    if roster.starved and window.efficiency < WELL_USED:
-        cause = f"overloaded: the nodes wait for a CPU, and report {roster.late_s:.1f} s late"
+    if membership.starved and window.efficiency < WELL_USED:
+        cause = f"overloaded: the nodes wait for a CPU, and report {membership.late_s:.1f} s late"
     else:
         cores = sum(run.accounts.cores())
         cause = run.accounts.breakdown.judge(

@@ -33,11 +33,13 @@ _Edit = Callable[[_Stored], _Stored]
 
 
 class Settings:
-    def __init__(self, office: LeaderContext, roster: Membership, stored: bytes | None) -> None:
+    def __init__(
+        self, context: LeaderContext, membership: Membership, stored: bytes | None
+    ) -> None:
         self._stored = _decode(stored) if stored else _Stored()
-        self._epoch = office.term.epoch
-        self._roster = roster
-        self._entry = Entry(office, SETTINGS_KEY, stored)
+        self._epoch = context.term.epoch
+        self._membership = membership
+        self._entry = Entry(context, SETTINGS_KEY, stored)
         self._edits: deque[tuple[_Edit, Callable[[float], None]]] = deque()
         self._apply_drains()
 
@@ -49,21 +51,21 @@ class Settings:
         if isinstance(request, Revoke):
             self._edits.append((lambda stored: _merged(stored, [request.serial], {}), done))
             return
-        gone = request.give_up and not self._roster.is_linked(request.node)
+        gone = request.give_up and not self._membership.is_linked(request.node)
         drained = Service.GIVEN_UP if gone else Service.DRAINING
         self._decide(request.node, drained if request.draining else Service.IN_SERVICE, done)
 
     def greet(self, hello: Hello) -> None:
         """Takes back what a node remembers and the ledger has lost, and tells it the rest."""
         self._brief(hello.member.name, _Stored())
-        if self._roster.refusal(hello.member.name):
+        if self._membership.refusal(hello.member.name):
             return
         self._edits.append((lambda stored: _merged(stored, hello.revoked, hello.drains), _ignore))
 
     def tick(self, now: float) -> None:
         self._entry.tick(now)
         if not self._edits and not self._entry.busy:
-            for name in filter(self._roster.is_linked, sorted(self._roster.given_up)):
+            for name in filter(self._membership.is_linked, sorted(self._membership.given_up)):
                 self._decide(name, Service.DRAINING, _ignore)  # It was not gone after all.
 
     def settle(self, now: float) -> None:
@@ -86,7 +88,7 @@ class Settings:
             old, self._stored = self._stored, stored
             if stored.drains != old.drains:
                 self._apply_drains()
-            for name in self._roster.nodes:
+            for name in self._membership.nodes:
                 self._brief(name, old)
             done(now)
 
@@ -94,16 +96,16 @@ class Settings:
 
     def _apply_drains(self) -> None:
         services = {name: each.service for name, each in self._stored.drains.items()}
-        self._roster.drain(
+        self._membership.drain(
             (name for name, each in services.items() if each is not Service.IN_SERVICE),
             (name for name, each in services.items() if each is Service.GIVEN_UP),
         )
 
     def _brief(self, node: str, known: _Stored) -> None:
         if self.revoked != known.revoked:
-            self._roster.tell(node, Revoked(self._epoch, list(self.revoked)))
+            self._membership.tell(node, Revoked(self._epoch, list(self.revoked)))
         if self._stored.drains != known.drains:
-            self._roster.tell(node, Drained(self._epoch, self._stored.drains))
+            self._membership.tell(node, Drained(self._epoch, self._stored.drains))
 
 
 def _decode(value: bytes) -> _Stored:

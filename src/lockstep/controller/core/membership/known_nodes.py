@@ -1,6 +1,6 @@
 """Every node that has joined and has not been forgotten, kept in one ledger key.
 
-The roster holds only the nodes that greeted this leader, so without this a failover would hide
+The membership holds only the nodes that greeted this leader, so without this a failover would hide
 the dead ones. No run is refused for its size while one of them is away.
 """
 
@@ -31,18 +31,20 @@ class _Stored(Struct, frozen=True):
 
 
 class KnownNodes:
-    def __init__(self, office: LeaderContext, roster: Membership, stored: bytes | None) -> None:
+    def __init__(
+        self, context: LeaderContext, membership: Membership, stored: bytes | None
+    ) -> None:
         self._stored = msgspec.msgpack.decode(stored, type=_Stored) if stored else _Stored()
         if (found := self._stored.format) != CENSUS_FORMAT:
             raise LockstepError(f"the ledger's list of nodes has format {found}: upgrade Lockstep")
         self._nodes = dict(self._stored.nodes)
-        self._roster = roster
-        self._entry = Entry(office, CENSUS_KEY, stored)
+        self._membership = membership
+        self._entry = Entry(context, CENSUS_KEY, stored)
         self._waiting: list[Callable[[float], None]] = []
         self._write_at = 0.0
 
     def nodes(self) -> dict[str, Known]:
-        for name, node in self._roster.nodes.items():
+        for name, node in self._membership.nodes.items():
             if not node.silent:
                 self._nodes[name] = Known(node.member.machine, node.cores)
         return self._nodes

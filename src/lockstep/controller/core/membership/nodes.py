@@ -48,7 +48,7 @@ class NodeState:
 
 class Membership:
     def __init__(
-        self, office: LeaderContext, version: str, present_at: Mapping[str, float], now: float
+        self, context: LeaderContext, version: str, present_at: Mapping[str, float], now: float
     ) -> None:
         """The controller keeps `present_at`, also from before it led."""
         self.nodes: dict[str, NodeState] = {}
@@ -60,7 +60,7 @@ class Membership:
         self._expected = 0  # The most nodes that any record names.
         self._present_at = present_at
         self._names: dict[LinkId, str] = {}
-        self._office = office
+        self._context = context
         self._version = version
         self._began_at = self._ticked_at = self._probe_at = now
         self._first_hello_at: float | None = None
@@ -117,7 +117,7 @@ class Membership:
             and node.link is not None
             and (isinstance(message, Revoked) or not self.refusal(name))
         ):
-            self._office.out.append(Tell(node.link, message))
+            self._context.out.append(Tell(node.link, message))
 
     def join(self, link: LinkId, hello: Hello, now: float) -> bool:
         """Refuses a second process under the name of one that is plainly alive."""
@@ -128,7 +128,7 @@ class Membership:
             self.heard(old, now)
             return True
         if old is not None and old.link is not None and now - old.heard_at < 1:
-            self._office.out.append(Note(f"refused a second node named {name}"))
+            self._context.out.append(Note(f"refused a second node named {name}"))
             return False
         if not (self.nodes or self.warming_up(now)):
             self._first_hello_at = now
@@ -137,7 +137,7 @@ class Membership:
         self._names[link] = name
         self._changed(f"{name} joined from {hello.member.machine} with {hello.cores} cores")
         if refusal := self.refusal(name):
-            self._office.out.append(Note(f"refused {name}: {refusal}"))
+            self._context.out.append(Note(f"refused {name}: {refusal}"))
         return True
 
     def on_link(self, link: LinkId) -> NodeState | None:
@@ -293,8 +293,8 @@ class Membership:
         """Links fail by machine, so a peer that is out itself is replaced by one beside it."""
         if target := self.up.get(peer.member.name) or next(iter(self._beside(peer)), None):
             node.cut_from = target.member.name
-            self.tell(node.member.name, Probe(self._office.term.epoch, target.member))
-            self.tell(target.member.name, Probe(self._office.term.epoch, node.member))
+            self.tell(node.member.name, Probe(self._context.term.epoch, target.member))
+            self.tell(target.member.name, Probe(self._context.term.epoch, node.member))
         else:
             self._take_back(node)
 
@@ -322,7 +322,7 @@ class Membership:
 
     def _changed(self, why: str) -> None:
         self._stale = True
-        self._office.out.append(Note(why))
+        self._context.out.append(Note(why))
 
 
 def machines(members: Iterable[Member]) -> int:

@@ -48,12 +48,12 @@ def refill(record: RunRecord, homes: Homes) -> Homes:
     return structs.replace(homes, serial=record.revision + 1, filling=filling)
 
 
-def are_filled(record: RunRecord, roster: Membership) -> bool:
+def are_filled(record: RunRecord, membership: Membership) -> bool:
     """Whether the homes and the keepers have reported all that came before their last change."""
     filling = record.plan.homes.filling
     assert filling is not None
     step = filling if record.phase.active else min(filling, record.published)
-    return not unfilled(record, roster, step)
+    return not unfilled(record, membership, step)
 
 
 def last_sent(record: RunRecord, meters: Mapping[str, Meter]) -> int:
@@ -71,22 +71,24 @@ def last_sent(record: RunRecord, meters: Mapping[str, Meter]) -> int:
 
 
 def unfilled(
-    record: RunRecord, roster: Membership, step: int, source: str | None = None
+    record: RunRecord, membership: Membership, step: int, source: str | None = None
 ) -> list[str]:
     """The homes and keepers that lack a copy up to `step`; with a `source`, one it may have."""
     homes, behind = record.plan.homes, []
     for name in homes.nodes:
-        disk = _disk(roster, name)
+        disk = _disk(membership, name)
         serial, filled = disk.filled.get(record.id, (0, -1))
         lacks = serial != homes.serial or filled < step
         if lacks and not _is_exhausted(source, record, disk.home_searches, step):
             behind.append(name)
-    return list(dict.fromkeys(behind + unarchived(record, roster, step, source)))
+    return list(dict.fromkeys(behind + unarchived(record, membership, step, source)))
 
 
-def unarchived(record: RunRecord, roster: Membership, step: int, source: str | None) -> list[str]:
+def unarchived(
+    record: RunRecord, membership: Membership, step: int, source: str | None
+) -> list[str]:
     """The keepers that lack a result up to `step`, unless `source` has shown that it has none."""
-    disks = {name: _disk(roster, name) for name in record.keepers}
+    disks = {name: _disk(membership, name) for name in record.keepers}
     return [
         name
         for name, disk in disks.items()
@@ -95,9 +97,9 @@ def unarchived(record: RunRecord, roster: Membership, step: int, source: str | N
     ]
 
 
-def archived(record: RunRecord, roster: Membership) -> int:
+def archived(record: RunRecord, membership: Membership) -> int:
     """The last step up to which both keepers have every result that is theirs to keep."""
-    nodes = [roster.up.get(name) for name in record.keepers]
+    nodes = [membership.up.get(name) for name in record.keepers]
     return min((n.report.disk.archived.get(record.id, -1) if n else -1 for n in nodes), default=-1)
 
 
@@ -109,8 +111,8 @@ def keeping(record: RunRecord) -> tuple[tuple[int, int], ...]:
     return (*(each for each in record.keeping if each[0] < first), (first, every))
 
 
-def _disk(roster: Membership, name: str) -> Disk:
-    return roster.up[name].report.disk if name in roster.up else Disk()
+def _disk(membership: Membership, name: str) -> Disk:
+    return membership.up[name].report.disk if name in membership.up else Disk()
 
 
 def _is_exhausted(

@@ -32,9 +32,9 @@ _TABLES_MAX = 8  # Layouts and restores in one record. Each has two bytes for ea
 
 
 class Planner:
-    def __init__(self, roster: Membership, partitions: int) -> None:
+    def __init__(self, membership: Membership, partitions: int) -> None:
         self.costs = Costs(partitions)
-        self._roster = roster
+        self._membership = membership
         self._balancer: balance.Balancer | None = None
         self._clocks: dict[str, float] = {}  # Also of nodes that have gone.
         self._benched: frozenset[str] = frozenset()
@@ -51,7 +51,7 @@ class Planner:
     def amend(self, record: RunRecord, **changes: Any) -> RunRecord:
         """Changes the plan, and lists every node that the record then names."""
         plan = structs.replace(record.plan, **changes)
-        up, known = self._roster.up, record.plan.member
+        up, known = self._membership.up, record.plan.member
         # A silent holder may return with an empty disk, and must still be asked what it has.
         silent = (restore.silent for restore in plan.restores)
         stores = (*record.archives, plan.arbiter, *plan.homes.nodes, *plan.homes.former)
@@ -74,11 +74,11 @@ class Planner:
 
     def with_keepers(self, record: RunRecord, preferred: Sequence[str] = ()) -> RunRecord:
         wishes = (*record.keepers, *record.archives, *preferred)
-        keepers = choose_keepers(wishes, self._roster.stores()) or record.keepers
+        keepers = choose_keepers(wishes, self._membership.stores()) or record.keepers
         archives = tuple(dict.fromkeys((*keepers, *record.archives)))
         replaced = record.plan.homes.pairs and set(keepers) != set(record.keepers)
         if not record.archives:
-            arbiter = choose_arbiter(keepers, preferred, self._roster.stores())
+            arbiter = choose_arbiter(keepers, preferred, self._membership.stores())
             record = self.amend(record, arbiter=arbiter)
         record = structs.replace(record, keepers=keepers, archives=archives)
         if replaced:
@@ -86,15 +86,15 @@ class Planner:
         return record
 
     def with_homes(self, record: RunRecord) -> RunRecord:
-        """Follows the roster and the latest layout."""
+        """Follows the membership and the latest layout."""
         if not home_pairs.are_needed(record):
             return record
         plan = record.plan
-        if self._housed != (self._roster.changes, plan.layouts[-1], plan.homes.pairs):
-            homes = home_pairs.arrange(record, self._roster.stores())
+        if self._housed != (self._membership.changes, plan.layouts[-1], plan.homes.pairs):
+            homes = home_pairs.arrange(record, self._membership.stores())
             if homes is not plan.homes:
                 return self.amend(record, homes=homes)
-            self._housed = (self._roster.changes, plan.layouts[-1], homes.pairs)
+            self._housed = (self._membership.changes, plan.layouts[-1], homes.pairs)
         return record
 
     def afresh(
@@ -120,7 +120,7 @@ class Planner:
 
     def rehouse(self, record: RunRecord, restores: tuple[Restore, ...]) -> RunRecord:
         """One layout for a stopped run. Nodes that can still store keep what they have."""
-        stores, count = self._roster.stores(), record.spec.partitions
+        stores, count = self._membership.stores(), record.spec.partitions
         if not record.plan.layouts:
             keepers = choose_keepers(record.keepers, stores)
             owners = [keepers[each * len(keepers) // count] for each in range(count)]
@@ -163,7 +163,7 @@ class Planner:
 
     def end_filling(self, record: RunRecord) -> RunRecord:
         homes = record.plan.homes
-        if homes.filling is None or not home_pairs.are_filled(record, self._roster):
+        if homes.filling is None or not home_pairs.are_filled(record, self._membership):
             return record
         return self.amend(record, homes=structs.replace(homes, filling=None))
 
@@ -195,9 +195,9 @@ class Planner:
             if optional and not balance.is_better(owners, before, costs, rates):
                 owners = before
         self._fitted = frozenset(rates)
-        if owners == before and self._changes_seen == self._roster.changes:
+        if owners == before and self._changes_seen == self._membership.changes:
             return ()
-        self._changes_seen = self._roster.changes
+        self._changes_seen = self._membership.changes
         layout = self._layout(record, held_from, owners, last.partner_of, rates)
         same = owners == before and layout.partner_of == last.partner_of
         if (same and layout.arbiter == last.arbiter) or "" in layout.partners:
@@ -207,13 +207,15 @@ class Planner:
 
     def _awaits_room(self, record: RunRecord, ready: Sequence[str]) -> bool:
         """Partitions leave a node only once enough of the crew has loaded to hold them."""
-        loading = any(name in self._roster.up and name not in ready for name in record.plan.crew)
+        loading = any(
+            name in self._membership.up and name not in ready for name in record.plan.crew
+        )
         leaving = set(record.plan.layouts[-1].nodes).difference(ready)
         return loading and bool(leaving) and not self._fits(record, ready)
 
     def _fits(self, record: RunRecord, nodes: Iterable[str]) -> bool:
         nbytes = max(self.costs.measured_bytes or 0, record.spec.snapshot_bytes)
-        room = sum(self._roster.up[name].hello.memory_bytes for name in nodes)
+        room = sum(self._membership.up[name].hello.memory_bytes for name in nodes)
         return nbytes * SNAPSHOTS_IN_MEMORY <= room
 
     def _within_memory(
@@ -224,7 +226,7 @@ class Planner:
         costs: Sequence[float],
         rates: balance.Rates,
     ) -> Sequence[str]:
-        nodes = ((name, self._roster.up[name]) for name in rates)
+        nodes = ((name, self._membership.up[name]) for name in rates)
         rooms = {
             name: node.hello.memory_bytes / SNAPSHOTS_IN_MEMORY / max(len(node.report.meters), 1)
             for name, node in nodes
@@ -242,7 +244,7 @@ class Planner:
         """A late layout knows more, but keeps the simulation from running far ahead of saving."""
         if not (record.spec.policy.moves and crew):
             return False
-        step_s = self.costs.cpu_s / sum(self._roster.up[name].cores for name in crew)
+        step_s = self.costs.cpu_s / sum(self._membership.up[name].cores for name in crew)
         restless = record.saved < self._moved_at + _RESTLESS_STEPS or not self._steers(record)
         return not step_s or step_s >= (_SHORT_STEP_S if restless else _LONG_STEP_S)
 
@@ -257,7 +259,7 @@ class Planner:
 
     def _measure(self, record: RunRecord, crew: Sequence[str]) -> tuple[list[float], balance.Rates]:
         """The partitions' costs, and the rates of the nodes that are fit to own some."""
-        nodes = {name: self._roster.up[name] for name in crew}
+        nodes = {name: self._membership.up[name] for name in crew}
         self._clocks |= balance.denoised({name: node.report.clock for name, node in nodes.items()})
         speeds = {name: node.report.speed * self._clocks[name] for name, node in nodes.items()}
         if record.spec.policy.moves:
@@ -286,15 +288,15 @@ class Planner:
         workers: Iterable[str],
     ) -> Layout:
         index = {name: at for at, name in enumerate(dict.fromkeys(owners))}
-        members = {name: self._roster.up[name].member for name in index}
-        stores = self._roster.stores()
+        members = {name: self._membership.up[name].member for name in index}
+        stores = self._membership.stores()
         chosen = choose_partners(list(members.values()), stores, partners)
         # The loss of an arbiter costs a recovery, so a node that the run needs anyway is best.
         last = record.plan.layouts[-1] if record.plan.layouts else record.plan
         needed = (last.arbiter, *record.keepers, *record.plan.crew)
         arbiter = choose_arbiter((*index, *chosen), needed, stores | members)
         indices = pack_indices(index[name] for name in owners)
-        cores = sum(self._roster.up[name].cores for name in workers)
+        cores = sum(self._membership.up[name].cores for name in workers)
         return Layout(step, tuple(index), indices, chosen, arbiter=arbiter, cores=cores)
 
 

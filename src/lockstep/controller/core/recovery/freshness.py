@@ -49,14 +49,14 @@ def may_know_more(
     return sorted(held.silent(voters.union(() if inherited else chosen)))
 
 
-def may_have_published(record: RunRecord, term: Term, roster: Membership) -> list[str]:
+def may_have_published(record: RunRecord, term: Term, membership: Membership) -> list[str]:
     """The nodes that may know of later results, by what the nodes have said in their hellos."""
     if of(record, term) is Freshness.CONFIRMED:
         return []
     plan = record.plan
     voters = plan.holders.union(record.keepers) if plan.layouts else _first_voters(record, set())
-    heard = {name for name in voters if name in roster.nodes and not roster.refusal(name)}
-    marks = {name: roster.nodes[name].hello.marks.get(record.id) for name in heard}
+    heard = {name for name in voters if name in membership.nodes and not membership.refusal(name)}
+    marks = {name: membership.nodes[name].hello.marks.get(record.id) for name in heard}
     if ahead := [name for name, mark in marks.items() if mark and mark > record.mark]:
         return sorted(ahead)
     agreed = {name for name, mark in marks.items() if mark}
@@ -65,7 +65,7 @@ def may_have_published(record: RunRecord, term: Term, roster: Membership) -> lis
     # Of two machines, either may have gone on without the other.
     outvoted = machines(each for each in members if each.name not in agreed) < 2 < machines(members)
     enough = outvoted or any(map(agreed.issuperset, pairs))
-    return [] if agreed and enough else sorted(voters - heard - roster.given_up)
+    return [] if agreed and enough else sorted(voters - heard - membership.given_up)
 
 
 def may_have_gone_on(record: RunRecord, held: Inventories) -> bool:

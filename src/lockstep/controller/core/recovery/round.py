@@ -37,18 +37,18 @@ class Wait:
 
 
 class InventoryRound:
-    def __init__(self, roster: Membership, term: Term, now: float) -> None:
+    def __init__(self, membership: Membership, term: Term, now: float) -> None:
         self.hopeless = False  # Every holder has answered or was given up, and a piece is missing.
-        self._roster = roster
+        self._membership = membership
         self._term = term
         self._began_at = now
         self._inventories: dict[str, tuple[int, Inventory]] = {}
         self._searched: Found | Missing | Wait | None = None
         self._held: Inventories | None = None  # What that search went by.
-        self._searched_for = (-1, Freshness.STALE)  # With the roster's changes.
+        self._searched_for = (-1, Freshness.STALE)  # With the membership's changes.
 
     def add(self, node: str, inventory: Inventory) -> None:
-        self._inventories[node] = (self._roster.nodes[node].member.incarnation, inventory)
+        self._inventories[node] = (self._membership.nodes[node].member.incarnation, inventory)
         self._searched = None
 
     @property
@@ -81,25 +81,27 @@ class InventoryRound:
         answers = self._held.answers if self._held else {}
         held = self._sort(record, {n: each for n, each in answers.items() if n not in leaving})
         fresh = freshness.of(record, self._term)
-        awaited = freshness.may_know_more(record, held, fresh, self._roster.draining)
+        awaited = freshness.may_know_more(record, held, fresh, self._membership.draining)
         return frozenset(awaited).intersection(leaving)
 
     def conclude(self, record: RunRecord, asked: Iterable[str], now: float) -> Found | str:
         """Where the run goes on, or else why it cannot yet."""
-        roster, patient = self._roster, now < self._began_at + INVENTORY_WAIT_S
+        membership, patient = self._membership, now < self._began_at + INVENTORY_WAIT_S
         self.hopeless = False
         if patient and len(self._inventories) < len(record.plan.crew):
             return ""
         heard = {
             name: inventory
             for name, (incarnation, inventory) in self._inventories.items()
-            if name in roster.up and roster.up[name].member.incarnation == incarnation
+            if name in membership.up and membership.up[name].member.incarnation == incarnation
         }
-        expected = [name for name in asked if name in roster.up and name not in heard]
-        unknown = roster.warming_up(now) and not record.plan.member.keys() <= roster.nodes.keys()
+        expected = [name for name in asked if name in membership.up and name not in heard]
+        unknown = (
+            membership.warming_up(now) and not record.plan.member.keys() <= membership.nodes.keys()
+        )
         if unknown or (expected and patient):
             return ""
-        state = (roster.changes, fresh := freshness.of(record, self._term))
+        state = (membership.changes, fresh := freshness.of(record, self._term))
         if self._searched is None or self._searched_for != state:
             self._searched, self._searched_for = self._judge(record, heard, fresh), state
             if record.spec.partitions > _ONE_TURN_PARTITIONS:
@@ -130,17 +132,17 @@ class InventoryRound:
         return structs.replace(record, phase=Phase.FAILED, error=error)
 
     def _sort(self, record: RunRecord, heard: Mapping[str, Inventory]) -> Inventories:
-        roster = self._roster
-        members = {name: roster.up[name].member for name in heard}
-        blank = {name for name in heard if record.id not in roster.up[name].hello.marks}
-        return Inventories(record, heard, members, roster.given_up, blank)
+        membership = self._membership
+        members = {name: membership.up[name].member for name in heard}
+        blank = {name for name in heard if record.id not in membership.up[name].hello.marks}
+        return Inventories(record, heard, members, membership.given_up, blank)
 
     def _judge(
         self, record: RunRecord, heard: Mapping[str, Inventory], fresh: Freshness
     ) -> Found | Missing | Wait:
-        roster, stale = self._roster, fresh is Freshness.STALE
+        membership, stale = self._membership, fresh is Freshness.STALE
         held = self._held = self._sort(record, heard)
-        awaited = freshness.may_know_more(record, held, fresh, roster.draining)
+        awaited = freshness.may_know_more(record, held, fresh, membership.draining)
         if awaited := awaited or (self._may_have_served(record, held) if stale else []):
             why = f"{few(awaited)} may know a later state of the run"
             why = f"the ledger was lost, and {why}" if stale else why
@@ -152,7 +154,7 @@ class InventoryRound:
             )
         if isinstance(outcome, Missing):
             return outcome
-        if awaited := freshness.lacking_for_quorum(record, held, roster.draining):
+        if awaited := freshness.lacking_for_quorum(record, held, membership.draining):
             why = f"waiting for {few(awaited)}, since one machine may not go on without the others"
             return Wait(tuple(awaited), why, _open_steps(record))
         if awaited := self._needed_for_second_copies(record, held, outcome):
@@ -170,7 +172,10 @@ class InventoryRound:
     ) -> list[str]:
         """The last machine publishes by itself only once the others have been given up."""
         publishes = found.falls_back or min(found.saved, record.last_step) > record.published
-        if not (record.phase.active and publishes) or machines(self._roster.stores().values()) > 1:
+        if (
+            not (record.phase.active and publishes)
+            or machines(self._membership.stores().values()) > 1
+        ):
             return []
         return sorted(held.silent(record.plan.holders.union(record.keepers)))
 
@@ -190,7 +195,7 @@ class InventoryRound:
     def _may_have_served(self, record: RunRecord, held: Inventories) -> list[str]:
         """Silent keepers, if the analysis got beyond the record and no other can say how far."""
         for name in held.answers.keys() & record.keepers:
-            archived = self._roster.up[name].report.disk.archived.get(record.id, -1)
+            archived = self._membership.up[name].report.disk.archived.get(record.id, -1)
             if archived >= 0 or held.answers[name].copies or held.answers[name].results:
                 return []
         if not any(key.kind is Kind.CARRY and key.step > record.published for key in held.holding):

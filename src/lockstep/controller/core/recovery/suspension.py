@@ -14,9 +14,9 @@ SUSPENDED_S = 120.0
 
 
 class Suspension:
-    def __init__(self, roster: Membership, record: RunRecord, now: float) -> None:
+    def __init__(self, membership: Membership, record: RunRecord, now: float) -> None:
         """A leader that takes over in the middle of a stop keeps the run at rest."""
-        self._roster = roster
+        self._membership = membership
         self._until = now + SUSPENDED_S if _is_suspended(record) else 0.0
         self._members = record.plan.members if _is_suspended(record) else ()  # As of the stop.
 
@@ -29,7 +29,7 @@ class Suspension:
             return False
         if _is_suspended(record):
             self._members = record.plan.members
-        up = self._roster.up
+        up = self._membership.up
         if any(m.name in up and up[m.name].member != m for m in self._members):
             self._until = 0.0  # The cluster has been started again.
         return now < self._until and record.at_rest

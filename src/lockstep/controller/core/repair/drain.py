@@ -22,25 +22,27 @@ class Salvage(NamedTuple):
     freed: frozenset[str]  # The run does not need these nodes once the orders are carried out.
 
 
-def leaving(record: RunRecord, roster: Membership) -> frozenset[str]:
+def leaving(record: RunRecord, membership: Membership) -> frozenset[str]:
     """The draining holders whose copies have two other machines to go to."""
-    return frozenset(roster.up.keys() & record.plan.holders) - roster.stores().keys()
+    return frozenset(membership.up.keys() & record.plan.holders) - membership.stores().keys()
 
 
 def plan(
     record: RunRecord,
-    roster: Membership,
+    membership: Membership,
     inquiry: InventoryRound,
     lost_step: int | None,
 ) -> Salvage:
     """`lost_step` is one that the run can never pass, or None while it waits for silent nodes."""
-    stores, sources = roster.stores(), leaving(record, roster)
+    stores, sources = membership.stores(), leaving(record, membership)
     freed, orders = set(sources), defaultdict[str, list[tuple[Key, str]]](list)
     # By step and partition: who will have sent a piece by the time that the next step's are sent.
     senders = dict[tuple[int, int], Set[str]]()
     for key, holders in sorted(_by_key(record, inquiry.holdings()).items()):
         held = [name for name in holders if name in sources]
-        doubled = machines(roster.up[name].member for name in holders if name in roster.up) > 1
+        doubled = (
+            machines(membership.up[name].member for name in holders if name in membership.up) > 1
+        )
         is_piece, at = key.kind is Kind.PIECE, (key.step, key.partition)
         if doubled and is_piece:
             senders[at] = sources

@@ -13,38 +13,42 @@ from lockstep.words import few
 _LEARNING_S = 4 * REPORT_EVERY_S  # To get a record, look at the disk, and report.
 
 
-def unrestored(record: RunRecord, roster: Membership) -> list[str]:
+def unrestored(record: RunRecord, membership: Membership) -> list[str]:
     """While copies are moving: the holders that have not reported all of theirs."""
     return [
-        name for name in sorted(replicas.all_holders(record)) if _lacking(record, roster, name) != 0
+        name
+        for name in sorted(replicas.all_holders(record))
+        if _lacking(record, membership, name) != 0
     ]
 
 
-def failed_searches(record: RunRecord, roster: Membership) -> Iterator[tuple[str, tuple[str, ...]]]:
+def failed_searches(
+    record: RunRecord, membership: Membership
+) -> Iterator[tuple[str, tuple[str, ...]]]:
     """Each holder that has asked every source in vain, with the sources that did not answer."""
-    for name in sorted(replicas.all_holders(record) & roster.up.keys()):
-        search = roster.up[name].report.disk.holder_searches.get(record.id)
+    for name in sorted(replicas.all_holders(record) & membership.up.keys()):
+        search = membership.up[name].report.disk.holder_searches.get(record.id)
         if search and search.serial == record.plan.serial:
             yield name, search.failed
 
 
-def describe(record: RunRecord, roster: Membership, now: float) -> str:
+def describe(record: RunRecord, membership: Membership, now: float) -> str:
     """Which of a run's copies may not be on two machines that are up. Silence means none."""
     if record.phase in (Phase.UPLOADING, Phase.DELETED):
         return ""
     holders = sorted(replicas.all_holders(record))
     stores = [*dict.fromkeys((*holders, *record.keepers, *record.plan.homes.nodes))]
-    if roster.warming_up(now):
+    if membership.warming_up(now):
         return "its copies are being checked" * (record.published >= 0)
-    late = _without_results(record, roster)
+    late = _without_results(record, membership)
     findings: list[Any] = [
         late and f"results, kept snapshots or the program are missing on {few(late)}"
     ]
     if record.phase is Phase.RUNNING:  # It recovers from any other loss.
         findings += [not (record.saving or record.degraded) and "its snapshots are being restored"]
     else:
-        away = [name for name in stores if name not in roster.up]
-        behind = [name for name in holders if _lacking(record, roster, name)]
+        away = [name for name in stores if name not in membership.up]
+        behind = [name for name in holders if _lacking(record, membership, name)]
         findings += [
             record.degraded and "only one machine has its last snapshot",
             away and f"it has copies on {few(away)}, out of reach",
@@ -53,25 +57,27 @@ def describe(record: RunRecord, roster: Membership, now: float) -> str:
     if found := ", and ".join(each for each in findings if each):
         return f"short of copies: {found}"
     unsure = [
-        name for name in stores if name in roster.up and _is_unsure(record, roster.up[name], now)
+        name
+        for name in stores
+        if name in membership.up and _is_unsure(record, membership.up[name], now)
     ]
     return f"its copies on {few(unsure)} are being checked" if unsure else ""
 
 
-def lost_program(record: RunRecord, roster: Membership) -> str:
+def lost_program(record: RunRecord, membership: Membership) -> str:
     """Says so if every keeper and worker that is up has sought the program in vain."""
     names = {*record.keepers, *(record.plan.workers if record.phase.active else ())}
-    disks = [roster.up[name].report.disk for name in names if name in roster.up]
+    disks = [membership.up[name].report.disk for name in names if name in membership.up]
     if not disks or any(record.id not in each.without_program for each in disks):
         return ""
     remedy = f"`lockstep resume {record.id} FILE` uploads it again"
     return f"waiting for its program, which no node that is up has: {remedy}"
 
 
-def lost_result(record: RunRecord, roster: Membership) -> str:
+def lost_result(record: RunRecord, membership: Membership) -> str:
     """A result that each of its keepers, or of its homes, has sought in vain if it is up."""
-    stores = (name for name in (*record.keepers, *record.plan.homes.nodes) if name in roster.up)
-    missing = {name: roster.up[name].report.disk.missing.get(record.id) for name in stores}
+    stores = (name for name in (*record.keepers, *record.plan.homes.nodes) if name in membership.up)
+    missing = {name: membership.up[name].report.disk.missing.get(record.id) for name in stores}
     for step in sorted({step for step in missing.values() if step is not None}):
         spread = step <= homes.spread_through(record)
         key = record.key(Kind.RESULT, step, 0)
@@ -93,18 +99,18 @@ def _is_unsure(record: RunRecord, node: NodeState, now: float) -> bool:
     return record.id in disk.catching_up
 
 
-def _lacking(record: RunRecord, roster: Membership, name: str) -> int | None:
-    lack = roster.up[name].report.disk.lacking.get(record.id) if name in roster.up else None
+def _lacking(record: RunRecord, membership: Membership, name: str) -> int | None:
+    lack = membership.up[name].report.disk.lacking.get(record.id) if name in membership.up else None
     return lack.copies if lack and lack.attempt == record.attempt else None
 
 
-def _without_results(record: RunRecord, roster: Membership) -> list[str]:
+def _without_results(record: RunRecord, membership: Membership) -> list[str]:
     """Reports trail the record, so a lack counts only if every source was asked in vain."""
     if record.plan.homes.filling is not None and not record.phase.active:
         step = min(record.plan.homes.filling, record.published)
-        return [name for name in unfilled(record, roster, step) if name in roster.up]
+        return [name for name in unfilled(record, membership, step) if name in membership.up]
     names = dict.fromkeys((*record.keepers, *record.plan.homes.nodes))
-    disks = {name: roster.up[name].report.disk for name in names if name in roster.up}
+    disks = {name: membership.up[name].report.disk for name in names if name in membership.up}
     return [
         name
         for name, disk in disks.items()

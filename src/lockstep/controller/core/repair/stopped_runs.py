@@ -29,23 +29,23 @@ COPYING = "its snapshots are being copied to other nodes"
 class Repairer:
     """For one spell in which a run is stopped or queued."""
 
-    def __init__(self, roster: Membership, planner: Planner, epoch: int) -> None:
+    def __init__(self, membership: Membership, planner: Planner, epoch: int) -> None:
         self.waiting = ""  # Why the search cannot end, if it waits for more than answers.
-        self._roster = roster
+        self._membership = membership
         self._planner = planner
         self._epoch = epoch
-        self._round: tuple[int, int] | None = None  # Its generation, and the roster's changes.
+        self._round: tuple[int, int] | None = None  # Its generation, and the membership's changes.
         self._copying: set[str] = set()  # The draining nodes that are sending their copies.
         self._freed: frozenset[str] | None = None  # Set once they have been told to.
         self._retry_at = 0.0
         self._hopeless = False
         self._tended: tuple[int, int] | None = (
-            None  # The homes were right for this roster and plan.
+            None  # The homes were right for this membership and plan.
         )
 
     def need(self, holder: str) -> str:
         """Why a draining holder cannot go yet. After a salvage it can, though it stays listed."""
-        current = self._round is not None and self._round[1] == self._roster.changes
+        current = self._round is not None and self._round[1] == self._membership.changes
         if not current or self._freed is None or self._copying:
             return COPYING
         return "" if holder in self._freed else self.waiting or COPYING
@@ -56,10 +56,10 @@ class Repairer:
 
     def tend(self, record: RunRecord, now: float) -> RunRecord:
         """Replaces a keeper or a home that is draining, or has been away for long."""
-        roster, planner = self._roster, self._planner
+        membership, planner = self._membership, self._planner
         record = self._tend_keepers(record, now)
-        homes, state = record.plan.homes, (roster.changes, record.plan.serial)
-        if roster.warming_up(now) or self._tended == state:
+        homes, state = record.plan.homes, (membership.changes, record.plan.serial)
+        if membership.warming_up(now) or self._tended == state:
             return record
         waits = self._may_return(homes.nodes, now)
         stays = waits or not homes.pairs
@@ -71,12 +71,12 @@ class Repairer:
 
     def is_due(self, record: RunRecord, now: float) -> bool:
         """Whether to raise the generation, and `begin`."""
-        roster = self._roster
-        if roster.warming_up(now) or now < self._retry_at:
+        membership = self._membership
+        if membership.warming_up(now) or now < self._retry_at:
             return False
         if self._round is not None:
-            return self._round[1] != roster.changes
-        stores = roster.stores()
+            return self._round[1] != membership.changes
+        stores = membership.stores()
         doubtful = [
             name
             for name in _voters(record)
@@ -88,24 +88,24 @@ class Repairer:
             # Its keepers hold all that it has. Only a layout can replace the voters, though.
             return not stores.keys() >= _voters(record) and machines(stores.values()) > 1
         interrupted = record.plan.restores or record.generation > record.attempt
-        in_vain = any(shortage.failed_searches(record, roster))
+        in_vain = any(shortage.failed_searches(record, membership))
         # With votes on only two machines, it would wait for either one after a change of leader.
         arbiter = choose_arbiter(record.plan.layouts[-1].voters, (), stores)
         needed = doubtful or interrupted or in_vain or record.degraded or arbiter
         return not record.settled or (bool(needed) and machines(stores.values()) > 1)
 
     def begin(self, record: RunRecord, now: float) -> RunRecord:
-        self._round, self._copying = (record.generation, self._roster.changes), set()
+        self._round, self._copying = (record.generation, self._membership.changes), set()
         self._freed, self._retry_at = None, now + GRACE_S
         return record
 
     def advance(
         self, record: RunRecord, inquiry: InventoryRound, asked: Iterable[str], now: float
     ) -> RunRecord:
-        """Where a copy is out of reach, the round stays open until the roster changes."""
+        """Where a copy is out of reach, the round stays open until the membership changes."""
         if self._round is None or self._round[0] != record.generation:
             return record
-        is_current = self._round[1] == self._roster.changes
+        is_current = self._round[1] == self._membership.changes
         if record.attempt != record.generation:
             found = inquiry.conclude(record, asked, now)
             # A search that finds everything stands, or nodes that come and go would put it off.
@@ -122,7 +122,7 @@ class Repairer:
             if self._freed is not None:  # A late answer. A node takes one order in a generation.
                 self.interrupt()
                 return record
-            if record.settled and machines(self._roster.stores().values()) < 2:
+            if record.settled and machines(self._membership.stores().values()) < 2:
                 return record
             ended = record.published >= record.last_step
             record = found.applied(self._planner.rehouse(record, found.restores))
@@ -131,7 +131,7 @@ class Repairer:
             return structs.replace(record, phase=Phase.QUEUED) if undone else record
         if record.degraded or not is_current:  # So the old holders are not forgotten.
             return record
-        if shortage.unrestored(record, self._roster):
+        if shortage.unrestored(record, self._membership):
             self._unblock(record, now)
             return record
         self._round = None
@@ -146,22 +146,22 @@ class Repairer:
         if self._round is not None and self._copying and message.generation == self._round[0]:
             self._copying.discard(node)
             if message.unreachable:  # Or the next round would try the same link again.
-                self._roster.blame_link(node, message.unreachable, now)
+                self._membership.blame_link(node, message.unreachable, now)
             if not message.complete:  # The record still has the draining node.
                 self._round = None
 
     def _may_return(self, names: Iterable[str], now: float) -> bool:
         """The longest absence counts, or nodes that go in turn would put off all repair."""
-        absent = (name for name in names if name not in self._roster.up)
-        longest_s = max((self._roster.absent_s(name, now) for name in absent), default=GRACE_S)
+        absent = (name for name in names if name not in self._membership.up)
+        longest_s = max((self._membership.absent_s(name, now) for name in absent), default=GRACE_S)
         return longest_s < GRACE_S
 
     def _tend_keepers(self, record: RunRecord, now: float) -> RunRecord:
-        roster, planner = self._roster, self._planner
+        membership, planner = self._membership, self._planner
         if self._may_return(record.keepers, now):
             return planner.amend(record)  # The other may be looking for results, at old addresses.
-        staying = [n for n in record.keepers if n in roster.up and n not in roster.draining]
-        if len(staying) == 2 and archived(record, roster) >= record.published:
+        staying = [n for n in record.keepers if n in membership.up and n not in membership.draining]
+        if len(staying) == 2 and archived(record, membership) >= record.published:
             return record
         kept = planner.with_keepers(record)
         changed = len(kept.keepers) == 2 and set(kept.keepers) != set(record.keepers)
@@ -169,26 +169,28 @@ class Repairer:
 
     def _unblock(self, record: RunRecord, now: float) -> None:
         """A holder that cannot get a copy has a bad link, or the copy has gone since the search."""
-        for holder, failed in shortage.failed_searches(record, self._roster):
+        for holder, failed in shortage.failed_searches(record, self._membership):
             self.interrupt()
-            up = (name for name in failed if name in self._roster.up)
-            if source := next(filter(self._roster.is_linked, up), None):
-                self._roster.blame_link(source, holder, now)  # The source has the only copy.
+            up = (name for name in failed if name in self._membership.up)
+            if source := next(filter(self._membership.is_linked, up), None):
+                self._membership.blame_link(source, holder, now)  # The source has the only copy.
             return
 
     def _salvage(
         self, record: RunRecord, inquiry: InventoryRound, lost_step: int | None
     ) -> RunRecord:
-        leaving = drain.leaving(record, self._roster)
+        leaving = drain.leaving(record, self._membership)
         if self._freed is not None or not leaving or not leaving <= inquiry.answered:
             return record
-        orders, freed = drain.plan(record, self._roster, inquiry, lost_step)
+        orders, freed = drain.plan(record, self._membership, inquiry, lost_step)
         heirs = {heir for copies in orders.values() for _, heir in copies} - record.plan.holders
         if heirs:
             return self._planner.amend(record, heirs=(*record.plan.heirs, *sorted(heirs)))
         for source, copies in orders.items():
-            self._roster.tell(source, Duplicate(self._epoch, record.id, record.generation, copies))
-        if {*inquiry.awaited} - self._roster.draining:  # One that is drained will not return.
+            self._membership.tell(
+                source, Duplicate(self._epoch, record.id, record.generation, copies)
+            )
+        if {*inquiry.awaited} - self._membership.draining:  # One that is drained will not return.
             freed -= inquiry.still_awaited(record, leaving)
         self._copying, self._freed = set(orders), freed
         return record

@@ -8,13 +8,13 @@ from lockstep.protocol.record import LAG_STEPS_MAX, Plan, RunRecord
 
 
 class Broadcaster:
-    def __init__(self, roster: Membership, epoch: int) -> None:
+    def __init__(self, membership: Membership, epoch: int) -> None:
         # Every node that has a record of the run, with the last step of which it may hold copies.
         self.nodes: dict[str, int] = {}
         self.told: set[str] = set()  # By this leader.
         self._strays: set[str] = set()
         self._plans: dict[str, int] = {}  # By node: the serial of the plan that it was last sent.
-        self._roster = roster
+        self._membership = membership
         self._epoch = epoch
 
     def add(self, node: str, record: RunRecord) -> None:
@@ -51,7 +51,7 @@ class Broadcaster:
         whole = Order(self._epoch, record)
         brief = Order(self._epoch, structs.replace(record, plan=Plan()), serial)
         for name in names:
-            if name in self._roster.nodes and name not in self._strays:
-                self._roster.tell(name, brief if self._plans.get(name) == serial else whole)
+            if name in self._membership.nodes and name not in self._strays:
+                self._membership.tell(name, brief if self._plans.get(name) == serial else whole)
                 self._plans[name] = serial
                 self.told.add(name)

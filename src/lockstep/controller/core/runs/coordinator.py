@@ -58,35 +58,35 @@ class _Generation:
 class Coordinator:
     def __init__(
         self,
-        office: LeaderContext,
-        roster: Membership,
+        context: LeaderContext,
+        membership: Membership,
         record: RunRecord,
         stored: bytes | None,
         now: float,
     ) -> None:
         """`stored` is the ledger's value, or None for a record that it does not have yet."""
-        self.record = record if stored else structs.replace(record, confirmed_in=office.term.epoch)
+        self.record = record if stored else structs.replace(record, confirmed_in=context.term.epoch)
         self.exists = stored is not None
         self.crew: Sequence[str] = record.plan.crew  # What the queue wants it to be.
         self.rationed = ""  # Why the queue gives it less than it could use.
         self.waiting = ""  # Why a recovery cannot end yet.
-        self.accounts = Accounts(record.totals, office.unix_offset_s, record.open_core_s)
-        self.audience = Broadcaster(roster, office.term.epoch)
-        self.planner = Planner(roster, record.spec.partitions)
+        self.accounts = Accounts(record.totals, context.unix_offset_s, record.open_core_s)
+        self.audience = Broadcaster(membership, context.term.epoch)
+        self.planner = Planner(membership, record.spec.partitions)
         self.mender: Repairer | None = None
-        self.suspension = Suspension(roster, record, now)
+        self.suspension = Suspension(membership, record, now)
         self.setbacks = Setbacks()
         self.on_commit: Callable[[RunRecord, float], None] = lambda old, now: None
-        self._office = office
-        self._roster = roster
-        self._entry = RecordEntry(office, record.id, stored)
+        self._context = context
+        self._membership = membership
+        self._entry = RecordEntry(context, record.id, stored)
         self._edits: deque[tuple[Edit, Callable[[str, float], None]]] = deque()
         self._stalls = StallWatch()
-        self._checked = -1  # The roster's changes, when the run's members were last found well.
+        self._checked = -1  # The membership's changes, when the run's members were last found well.
         self._generation = self._new_generation(now)
         if record.phase.active:
             self._generation.inherited = record.mark
-            if freshness.of(record, office.term) is Freshness.STALE:
+            if freshness.of(record, context.term) is Freshness.STALE:
                 self._generation.trouble = "the ledger has forgotten a leader"
 
     @property
@@ -113,14 +113,14 @@ class Coordinator:
     def incomplete(self) -> str:
         """Why readers may have seen results that the record does not call published, if so."""
         record = self.record
-        if nodes := freshness.may_have_published(record, self._office.term, self._roster):
+        if nodes := freshness.may_have_published(record, self._context.term, self._membership):
             why = f"{few(nodes)} may know of later results, if the ledger is a backup"
             return f"{why}: start them, or `lockstep drain --give-up` those that are gone for good"
         if record.published >= record.spec.steps - 1 or record.phase.stopped:
             return ""
         if record.published + 1 in record.pledged:
             return f"result {record.published + 1} was lost, and has yet to be computed again"
-        if not record.at_rest and freshness.of(record, self._office.term) is Freshness.STALE:
+        if not record.at_rest and freshness.of(record, self._context.term) is Freshness.STALE:
             return "the ledger was lost, and the run's latest results are still being looked for"
         return ""
 
@@ -220,7 +220,7 @@ class Coordinator:
             if isinstance(outcome, str) or (outcome is self.record and self.exists):
                 done(outcome if isinstance(outcome, str) else "", now)
             else:
-                outcome = edits.with_stop_noted(self.record, outcome, self._office.term)
+                outcome = edits.with_stop_noted(self.record, outcome, self._context.term)
                 self._commit(outcome, now, functools.partial(done, ""))
         if self.exists and not self._entry.busy and not self.suspension.holds(self.record, now):
             record = self._next(now)
@@ -244,15 +244,15 @@ class Coordinator:
                 else ours
             )
         # If ours is of another history, the nodes that took it will refuse this one, and say so.
-        self._office.out.append(Note(f"run {ours.id} is rebuilt from a node's record"))
+        self._context.out.append(Note(f"run {ours.id} is rebuilt from a node's record"))
         record, self.mender = split_brain.recalled(theirs, ours), None
-        self.accounts = Accounts(record.totals, self._office.unix_offset_s, record.open_core_s)
+        self.accounts = Accounts(record.totals, self._context.unix_offset_s, record.open_core_s)
         if record.phase.active:
             record = search.with_restarts(theirs, self._recovering(record))
         return edits.with_last_stop(ours, record)
 
     def _new_generation(self, now: float) -> _Generation:
-        return _Generation(InventoryRound(self._roster, self._office.term, now))
+        return _Generation(InventoryRound(self._membership, self._context.term, now))
 
     def _is_ahead(self, theirs: Mark) -> bool:
         """Whether an earlier leader gave a node a record that the ledger has since lost."""
@@ -262,21 +262,21 @@ class Coordinator:
         return theirs > inherited or theirs.generation > inherited.generation
 
     def _on_broken(self, node: str, message: Broken, now: float) -> None:
-        generation, roster, peer = self._generation, self._roster, message.peer
+        generation, membership, peer = self._generation, self._membership, message.peer
         for name in sorted(self.record.plan.member) if message.thrift else ():
-            order = control.Economise(self._office.term.epoch, self.record.id, message.thrift)
-            roster.tell(name, order)
+            order = control.Economise(self._context.term.epoch, self.record.id, message.thrift)
+            membership.tell(name, order)
         if message.cause:
             if not generation.trouble:
                 generation.trouble, generation.own_trouble = f"{node} {message.cause}", True
         elif not peer:
             generation.trouble = generation.trouble or f"{node} has a bad copy or a failing disk"
-            roster.blame_disk(node, now)
+            membership.blame_disk(node, now)
         elif not generation.trouble:  # One dead node has many accusers.
             generation.trouble = f"{node} lost its link to {peer}"
             member = self.record.plan.member.get(peer)
-            if member is not None and not roster.is_lost(member, now):
-                roster.blame_link(node, peer, now)
+            if member is not None and not membership.is_lost(member, now):
+                membership.blame_link(node, peer, now)
 
     def _next(self, now: float) -> RunRecord:
         match self.record.phase:
@@ -293,7 +293,7 @@ class Coordinator:
 
     def _preserve(self, record: RunRecord, now: float) -> RunRecord:
         if self.mender is None:
-            self.mender = Repairer(self._roster, self.planner, self._office.term.epoch)
+            self.mender = Repairer(self._membership, self.planner, self._context.term.epoch)
         if (tended := self.mender.tend(record, now)) is not record:
             return tended
         if self.mender.is_due(record, now):
@@ -303,15 +303,15 @@ class Coordinator:
     def _admit(self, record: RunRecord, now: float) -> RunRecord:
         if not self.crew:
             # It may wait for days, and until then needs the same care as a stopped run.
-            return record if self._roster.warming_up(now) else self._preserve(record, now)
-        if error := queue.refusal(record, list(self._roster.up.values())):
+            return record if self._membership.warming_up(now) else self._preserve(record, now)
+        if error := queue.refusal(record, list(self._membership.up.values())):
             return structs.replace(record, phase=Phase.FAILED, error=f"the run cannot fit: {error}")
         self.accounts.reset()
         self._stalls, self.setbacks = StallWatch(), Setbacks()
         return self._recovering(record)
 
     def _next_generation(self, record: RunRecord) -> RunRecord:
-        generation = max(record.generation + 1, first_generation(self._office.term))
+        generation = max(record.generation + 1, first_generation(self._context.term))
         return structs.replace(record, generation=generation)
 
     def _recovering(self, record: RunRecord) -> RunRecord:
@@ -321,17 +321,17 @@ class Coordinator:
             self._next_generation(record), phase=Phase.RECOVERING, quiescent=record.at_rest
         )
         return self.planner.amend(
-            record, finishing={}, **crews.changes(record, self.crew, self._roster)
+            record, finishing={}, **crews.changes(record, self.crew, self._membership)
         )
 
     def _recover(self, record: RunRecord, now: float) -> RunRecord:
-        roster, crew = self._roster, crews.present(self.crew, self._roster)
+        membership, crew = self._membership, crews.present(self.crew, self._membership)
         if self._generation.inherited:  # It may have run already, if the ledger was put back.
             return self._recovering(record)
-        if self._checked != roster.changes or crew != record.plan.crew:
-            self._checked = roster.changes
+        if self._checked != membership.changes or crew != record.plan.crew:
+            self._checked = membership.changes
             if (
-                followed := crews.follow(record, self.crew, self._roster, self.planner)
+                followed := crews.follow(record, self.crew, self._membership, self.planner)
             ) is not record:
                 return followed
         inquiry = self._generation.inquiry
@@ -339,7 +339,7 @@ class Coordinator:
         if isinstance(found, str):
             self.waiting = found
             for name in inquiry.awaited:
-                roster.swap_ends(name)
+                membership.swap_ends(name)
             return inquiry.fail(record, found) if inquiry.hopeless else record
         self.waiting = crews.unready(crew, self.accounts)
         if self.waiting:
@@ -362,21 +362,23 @@ class Coordinator:
     def _run(self, record: RunRecord, now: float) -> RunRecord:
         if ended := self._end_if_done(record):
             return ended
-        if self._checked != self._roster.changes or self._roster.warming_up(now):
+        if self._checked != self._membership.changes or self._membership.warming_up(now):
             self._generation.trouble = self._generation.trouble or self._loss(record, now)
-            self._checked = -1 if self._roster.warming_up(now) else self._roster.changes
+            self._checked = -1 if self._membership.warming_up(now) else self._membership.changes
             self._generation.followed = None
         if trouble := self._generation.trouble or self.suspension.trouble(record, now):
             if error := self.setbacks.add(record, trouble, self._generation.own_trouble, now):
                 return edits.give_up(error, record)
-            self._office.out.append(Note(f"run {record.id} recovers: {trouble}"))
+            self._context.out.append(Note(f"run {record.id} recovers: {trouble}"))
             return self._recovering(record)
         if self._checked >= 0 and self.crew != self._generation.followed:
             self._generation.followed = self.crew
-            if self._roster.draining.intersection(record.keepers):
+            if self._membership.draining.intersection(record.keepers):
                 record = self.planner.with_keepers(record, record.plan.crew)
-            record = crews.follow(record, self.crew, self._roster, self.planner)
-        record = crews.let_finish(self.record, record, self._roster, self.accounts, self.planner)
+            record = crews.follow(record, self.crew, self._membership, self.planner)
+        record = crews.let_finish(
+            self.record, record, self._membership, self.accounts, self.planner
+        )
         try:
             record = self._advance(record, now)
         except Mismatch as mismatch:
@@ -388,9 +390,9 @@ class Coordinator:
 
     def _loss(self, record: RunRecord, now: float) -> str:
         for name in sorted(record.plan.holders.union(record.writes_to)):
-            if self._roster.is_lost(record.plan.member[name], now):
+            if self._membership.is_lost(record.plan.member[name], now):
                 return f"{name} is gone or has restarted"
-        if record.degraded and machines(self._roster.stores().values()) > 1:
+        if record.degraded and machines(self._membership.stores().values()) > 1:
             return "a second machine is there"
         return ""
 
@@ -414,11 +416,11 @@ class Coordinator:
             return record
         record = self._place(record)
         if have_holders_reported(record):  # From this attempt, so no later one has fenced them.
-            record = structs.replace(record, confirmed_in=self._office.term.epoch)
-        return retention.release(record, self._roster)
+            record = structs.replace(record, confirmed_in=self._context.term.epoch)
+        return retention.release(record, self._membership)
 
     def _place(self, record: RunRecord) -> RunRecord:
-        up, plan = self._roster.up, record.plan
+        up, plan = self._membership.up, record.plan
         ready = [
             n
             for n in plan.crew
@@ -451,13 +453,15 @@ class Coordinator:
             self.edit(functools.partial(edits.fail, failure))
 
     def _inspect(self, node: str, step: int) -> None:
-        epoch, record = self._office.term.epoch, self.record
-        self._roster.tell(node, control.Inspect(epoch, record.id, record.generation, step))
+        epoch, record = self._context.term.epoch, self.record
+        self._membership.tell(node, control.Inspect(epoch, record.id, record.generation, step))
 
     def _widen(self, held: int, only: list[int]) -> None:
-        epoch, record = self._office.term.epoch, self.record
+        epoch, record = self._context.term.epoch, self.record
         for name in sorted(record.plan.holders):
-            self._roster.tell(name, control.Widen(epoch, record.id, record.generation, held, only))
+            self._membership.tell(
+                name, control.Widen(epoch, record.id, record.generation, held, only)
+            )
 
     def _suspect(self, error: str) -> None:
         """A recovery mends what the system got wrong. If that fails, the program is wrong."""
@@ -485,7 +489,7 @@ class Coordinator:
                 self._generation, self.waiting = self._new_generation(now), ""
             if record.phase is not old.phase:
                 self._checked = -1
-                self._office.out.append(Note(f"run {record.id} is {record.phase}"))
+                self._context.out.append(Note(f"run {record.id} is {record.phase}"))
             if record.plan.serial != old.plan.serial or not record.phase.active:
                 self.accounts.keep_splits(record.plan.workers if record.phase.active else set())
             self._generation.steps.forget_through(record)

@@ -9,26 +9,26 @@ from lockstep.protocol.record import Phase, RunRecord
 from lockstep.words import few
 
 
-def present(wanted: Sequence[str], roster: Membership) -> tuple[str, ...]:
-    return tuple(name for name in wanted if name in roster.up)
+def present(wanted: Sequence[str], membership: Membership) -> tuple[str, ...]:
+    return tuple(name for name in wanted if name in membership.up)
 
 
 def follow(
-    record: RunRecord, wanted: Sequence[str], roster: Membership, planner: Planner
+    record: RunRecord, wanted: Sequence[str], membership: Membership, planner: Planner
 ) -> RunRecord:
     """Also replaces a running run's homes, which must not wait for a step that may take hours."""
-    same = present(wanted, roster) == record.plan.crew
-    record = planner.amend(record, **({} if same else changes(record, wanted, roster)))
+    same = present(wanted, membership) == record.plan.crew
+    record = planner.amend(record, **({} if same else changes(record, wanted, membership)))
     return planner.with_homes(record) if record.phase is Phase.RUNNING else record
 
 
 def changes(
-    record: RunRecord, wanted: Sequence[str], roster: Membership
+    record: RunRecord, wanted: Sequence[str], membership: Membership
 ) -> dict[str, tuple[str, ...]]:
-    plan, crew = record.plan, present(wanted, roster)
+    plan, crew = record.plan, present(wanted, membership)
     # A node that leaves for a drain may be cut off too, and is then owed its seat.
-    draining = roster.draining if plan.layouts else ()
-    lost = (name for name in plan.crew if name not in roster.up or name in draining)
+    draining = membership.draining if plan.layouts else ()
+    lost = (name for name in plan.crew if name not in membership.up or name in draining)
     return {"crew": crew, "away": tuple(sorted({*plan.away, *lost}.difference(crew)))}
 
 
@@ -45,13 +45,17 @@ def has_loaded(node: str, accounts: Accounts) -> bool:
 
 
 def let_finish(
-    before: RunRecord, record: RunRecord, roster: Membership, accounts: Accounts, planner: Planner
+    before: RunRecord,
+    record: RunRecord,
+    membership: Membership,
+    accounts: Accounts,
+    planner: Planner,
 ) -> RunRecord:
     """A node that leaves the crew keeps its program until the tasks that it has are done."""
     plan, old = record.plan, before.plan
 
     def is_busy(name: str, revision: int, step: int) -> bool:
-        if name in plan.crew or name not in roster.up or record.published >= step:
+        if name in plan.crew or name not in membership.up or record.published >= step:
             return False
         meter = accounts.meters.get(name)
         informed = meter is not None and meter.revision >= revision

@@ -19,7 +19,7 @@ _STOPPED_EVERY_S = 1.0
 
 class RunRegistry:
     def __init__(
-        self, office: LeaderContext, roster: Membership, census: KnownNodes, now: float
+        self, context: LeaderContext, membership: Membership, census: KnownNodes, now: float
     ) -> None:
         self.runs: dict[str, Coordinator] = {}
         self.open: dict[str, Coordinator] = {}  # The runs that are queued or active.
@@ -27,19 +27,21 @@ class RunRegistry:
         self.on_phase: Callable[[float], None] = lambda now: None
         self.queue = queue.Queue()
         self.ranks: dict[str, int] = {}  # By active run: its place in the order of turns.
-        self._office = office
-        self._roster = roster
+        self._context = context
+        self._membership = membership
         self._census = census
         self._touched: dict[str, Coordinator] = {}
         self._allocated: tuple[int, bool] | None = None
         self._stopped_at = self._allocate_at = now
         # A term's holder is random, so not even a restored ledger gives a serial out twice.
-        self._series = f"{office.term.holder}-{round(now * 1000):x}"
+        self._series = f"{context.term.holder}-{round(now * 1000):x}"
         self._numbers = itertools.count()
         self._recalling = 0  # Records that nodes have sent, and that are not in the ledger yet.
 
     def add(self, record: RunRecord, stored: bytes | None, now: float) -> Coordinator:
-        run = self.runs[record.id] = Coordinator(self._office, self._roster, record, stored, now)
+        run = self.runs[record.id] = Coordinator(
+            self._context, self._membership, record, stored, now
+        )
         run.on_commit = functools.partial(self._on_commit, run)
         if stored:
             self._file(run)
@@ -48,7 +50,7 @@ class RunRegistry:
     def submission_time(self, now: float) -> float:
         """It orders the queue, so it never goes back with this leader's clock."""
         earlier = (run.record.submitted_at + 1e-3 for run in self.open.values())
-        return max([now + self._office.unix_offset_s, *earlier])
+        return max([now + self._context.unix_offset_s, *earlier])
 
     def next_serial(self) -> Serial:
         return self._series, next(self._numbers)
@@ -73,14 +75,14 @@ class RunRegistry:
 
     def may_be_behind(self, now: float) -> bool:
         """Any ledger may be a lost or an old one, until the nodes have said what they know."""
-        roster, runs = self._roster, self.runs
+        membership, runs = self._membership, self.runs
         if self._recalling:
             return True
-        return roster.is_gathering(now) and (
-            roster.awaits_hello(now)
+        return membership.is_gathering(now) and (
+            membership.awaits_hello(now)
             or any(
                 run not in runs or not runs[run].exists or theirs > runs[run].record.mark
-                for node in roster.nodes.values()
+                for node in membership.nodes.values()
                 for run, theirs in node.hello.marks.items()
             )
         )
@@ -97,7 +99,7 @@ class RunRegistry:
             self.touch(run)
 
     def settle(self, now: float) -> None:
-        state = (self._roster.changes, self._roster.warming_up(now))
+        state = (self._membership.changes, self._membership.warming_up(now))
         if state != self._allocated or (self.open and now >= self._allocate_at):
             self._allocated, self._allocate_at = state, now + queue.ALLOCATE_EVERY_S
             self._allocate(now)
@@ -128,22 +130,24 @@ class RunRegistry:
             self._allocated = None
         if is_open:
             self.open[record.id] = run
-            self._roster.expect(len(record.plan.members))
+            self._membership.expect(len(record.plan.members))
         else:
             self.open.pop(record.id, None)
             run.assign(())
 
     def _allocate(self, now: float) -> None:
-        roster, runs = self._roster, self.open
+        membership, runs = self._membership, self.open
         workers = {
             name: run.record.plan.workers for name, run in runs.items() if run.record.phase.active
         }
-        self.ranks = rota.ranks(workers, now + self._office.unix_offset_s)
+        self.ranks = rota.ranks(workers, now + self._context.unix_offset_s)
         crews = {run_id: run.crew for run_id, run in runs.items() if run.record.phase.active}
-        if roster.warming_up(now) and any(n not in roster.nodes for c in crews.values() for n in c):
+        if membership.warming_up(now) and any(
+            n not in membership.nodes for c in crews.values() for n in c
+        ):
             return  # The runs keep their nodes until those have had time to say hello.
-        usable = {name: node for name, node in roster.up.items() if node.cores}
-        willing = {name: node for name, node in usable.items() if name not in roster.draining}
+        usable = {name: node for name, node in membership.up.items() if node.cores}
+        willing = {name: node for name, node in usable.items() if name not in membership.draining}
         too_large = self._too_large_for_now()
         entrants = [
             queue.Candidate(
@@ -151,7 +155,7 @@ class RunRegistry:
                 run.accounts,
                 run.crew,
                 run.planner.costs.measured_bytes,
-                run.awaits_machines or bool(shortage.lost_program(run.record, roster)),
+                run.awaits_machines or bool(shortage.lost_program(run.record, membership)),
             )
             for run_id, run in runs.items()
             if run_id not in too_large
@@ -164,13 +168,13 @@ class RunRegistry:
 
     def _too_large_for_now(self) -> dict[str, str]:
         """Why each queued run waits that does not fit on the nodes here, while others may come."""
-        roster, reasons = self._roster, {}
+        membership, reasons = self._membership, {}
         queued = [run.record for run in self.open.values() if run.record.phase is Phase.QUEUED]
-        here = {name: roster.up[name] for name in roster.stores()} if queued else {}
+        here = {name: membership.up[name] for name in membership.stores()} if queued else {}
         known = self._census.nodes().keys() if queued else set[str]()
         for record in queued:
             # After the loss of the ledger, only the record remembers some of the nodes.
-            away = sorted((known | record.plan.member.keys()) - here.keys() - roster.given_up)
+            away = sorted((known | record.plan.member.keys()) - here.keys() - membership.given_up)
             if away and (lack := queue.refusal(record, list(here.values()))):
                 reasons[record.id] = f"waiting for {few(away)} to be in service: {lack}"
         return reasons

@@ -27,8 +27,8 @@ def read_record(ledger: Mapping[str, bytes], run: str) -> RunRecord:
 class RecordEntry(Entry):
     """A plan is written in the same transaction as its record, so the record's key fences both."""
 
-    def __init__(self, office: LeaderContext, run: str, value: bytes | None) -> None:
-        super().__init__(office, RUNS_PREFIX + run, value)
+    def __init__(self, context: LeaderContext, run: str, value: bytes | None) -> None:
+        super().__init__(context, RUNS_PREFIX + run, value)
         self._plan_key = PLANS_PREFIX + run
         self._plan: Plan | None = None  # The last that this leader wrote.
 

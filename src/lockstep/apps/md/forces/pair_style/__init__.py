@@ -1,4 +1,6 @@
-"""LAMMPS's own pair styles as many-body potentials. docs/potentials.md describes the run file.
+"""LAMMPS's own pair styles as many-body potentials.
+
+docs/reference/potentials.md describes the run file.
 
 What the run file says   commands, styles
 Calling LAMMPS           engine, shim (with shim.cpp and lists.cpp), room, library

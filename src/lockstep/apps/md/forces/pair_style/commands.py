@@ -14,8 +14,8 @@ from pathlib import Path
 
 import lockstep
 from lockstep import ProgramError
+from lockstep.apps.atoms.periodic_table import by_label, by_number
 from lockstep.apps.md.forces.pair_style import library
-from lockstep.apps.md.periodic_table import by_label, by_number
 
 _LABEL = re.compile(r"[A-Za-z].*")
 _TYPES = re.compile(r"\d*\*?\d*")

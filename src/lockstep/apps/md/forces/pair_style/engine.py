@@ -15,14 +15,14 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from lockstep import ProgramError
+from lockstep.apps.kernels.kernel import Array, Indices, Reals
 from lockstep.apps.md.forces import Cost, Forces, ManyBody
 from lockstep.apps.md.forces.atoms import Atoms, Sample
 from lockstep.apps.md.forces.pair_style import library, styles
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.room import Room
 from lockstep.apps.md.forces.pair_style.shim import Shim, StyleFailed
-from lockstep.apps.md.kernel import Array, Indices, Reals
-from lockstep.apps.md.layout import TALLY
+from lockstep.apps.md.timestep.layout import TALLY
 
 _NO_MASS = 1e-9
 _SIDE = 100.0  # Of the box before there are atoms.

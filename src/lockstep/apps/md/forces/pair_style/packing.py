@@ -9,8 +9,8 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.md.forces.atoms import Atoms
-from lockstep.apps.md.kernel import Array, Reals
 
 _ROOM = 10  # In cutoffs around the box.
 

@@ -19,12 +19,12 @@ import numpy as np
 import xxhash
 
 from lockstep import LockstepError, ProgramError
+from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.md.forces import Forces
 from lockstep.apps.md.forces.atoms import Atoms
 from lockstep.apps.md.forces.pair_style import library
 from lockstep.apps.md.forces.pair_style.builds import build_of
 from lockstep.apps.md.forces.pair_style.packing import packed
-from lockstep.apps.md.kernel import Array, Reals
 
 _SOURCE = Path(__file__).with_name("shim.cpp")
 _FORWARD = 1

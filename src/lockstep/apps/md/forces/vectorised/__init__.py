@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable
 import numpy as np
 
 from lockstep import LockstepError
+from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.md.forces import Cost, Forces, ManyBody, Points, pairwise
 from lockstep.apps.md.forces.atoms import Atoms, Sample
 from lockstep.apps.md.forces.pair_style.engine import PairStyle, Part
@@ -20,8 +21,7 @@ from lockstep.apps.md.forces.vectorised.snap import Snap
 from lockstep.apps.md.forces.vectorised.stillinger_weber import StillingerWeber
 from lockstep.apps.md.forces.vectorised.tersoff import Tersoff
 from lockstep.apps.md.forces.vectorised.zbl import Zbl
-from lockstep.apps.md.kernel import Indices, Reals
-from lockstep.apps.md.layout import ENERGY, FORCE, TALLY
+from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TALLY
 
 _EMBEDDING = ("adp", "eam", "eam/opt", "eam/alloy", "eam/alloy/opt", "eam/fs", "eam/fs/opt")
 _STYLES: dict[str, Callable[[Part], lanes.Terms]] = {

@@ -6,15 +6,14 @@ computed where the atom is owned, so unlike `forces.eam` this needs no exchange 
 
 import numpy as np
 
-from lockstep.apps.md import simd
-from lockstep.apps.md.forces import Cost, pairwise, splines
+from lockstep.apps.atoms.formats.text import reading
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import In2, In4, IndicesIn, Kernel, Out2, Reals
+from lockstep.apps.md.forces import Cost, eam_files, pairwise, splines
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, UNIT, R, dot, get, put
-from lockstep.apps.md.inputs import eam_files
-from lockstep.apps.md.inputs.text import reading
-from lockstep.apps.md.kernel import In2, In4, IndicesIn, Kernel, Out2, Reals
-from lockstep.apps.md.layout import TALLY, VIRIAL
+from lockstep.apps.md.timestep.layout import TALLY, VIRIAL
 
 EXCESS = TALLY
 """A spare column of a tally: by how much an atom's density exceeds the table."""

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from lockstep.apps.md.kernel import Indices, Reals
+from lockstep.apps.kernels.kernel import Indices, Reals
 
 
 class Tables(NamedTuple):

@@ -8,12 +8,12 @@ import math
 
 import numpy as np
 
-from lockstep.apps.md import noise
+from lockstep.apps.kernels import noise
+from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces.columns import FAR
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
-from lockstep.apps.md.kernel import Reals
-from lockstep.apps.md.layout import ENERGY, FORCE, TYPE
+from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TYPE
 
 _ATOMS = 4
 _SHARES = (0.1, 0.15, 0.22, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.88, 0.94, 0.985)  # Of the cutoff.

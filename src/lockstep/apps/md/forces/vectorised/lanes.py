@@ -13,12 +13,8 @@ from typing import Any, Protocol
 
 import numpy as np
 
-from lockstep.apps.md import elementary, simd
-from lockstep.apps.md.forces import Cost
-from lockstep.apps.md.forces.columns import FAR
-from lockstep.apps.md.forces.pair_style.engine import Part
-from lockstep.apps.md.forces.pairwise import is_tallying
-from lockstep.apps.md.kernel import (
+from lockstep.apps.kernels import elementary, simd
+from lockstep.apps.kernels.kernel import (
     In2,
     Indices,
     IndicesIn,
@@ -28,7 +24,11 @@ from lockstep.apps.md.kernel import (
     inlined,
     unsigned,
 )
-from lockstep.apps.md.layout import TYPE, VIRIAL
+from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces.columns import FAR
+from lockstep.apps.md.forces.pair_style.engine import Part
+from lockstep.apps.md.forces.pairwise import is_tallying
+from lockstep.apps.md.timestep.layout import TYPE, VIRIAL
 
 WIDTH = simd.DOUBLES
 UNIT, R, PER_R, KIND, REAL, FORCE, ENERGY, KEPT = 0, 3, 4, 5, 6, 7, 10, 11

@@ -10,13 +10,13 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md import simd
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals, inlined
 from lockstep.apps.md.forces import Cost, splines
 from lockstep.apps.md.forces.columns import FAR
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes, meam_files
 from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, UNIT, R, get, get_three, put
-from lockstep.apps.md.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals, inlined
 
 _INTERVALS, _TABLE_CUTOFFS = 1000, 1.1  # Of LAMMPS's table of the pair energy.
 # In rows of four, for the types of an atom and its neighbour. A density is a height times the

@@ -7,10 +7,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from lockstep.apps.md import elementary
+from lockstep.apps.kernels import elementary
+from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
-from lockstep.apps.md.kernel import Reals
 
 _ENTRY = 19  # Words.
 _DEFAULTS = {"rc": 4.0, "delr": 0.1, "augt1": 1, "ialloy": 0, "gsmooth_factor": 99.0}

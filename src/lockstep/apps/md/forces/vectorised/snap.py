@@ -10,12 +10,8 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md import simd
-from lockstep.apps.md.forces import Cost
-from lockstep.apps.md.forces.pair_style.engine import Part
-from lockstep.apps.md.forces.vectorised import bispectrum, lanes
-from lockstep.apps.md.forces.vectorised.lanes import KEPT
-from lockstep.apps.md.kernel import (
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import (
     In1,
     In2,
     In3,
@@ -27,6 +23,10 @@ from lockstep.apps.md.kernel import (
     inlined,
     unsigned,
 )
+from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces.pair_style.engine import Part
+from lockstep.apps.md.forces.vectorised import bispectrum, lanes
+from lockstep.apps.md.forces.vectorised.lanes import KEPT
 
 _DEFAULTS = {"rfac0": 0.99363, "switchflag": 1, "bzeroflag": 1, "bnormflag": 0}
 _KNOWN = {*_DEFAULTS, "rcutfac", "twojmax", "wselfallflag", "chunksize", "parallelthresh"}

@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from lockstep.apps.md import simd
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import In2, In4, IndicesIn, Kernel, Out2
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import ENERGY, KIND, PER_R, UNIT, R, get, put
-from lockstep.apps.md.kernel import In2, In4, IndicesIn, Kernel, Out2
 
 _PAIR, _POWERS, _ANGLE, _PARAMETERS = range(0, 16, 4)
 _FADE, _FADING, _KEPT = range(lanes.KEPT, lanes.KEPT + 3)

@@ -4,12 +4,12 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md import simd
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import In2, In4, IndicesIn, Kernel, Out2, Reals, inlined
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, REAL, UNIT, R, get, get_three, put
-from lockstep.apps.md.kernel import In2, In4, IndicesIn, Kernel, Out2, Reals, inlined
 
 # The parameters of three types, in rows of four.
 _ANGLE, _THIRD, _PAIR, _ORDER, _PARAMETERS = range(0, 20, 4)

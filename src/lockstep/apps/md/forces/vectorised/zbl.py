@@ -7,12 +7,12 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md import elementary, simd
+from lockstep.apps.kernels import elementary, simd
+from lockstep.apps.kernels.kernel import In2, In3, IndicesIn, Kernel, Out2
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KEPT, get
-from lockstep.apps.md.kernel import In2, In3, IndicesIn, Kernel, Out2
 
 _SHARES, _DECAYS = (0.02817, 0.28022, 0.50986, 0.18175), (0.20162, 0.40290, 0.94229, 3.19980)
 _LENGTH, _POWER, _COULOMB = 0.46850, 0.23, 14.399645  # In metal units.

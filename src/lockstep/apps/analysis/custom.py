@@ -1,0 +1,128 @@
+"""A researcher's own functions of NumPy arrays, named in the run file as "file.py:function"."""
+
+import functools
+import inspect
+import runpy
+from collections.abc import Callable, Container, Mapping
+from typing import Any
+
+import numpy as np
+
+import lockstep
+from lockstep import ProgramError
+from lockstep.apps.analysis import surroundings
+from lockstep.apps.analysis.surroundings import Region
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.kernels.exact_numpy import exact_numpy
+from lockstep.apps.kernels.kernel import Array
+
+PER_ATOM = (
+    *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.IMAGES),
+    *(snapshot.ENERGIES, "masses", "coordination", "cluster", "cluster_size", "displacement"),
+    *(snapshot.FORCES, "structure", "centrosymmetry", "kinetic_energies", "stresses"),
+)
+CONSTANTS = ("origin", "lengths", "periodic", "step", "timestep")
+REGION = "region"
+GATHERED_ATOMS_MAX = 10_000_000
+
+
+class Workshop:
+    """What is the user's own: the files of functions, and the simulation's further arrays."""
+
+    def __init__(self, arrays: Container[str]) -> None:
+        self.arrays = arrays
+        self.files: dict[str, dict[str, Any]] = {}
+
+    def find(self, file: str, name: str) -> Any:
+        if file not in self.files:
+            self.files[file] = runpy.run_path(str(lockstep.input_file(file, may_change=True)))
+        return self.files[file].get(name)
+
+
+class UserFunction:
+    """Its parameters' names say which arrays it is given."""
+
+    def __init__(self, key: str, reference: str, workshop: Workshop) -> None:
+        file, _, self.name = reference.rpartition(":")
+        if not file:
+            raise ProgramError(f'analysis.{key} looks like "file.py:function", not {reference!r}')
+        function = workshop.find(file, self.name)
+        if not callable(function):
+            raise ProgramError(f"analysis.{key}: {file} has no function {self.name!r}")
+        self.parameters = []
+        for name, parameter in inspect.signature(function).parameters.items():
+            if name in PER_ATOM + CONSTANTS or name in workshop.arrays:
+                self.parameters.append(name)
+            elif parameter.default is parameter.empty:
+                raise ProgramError(
+                    f"{reference} has the parameter {name!r}; "
+                    f"it can ask for {', '.join(PER_ATOM + CONSTANTS)}"
+                )
+        function = _with_exact_numpy(function)
+        self._run = lockstep.task(function)
+        self._run_on_all = lockstep.task(_on_all_atoms(function))
+        around = functools.partial(_task_around, function=function, reference=reference)
+        self._paint = around(surroundings.per_atom), around(surroundings.per_atom_alone)
+        self._add = around(surroundings.share_of_total), around(surroundings.total_alone)
+
+    def declare_per_atom(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
+        """Its result for one partition's atoms."""
+        return self._declare(self._paint, step, values)
+
+    def declare_measure(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> None:
+        arrays, constants = self._arguments(values)
+        pieces = step.gather((values[snapshot.IDS], arrays))
+        step.publish_all(named(self.name, self._run_on_all(pieces, constants)))
+
+    def declare_total(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> None:
+        share = named(self.name, self._declare(self._add, step, values))
+        step.publish_all(step.reduce(surroundings.add_totals, share))
+
+    def _declare(self, tasks: Any, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
+        arrays, constants = self._arguments(values)
+        region: Region = values[REGION]
+        with_surroundings, alone = tasks
+        if region.grid.size == 1 or not region.reach:
+            return self._run(**arrays, **constants)
+        if snapshot.POSITIONS in arrays:
+            return with_surroundings(surroundings.declare(step, region, arrays), region, constants)
+        return alone(arrays, values[snapshot.IDS], constants)
+
+    def _arguments(self, values: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
+        arrays = {name: values[name] for name in self.parameters if name not in CONSTANTS}
+        return arrays, {name: values[name] for name in CONSTANTS if name in self.parameters}
+
+
+def _with_exact_numpy(function: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(function)
+    def run(**arguments: Any) -> Any:
+        with exact_numpy():
+            return function(**arguments)
+
+    return run
+
+
+def _task_around(how: Callable[..., Any], function: Callable[..., Any], reference: str) -> Any:
+    @functools.wraps(function)
+    def run(*arguments: Any) -> Any:
+        return how(function, reference, *arguments)
+
+    return lockstep.task(run)
+
+
+def _on_all_atoms(function: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(function)
+    def run(pieces: list[tuple[Array, dict[str, Array]]], constants: dict[str, Any]) -> Any:
+        order = np.argsort(np.concatenate([ids for ids, _ in pieces]))
+        arrays = {
+            name: np.concatenate([piece[name] for _, piece in pieces]).take(order, axis=0)
+            for name in pieces[0][1]
+        }
+        return function(**arrays, **constants)
+
+    return run
+
+
+@lockstep.task
+def named(name: str, result: Any) -> dict[str, Any]:
+    return dict(result) if isinstance(result, Mapping) else {name: result}

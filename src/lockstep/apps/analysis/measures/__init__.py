@@ -1,0 +1,1 @@
+"""The built-in measurements. No result depends on how the atoms are partitioned."""

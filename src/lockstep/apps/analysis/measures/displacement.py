@@ -1,0 +1,157 @@
+"""Mean squared displacement since the input, or since step 0 where the snapshot has no `starts`.
+
+Each partition carries its own atoms' starting points from step to step. When an atom leaves, its
+starting point is offered to the neighbours. The few that none of them claims, because the atom
+crossed a whole partition between two snapshots, go to all partitions.
+
+They are carried as a block that stays the same for many steps, and so is not sent to the partner
+again, and as the changes since. A step that does not measure drops them. They are then taken from
+the snapshot's `starts`, and without those they are NaN.
+"""
+
+from typing import Any
+
+import numpy as np
+
+import lockstep
+from lockstep.apps.analysis.halo import Around, join_records
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.snapshot import Vector
+from lockstep.apps.kernels.kernel import Array
+
+ORIGINS = "msd origins"
+CHANGES = "msd changes"
+_CHANGED_SHARE_MAX = 0.25
+_ORIGIN = np.dtype([("id", np.int64), ("position", np.float64, 3)])
+
+Changes = tuple[Array, Array]
+"""The rows of the base whose atoms have left, and the origins of those that have come."""
+
+
+def carried_origins(step: lockstep.AnalysisStep) -> Any:
+    """As one block, which may be carried as `ORIGINS` without any `CHANGES`."""
+    carried = apply_changes(step.carried(ORIGINS), step.carried(CHANGES))
+    if snapshot.STARTS in step.names:
+        return or_from_starts(carried, step.snapshot(snapshot.STARTS))
+    return np.empty(0, _ORIGIN) if step.number == 0 else carried
+
+
+def declare_displacement(
+    step: lockstep.AnalysisStep, around: Around, lengths: Vector, per_atom: bool
+) -> Any:
+    """Publishes `msd`. With `per_atom`, returns a block of how far each atom has moved."""
+    base, changes = step.carried(ORIGINS), step.carried(CHANGES)
+    ids, carried = step.snapshot(snapshot.IDS), carried_origins(step)
+    rows, newcomers, leavers = match_origins(carried, ids)
+    arrivals, claimed = claim_origins(around.swap(step, leavers), newcomers)
+    strays = step.allreduce(join_records, find_strays(leavers, around.swap(step, claimed)))
+    origins, distances, sums = measure_displacement(
+        carried,
+        rows,
+        [arrivals, strays],
+        *map(step.snapshot, (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES)),
+        lengths,
+        per_atom,
+    )
+    base, changes = find_changes(base, changes, rows, origins)
+    step.carry(ORIGINS, base)
+    step.carry(CHANGES, changes)
+    step.publish("msd", mean_of(step.reduce(np.add, sums)))
+    return distances
+
+
+@lockstep.task
+def or_from_starts(carried: Array | None, starts: Array) -> Array:
+    if carried is not None:
+        return carried
+    origins = np.empty(len(starts), _ORIGIN)
+    origins["id"], origins["position"] = starts[:, 0], starts[:, 1:]
+    return origins
+
+
+@lockstep.task
+def apply_changes(base: Array | None, changes: Changes | None) -> Array | None:
+    if base is None or changes is None:
+        return base
+    gone, added = changes
+    return join_records(base.take(np.delete(np.arange(len(base)), gone)), added)
+
+
+@lockstep.task(outputs=2)
+def find_changes(
+    base: Array | None, changes: Changes | None, rows: Array, origins: Array
+) -> tuple[Array, Changes | None]:
+    """`rows` are those of `origins` in what `apply_changes` gave."""
+    if base is None:
+        return origins, None
+    present = np.delete(np.arange(len(base)), changes[0] if changes else [])
+    stayed = (rows >= 0) & (rows < len(present))
+    gone = np.delete(np.arange(len(base), dtype=np.int32), present[rows[stayed]])
+    added = origins[~stayed]
+    if max(len(gone), len(added)) > _CHANGED_SHARE_MAX * len(base):
+        return origins, None
+    return base, (gone, added)
+
+
+@lockstep.task(outputs=3)
+def match_origins(carried: Array | None, ids: Array) -> tuple[Array, Array, Array]:
+    """Each atom's row in `carried` or -1, the ids that have none, and the origins that left."""
+    carried = np.empty(0, _ORIGIN) if carried is None else carried
+    here, there = _common(ids, carried["id"])
+    rows = np.full(len(ids), -1, np.int32)
+    rows[here] = there
+    return rows, ids[rows < 0], carried.take(np.delete(np.arange(len(carried)), there))
+
+
+@lockstep.task(outputs=2)
+def claim_origins(offers: list[Array], newcomers: Array) -> tuple[Array, Array]:
+    offered = join_records(*offers)
+    arrivals = offered.take(_common(newcomers, offered["id"])[1])
+    return arrivals, arrivals["id"].copy()
+
+
+@lockstep.task
+def find_strays(leavers: Array, claimed: list[Array]) -> Array:
+    return leavers[~np.isin(leavers["id"], np.concatenate(claimed))]
+
+
+@lockstep.task(outputs=3)
+def measure_displacement(
+    carried: Array | None,
+    rows: Array,
+    found: list[Array],
+    ids: Array,
+    positions: Array,
+    images: Array,
+    lengths: Vector,
+    per_atom: bool,
+) -> tuple[Array, Array | None, Array]:
+    unwrapped, unknown = positions + images * lengths, np.flatnonzero(rows < 0)
+    origins = lockstep.empty(len(ids), _ORIGIN)
+    if carried is not None and len(carried):
+        carried.take(rows, out=origins, mode="clip")
+    origins["id"] = ids
+    # An atom that is seen for the first time begins here, unless all origins have been dropped.
+    origins["position"][unknown] = np.nan if carried is None else unwrapped[unknown]
+    offered = join_records(*found)
+    here, there = _common(ids[unknown], offered["id"])
+    origins.put(unknown[here], offered.take(there))
+    x, y, z = np.square(unwrapped - origins["position"]).T
+    squared = x + y + z
+    return origins, np.sqrt(squared) if per_atom else None, np.array([squared.sum(), len(squared)])
+
+
+@lockstep.task
+def mean_of(sums: Array) -> float:
+    return float(sums[0] / max(sums[1], 1))
+
+
+def _common(wanted: Array, offered: Array) -> tuple[Array, Array]:
+    """For each wanted id that is on offer, its place in both arrays."""
+    if not len(offered) or not len(wanted):
+        return np.empty(0, np.intp), np.empty(0, np.intp)
+    wanted, offered = np.ascontiguousarray(wanted), np.ascontiguousarray(offered)
+    here, there = np.argsort(wanted), np.argsort(offered)
+    there = there.take(np.searchsorted(offered[there], wanted[here]), mode="clip")
+    same = offered[there] == wanted[here]
+    return here[same], there[same]

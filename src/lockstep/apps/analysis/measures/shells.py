@@ -1,0 +1,102 @@
+"""Chooses the default neighbour distance: the gap behind the first shell of neighbours."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+
+import lockstep
+from lockstep.apps.analysis.settings import CUTOFFS_MAX, AnalysisSettings
+from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.kernels.kernel import Array
+
+GAP = "first shell"
+"""The gap among the first atoms, or 0. It has a row for each atom, like all blocks beside it."""
+
+SAMPLE_ATOMS = 1500
+_CENTRES = 150
+_BLUR = 0.08  # Enough to make one shell of the eight and the six in bcc.
+_SHELL_ATOMS_MIN = 2.5  # Fewer are a molecule's bonds.
+
+
+def find_gap(positions: Array) -> float | None:
+    """From some atoms that lie together. `None` for a gas, which has no shells."""
+    if len(positions) < 8:
+        return None
+    middle = positions[_nearest_to(np.median(positions, axis=0), positions)[0]]
+    sample = positions[_nearest_to(middle, positions)[:SAMPLE_ATOMS]]
+    x, y, z = (np.square(each[:_CENTRES, None] - each) for each in sample.T)
+    distances = np.sqrt(x + y + z)
+    np.fill_diagonal(distances, np.inf)
+    if not 0 < (nearest := np.median(distances.min(axis=1))) < np.inf:
+        return None
+    radii = np.arange(160, 500) / 200 * nearest
+    near = np.sort(distances[distances < 3 * nearest])
+    counts = near.searchsorted(radii * (1 + _BLUR)) - near.searchsorted(radii * (1 - _BLUR))
+    density = counts / (radii * radii * radii)
+
+    peak = density[radii < 1.4 * nearest].argmax()
+    behind = (radii > 1.1 * radii[peak]) & (radii < 1.6 * radii[peak])
+    least = density[behind].min()
+    gap = np.median(radii[behind & (density == least)])
+    is_shell = near.searchsorted(gap) >= _SHELL_ATOMS_MIN * len(distances)
+    return float(f"{gap:.3g}") if is_shell and least < density[peak] / 2 else None
+
+
+def _nearest_to(point: Array, positions: Array) -> Array:
+    x, y, z = np.square(positions - point).T
+    return np.argsort(x + y + z, kind="stable")
+
+
+def with_gap(settings: AnalysisSettings, system: System, gap: float | None) -> AnalysisSettings:
+    """In reduced units the potential sets the scale, even where the atoms start as a lattice."""
+    limit = min(CUTOFFS_MAX * system.cutoff, min(system.lengths) / 2)
+    if settings.neighbour_distance or system.units == "lj" or gap is None or gap > limit:
+        return settings
+    return msgspec.structs.replace(settings, neighbour_distance=gap)
+
+
+def has_gap(step: lockstep.Step) -> bool:
+    return GAP in (*step.unlisted, *step.names)
+
+
+def declare_gap(step: lockstep.SimulationStep, system: System, positions: Any) -> Any:
+    """The block `GAP`, for a program that shows no atoms while it loads."""
+    if has_gap(step):  # A partition that had no atoms has lost it.
+        return _for_each(step.allreduce(max, _largest(step.previous(GAP))), positions)
+    middle = np.add(system.origin, np.divide(system.lengths, 2)).tolist()
+    # The atoms round a void are one thin layer, so the sample is centred on an atom.
+    centre = step.broadcast(_first(step.reduce(_nearest, _sample(positions, middle)), middle))
+    gap = step.broadcast(_gap_of(step.reduce(_nearest, _sample(positions, centre))))
+    return _for_each(gap, positions)
+
+
+@lockstep.task
+def _largest(gaps: Array) -> float:
+    return float(gaps.max(initial=0))
+
+
+@lockstep.task
+def _for_each(gap: float, positions: Array) -> Array:
+    return np.full(len(positions), gap)
+
+
+@lockstep.task
+def _sample(positions: Array, middle: list[float]) -> Array:
+    return _nearest(positions - middle)
+
+
+@lockstep.task
+def _first(sample: Array, middle: list[float]) -> Any:
+    return (sample[0] + middle).tolist() if len(sample) else middle
+
+
+def _nearest(*parts: Array) -> Array:
+    """To the origin, in an order that does not depend on the partitions."""
+    x, y, z = (joined := np.concatenate(parts)).T
+    return joined[np.lexsort((x, y, z, x * x + y * y + z * z))[:SAMPLE_ATOMS]]
+
+
+@lockstep.task
+def _gap_of(sample: Array) -> float:
+    return find_gap(sample) or 0.0

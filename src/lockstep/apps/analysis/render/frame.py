@@ -1,0 +1,291 @@
+"""The graph of one frame.
+
+A partition traces its own atoms, in strips of rows. The frame is cut into bands, and each band
+has its own compositing tree over the partitions that can appear in it. The root of a tree
+compresses its band, so all that is left for the end of the step is to join some bytes.
+"""
+
+import copy
+import dataclasses
+import functools
+import itertools
+import math
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+
+import lockstep
+from lockstep.apps.analysis.halo import Halo, Periodic
+from lockstep.apps.analysis.render import fragments, legend, png, tracer
+from lockstep.apps.analysis.render.camera import CORNERS, Camera, aim
+from lockstep.apps.analysis.render.colours import parse_colour
+from lockstep.apps.analysis.render.fragments import Band
+from lockstep.apps.analysis.render.tracer import SQUARE, Look
+from lockstep.apps.analysis.settings import AnalysisSettings, Distances
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.snapshot import System, Vector
+from lockstep.apps.kernels.kernel import Array
+
+FAN_IN = 32
+TASK_S = 0.05
+_BAND_PIXELS = 1 << 17
+_ATOM_S, _PIXEL_S = 8e-8, 1.6e-7  # Typical costs. The graph must not depend on real timings.
+
+Box = tuple[Vector, Vector]
+
+
+class _Team(NamedTuple):
+    """The partitions that can appear in a band. Their ranks count round from the root."""
+
+    members: Array  # In order.
+    first: int  # The root's place among them.
+
+    @property
+    def root(self) -> int:
+        return self.member(0)
+
+    def member(self, rank: int) -> int:
+        return int(self.members[(self.first + rank) % len(self.members)])
+
+    def rank_of(self, partition: int) -> int:
+        return (int(self.members.searchsorted(partition)) - self.first) % len(self.members)
+
+
+class _Teams(NamedTuple):
+    of_band: list[_Team]
+    empty_bands: dict[int, list[int]]  # By the partition that finishes them.
+
+
+class Renderer:
+    def __init__(
+        self, system: System, settings: AnalysisSettings, distances: Distances, name: str = ""
+    ) -> None:
+        self._name = name
+        self._legend_rows = legend.rows_for(settings.width, settings.height) * settings.legend
+        settings = msgspec.structs.replace(settings, height=settings.height - self._legend_rows)
+        self._system, self._settings = system, settings
+        self._radii = tuple(distances.radii)
+        self._outline = settings.outline
+        self.camera = aim(system, settings, max(self._radii))
+        background = parse_colour("background", settings.background)
+        self.look = Look(settings.samples, distances.occlusion, background, settings.fog)
+        self._band_rows = rows = max(_BAND_PIXELS // settings.width // SQUARE, 1) * SQUARE
+        self.bands = [
+            Band(top, min(top + rows, settings.height), settings.width, settings.samples)
+            for top in range(0, settings.height, rows)
+        ]
+
+    def at(self, step: int, system: System, periodic: Periodic) -> "Renderer":
+        """With the camera of that step. It follows a box that stretches, but no atom that flees."""
+        origin, lengths = (
+            tuple(a if follows else b for a, b, follows in zip(now, first, periodic, strict=True))
+            for now, first in zip(_box_of(system), _box_of(self._system), strict=True)
+        )
+        if not self._settings.camera.moves and (origin, lengths) == _box_of(self._system):
+            return self
+        moved = copy.copy(self)
+        framed = dataclasses.replace(self._system, origin=origin, lengths=lengths)  # type: ignore[arg-type]
+        moved.camera = aim(framed, self._settings, max(self._radii), step)
+        return moved
+
+    def declare(
+        self,
+        step: lockstep.AnalysisStep,
+        system: System,
+        atoms: list[Any],
+        halo: Any,
+        caption: legend.Caption,
+    ) -> Any:
+        """`atoms` are blocks of positions, types and colours. Partition 0 gets the frame."""
+        areas = _screen_areas(self.camera, system, max(self._radii))
+        tiles = self._declare_tiles(step, areas[step.partition], atoms, halo)
+        box = _box_of(system) if self._outline else None
+        teams = _teams(self.camera, system, max(self._radii), self._band_rows)
+        top, bottom = areas[step.partition, :, 1].tolist()
+        crossed = range(top // self._band_rows, math.ceil(bottom / self._band_rows))
+        for number in [*crossed, *teams.empty_bands.get(step.partition, ())]:
+            band, team = self.bands[number], teams.of_band[number]
+            merged = _composite(step, self._name, band, team, tiles.get(band, []))
+            if step.partition == team.root:
+                done = finish_band(merged, band, self.camera, self.look, box)
+                step.send(("finished", self._name, band.top), done, 0)
+        if step.partition:
+            return None
+        pairs = zip(self.bands, teams.of_band, strict=True)
+        finished = [step.receive(("finished", self._name, b.top), team.root) for b, team in pairs]
+        if rows := self._legend_rows:
+            finished.append(draw_legend(caption, self.camera.width, rows, self.look.background))
+        return join_bands(finished, self.camera.width, self.camera.height + rows)
+
+    def cut(self, positions: Array, area: Array) -> list[int]:
+        """The rows at which to cut a partition's tile into tasks. Dense rows make thin strips."""
+        (left, top), (right, bottom) = area.tolist()
+        if not len(positions) or top == bottom:
+            return []
+        camera = self.camera
+        scale = camera.focal / ((camera.near + camera.far) / 2 if camera.perspective else 1)
+        pixels = (right - left) * (bottom - top)
+        discs = len(positions) * math.pi * (max(self._radii) * scale + 0.5) ** 2
+        cost_s = len(positions) * _ATOM_S + min(discs, pixels) * _PIXEL_S
+        count = round(cost_s / TASK_S)
+        if count < 2:
+            return [top, bottom]
+        sample = positions[:: len(positions) // 4096 + 1]
+        rows = camera.project(camera.transform(sample))[:, 1]
+        rows = np.append(rows[(rows > top) & (rows < bottom)], [top, bottom])
+        return sorted(
+            {top, bottom, *np.quantile(rows, np.arange(count) / count).astype(int).tolist()}
+        )
+
+    def bands_of(self, top: int, bottom: int) -> tuple[list[Band], list[int]]:
+        """The bands that a strip crosses, and the rows that divide it among them."""
+        bands = [band for band in self.bands if band.top < bottom and band.bottom > top]
+        return bands, [top, *(band.top for band in bands[1:]), bottom]
+
+    def _declare_tiles(
+        self, step: lockstep.AnalysisStep, area: Array, atoms: list[Any], halo: Any
+    ) -> dict[Band, list[Any]]:
+        strips = list(itertools.pairwise(self.cut(step.snapshot(snapshot.POSITIONS).value, area)))
+        if not strips:
+            return {}
+        scenes = stage.options(outputs=len(strips))(
+            *atoms, halo, self._radii, self.camera, self.look, strips
+        )
+        tiles: dict[Band, list[Any]] = {}
+        for scene, (top, bottom) in zip(scenes, strips, strict=True):
+            bands, rows = self.bands_of(top, bottom)
+            parts = render.options(outputs=len(bands))(scene, self.camera, self.look, rows)
+            for band, part in zip(bands, parts, strict=True):
+                tiles.setdefault(band, []).append(part)
+        return tiles
+
+    def warm_up(self, system: System, positions: Array, types: Array, halo: Halo) -> None:
+        band = self.bands[0]
+        rows = [band.top, band.bottom]
+        [scene] = stage(positions, types, [0], halo, self._radii, self.camera, self.look, [rows])
+        tiles = render(scene, self.camera, self.look, rows)
+        box = _box_of(system) if self._outline else None
+        finish_band([fragments.merge(tiles, band)], band, self.camera, self.look, box)
+        if self._legend_rows:
+            draw_legend(legend.Caption("t", ""), self.camera.width, self._legend_rows, 0)
+
+
+def _box_of(system: System) -> Box:
+    return system.origin, system.lengths
+
+
+@functools.lru_cache(maxsize=4)
+def _screen_areas(camera: Camera, system: System, radius: float) -> Array:
+    """For each partition, the pixels that its spheres can reach: [[left, top], [right, bottom]]."""
+    cells = np.indices(system.grid.shape).reshape(3, -1, 1) + CORNERS.T[:, None].astype(int)
+    corners = np.stack([system.edges(axis)[cells[axis]] for axis in range(3)], axis=-1)
+    corners = camera.transform(corners + (2 * CORNERS - 1) * radius)
+    corners[..., 2] = corners[..., 2].clip(radius)  # A box that grows may reach the eye.
+    pixels = camera.project(corners)
+    areas = np.stack([pixels.min(axis=1) - 1, pixels.max(axis=1) + 2], axis=1)
+    areas = areas.clip(0, (camera.width, camera.height)).astype(int)
+    areas[(areas[:, 0] == areas[:, 1]).any(axis=1)] = 0
+    return areas
+
+
+@functools.lru_cache(maxsize=4)
+def _teams(camera: Camera, system: System, radius: float, rows: int) -> _Teams:
+    """Found once, so that unfolding a partition does not cost more when there are more of them."""
+    tops, bottoms = _screen_areas(camera, system, radius)[:, :, 1].T
+    teams, count = _Teams([], {}), math.ceil(camera.height / rows)
+    for number in range(count):
+        members = np.flatnonzero((tops < (number + 1) * rows) & (bottoms > number * rows))
+        share = (number + 0.5) / count  # Roots differ from band to band, to spread the work.
+        if not len(members):
+            members = np.array([int(share * system.grid.size)])
+            teams.empty_bands.setdefault(int(members[0]), []).append(number)
+        teams.of_band.append(_Team(members, int(share * len(members))))
+    return teams
+
+
+def _composite(
+    step: lockstep.AnalysisStep, view: str, band: Band, team: _Team, tiles: list[Any]
+) -> list[Any]:
+    """Declares this partition's node of a band's tree. Returns the tiles that meet in it."""
+    key, rank = ("band", view, band.top), team.rank_of(step.partition)
+    children = range(len(team.members))[rank * FAN_IN + 1 : (rank + 1) * FAN_IN + 1]
+    parent = team.member((rank - 1) // FAN_IN)
+    if rank and not children and len(tiles) == 1:
+        step.send(key, tiles[0], parent)
+        return tiles
+    tiles = tiles + [step.receive(key, team.member(child)) for child in children]
+    if rank:
+        step.send(key, composite(tiles, band), parent)
+    return tiles
+
+
+@lockstep.task
+def stage(
+    positions: Array,
+    types: Array,
+    colours: Array,
+    halo: Halo,
+    radii: tuple[float, ...],
+    camera: Camera,
+    look: Look,
+    strips: list[tuple[int, int]],
+) -> list[Array]:
+    """For each strip, the spheres that can show in it or shade those that do."""
+    inside = np.flatnonzero((halo.wraps[:, 0] | halo.wraps[:, 1] | halo.wraps[:, 2]) == 0)
+    spheres = np.empty((len(positions) + len(inside), 5), np.float32)
+    own, others = spheres[: len(positions)], spheres[len(positions) :]
+    tracer.place(camera, positions, types, radii, own)
+    tracer.place(camera, halo.positions.take(inside, axis=0), halo.types[inside], radii, others)
+    own[:, tracer.COLOUR], others[:, tracer.COLOUR] = colours, tracer.UNDRAWN
+    if len(strips) == 1:
+        return [spheres]
+
+    y, z = spheres[:, tracer.Y].copy(), spheres[:, tracer.Z].copy()
+    margin = 1.01 * (look.occlusion_distance + max(radii))
+
+    def below(row: int) -> Array:
+        """How far each sphere lies under the plane of a row's rays."""
+        slope = (row - camera.centre[1]) / camera.focal
+        return (y - slope * z) / math.hypot(1, slope) if camera.perspective else y - slope
+
+    return [
+        spheres.compress((below(top) > -margin) & (below(bottom) < margin), axis=0)
+        for top, bottom in strips
+    ]
+
+
+@lockstep.task
+def render(spheres: Array, camera: Camera, look: Look, rows: list[int]) -> list[Array]:
+    """A tile for each pair of consecutive rows."""
+    return tracer.trace(spheres, camera, look, rows)
+
+
+@lockstep.task
+def composite(tiles: list[Array], band: Band) -> Array:
+    filled = [tile for tile in tiles if len(tile)]
+    if len(filled) > 1:
+        return fragments.merge(filled, band)
+    return filled[0] if filled else np.empty((0, 3), np.uint32)
+
+
+@lockstep.task
+def finish_band(
+    tiles: list[Array], band: Band, camera: Camera, look: Look, box: Box | None
+) -> png.Compressed:
+    if box:
+        is_light = legend.is_light(look.background)
+        edges = fragments.outline(camera, *box, band.samples, 0x505560 if is_light else 0x9095A0)
+        first, last = np.searchsorted(edges[:, 0], np.multiply(band[:2], band.width))
+        tiles = [*tiles, edges[first:last]]
+    return png.compress(fragments.resolve(tiles, band, look.background))
+
+
+@lockstep.task
+def draw_legend(caption: legend.Caption, width: int, rows: int, background: int) -> png.Compressed:
+    return png.compress(legend.draw(caption, width, rows, background))
+
+
+@lockstep.task
+def join_bands(bands: list[png.Compressed], width: int, height: int) -> lockstep.File:
+    return lockstep.File(png.assemble(bands, width, height), ".png")

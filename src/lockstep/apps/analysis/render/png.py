@@ -1,0 +1,57 @@
+"""Writes a PNG whose bands were compressed apart, on different cores.
+
+Pillow would compress the whole frame on one core, at the very end of each step. Deflate streams
+that are flushed to a byte boundary can simply be joined, and their checksums combined.
+"""
+
+import struct
+import zlib
+from typing import NamedTuple
+
+import numpy as np
+
+from lockstep.apps.kernels.kernel import Array
+
+_ADLER_MODULUS = 65521
+_FILTER_LEFT, _FILTER_ABOVE = 1, 2
+
+
+class Compressed(NamedTuple):
+    chunk: bytes
+    adler: int
+    length: int
+
+
+def compress(pixels: Array) -> Compressed:
+    """`pixels` are some rows of the image: uint8, with shape (rows, width, 3)."""
+    rows = pixels.reshape(len(pixels), -1)
+    filtered = np.empty((len(rows), 1 + rows.shape[1]), np.uint8)
+    filtered[1:, 0] = _FILTER_ABOVE
+    np.subtract(rows[1:], rows[:-1], out=filtered[1:, 1:])
+    filtered[0, 0], filtered[0, 1:] = _FILTER_LEFT, rows[0]  # The row above is another band's.
+    filtered[0, 4:] -= rows[0, :-3]
+    deflate = zlib.compressobj(1, wbits=-15, strategy=zlib.Z_RLE)
+    data = deflate.compress(filtered.data) + deflate.flush(zlib.Z_SYNC_FLUSH)
+    return Compressed(_chunk(b"IDAT", data), zlib.adler32(filtered.data), filtered.size)
+
+
+def assemble(bands: list[Compressed], width: int, height: int) -> bytes:
+    low, high = 1, 0
+    for band in bands:
+        high = (high + (band.adler >> 16) + band.length * (low - 1)) % _ADLER_MODULUS
+        low = (low + (band.adler & 0xFFFF) - 1) % _ADLER_MODULUS
+    last_block = zlib.compressobj(wbits=-15).flush()
+    return b"".join(
+        [
+            b"\x89PNG\r\n\x1a\n",
+            _chunk(b"IHDR", struct.pack(">IIBBBBB", width, height, 8, 2, 0, 0, 0)),
+            _chunk(b"IDAT", b"\x78\x01"),
+            *(band.chunk for band in bands),
+            _chunk(b"IDAT", last_block + struct.pack(">HH", high, low)),
+            _chunk(b"IEND", b""),
+        ]
+    )
+
+
+def _chunk(kind: bytes, data: bytes) -> bytes:
+    return struct.pack(">I", len(data)) + kind + data + struct.pack(">I", zlib.crc32(kind + data))

@@ -1,0 +1,351 @@
+"""Traces some rows of the frame through one partition's spheres.
+
+Spheres are sorted near to far into squares of the screen. In a square, camera rays travel in
+packets of 4 x 4 pixels, and a packet that is already covered skips the spheres behind it. What
+remains visible is lit once for each pixel and sphere.
+
+The halo's spheres block rays like any other but are not drawn, because their owners draw them.
+So a partition inside a liquid finds itself hidden, and lights almost nothing.
+"""
+
+import itertools
+from typing import NamedTuple
+
+import numpy as np
+
+import lockstep
+from lockstep.apps.analysis.cells import Cells, counting_sort, sort_into_cells
+from lockstep.apps.analysis.render.camera import Camera
+from lockstep.apps.analysis.render.fragments import SAMPLE_OFFSETS
+from lockstep.apps.analysis.render.shading import (
+    F,
+    Lighting,
+    gather_blockers,
+    illuminate,
+    make_lighting,
+)
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined, signed
+
+X, Y, Z, RADIUS, COLOUR = range(5)
+"""The float32 columns of a sphere, in camera space. The colour is 0xRRGGBB, or `UNDRAWN`."""
+UNDRAWN = -1
+
+SQUARE = 32
+_PACKET = 4
+_ACROSS = SQUARE // _PACKET
+_DEPTH_BUCKETS = 1024
+_LANE_PIXELS = np.array(np.divmod(np.arange(simd.FLOATS), _PACKET)[::-1], F)
+
+
+class Look(NamedTuple):
+    samples: int
+    occlusion_distance: float
+    background: int
+    fog: float
+
+
+class _Lens(NamedTuple):
+    width: int
+    top: int  # The rows to trace.
+    bottom: int
+    centre_x: np.float32
+    centre_y: np.float32
+    pixel: np.float32
+    perspective: np.float32  # 1 or 0.
+    near: np.float32
+    fog_per_depth: np.float32
+    background: int
+    offsets: Array
+    lane_pixels: Array
+
+
+class _Square(NamedTuple):
+    """Scratch space, with a row for each packet."""
+
+    depth: Array
+    nearest: Array  # For each ray, its sphere's place in the square's list.
+    furthest: Array
+    masks: Array
+    seen: Array  # For each place in the list, whether any ray ended there.
+
+
+def place(
+    camera: Camera, positions: Array, types: Array, radii: tuple[float, ...], spheres: Array
+) -> None:
+    """Fills in the spheres' centres and radii."""
+    axes, eye, sizes = (frozen(each, np.float64) for each in (camera.axes, camera.eye, radii))
+    _place(frozen(positions, np.float64), frozen(types, np.int32), axes, eye, sizes, spheres)
+
+
+def trace(spheres: Array, camera: Camera, look: Look, cuts: list[int]) -> list[Array]:
+    """The fragments between each two consecutive rows. Inner cuts are multiples of `SQUARE`."""
+    top, bottom = cuts[0], cuts[-1]
+    lens = _Lens(
+        *(camera.width, top, bottom, F(camera.centre[0]), F(camera.centre[1])),
+        *(F(1 / camera.focal), F(camera.perspective), F(camera.near)),
+        *(F(look.fog / (camera.far - camera.near)), look.background),
+        *(frozen(SAMPLE_OFFSETS[look.samples], F), _LANE_PIXELS),
+    )
+    cells = sort_into_cells(spheres, look.occlusion_distance)
+    spheres = spheres.take(cells.order, axis=0)
+    boxes = np.empty((len(spheres), 4), np.int16)
+    buckets = np.empty(len(spheres), np.int32)
+    scale = _DEPTH_BUCKETS / (camera.far - camera.near)
+    entries = _bound(spheres, lens, scale, boxes, buckets)
+
+    columns = -(-camera.width // SQUARE)
+    rows = range(top // SQUARE, -(-bottom // SQUARE))
+    members, squares = np.empty((2, entries), np.int32)
+    _list(boxes, counting_sort(buckets, _DEPTH_BUCKETS)[0], columns, rows.start, members, squares)
+    order, starts = counting_sort(squares, columns * len(rows))
+    members = members[order]
+
+    rays = np.empty((2, _ACROSS**2, look.samples * simd.FLOATS), F)
+    seen = np.empty(np.diff(starts).max(), np.bool_)
+    square = _Square(rays[0], rays[1], np.empty(_ACROSS**2, F), np.empty(simd.FLOATS, int), seen)
+    lighting = make_lighting(look.occlusion_distance, len(spheres))
+    scene = (spheres, boxes, cells, lens, square, lighting)
+    room = np.empty((columns * SQUARE**2 * look.samples, 3), np.uint32)
+    tiles = []
+    for first, last in itertools.pairwise(cuts):
+        found = []
+        for row in range(first // SQUARE, -(-last // SQUARE)):
+            listed = starts[(row - rows.start) * columns :]
+            found.append(room[: _trace_row(*scene, members, listed, row * SQUARE, room)].copy())
+        tile = lockstep.empty((sum(map(len, found)), 3), np.uint32)
+        tiles.append(np.concatenate(found, out=tile))
+    return tiles
+
+
+@Kernel
+def _place(
+    positions: Array, types: Array, axes: Array, eye: Array, radii: Array, spheres: Array
+) -> None:
+    for index in range(len(positions)):
+        x = positions[index, 0] - eye[0]
+        y = positions[index, 1] - eye[1]
+        z = positions[index, 2] - eye[2]
+        for axis in range(3):
+            spheres[index, axis] = x * axes[axis, 0] + y * axes[axis, 1] + z * axes[axis, 2]
+        spheres[index, RADIUS] = radii[types[index] - 1]
+
+
+@Kernel
+def _bound(spheres: Array, lens: _Lens, scale: float, boxes: Array, buckets: Array) -> int:
+    """Finds the packets that each sphere may cover. Returns the total of the squares covered."""
+    entries = 0
+    for index in range(len(spheres)):
+        x, y, z, r = spheres[index, X], spheres[index, Y], spheres[index, Z], spheres[index, RADIUS]
+        front = back = 1.0 / lens.pixel
+        if lens.perspective:
+            front, back = front / (z - r), back / (z + r)
+        left = max(min((x - r) * front, (x - r) * back) + lens.centre_x, 0.0)
+        right = min(max((x + r) * front, (x + r) * back) + lens.centre_x, lens.width - 0.01)
+        top = max(min((y - r) * front, (y - r) * back) + lens.centre_y, lens.top + 0.0)
+        bottom = min(max((y + r) * front, (y + r) * back) + lens.centre_y, lens.bottom - 0.01)
+        buckets[index] = min(max(int((z - lens.near) * scale), 0), _DEPTH_BUCKETS - 1)
+        if left > right or top > bottom or z < 2 * r * lens.perspective:
+            boxes[index, 0] = -1
+            continue
+        boxes[index, 0], boxes[index, 1] = int(left) // _PACKET, int(right) // _PACKET
+        boxes[index, 2], boxes[index, 3] = int(top) // _PACKET, int(bottom) // _PACKET
+        across = int(right) // SQUARE - int(left) // SQUARE + 1
+        entries += across * (int(bottom) // SQUARE - int(top) // SQUARE + 1)
+    return entries
+
+
+@Kernel
+def _list(
+    boxes: Array, order: Array, columns: int, first_row: int, members: Array, squares: Array
+) -> None:
+    entry = 0
+    for index in range(len(order)):
+        sphere = order[index]
+        if boxes[sphere, 0] < 0:
+            continue
+        for row in range(boxes[sphere, 2] // _ACROSS, boxes[sphere, 3] // _ACROSS + 1):
+            for column in range(boxes[sphere, 0] // _ACROSS, boxes[sphere, 1] // _ACROSS + 1):
+                members[entry], squares[entry] = sphere, (row - first_row) * columns + column
+                entry += 1
+
+
+@Kernel
+def _trace_row(
+    spheres: Array,
+    boxes: Array,
+    cells: Cells,
+    lens: _Lens,
+    square: _Square,
+    lighting: Lighting,
+    members: Array,
+    starts: Array,
+    top: int,
+    fragments: Array,
+) -> int:
+    count = signed(0)
+    rays = len(lens.offsets) * simd.FLOATS
+    for column in range((lens.width + SQUARE - 1) // SQUARE):
+        first, listed = starts[column], starts[column + 1] - starts[column]
+        if listed == 0:
+            continue
+        for packet in range(_ACROSS**2):
+            square.furthest[packet] = np.inf
+            for ray in range(0, rays, simd.FLOATS):
+                simd.store_at(square.depth, packet, ray, simd.floats(np.inf))
+                simd.store_at(square.nearest, packet, ray, simd.floats(-1))
+        x0, y0 = column * _ACROSS, top // _PACKET
+        for lighting_pass in range(2):
+            for place in range(listed):
+                sphere = signed(members[first + place])
+                if not lighting_pass:
+                    square.seen[place] = False
+                elif not square.seen[place] or spheres[sphere, COLOUR] == UNDRAWN:
+                    continue
+                front = spheres[sphere, Z] - F(1.01) * spheres[sphere, RADIUS]
+                blockers = signed(-1)
+                for y in range(max(boxes[sphere, 2], y0), min(boxes[sphere, 3] + 1, y0 + _ACROSS)):
+                    last = min(boxes[sphere, 1] + 1, x0 + _ACROSS)
+                    for x in range(max(boxes[sphere, 0], x0), last):
+                        packet = (y - y0) * _ACROSS + x - x0
+                        if front > square.furthest[packet]:
+                            continue
+                        if not lighting_pass:
+                            _intersect(spheres, members, first, place, lens, square, packet, x, y)
+                            continue
+                        pixels = _find_pixels(square, packet, place)
+                        if pixels:
+                            if blockers < 0:
+                                blockers = gather_blockers(lighting, cells, spheres, sphere)
+                            light = (lighting, blockers, square.masks, pixels)
+                            count = _light(spheres, sphere, lens, light, x, y, fragments, count)
+    return count
+
+
+@inlined
+def _cast(spheres: Array, sphere: int, lens: _Lens, x: Array, y: Array) -> tuple[Array, ...]:
+    """Casts rays through points of the screen. Gives the hits relative to the sphere's centre.
+
+    The fourth value is negative for a miss, and the "hit" is then the ray's closest point.
+    """
+    radius, flat = spheres[sphere, RADIUS], F(1) - lens.perspective
+    x, y = (x - lens.centre_x) * lens.pixel, (y - lens.centre_y) * lens.pixel
+    u, v = x * lens.perspective, y * lens.perspective
+    # Starting in the plane of the centre keeps single precision exact enough far from the eye.
+    stretch = spheres[sphere, Z] * lens.perspective + flat
+    a, b = x * stretch - spheres[sphere, X], y * stretch - spheres[sphere, Y]
+    slope, along = 1 + u * u + v * v, a * u + b * v
+    inside = along * along - slope * (a * a + b * b - radius * radius)
+    z = (0 - along - simd.sqrt(simd.maximum(inside, 0))) / slope
+    return a + z * u, b + z * v, z, inside
+
+
+@inlined
+def _intersect(
+    spheres: Array,
+    members: Array,
+    first: int,
+    place: int,
+    lens: _Lens,
+    square: _Square,
+    packet: int,
+    x: int,
+    y: int,
+) -> None:
+    sphere = signed(members[first + place])
+    xs = simd.load_at(lens.lane_pixels, 0, 0) + x * _PACKET
+    ys = simd.load_at(lens.lane_pixels, 1, 0) + y * _PACKET
+    furthest = simd.floats(0)
+    won = 0
+    for sample in range(len(lens.offsets)):
+        ray = sample * simd.FLOATS
+        dx, dy = lens.offsets[sample, 0], lens.offsets[sample, 1]
+        _, _, z, inside = _cast(spheres, sphere, lens, xs + dx, ys + dy)
+        depth = simd.if_less(0, inside, z + spheres[sphere, Z], np.nan)
+        before, nearest = simd.load_at(square.depth, packet, ray), square.nearest
+        simd.store_at(
+            nearest,
+            packet,
+            ray,
+            simd.if_less(depth, before, place, simd.load_at(nearest, packet, ray)),
+        )
+        ties = simd.equal_bits(depth, before)
+        won |= ties | simd.less_bits(depth, before)
+        while ties:  # Every partition must break a tie the same way, whatever its list's order.
+            at = ray + simd.lowest_bit(ties)
+            ties &= ties - 1
+            rival, axis = members[first + int(nearest[packet, at])], 0
+            while axis < Z and spheres[sphere, axis] == spheres[rival, axis]:
+                axis += 1
+            if spheres[sphere, axis] < spheres[rival, axis]:
+                nearest[packet, at] = place
+        depth = simd.minimum(depth, before)
+        simd.store_at(square.depth, packet, ray, depth)
+        furthest = simd.maximum(furthest, depth)
+    if won:
+        square.seen[place] = True
+        square.furthest[packet] = simd.largest(furthest)
+
+
+@inlined
+def _find_pixels(square: _Square, packet: int, place: int) -> int:
+    """Bits for the pixels in which a sphere shows. `masks` gets those bits for each sample."""
+    pixels = 0
+    for sample in range(square.nearest.shape[1] // simd.FLOATS):
+        bits = simd.equal_bits(simd.load_at(square.nearest, packet, sample * simd.FLOATS), place)
+        square.masks[sample] = bits
+        pixels |= bits
+    return pixels
+
+
+@inlined
+def _light(
+    spheres: Array,
+    sphere: int,
+    lens: _Lens,
+    light: tuple[Lighting, int, Array, int],
+    x: int,
+    y: int,
+    fragments: Array,
+    count: int,
+) -> int:
+    lighting, blockers, masks, pixels = light
+    xs = simd.load_at(lens.lane_pixels, 0, 0) + x * _PACKET
+    ys = simd.load_at(lens.lane_pixels, 1, 0) + y * _PACKET
+    # The mean normal of all samples on the sphere, hidden or not: what hides them may be unknown.
+    nx = ny = nz = simd.floats(0)
+    for sample in range(len(lens.offsets)):
+        dx, dy = lens.offsets[sample, 0], lens.offsets[sample, 1]
+        a, b, c, inside = _cast(spheres, sphere, lens, xs + dx, ys + dy)
+        hit = simd.if_less(0, inside, 1, 0)
+        nx, ny, nz = nx + a * hit, ny + b * hit, nz + c * hit
+    scale = 1 / simd.sqrt(nx * nx + ny * ny + nz * nz + 1e-30)
+    nx, ny, nz = nx * scale, ny * scale, nz * scale
+
+    cx, cy, cz, r = spheres[sphere, X], spheres[sphere, Y], spheres[sphere, Z], spheres[sphere, 3]
+    # Of two spheres that do not touch, the one with the shorter tangent from the eye is in front.
+    distance = np.sqrt(cx * cx + cy * cy + cz * cz - r * r) if lens.perspective else cz
+    fog = min(max((cz - lens.near) * lens.fog_per_depth, F(0)), F(1))
+    colour = int(spheres[sphere, COLOUR])
+    while pixels:
+        at = simd.lowest_bit(pixels)
+        pixels &= pixels - 1
+        column, row = x * _PACKET + at % _PACKET, y * _PACKET + at // _PACKET
+        if column >= lens.width or row < lens.top or row >= lens.bottom:
+            continue
+        diffuse, glint = illuminate(
+            lighting, blockers, r, simd.lane(nx, at), simd.lane(ny, at), simd.lane(nz, at)
+        )
+        word = 0
+        for shift in (16, 8, 0):  # Colours are stored as the square root of the light.
+            paint = F(colour >> shift & 255)
+            shade = np.sqrt(min(paint * paint * diffuse + F(255**2) * glint, F(255**2)))
+            shade += (F(lens.background >> shift & 255) - shade) * fog
+            word |= int(shade + F(0.5)) << shift + 8
+        for sample in range(len(lens.offsets)):
+            word |= (masks[sample] >> at & 1) << sample
+        fragments[count, 0] = row * lens.width + column
+        fragments[count, 1] = F(distance).view(np.uint32)
+        fragments[count, 2] = word
+        count += 1
+    return count

@@ -1,0 +1,209 @@
+"""The run file's `[analysis]` table."""
+
+import functools
+import itertools
+import math
+import re
+from typing import Annotated, Any, Literal, TypeVar
+
+import msgspec
+import numpy as np
+from msgspec import Meta, Struct, field
+
+import lockstep
+from lockstep import ProgramError
+from lockstep.apps.atoms.snapshot import System
+
+Length = Annotated[float, Meta(gt=0, le=1e9)]
+Number = Annotated[float, Meta(ge=-1e300, le=1e300)]
+Point = tuple[Number, Number, Number]
+Every = Annotated[int, Meta(ge=0)]
+Pixels = Annotated[int, Meta(ge=1, le=8192)]
+Elevation = Annotated[float, Meta(ge=-90, le=90)]
+Zoom = Annotated[float, Meta(ge=0.01, le=1000)]
+Step = Annotated[int, Meta(ge=0, le=2**40)]
+Conditions = str | dict[str, Any]
+
+_Value = TypeVar("_Value")
+Schedule = Annotated[tuple[tuple[Step, _Value], ...], Meta(min_length=1)]
+
+TOUCHING = 2.2
+"""A partition must see every sphere that may touch its own: those within this many radii."""
+
+CUTOFFS_MAX = 1.5
+"""No default distance is longer, so that the next partitions of `md` usually hold all of it."""
+
+FAR = 2.5
+"""A g(r) that ends beyond this many neighbour distances has its own halo and tasks."""
+
+_STRUCTURE_SPACINGS, _STRUCTURE_NEIGHBOURS = 1.8, 1.6
+"""Either holds the second shell of hot diamond. The mean spacing is too long beside a vacuum."""
+
+
+class Slice(Struct, forbid_unknown_fields=True, frozen=True):
+    normal: Point
+    through: Point | None = None
+    thickness: Length | None = None
+
+    def __post_init__(self) -> None:
+        if not 1e-100 < max(map(abs, self.normal)) < 1e100:
+            raise ValueError("The normal has no direction")
+
+
+class CameraSettings(Struct, forbid_unknown_fields=True, frozen=True):
+    azimuth: Number | Schedule[Number] = 30.0
+    elevation: Elevation | Schedule[Elevation] = 20.0
+    field_of_view: Annotated[float, Meta(ge=0, le=90)] = 25.0
+    """In degrees; 0 gives a parallel projection."""
+    zoom: Zoom | Schedule[Zoom] = 1.0
+    look_at: Point | None = None
+
+    def __post_init__(self) -> None:
+        for points in self._schedules():
+            if any(later[0] <= earlier[0] for earlier, later in itertools.pairwise(points)):
+                raise ValueError("The steps of a camera's schedule must rise")
+
+    @property
+    def moves(self) -> bool:
+        return bool(self._schedules())
+
+    def _schedules(self) -> list[Schedule[float]]:
+        values = self.azimuth, self.elevation, self.zoom
+        return [each for each in values if isinstance(each, tuple)]
+
+
+def value_at(step: int, value: float | Schedule[float]) -> float:
+    if not isinstance(value, tuple):
+        return value
+    steps, values = zip(*value, strict=True)
+    return float(np.interp(step, steps, values))
+
+
+class ViewSettings(Struct, forbid_unknown_fields=True, frozen=True):
+    frame_every: Every = 1
+    width: Pixels = 640
+    height: Pixels = 480
+    samples: Literal[1, 2, 4, 8] = 4
+    camera: CameraSettings = field(default_factory=CameraSettings)
+    radius: Length | list[Length] | None = None
+    occlusion_distance: Length | None = None
+    colour: str | None = None
+    colour_map: str | Annotated[list[str], Meta(min_length=2)] | None = None
+    colour_range: tuple[Number, Number] | None = None
+    type_colours: list[str] | None = None
+    background: str = "white"
+    outline: bool = True
+    fog: Annotated[float, Meta(ge=0, le=1)] = 0.15
+    legend: bool = True
+
+    show: Conditions = field(default_factory=dict)
+    hide: Conditions = field(default_factory=dict)
+    dump_every: Every = 0
+    dump_columns: Annotated[list[str], Meta(min_length=1, max_length=256)] | None = None
+
+
+class AnalysisSettings(ViewSettings, forbid_unknown_fields=True, frozen=True):
+    views: Annotated[dict[str, dict[str, Any]], Meta(max_length=64)] = field(default_factory=dict)
+
+    rdf_bins: Annotated[int, Meta(ge=0, le=100_000)] = 100
+    rdf_distance: Length | None = None
+    clusters: bool = True
+    neighbour_distance: Length | None = None
+    msd: bool = True
+    structures: bool = False
+    structure_distance: Length | None = None
+    centrosymmetry_neighbours: Annotated[int, Meta(ge=2, le=32, multiple_of=2)] = 12
+
+    measure: str | list[str] = field(default_factory=list)
+    total: str | list[str] = field(default_factory=list)
+    reach: Annotated[float, Meta(ge=0, le=1e9)] | None = None
+
+
+def settings_of_views(settings: AnalysisSettings) -> dict[str, AnalysisSettings]:
+    """By name. The table's own view, which has none, leaves the frames to any others."""
+    replace = msgspec.structs.replace
+    views = {"": replace(settings, frame_every=0) if settings.views else settings}
+    for name, table in settings.views.items():
+        if not re.fullmatch(r"\w[\w-]{0,63}", name):
+            raise ProgramError(f"a view's name has letters, digits, '_' and '-', not {name!r}")
+        try:
+            given = lockstep.read_settings(table, ViewSettings)
+        except ProgramError as error:
+            raise in_view(name, error) from None
+        own: dict[str, Any] = {"dump_every": 0}
+        own |= {"colour_range": None} if "colour" in table else {}
+        own |= {key: getattr(given, key) for key in table}
+        camera = {key: getattr(given.camera, key) for key in table.get("camera", ())}
+        views[name] = replace(settings, **own | {"camera": replace(settings.camera, **camera)})
+    return views
+
+
+def in_view(name: str, error: ProgramError) -> ProgramError:
+    return ProgramError(f"in [analysis.views.{name}]: {error}") if name else error
+
+
+def is_due(every: int, step: int) -> bool:
+    return every > 0 and step % every == 0
+
+
+class Distances:
+    """The settings' lengths, with defaults that suit the system's units and box."""
+
+    def __init__(self, system: System, settings: AnalysisSettings) -> None:
+        reduced = system.units == "lj"
+        shortest = min(system.lengths)
+        # Pictures and users' functions get no periodic images, so an undivided axis has all atoms.
+        is_divided = [count > 1 for count in system.grid.shape]
+        divided = min(itertools.compress(system.lengths, is_divided), default=math.inf)
+        widest = widest_default(system)
+
+        self.centrosymmetry = settings.structure_distance or system.cutoff
+        self._structure = settings.structure_distance
+        _check("structure_distance", self._structure or 0, shortest)
+
+        self.rdf = settings.rdf_distance or widest
+        self.neighbour = settings.neighbour_distance or min(1.5 if reduced else 3.2, widest)
+        radius = settings.radius or min(0.5 if reduced else 1.25, system.cutoff / TOUCHING / 1.01)
+        self.radii = radius if isinstance(radius, list) else [radius] * len(system.masses)
+        if len(self.radii) != len(system.masses):
+            raise ProgramError(
+                f"analysis.radius lists {len(self.radii)} radii for {len(system.masses)} types"
+            )
+        self.occlusion = settings.occlusion_distance or system.cutoff
+        self.reach = system.cutoff if settings.reach is None else settings.reach
+        _check("reach", settings.reach or 0, divided)
+
+        self.rdf_is_far = settings.rdf_bins > 0 and self.rdf > FAR * self.neighbour
+        is_near = settings.rdf_bins and not self.rdf_is_far
+        self.halo = max(self.rdf if is_near else 0, self.neighbour)
+        _check("rdf_distance", self.rdf * bool(settings.rdf_bins), shortest)
+        _check("neighbour_distance", self.neighbour, shortest)
+        self.picture = max(self.occlusion, TOUCHING * max(self.radii))
+        if settings.frame_every:
+            _check("occlusion_distance", settings.occlusion_distance or 0, divided)
+            _check("radius", max(self.radii), divided / TOUCHING)
+
+    def structure(self, system: System, neighbour: float) -> float:
+        """How far to look for an atom's nearest neighbours, in the box of one step."""
+        spacing = round((system.volume / max(system.atoms, 1)) ** (1 / 3), 6)
+        usual = min(_STRUCTURE_SPACINGS * spacing, _STRUCTURE_NEIGHBOURS * neighbour)
+        usual = min(usual, CUTOFFS_MAX * system.cutoff)
+        return float(self._structure or usual)
+
+
+def widest_default(system: System) -> float:
+    return min(system.cutoff, min(system.lengths) / 2)
+
+
+@functools.lru_cache(maxsize=4)
+def cell_widths(system: System) -> tuple[list[float], list[float]]:
+    """Along each axis, the narrowest and the widest. Those at an open boundary grow."""
+    widths = [np.diff(system.edges(axis)).tolist() for axis in range(3)]
+    return [*map(min, widths)], [*map(max, widths)]
+
+
+def _check(key: str, value: float, limit: float) -> None:
+    if value > limit:
+        raise ProgramError(
+            f"analysis.{key} is {value:g}, but the box's shortest side allows {limit:.6g}"
+        )

@@ -1,0 +1,78 @@
+"""One selection of atoms, and the frames and dumps that are made of it."""
+
+import operator
+from typing import Any, NamedTuple
+
+import lockstep
+from lockstep.apps.analysis import halo, selection
+from lockstep.apps.analysis.custom import Workshop
+from lockstep.apps.analysis.dump import Dump
+from lockstep.apps.analysis.quantities import Values
+from lockstep.apps.analysis.render import legend
+from lockstep.apps.analysis.render.colours import Colouring
+from lockstep.apps.analysis.render.frame import Renderer
+from lockstep.apps.analysis.selection import Selection
+from lockstep.apps.analysis.settings import AnalysisSettings, Distances, is_due
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.snapshot import System
+
+
+class Moment(NamedTuple):
+    """When and where a snapshot was taken."""
+
+    number: int  # Of its step.
+    timestep: int
+    time: float
+    system: System
+    periodic: halo.Periodic
+
+
+class View:
+    def __init__(
+        self, name: str, system: System, settings: AnalysisSettings, workshop: Workshop
+    ) -> None:
+        self.settings = settings
+        self._prefix = f"{name}." if name else ""
+        self._selection = Selection(system, settings, workshop)
+        self.needs: set[str] = set()
+        self.depth = 0.0
+        """How far beyond its partition a frame must see."""
+        self.renderer: Renderer | None = None
+        if settings.frame_every:
+            distances = Distances(system, settings)
+            self._colouring = Colouring(system, settings, workshop)
+            self.renderer, self.depth = (
+                Renderer(system, settings, distances, name),
+                distances.picture,
+            )
+            self.needs.update(self._colouring.needs, self._selection.needs)
+        if settings.dump_every:
+            self._dump = Dump(system, settings.dump_columns, workshop)
+            self.needs.update(self._dump.needs, self._selection.needs)
+        if settings.colour == "structure":
+            self.needs.add("structure")  # For its counts, even without frames.
+
+    def declare(
+        self, step: lockstep.AnalysisStep, now: Moment, values: Values, ghosts: Any, border: Any
+    ) -> None:
+        """`border` has the cells `Around` the partition, and the rows of the atoms they see."""
+        has_frame = is_due(self.settings.frame_every, now.number)
+        has_dump = is_due(self.settings.dump_every, now.number)
+        if not (has_frame or has_dump):
+            return
+        shown, count = self._selection.declare(step, now.system, values)
+        if shown is not None:
+            step.publish(f"{self._prefix}shown", step.reduce(operator.add, count))
+        if self.renderer and has_frame:
+            colours, key = self._colouring.declare(step, values, shown, self._prefix)
+            atoms = [values[snapshot.POSITIONS], values[snapshot.TYPES], colours]
+            if shown is not None:
+                *atoms, ghosts = selection.declare_shown(step, shown, atoms, ghosts, *border)
+            caption = legend.Caption(legend.name_time(now.time, now.system.units), key)
+            renderer = self.renderer.at(now.number, now.system, now.periodic)
+            frame = renderer.declare(step, now.system, atoms, ghosts, caption)
+            if frame is not None:
+                step.publish(f"{self._prefix}frame", frame)
+        if has_dump:
+            dump = self._dump.declare(step, values, shown, now.system, now.periodic, now.timestep)
+            step.publish(f"{self._prefix}dump", dump)

@@ -1,0 +1,8 @@
+"""Atoms and their box, as every simulation hands them to the analysis.
+
+In reading order:
+
+    What is saved  snapshot, box
+    Constants      units, periodic_table
+    Reading files  formats
+"""

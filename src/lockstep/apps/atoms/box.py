@@ -1,0 +1,130 @@
+"""The box of a step, where it is open or has changed its size.
+
+A box changes about its centre, and its cells with it. Along an open axis the cells stay as they
+were at the start, and the outermost ones take all atoms beyond the faces.
+"""
+
+import dataclasses
+from typing import Any, NamedTuple
+
+import numpy as np
+
+import lockstep
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.snapshot import System, Vector
+from lockstep.apps.kernels.kernel import Reals
+
+_CLEARANCE = 1e-4  # Between a face that follows the atoms and the outermost one, as in LAMMPS.
+
+# The variables of a stage whose box or timestep changes begin with these.
+LENGTHS, DT, AHEAD, BOX_VARIABLES = slice(0, 3), 3, 4, 5
+
+
+class Box(NamedTuple):
+    lengths: Reals
+    """Along an open axis, always those of the input."""
+    before: Reals
+    """The lengths a step earlier."""
+    first: Reals
+    """The lengths where the stage began."""
+    low: Reals
+    high: Reals
+    """The atoms' extent along the open axes."""
+    ahead: float = 0.0
+    """How far the time is ahead of that of `Stage`, after timesteps that have adapted."""
+
+    @classmethod
+    def read(cls, block: Reals | None, system: System) -> "Box":
+        if block is not None:
+            return cls._make([*block[:-1].reshape(-1, 3), float(block[-1])])
+        lengths, origin = np.array(system.lengths), np.array(system.origin)
+        return cls(lengths, lengths, lengths, origin, origin + lengths)
+
+    def frame(self, system: System) -> System:
+        """The system with the part of the box that its grid divides."""
+        origin = system.origin + (system.lengths - self.lengths) / 2
+        return dataclasses.replace(system, origin=_vector(origin), lengths=_vector(self.lengths))
+
+    def enclosing(self, system: System) -> System:
+        """With the outermost cells widened, so that every atom is inside."""
+        if all(system.periodic):
+            return self.frame(system)
+        frame, (origin, lengths) = self.frame(system), self._faces(system, "m")
+        gridded = (frame.origin, frame.lengths)
+        return dataclasses.replace(frame, origin=origin, lengths=lengths, gridded=gridded)
+
+    def reported(self, system: System) -> tuple[Vector, Vector]:
+        """The origin and the lengths as LAMMPS has them, which give the volume."""
+        return self._faces(system, None)
+
+    def _faces(self, system: System, open_as: str | None) -> tuple[Vector, Vector]:
+        frame = self.frame(system)
+        origin, lengths = [*frame.origin], [*frame.lengths]
+        for axis, letter in enumerate(system.boundary):
+            if letter != "p" and (letter := open_as or letter) != "f":
+                given = system.clearance
+                clearance = given[axis] if given else _CLEARANCE * lengths[axis]
+                low, high = self.low[axis] - clearance, self.high[axis] + clearance
+                if letter == "m":
+                    low, high = min(low, origin[axis]), max(high, origin[axis] + lengths[axis])
+                origin[axis], lengths[axis] = low, high - low
+        return _vector(origin), _vector(lengths)
+
+
+def saved(step: lockstep.SimulationStep | lockstep.AnalysisStep, system: System) -> Box:
+    """That of the step's piece, which for the simulation is the one before."""
+    read = step.previous if isinstance(step, lockstep.SimulationStep) else step.snapshot
+    return Box.read(read(snapshot.BOX).value if snapshot.BOX in step.names else None, system)
+
+
+def declare(
+    step: lockstep.Step, system: System, box: Box, positions: Any, variables: Any = None
+) -> tuple[Any, Any]:
+    """From positions in the frame of `box` to those in the box that the variables have reached.
+
+    The results are the new positions and the new box.
+    """
+    extent = None if all(system.periodic) else step.allreduce(np.maximum, _extent(positions))
+    if variables is not None:
+        positions = _leave_frame(system, box, step.partition, positions, variables)
+    return positions, _next(box, variables, extent)
+
+
+@lockstep.task
+def as_in_first_box(system: System, frame: System, positions: Reals) -> Reals:
+    """Atoms beyond an open face come to lie on it."""
+    across = ((positions - frame.origin) / frame.lengths).clip(0, 1)
+    moved: Reals = system.origin + across * system.lengths
+    return moved
+
+
+@lockstep.task
+def _extent(positions: Reals) -> Reals:
+    return np.array([(sign * positions).max(axis=0, initial=-np.inf) for sign in (-1, 1)])
+
+
+@lockstep.task
+def _next(box: Box, variables: Reals | None, extent: Reals | None) -> Reals:
+    low, high = (box.low, box.high) if extent is None else (-extent[0], extent[1])
+    lengths, ahead = box.lengths, box.ahead
+    if variables is not None:
+        lengths, ahead = variables[LENGTHS], variables[AHEAD]
+    return np.append([lengths, box.lengths, box.first, low, high], ahead)
+
+
+@lockstep.task
+def _leave_frame(system: System, box: Box, cell: int, positions: Reals, variables: Reals) -> Reals:
+    old, new = box.frame(system), box._replace(lengths=variables[LENGTHS]).frame(system)
+    positions, (low, high) = positions.copy(), new.bounds(cell)
+    for axis in np.flatnonzero(box.lengths != new.lengths):
+        x = (positions[:, axis] - old.origin[axis]) * (new.lengths[axis] / old.lengths[axis])
+        # Rounding must not take an atom out of its cell.
+        positions[:, axis] = (x + new.origin[axis]).clip(
+            low[axis], np.nextafter(high[axis], -np.inf)
+        )
+    return positions
+
+
+def _vector(values: Any) -> Vector:
+    x, y, z = map(float, values)
+    return x, y, z

@@ -1,0 +1,108 @@
+"""LAMMPS's text dumps, of the `atom` and `custom` styles."""
+
+import re
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from lockstep.apps.atoms.formats.frame import Columns, Frame, Names, batches, refuse_tilt
+from lockstep.apps.atoms.formats.table import Rows, Table
+from lockstep.apps.atoms.formats.text import Text
+from lockstep.apps.kernels.kernel import Reals
+
+_SCALARS = {"id": "id", "type": "type", "mass": "mass", "q": "charge"}
+_FORMS = ("{}", "{}s", "{}u", "{}su", "i{}", "v{}")
+
+
+class _Frame(NamedTuple):
+    box: Reals
+    boundary: str
+    units: str | None
+    names: list[str]
+    line: int
+    table: Table
+
+
+def read_dump(text: Text, frame: int) -> Frame:
+    box, boundary, units, names, line, table = text.pick(_frames(text), frame)
+    label = next((names.index(key) for key in ("element", "typelabel") if key in names), None)
+    first = dict(zip(names, table.head().words(0), strict=False))
+    if label is None and first.get("type", "1")[0].isalpha():  # From `dump_modify types labels`.
+        label = names.index("type")
+        names[label] = "typelabel"
+    wanted = {*_SCALARS, *(form.format(axis) for form in _FORMS for axis in "xyz")}
+    if label == len(names) - 1 or wanted.intersection(names[-1:]):
+        table.require_ending(always_ends_lines=True)
+
+    def vector(form: str) -> list[int] | None:
+        keys = [form.format(axis) for axis in "xyz"]
+        if not any(key in names for key in keys):
+            return None
+        if missing := [key for key in keys if key not in names]:
+            raise text.error(f"the dump has no column {missing[0]!r}", line)
+        return [names.index(key) for key in keys]
+
+    places: dict[str, Any] = {to: names.index(key) for key, to in _SCALARS.items() if key in names}
+    places |= {"name": label, "image": vector("i{}"), "velocity": vector("v{}")}
+    wrapped, unwrapped = ["{}", "{}s"], ["{}u", "{}su"]
+    forms = wrapped + unwrapped if places["image"] else unwrapped + wrapped
+    if (form := next((each for each in forms if vector(each)), None)) is None:
+        raise text.error(
+            "the dump has no positions: x y z, xs ys zs, xu yu zu or xsu ysu zsu", line
+        )
+    places |= {"position": vector(form), "image": places["image"] if form in wrapped else None}
+
+    def parse(rows: Rows) -> Columns:
+        elements = Names()
+        # Columns that are not used may hold anything, such as nan.
+        readers: dict[int, Any] = {at: len for at, name in enumerate(names) if name not in wanted}
+        if label is not None:
+            readers[label] = elements.__getitem__
+        values = rows.table(len(names), readers)
+        columns = {key: values[:, at] for key, at in places.items() if at is not None}
+        if "s" in form:
+            columns["position"] = box[0] + columns["position"] * (box[1] - box[0])
+        return columns | {"names": elements}
+
+    known = {"units": units, "boundary": boundary, "numbered": label is None or "type" in names}
+    return Frame(text.name, box, batches(table, parse), known=known)
+
+
+def _frames(text: Text) -> Iterator[_Frame]:
+    units, count, box, started = None, None, None, False
+    for line in text:
+        started = True
+        match line.split():
+            case ["ITEM:", "TIMESTEP" | "TIME"]:
+                text.expect("the time")
+            case ["ITEM:", "UNITS"]:
+                units = text.expect("the units")
+            case ["ITEM:", "NUMBER", "OF", "ATOMS"]:
+                count = text.count(text.expect("the number of atoms"))
+            case ["ITEM:", "BOX", "BOUNDS", *flags]:
+                box = _box(text, flags)
+            case ["ITEM:", "ATOMS", *names]:
+                if not count or box is None:
+                    raise text.error("this frame has no atoms, or no box")
+                at = text.line
+                table = text.table(count, "atoms", lambda line: line.startswith("ITEM:"))
+                yield _Frame(*box, units, names, at, table)
+                count, box, started = None, None, False
+            case _:
+                raise text.error(f"expected an ITEM of a dump of atoms, not {line[:80]!r}")
+    if started:
+        raise text.error("the file is cut off: it ends before this frame's atoms")
+
+
+def _box(text: Text, flags: list[str]) -> tuple[Reals, str]:
+    refuse_tilt(text, "abc" in flags)
+    sides = [flag for flag in flags if flag not in ("xy", "xz", "yz")] or ["pp"] * 3
+    if len(sides) != 3 or not all(re.fullmatch("pp|[fsm]{2}", each) for each in sides):
+        raise text.error(
+            f"the box needs three boundaries such as pp or fs, not {' '.join(sides)!r}"
+        )
+    line, width = text.line, 3 if "xy" in flags else 2
+    bounds = np.array([text.numbers(text.expect("the box").split(), width) for _ in range(3)])
+    refuse_tilt(text, bounds[:, 2:], line)
+    return bounds[:, :2].T, "".join(low if low == high else "m" for low, high in map(list, sides))

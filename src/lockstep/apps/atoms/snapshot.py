@@ -1,0 +1,142 @@
+"""What the simulation saves and the analysis reads: the blocks of a piece, and the system.
+
+A piece holds the `n` atoms of one partition (`n` may be 0), in no particular order:
+
+| Block        | dtype   | Shape  | Meaning                                                       |
+|--------------|---------|--------|---------------------------------------------------------------|
+| `ids`        | int64   | (n,)   | As in the input: unique, perhaps sparse                       |
+| `types`      | int32   | (n,)   | From 1; `System.masses[type - 1]`                             |
+| `positions`  | float64 | (n, 3) | Inside `System.bounds(partition)`: low <= x < high            |
+| `velocities` | float64 | (n, 3) | At the same instant as the positions                          |
+| `images`     | int32   | (n, 3) | Unwrapped position = position + image * `System.lengths`      |
+| `forces`     | float64 | (n, 3) | At these positions; absent in the initial state and in 0.2.0  |
+| `energies`   | float64 | (n,)   | Each atom's share of the potential energy                     |
+| `virials`    | float64 | (n, 6) | Each atom's share of the virial `TENSOR`, if something asks   |
+| `sums`       | float64 | (4,)   | Totals over these atoms, indexed by `Sum`                     |
+| `groups`     | int32   | (n,)   | A bit for each of `Stage.groups`; absent if there are none    |
+| `box`        | float64 | (16,)  | A `box.Box`; absent if the run file has no use for it         |
+| `virial`     | float64 | (6,)   | Its sum over partitions is the `TENSOR`; absent as `box` is   |
+| `variables`  | float64 | (k,)   | Those of `couplings`; absent in a stage that needs none       |
+| `dense`      | float64 | (1,)   | How many atoms lie beyond an EAM table, if an observer asks   |
+| `starts`     | float64 | (m, 4) | Id and unwrapped position of the atoms that began here        |
+| `domains`    | float64 | (m, 7) | The next step's boxes (see `balance`); may be empty or absent |
+
+`starts` never changes. It is in step 0 if displacements are measured, and in every step if the run
+also has `keep_every`, so that a branch can go on with them.
+
+Pieces of earlier releases have a block `plan` or `domain` instead of `domains`, and a fifth sum.
+Those are not read.
+
+Where a piece has a `box`, its `System` is `Box.enclosing`. A cell may be narrower than the cutoff.
+"""
+
+from dataclasses import dataclass
+from enum import IntEnum
+
+import numpy as np
+from numpy.typing import NDArray
+
+import lockstep
+
+ID_MAX = 2**53 - 1  # A double holds each id exactly.
+
+IDS = "ids"
+TYPES = "types"
+POSITIONS = "positions"
+VELOCITIES = "velocities"
+IMAGES = "images"
+FORCES = "forces"
+ENERGIES = "energies"
+NET_FORCES = "net forces"
+"""With what a script's fixes do to `FORCES`, in whose place the analysis takes them."""
+VIRIALS = "virials"
+STARTS = "starts"
+SUMS = "sums"
+DOMAINS = "domains"
+GROUPS = "groups"
+BOX = "box"
+VIRIAL = "virial"
+VARIABLES = "variables"
+DENSE = "dense"
+
+TENSOR = {"xx": (0, 0), "yy": (1, 1), "zz": (2, 2), "xy": (0, 1), "xz": (0, 2), "yz": (1, 2)}
+
+BYTES_PER_ATOM = 104
+_BEYOND = 1e15
+
+Vector = tuple[float, float, float]
+
+
+def periodic_axes(boundary: str) -> tuple[bool, bool, bool]:
+    x, y, z = (letter == "p" for letter in boundary)
+    return x, y, z
+
+
+class Sum(IntEnum):
+    ATOMS = 0
+    POTENTIAL = 1
+    KINETIC = 2
+    VIRIAL = 3  # The sum of r . f over pairs, in energy units.
+
+
+@dataclass(frozen=True, kw_only=True)
+class System:
+    """What stays the same during a run, with the box of its start or of one step."""
+
+    origin: Vector
+    lengths: Vector
+    grid: lockstep.Grid
+    atoms: int
+    masses: tuple[float, ...]
+    type_names: tuple[str, ...]
+    """Element symbols where they are known, else "1", "2" and so on."""
+    units: str
+    """As in LAMMPS: "lj", or "metal" (angstrom, picosecond, eV, kelvin, bar)."""
+    cutoff: float
+    dt: float
+    timesteps_per_step: int
+    boundary: str = "ppp"
+    """LAMMPS's letter for each axis: p is periodic, and f, s and m are open."""
+    clearance: Vector | None = None
+    """Between a face that follows the atoms and the outermost one, if the input has its own."""
+    gridded: tuple[Vector, Vector] | None = None
+    """The origin and lengths that the cells divide equally, if the outermost reach further."""
+
+    @property
+    def periodic(self) -> tuple[bool, bool, bool]:
+        return periodic_axes(self.boundary)
+
+    @property
+    def volume(self) -> float:
+        return self.lengths[0] * self.lengths[1] * self.lengths[2]
+
+    def timestep(self, step: int) -> int:
+        """How many timesteps lie between the input and the snapshot of a step."""
+        return (step + 1) * self.timesteps_per_step
+
+    def edges(self, axis: int, count: int = 0) -> NDArray[np.float64]:
+        """Where the cells, or `count` equal parts, begin along an axis, and where the last ends."""
+        count = count or self.grid.shape[axis]
+        origin, lengths = self.gridded or (self.origin, self.lengths)
+        edges = origin[axis] + lengths[axis] * (np.arange(count + 1) / count)
+        edges[0], edges[-1] = self.origin[axis], self.origin[axis] + self.lengths[axis]
+        return edges
+
+    def bounds(self, partition: int) -> NDArray[np.float64]:
+        """A partition's cell, with shape (2, 3): the low corner and the high corner."""
+        cell = self.grid.cell(partition)
+        return np.stack([self.edges(axis)[at : at + 2] for axis, at in enumerate(cell)], axis=1)
+
+    def opened(self, boxes: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Rows that begin with two corners, with those on an open face moved beyond all atoms."""
+        boxes = np.array(boxes)
+        for axis in np.flatnonzero(np.logical_not(self.periodic)).tolist():
+            low, high = self.edges(axis, 1)
+            boxes[boxes[:, axis] <= low, axis] = -_BEYOND
+            boxes[boxes[:, 3 + axis] >= high, 3 + axis] = _BEYOND
+        return boxes
+
+    @property
+    def periods(self) -> NDArray[np.float64]:
+        """The lengths, but along an open axis so long that no atom has an image in reach."""
+        return np.where(self.periodic, self.lengths, 2 * _BEYOND)

@@ -1,0 +1,97 @@
+"""Compiled functions, which a program loads while it warms up, so that no task compiles."""
+
+import typing
+from collections.abc import Callable
+from typing import Annotated, Any, Generic, ParamSpec, TypeVar
+
+import numba
+import numpy as np
+from numba import types
+from numba.extending import register_jitable
+from numpy.typing import DTypeLike, NDArray
+
+from lockstep.apps.kernels import kernel_cache
+
+P = ParamSpec("P")
+R = TypeVar("R")
+F = TypeVar("F", bound=Callable[..., Any])
+
+Array = NDArray[Any]
+Reals = NDArray[np.float64]
+Indices = NDArray[np.int32]
+
+# Kernels only read an `In`, so it takes blocks, which are read-only, and writable arrays alike.
+In1 = Annotated[Reals, types.Array(types.float64, 1, "C", readonly=True)]
+In2 = Annotated[Reals, types.Array(types.float64, 2, "C", readonly=True)]
+In3 = Annotated[Reals, types.Array(types.float64, 3, "C", readonly=True)]
+In4 = Annotated[Reals, types.Array(types.float64, 4, "C", readonly=True)]
+Out1 = Annotated[Reals, types.Array(types.float64, 1, "C")]
+Out2 = Annotated[Reals, types.Array(types.float64, 2, "C")]
+IndicesIn = Annotated[Indices, types.Array(types.int32, 1, "C", readonly=True)]
+IndicesOut = Annotated[Indices, types.Array(types.int32, 1, "C")]
+
+_SCALARS = {int: types.int64, float: types.float64, bool: types.boolean}
+
+unsigned: Callable[[Any], int] = np.uint64  # type: ignore[assignment]
+"""An index of this type spares the test for negative values on every access."""
+signed: Callable[[Any], int] = np.int64  # type: ignore[assignment]
+
+
+class Kernel(Generic[P, R]):
+    """A function that numba compiles for its annotations, on `load` or on the first call.
+
+    If a parameter's annotation leaves its type open, as `Array` and named tuples do, the first
+    call compiles it for the arguments instead. Such a kernel only fills in arrays that it is given:
+    it allocates none, and so counts no references to the many that a tuple may hold.
+
+    Without fast-math, the digits do not depend on the processor that a task runs on.
+    """
+
+    def __init__(self, function: Callable[P, R]) -> None:
+        self._function = function
+        self._compiled: Callable[P, R] | None = None
+
+    def load(self) -> Callable[P, R]:
+        if self._compiled is None:
+            hints = typing.get_type_hints(self._function, include_extras=True)
+            del hints["return"]
+            signature = tuple(map(_numba_type, hints.values()))
+            options = {"cache": True, "error_model": "numpy", "no_cfunc_wrapper": True}
+            if any(each is None for each in signature):
+                compiler = numba.njit(_nrt=False, **options)
+            else:
+                compiler = numba.njit(signature, **options)
+            self._compiled = compiler(kernel_cache.named_for_its_sources(self._function))
+        return self._compiled
+
+    def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
+        return (self._compiled or self.load())(*args, **kwargs)
+
+
+def _numba_type(hint: Any) -> Any:
+    return hint.__metadata__[0] if typing.get_origin(hint) is Annotated else _SCALARS.get(hint)
+
+
+def load_all(*kernels: Kernel[..., Any]) -> None:
+    for kernel in kernels:
+        kernel.load()
+
+
+def inlined(function: F) -> F:
+    """A helper of kernels."""
+    options = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "_nrt": False}
+    compiled: F = numba.njit(error_model="numpy", forceinline=True, **options)(function)
+    return compiled
+
+
+def also_compiled(function: F) -> F:
+    """A plain function that kernels may call too."""
+    register_jitable(error_model="numpy", forceinline=True)(function)
+    return function
+
+
+def frozen(array: Any, dtype: DTypeLike) -> Array:
+    """A read-only view. A kernel with open types would compile again for each kind of array."""
+    view = np.ascontiguousarray(array, dtype).view()
+    view.flags.writeable = False
+    return view

@@ -1,0 +1,39 @@
+"""Lists the files that a program can name with `input_file`."""
+
+import glob
+import os
+from fnmatch import fnmatchcase
+from pathlib import Path, PurePath
+
+from lockstep.bundle import loading
+
+
+def input_names(pattern: str, folder: str | os.PathLike[str] = "") -> list[str]:
+    """The files that match a shell pattern, as named from `folder`. They do not travel yet.
+
+    `folder` starts where the paths of `input_file` do. A node sees only the files that travelled.
+    """
+    origin = loading.origin
+    root = (origin.folder if loading.under_way else Path.cwd()) / loading.expanded(folder)
+    names = glob.glob(pattern, root_dir=root, include_hidden=True)  # noqa: PTH207 (may be absolute)
+    found = {name for name in names if (root / name).is_file()}
+    if loading.under_way and origin.has_travelled:
+        # Files keep their places beside the program, but an absolute path is only a name here.
+        travelled = {*origin.inputs.values()}
+        found = {name for name in found if (root / name).resolve() in travelled}
+        found.update(filter(None, (_as_listed(name, pattern, folder) for name in origin.inputs)))
+    return sorted(found)
+
+
+def _as_listed(name: str, pattern: str, folder: str | os.PathLike[str]) -> str:
+    """What `glob` would call the file that was given this name, or nothing if it does not match."""
+    start = PurePath("/" if pattern.startswith("/") else folder).parts
+    parts, pieces = PurePath(name).parts, pattern.split("/")
+    places = [at for at, piece in enumerate(pieces) if piece not in ("", ".")]
+    if parts[: len(start)] != start or len(parts) != len(start) + len(places):
+        return ""
+    for at, part in zip(places, parts[len(start) :], strict=True):
+        if part != pieces[at] and (part in ("/", "..", "~") or not fnmatchcase(part, pieces[at])):
+            return ""
+        pieces[at] = part
+    return "/".join(pieces)

@@ -1,0 +1,248 @@
+"""Finds the program in a Python file, a run file, a script or a pickle, and notes what it reads."""
+
+import filecmp
+import importlib
+import importlib.util
+import os
+import re
+import sys
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from types import ModuleType
+
+from lockstep.bundle import library_settings, reloading
+from lockstep.bundle.imports import Imports
+from lockstep.bundle.manifest import Input, Manifest, digest_of
+from lockstep.bundle.own_classes import MODULE_NAME as MODULE_NAME
+from lockstep.bundle.own_classes import load_program
+from lockstep.errors import ProgramError
+from lockstep.model import builder, context
+from lockstep.model.numbering import registering
+from lockstep.model.program import Program
+from lockstep.model.settings import read_toml
+from lockstep.scratch import OpenFile
+
+APPS = ("synthetic", "md", "lammps")
+_LAMMPS_COMMAND = re.compile(rb"(?m)^[ \t]*(run|minimize|include|jump|units|pair_style)[ \t]")
+
+
+@dataclass
+class _Origin:
+    folder: Path = field(default_factory=Path)
+    inputs: dict[str, Path] = field(default_factory=dict)
+    fixed: set[Path] = field(default_factory=set)
+    earlier: Manifest | None = None
+    prepared: dict[str, tuple[Input, OpenFile | None]] = field(default_factory=dict)
+    has_travelled: bool = False
+    repeats_script: bool = False  # Then inputs have the paths that the script was given.
+    named_in: Path = field(default_factory=Path)  # Not `folder` if the program's file is a link.
+
+
+origin = _Origin()
+under_way = False
+"""Whether a program's file is being loaded."""
+script_inputs: dict[str, Path] = {}
+"""The input files of `Program` objects, which a script or notebook names outside any load."""
+script_fixed: set[Path] = set()
+"""Those of them that a resume must not change."""
+
+
+def input_file(
+    path: str | os.PathLike[str], *, may_change: bool = False, with_imports: bool = False
+) -> Path:
+    """Names a file that travels with the run, and returns where it is on this machine.
+
+    Call this while the program loads. A relative path starts at the program's file, or, where a
+    script or notebook makes a `Program` object, at the working directory.
+
+    A run refuses to resume with other contents, unless every call for the file says `may_change`.
+    That suits a file which only the analysis reads. For a Python file, `with_imports` makes inputs
+    of the user's own modules that it imports, too.
+    """
+    found = _input_file(os.fspath(path), may_change)
+    if with_imports:
+        imports, folder = Imports(), origin.folder if under_way else Path.cwd()
+        imports.add_file(found.name, found)
+        for module in imports.files.values():
+            if module != found:
+                inside = module.is_relative_to(folder)
+                _input_file(str(module.relative_to(folder) if inside else module), may_change)
+    if under_way and not (origin.has_travelled or origin.repeats_script):
+        place = place_of_input(origin.folder, os.fspath(path), found)
+        return found if place.name == found.name else place  # Nodes know only a link's own name.
+    return found
+
+
+def _input_file(name: str, may_change: bool) -> Path:
+    if under_way:
+        if name not in origin.inputs:
+            origin.inputs[name] = _as_submitted(name, find(origin.folder, name))
+        if not may_change:
+            origin.fixed.add(origin.inputs[name])
+        return origin.inputs[name]
+    if builder.active or context.current is not context.OUTSIDE:
+        raise ProgramError(
+            f"input_file({name!r}) is called too late for the file to travel: "
+            "call it at the top of the program, and keep the path that it returns"
+        )
+    found = find(Path.cwd(), name)
+    if (earlier := script_inputs.get(name, found)) != found:
+        script_inputs[str(earlier)] = earlier  # An earlier program may still refer to it.
+    script_inputs[name] = found
+    if not may_change:
+        script_fixed.add(found)
+    return found
+
+
+def _as_submitted(name: str, found: Path) -> Path:
+    """A node may have another name for a file, and may see the disk that the user sees."""
+    # A run of an earlier release must go on with the files that its nodes have read so far.
+    if not (origin.has_travelled and origin.earlier and (earlier_release() or ()) >= (0, 5)):
+        return found
+    if found.is_relative_to(origin.folder.parents[origin.earlier.entry.count("/") - 1]):
+        return found
+    copies = [(each, origin.inputs[key]) for key, each in origin.earlier.inputs.items()]
+    for each, copy in copies:
+        if each.bytes == found.stat().st_size and each.xxh3_128 == digest_of(found):
+            return found if each.prepared else copy
+    raise ProgramError(
+        f"the input file {name} has not travelled with the run, so the program named another one "
+        "where it was submitted. Its name must not depend on the environment or the time"
+    )
+
+
+def earlier_identity() -> dict[str, str]:
+    """The `identity` of the run that the loading program is to go on with. Empty for a new run.
+
+    A program can keep a choice from it that it would now make otherwise.
+    """
+    return dict(origin.earlier.identity) if under_way and origin.earlier else {}
+
+
+def earlier_release() -> tuple[int, int] | None:
+    """The major and minor version of the Lockstep that last submitted that run, if there is one."""
+    if not (under_way and origin.earlier):
+        return None
+    major, minor = origin.earlier.lockstep.split(".")[:2]
+    return int(major), int(minor)
+
+
+def expanded(name: str | os.PathLike[str]) -> Path:
+    """As in a shell, a `~` that names no user is part of the name. `Path.expanduser` raises."""
+    return Path(os.path.expanduser(name))  # noqa: PTH111
+
+
+def place_of_input(folder: Path, name: str, path: Path) -> Path:
+    """Where its name puts an input, unless a `..` behind a link leads elsewhere."""
+    place = Path(os.path.normpath(folder / expanded(name)))
+    return path if ".." in Path(name).parts and place.resolve() != path else place
+
+
+def find(folder: Path, name: str) -> Path:
+    found = (folder / expanded(name)).resolve()
+    if not found.is_file():
+        problem = "is not a file" if found.exists() else "does not exist"
+        raise ProgramError(f"the input file {name} {problem} (looked for {found})")
+    other = (origin.named_in if under_way else folder) / expanded(name)
+    if other.is_file() and not (other.samefile(found) or filecmp.cmp(other, found, shallow=False)):
+        raise ProgramError(
+            f"the program's file is a link, so {name} may mean {other} or {found}, which differ: "
+            "run a copy of the file for the first, or the link's target for the second"
+        )
+    return found
+
+
+def inputs() -> dict[str, Path]:
+    """Every `input_file` of the last `load`, by the name that the program used."""
+    return dict(origin.inputs)
+
+
+def fixed_inputs() -> set[Path]:
+    """Those of `inputs` that a resume must not change."""
+    return set(origin.fixed)
+
+
+def load(
+    path: Path, inputs: Mapping[str, Path] | None = None, earlier: Manifest | None = None
+) -> Program:
+    """Runs user code. On a node, `inputs` says where the travelling copies of input files are.
+
+    There and on a resume, `earlier` is what the run was submitted with.
+    """
+    global origin
+    if not path.is_file():
+        raise ProgramError(f"{path} does not exist")
+    origin = _Origin(place_of(path).parent, dict(inputs or {}), earlier=earlier)
+    origin.has_travelled, origin.named_in = inputs is not None, path.parent.resolve()
+    if inputs is None:
+        reloading.begin(path, origin.folder)
+    elif str(origin.folder) not in sys.path:
+        sys.path.insert(0, str(origin.folder))
+    with _loading(), registering():
+        program = _load(path)
+    if program.description and inputs is None:
+        print(program.description, file=sys.stderr, flush=True)
+    return program
+
+
+def place_of(path: Path) -> Path:
+    """Where a program's relative paths start. A linked script reads the files beside the link."""
+    is_script = path.suffix.lower() not in (".py", ".toml", ".pickle")
+    return path.parent.resolve() / path.name if is_script else path.resolve()
+
+
+def _load(path: Path) -> Program:
+    match path.suffix.lower():
+        case ".py":
+            return _program_of(_import_file(path), path)
+        case ".toml":
+            return _from_run_file(path)
+        case ".pickle":
+            if origin.has_travelled and origin.earlier:
+                library_settings.begin(origin.earlier.library_settings)
+            return load_program(path.read_bytes())
+    if _LAMMPS_COMMAND.search(path.read_bytes()):
+        return _built("lammps", {"input": path.name})
+    raise ProgramError(f"{path} is neither a .py program nor a .toml run file nor a LAMMPS script")
+
+
+@contextmanager
+def _loading() -> Iterator[None]:
+    global under_way
+    under_way = True
+    try:
+        yield
+    finally:
+        under_way = False
+
+
+def _import_file(path: Path) -> ModuleType:
+    loader = reloading.SourceLoader(MODULE_NAME, str(path.resolve()))
+    spec = importlib.util.spec_from_file_location(MODULE_NAME, loader.path, loader=loader)
+    assert spec is not None
+    sys.modules[MODULE_NAME] = module = importlib.util.module_from_spec(spec)
+    exec(loader.get_code(MODULE_NAME), vars(module))
+    return module
+
+
+def _program_of(module: ModuleType, path: Path) -> Program:
+    program = getattr(module, "program", None)
+    if not isinstance(program, Program):
+        raise ProgramError(f"{path} must set `program = lockstep.Program(...)` at its top level")
+    return program
+
+
+def _from_run_file(path: Path) -> Program:
+    settings = read_toml(path)
+    app = settings.pop("app", None)
+    if app not in APPS:
+        found = ", above its first [table]" if app is None else f", not {app!r}"
+        raise ProgramError(f"{path} must set app to one of {', '.join(APPS)}{found}")
+    return _built(app, settings)
+
+
+def _built(app: str, settings: Mapping[str, object]) -> Program:
+    program: Program = importlib.import_module(f"lockstep.apps.{app}").build(settings)
+    return program

@@ -1,0 +1,8 @@
+"""A cluster in a Slurm allocation, and batch jobs.
+
+In reading order:
+
+    Slurm             slurm, allocation, step
+    A job             job, job_lock, job_monitor, ending, sentinel
+    The job after it  origins, starts, attempts, takeover, absent_hosts
+"""

@@ -1,0 +1,142 @@
+"""A batch job's checkpoints: writing them, and choosing one that can be trusted to go on from."""
+
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from lockstep.client import checkpoint, continuing, rewind
+from lockstep.client.checkpoint import Checkpoint
+from lockstep.client.packing import Packed
+from lockstep.client.remote import Cluster, Run
+from lockstep.cluster.slurm import job_lock, starts
+from lockstep.errors import LockstepError
+from lockstep.output import folder
+from lockstep.output.output import Output
+from lockstep.protocol.bulk import Damaged
+
+KEPT = 2
+
+
+@dataclass(frozen=True)
+class Checkpoints:
+    """Those of one output folder."""
+
+    out: Path
+    say: Callable[[str], None]
+
+    @property
+    def path(self) -> Path:
+        return job_lock.checkpoints_of(self.out)
+
+    @property
+    def last_step(self) -> int:
+        return max(map(_step_of, checkpoint.saved_in(self.path)), default=-1)
+
+    def write(self, run: Run, pause: bool = True) -> Path:
+        self._set_damaged_aside()
+        try:
+            path = run.checkpoint(self.path, self.out, pause=pause)
+        except checkpoint.LeftBehind as error:  # The job's own fetch reports that.
+            path = error.path
+        checkpoint.keep_newest(self.path, KEPT)
+        return path
+
+    def submit(
+        self,
+        cluster: Cluster,
+        file: Path,
+        packed: Packed,
+        jobs: Path,
+        accept_changed_inputs: bool,
+        repeating: int | None,
+    ) -> tuple[Run, Checkpoint | None, dict[Path, str]]:
+        """From the newest checkpoint that is sound, or from the start if none was written.
+
+        If it can, the run computes the step `repeating`, although that has a checkpoint.
+        Also returns the checkpoints that are of no use, each with what is wrong with it.
+        """
+        unused, flaws = dict[Path, str](), list[LockstepError]()
+        last = continuing.steps_of(self.out, packed) - 1
+        for path in sorted(checkpoint.saved_in(self.path), key=lambda p: _step_of(p) == repeating):
+            if _step_of(path) == last == folder.last_step(self.out):
+                unused[path] = "superseded"  # Only a run's last step brings its last snapshot.
+                continue
+            try:
+                origin = _load(path)
+                self._require_leads_to(origin, jobs)
+                accept = accept_changed_inputs
+                run = cluster.submit(packed, checkpoint=path, accept_changed_inputs=accept)
+            except Damaged as error:
+                unused[path] = "damaged"
+                flaws.append(error)
+            else:
+                for flaw in flaws:
+                    self.say(f"{flaw}, so the checkpoint before it is used.")
+                self.say(f"Run {run.id} goes on from {origin.path}")
+                return run, origin, unused
+        if flaws:
+            raise LockstepError(
+                f"{flaws[0]}, and no earlier checkpoint will do. Restore the folders from a "
+                f"backup, or move {self.path} away to begin at step 0"
+            )
+        # What was packed for a folder with results lacks the inputs that only step 0 reads.
+        run = cluster.submit(file if continuing.manifest_of(self.out) else packed)
+        self.say(f"Run {run.id} begins at step 0, as there is no checkpoint.")
+        return run, None, unused
+
+    def _require_leads_to(self, origin: Checkpoint, jobs: Path) -> None:
+        before, step = folder.read_provenance(self.out), origin.head.origin.step
+        began_there = before is not None and before.first_step == step + 1
+        if (
+            folder.last_step(self.out) < 0
+            and not began_there
+            and starts.of_run(jobs, origin.head.run)
+        ):
+            raise LockstepError(
+                f"{self.out} has lost the results that led to {origin.path}: put them back, "
+                f"or move {self.path} away to begin at step 0"
+            )
+        try:
+            rewind.check(self.out, origin)
+        except LockstepError:
+            with Output(self.out) as output:
+                if output.hash_at(step) in (None, origin.head.origin.chain):
+                    raise
+            # If the folder is the wrong one, it fits no earlier checkpoint either.
+            raise Damaged(f"the results in {self.out} did not lead to {origin.path}") from None
+
+    def _set_damaged_aside(self) -> None:
+        """So that none blocks the next checkpoint, or is kept in place of a sound one."""
+        for path in checkpoint.saved_in(self.path):
+            try:
+                _load(path)
+            except Damaged as error:
+                if path.exists():
+                    self.say(f"{error}, so it is renamed to {set_aside(path).name}.")
+            except (LockstepError, OSError):
+                continue  # That says nothing about the checkpoint.
+
+
+def set_aside(path: Path, why: str = "damaged") -> Path:
+    names = (path.with_name(f"{why}-{path.name}-{number}") for number in itertools.count(1))
+    return path.rename(next(name for name in names if not name.exists()))
+
+
+def _step_of(path: Path) -> int:
+    return int(path.name.removeprefix("step-"))
+
+
+def _load(path: Path) -> Checkpoint:
+    """Raises `Damaged` for any flaw that shows without reading the pieces' contents."""
+    try:
+        origin = Checkpoint.find(path)
+        if origin.head.origin.step != _step_of(path):
+            raise Damaged(f"{path} holds step {origin.head.origin.step}")
+        spec, manifest = origin.head.spec, origin.program().manifest
+        if (spec.partitions, spec.identity) != (manifest.partitions, manifest.identity):
+            raise Damaged(f"{path} describes another program than it holds")
+        origin.copies()
+    except (FileNotFoundError, IsADirectoryError, EOFError) as error:
+        raise Damaged(f"{path} is damaged: {error}") from None
+    return origin

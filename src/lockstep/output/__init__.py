@@ -1,0 +1,11 @@
+"""The output folder of a run.
+
+In reading order:
+
+    Writing it                folder, output, table, file_errors
+    Its figures               meter, spending, timeline
+    A folder that has a past  histories, versions, aside
+    Links out of it           data_link, linked_files
+    Kept snapshots            snapshots, inert
+    Using it                  verify, movie
+"""

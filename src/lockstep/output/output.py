@@ -1,0 +1,341 @@
+"""Writes an output folder, so that a crash at any moment leaves every step in it once, in order.
+
+A step's files and its seal are durable before its line is appended. The last whole line is the
+only cursor: whatever lies beyond it is written again. Steps that cannot be had are named in
+gaps.json before any later line.
+"""
+
+import fcntl
+import heapq
+import itertools
+import logging
+import os
+import shutil
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from lockstep import durable
+from lockstep.errors import LockstepError
+from lockstep.locks import flock, open_lock
+from lockstep.output import aside, data_link, folder, linked_files
+from lockstep.output.aside import Aside
+from lockstep.output.folder import NamedGap, Provenance, Seal
+from lockstep.output.table import Table
+from lockstep.protocol.result import Result
+
+log = logging.getLogger(__name__)
+
+_LOCK = "lock"
+_OURS = (
+    folder.RESULTS,
+    folder.VALUES,
+    folder.SUMMARY,
+    folder.TIMELINE,
+    folder.PROVENANCE,
+    folder.GAPS,
+)
+_OURS_HIDDEN = (
+    *(folder.SEALS, folder.TIMINGS, folder.LOGS, folder.CLUSTER, folder.DATA_LINK, folder.DRAFTS),
+    *(
+        folder.DATA_TURN,
+        folder.FORKED,
+        folder.ACCESS_PATH,
+        aside.DRAFT,
+        f"{folder.HIDDEN}/{folder.VALUES}",
+    ),
+)
+_LINES = (folder.SEALS, folder.RESULTS)  # In the order in which they are written.
+
+
+class InUse(LockstepError):
+    """Another process writes to the folder."""
+
+
+class Output:
+    """Holds the folder's lock while it is open. Opening only mends what a crash left."""
+
+    last: Seal | None
+    gaps: list[NamedGap]
+    _after_gap: int | None  # The next step, while a gap follows the last line.
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        if folder.read_provenance(path) is None:
+            self._refuse_others_files()
+        self._hidden = path / folder.HIDDEN
+        self._drafts = path / folder.DRAFTS
+        self._made = [each for each in (self._hidden, path, *path.parents) if not each.exists()]
+        self._hidden.mkdir(parents=True, exist_ok=True)
+        self._lock = open_lock(self._hidden / _LOCK)
+        try:
+            flock(self._lock.fileno(), fcntl.LOCK_EX | fcntl.LOCK_NB, path)
+            self.provenance = folder.read_provenance(path)
+            if self.provenance is None:
+                self._forget()  # `rm DIR/*` leaves the hidden folder of the run before.
+            linked_files.claim(path)
+            self._drafts.mkdir(exist_ok=True)
+            aside.finish(path)
+            self._find_cursor()
+        except BaseException as error:
+            self._lock.close()
+            if isinstance(error, BlockingIOError):
+                raise InUse(f"another Lockstep process is writing to {path}") from None
+            raise
+        self.table = Table(path)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        with self._lock, suppress(OSError):
+            began = self.provenance or self.last
+            if not began and self._is_in_place():  # So leave nothing.
+                self._forget()
+                (self._hidden / _LOCK).unlink()
+                for each in self._made:
+                    each.rmdir()
+
+    @property
+    def next_step(self) -> int:
+        if self._after_gap is not None:
+            return self._after_gap
+        if self.last:
+            return self.last.step + 1
+        return self.provenance.first_step if self.provenance else 0
+
+    @property
+    def chain(self) -> bytes | None:
+        """The hash of the last result, which the next one must name."""
+        return bytes.fromhex(self.last.hash) if self.last and self._after_gap is None else None
+
+    def claim(self, provenance: Provenance) -> None:
+        """What another run has left beyond the last line is moved aside first."""
+        another = self.provenance and self.provenance.run != provenance.run
+        if another and (moved := self.move_aside(self.next_step)):
+            log.warning("%s", moved)
+        if provenance != self.provenance:
+            self.write_json(folder.PROVENANCE, provenance)
+            durable.sync(self.path.absolute().parent)
+            self.provenance = provenance
+
+    def require_in_place(self) -> None:
+        """Call it before any write, since writes go by path and the lock goes with the folder."""
+        if not self._is_in_place():
+            raise LockstepError(f"{self.path} was moved or removed while Lockstep wrote to it")
+
+    def _is_in_place(self) -> bool:
+        with suppress(FileNotFoundError, NotADirectoryError):
+            return os.path.samestat(os.fstat(self._lock.fileno()), (self._hidden / _LOCK).stat())
+        return False
+
+    def write_json(self, name: str, value: object) -> None:
+        self.require_in_place()
+        text = msgspec.json.format(msgspec.json.encode(value), indent=2)
+        durable.replace_file(self.path / name, text + b"\n")
+
+    def append(self, batch: Sequence[tuple[Result, bytes]]) -> None:
+        """Takes the next results with their hashes. A batch shares its waits for the disk."""
+        assert [each.step - self.next_step for each, _ in batch] == list(range(len(batch)))
+        self.name_gaps(self.gaps_before(self.next_step))
+        seals = self._seal(batch)
+        lines = [each.line for each, _ in batch]
+        self._extend(folder.SEALS, [msgspec.json.encode(seal) for seal in seals])
+        self._extend(folder.RESULTS, lines)
+        self.last, self._after_gap = seals[-1], None
+        self.require_in_place()
+        self.table.extend(lines)
+
+    def skip(self, gap: NamedGap) -> None:
+        """Goes past the next steps."""
+        assert gap.first == self.next_step
+        self.name_gaps([*self.gaps_before(gap.first), gap])
+        self._after_gap = gap.last + 1
+
+    def gaps_before(self, step: int) -> list[NamedGap]:
+        return [gap for gap in self.gaps if gap.last < step]
+
+    def name_gaps(self, gaps: list[NamedGap]) -> None:
+        self.require_in_place()
+        if gaps != self.gaps:
+            if gaps:
+                self.write_json(folder.GAPS, gaps)
+            else:
+                (self.path / folder.GAPS).unlink(missing_ok=True)
+                durable.sync(self.path)
+            self.gaps = gaps
+
+    def holes(self) -> list[range]:
+        """The steps before the last line that have none. A crash can leave `gaps` with more."""
+        if not self.provenance:
+            return []
+        steps = (folder.step_of(line) for line in folder.whole_lines(self.path / folder.RESULTS))
+        there = [self.provenance.first_step - 1, *(step for step in steps if step is not None)]
+        return [range(a + 1, b) for a, b in itertools.pairwise(there) if b > a + 1]
+
+    def insert(self, results: Iterable[tuple[Result, bytes]]) -> None:
+        """Takes results of `holes`, in order. Their lines all appear at once, in their places."""
+        seals, lines = drafts = [self._drafts / Path(name).name for name in _LINES]
+        with seals.open("wb") as seals_file, lines.open("wb") as lines_file:
+            for each in results:
+                seals_file.write(msgspec.json.encode(self._seal([each])[0]) + b"\n")
+                lines_file.write(each[0].line + b"\n")
+        self.require_in_place()
+        if lines.stat().st_size:
+            _require_chain(_merged(seals, self.path / folder.SEALS))
+            for name, draft in zip(_LINES, drafts, strict=True):
+                durable.replace_file(self.path / name, _merged(draft, self.path / name))
+            self._find_cursor()
+            self.table.rebuild()
+        for draft in drafts:
+            draft.unlink()
+
+    def move_aside(self, step: int) -> Aside | None:
+        """Makes `step` the next one. Returns where it and the later ones went, if it had any."""
+        self.require_in_place()
+        if self.provenance is None:
+            return None
+        if not ((self.last and self.last.step >= step) or aside.has_traces(self.path, step)):
+            return None
+        aside.begin(self.path, self.provenance, max(step, self.provenance.first_step))
+        moved = aside.finish(self.path)
+        self._find_cursor()
+        self.name_gaps(self.gaps_before(step))
+        self.table = Table(self.path)
+        versions = tuple(each for each in self.provenance.versions if each.from_step < step)
+        if versions:
+            self.claim(msgspec.structs.replace(self.provenance, versions=versions))
+        return moved
+
+    def hash_at(self, step: int) -> bytes | None:
+        """The hash of a step's result, if the folder has it."""
+        seal = self.seal_at(step)
+        return bytes.fromhex(seal.hash) if seal else None
+
+    def seal_at(self, step: int) -> Seal | None:
+        if self.last and step <= self.last.step:
+            for text, _ in folder.lines_backwards(self.path / folder.SEALS):
+                if folder.step_of(text) == step:
+                    return msgspec.json.decode(text, type=Seal)
+        return None
+
+    def _seal(self, batch: Sequence[tuple[Result, bytes]]) -> list[Seal]:
+        self._write_files([entry for each, _ in batch for entry in each.files.items()])
+        return [Seal.of(*each) for each in batch]
+
+    def _write_files(self, files: list[tuple[str, bytes]]) -> None:
+        """No reader sees half a file, or a later step's file before an earlier one's."""
+        for name, _ in files:
+            if not folder.FILE_NAME.fullmatch(name):
+                raise LockstepError(f"a result names the file {name!r}, which is not allowed")
+        parents = {(self.path / name).parent for name, _ in files}
+        self._require_places(parents)
+        drafts = [folder.draft_for(self.path, name, str(n)) for n, (name, _) in enumerate(files)]
+        for draft, (_, data) in zip(drafts, files, strict=True):
+            durable.begin_file(draft, data)
+        for parent in parents:
+            if not parent.exists():
+                parent.mkdir()
+                durable.sync(self.path)
+        for draft in drafts:
+            durable.sync(draft)
+        self._require_places(parents)
+        for draft, (name, _) in zip(drafts, files, strict=True):
+            draft.replace(self.path / name)
+        for parent in parents:
+            durable.sync(parent)
+
+    def _require_places(self, places: Iterable[Path]) -> None:
+        self.require_in_place()
+        for place in places:
+            linked_files.require_own(place)
+
+    def _extend(self, name: str, lines: list[bytes]) -> None:
+        self.require_in_place()
+        path, end = self.path / name, self._ends[name]
+        text = b"\n".join([*lines, b""])
+        with path.open("ab") as file:
+            if file.tell() < end:
+                raise LockstepError(
+                    f"{path} was cut while Lockstep wrote to it: repeat the command, "
+                    "and the steps that it lacks are fetched again"
+                )
+            if file.tell() > end:
+                file.truncate(end)
+            file.write(text)
+            file.flush()
+            os.fdatasync(file.fileno())
+        if end == 0:
+            durable.sync(path.parent)
+        self._ends[name] += len(text)
+
+    def _find_cursor(self) -> None:
+        self.last = self._after_gap = None
+        self.gaps = folder.read_gaps(self.path)
+        self._ends = {folder.RESULTS: 0, folder.SEALS: 0}
+        line, end = next(folder.lines_backwards(self.path / folder.RESULTS), (b"", 0))
+        if not end:
+            return
+        step = folder.step_of(line)
+        for text, seal_end in folder.lines_backwards(self.path / folder.SEALS):
+            if step is not None and folder.step_of(text) == step:
+                self.last = msgspec.json.decode(text, type=Seal)
+                self._ends = {folder.RESULTS: end, folder.SEALS: seal_end}
+                break
+        if self.last is None or self.last.line != folder.checksum(line):
+            raise LockstepError(
+                f"the last line of {self.path / folder.RESULTS} is not one that Lockstep wrote: "
+                "remove that line, and its step is fetched again"
+            )
+
+    def _forget(self) -> None:
+        data_link.remove_target(self.path)
+        for path in (
+            *(self.path / each for each in _OURS_HIDDEN),
+            *self._hidden.glob(durable.DRAFTS),
+        ):
+            if path.is_dir() and not path.is_symlink():
+                shutil.rmtree(path)
+            else:
+                path.unlink(missing_ok=True)
+
+    def _refuse_others_files(self) -> None:
+        if self.path.exists() and not self.path.is_dir():
+            raise LockstepError(f"{self.path} is not a folder")
+        for path in (self.path / name for name in (*_OURS, *folder.FILE_FOLDERS)):
+            is_file = path.is_file() and path.stat().st_size
+            if is_file or (path.is_dir() and linked_files.has_files(path)):
+                raise LockstepError(
+                    f"{path} exists, and is not from a run that Lockstep knows: "
+                    "choose another output folder"
+                )
+
+
+def fence(path: Path) -> None:
+    """Makes the lock and the open files of an earlier writer harmless, by copying the files."""
+    lines = [path / name for name in (folder.RESULTS, folder.VALUES)]
+    for each in [*lines, *(path / folder.HIDDEN).rglob("*")]:
+        if each.is_file() and not each.match(durable.DRAFTS):
+            with each.open("rb") as file:
+                durable.replace_file(each, file)
+
+
+def _merged(*paths: Path) -> Iterator[bytes]:
+    """The files' lines in step order. Of several for one step, the first file's counts."""
+    numbered = (((folder.step_of(line), line) for line in folder.whole_lines(p)) for p in paths)
+    sound = (((step, line) for step, line in lines if step is not None) for lines in numbered)
+    merged = heapq.merge(*sound, key=lambda each: each[0])
+    for _, same in itertools.groupby(merged, lambda each: each[0]):
+        yield next(same)[1] + b"\n"
+
+
+def _require_chain(lines: Iterable[bytes]) -> None:
+    for before, seal in itertools.pairwise(msgspec.json.decode(line, type=Seal) for line in lines):
+        if seal.step == before.step + 1 and seal.previous != before.hash:
+            raise LockstepError(
+                f"the run's step {seal.step} does not follow from the folder's step before it: "
+                "use an empty folder"
+            )

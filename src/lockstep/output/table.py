@@ -1,0 +1,62 @@
+"""values.csv: the scalar values of results.jsonl, which it can always be rebuilt from."""
+
+import csv
+import json
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any, TextIO
+
+from lockstep.output import folder
+
+COLUMNS_MAX = 1_000
+_FORMULA_STARTS = ("=", "+", "-", "@", "\t", "\r")
+
+Row = dict[str, Any]
+
+
+class Table:
+    def __init__(self, path: Path) -> None:
+        self._folder = path
+        self._columns: dict[str, None] = {}
+
+    def extend(self, lines: Iterable[bytes]) -> None:
+        """Takes lines that results.jsonl already has."""
+        rows = [_scalars(line) for line in lines]
+        if self._widen(rows):
+            return self.rebuild()
+        with (self._folder / folder.VALUES).open("a", encoding="utf-8", newline="") as file:
+            self._write(file, rows)
+        return None
+
+    def rebuild(self) -> None:
+        self._columns = {}
+        self._widen(self._rows())
+        draft = self._folder / folder.HIDDEN / folder.VALUES
+        with draft.open("w", encoding="utf-8", newline="") as file:
+            self._write(file, [{name: name for name in self._columns}])
+            self._write(file, self._rows())
+        draft.replace(self._folder / folder.VALUES)
+
+    def _rows(self) -> Iterator[Row]:
+        lines = folder.whole_lines(self._folder / folder.RESULTS)
+        return (_scalars(line) for line in lines if folder.step_of(line) is not None)
+
+    def _widen(self, rows: Iterable[Row]) -> bool:
+        before = len(self._columns)
+        for row in rows:
+            for name in row:
+                if len(self._columns) < COLUMNS_MAX:
+                    self._columns.setdefault(name)
+        return len(self._columns) > before
+
+    def _write(self, file: TextIO, rows: Iterable[Row]) -> None:
+        csv.writer(file).writerows([_cell(row.get(name)) for name in self._columns] for row in rows)
+
+
+def _scalars(line: bytes) -> Row:
+    return {name: v for name, v in json.loads(line).items() if not isinstance(v, list | dict)}
+
+
+def _cell(value: Any) -> Any:
+    """A spreadsheet must not take text for a formula."""
+    return f"'{value}" if isinstance(value, str) and value.startswith(_FORMULA_STARTS) else value

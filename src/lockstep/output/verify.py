@@ -1,0 +1,126 @@
+"""Checks an output folder for gaps, repeats and damage. It changes nothing."""
+
+import itertools
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from lockstep.errors import LockstepError
+from lockstep.output import folder, snapshots
+from lockstep.output.file_errors import own_errors
+from lockstep.output.folder import NamedGap, Seal
+from lockstep.protocol import result
+from lockstep.protocol.result import Result
+from lockstep.words import span
+
+PROBLEMS_MAX = 100
+
+
+class Verdict(Struct, frozen=True):
+    first_step: int  # The folder lacks the steps before it, and was made to.
+    steps: int  # Lines in results.jsonl.
+    steps_planned: int
+    problems: list[str]  # The first hundred. Without any, the folder is sound.
+
+
+@own_errors()
+def verify(path: str | os.PathLike[str]) -> Verdict:
+    """A run that stopped early is sound if the steps that it has are."""
+    out = Path(path)
+    provenance = folder.read_provenance(out)
+    if provenance is None:
+        raise LockstepError(
+            f"{out} is not an output folder: it needs {folder.PROVENANCE} and {folder.HIDDEN}/"
+        )
+    # Read before the lines, which a live run may add to.
+    promised = folder.read_summary(out).get("steps", 0)
+    problems = itertools.islice(_problems(out, provenance.first_step, promised), PROBLEMS_MAX)
+    steps = sum(1 for _ in folder.whole_lines(out / folder.RESULTS))
+    return Verdict(provenance.first_step, steps, provenance.steps, list(problems))
+
+
+def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
+    seals, kept = _seals(out), snapshots.files_of(out)
+    if (out / folder.FORKED).exists():
+        yield (out / folder.FORKED).read_text()
+    gaps = folder.read_gaps(out)
+    before: Seal | None = None
+    seal: Seal | None = None
+    for number, line in enumerate(folder.whole_lines(out / folder.RESULTS), 1):
+        step = folder.step_of(line)
+        if step is None:
+            yield f"line {number} of {folder.RESULTS} is damaged"
+            expected += bool(line.strip())
+            continue
+        if step < expected:
+            yield f"line {number} has step {step} again, or out of order"
+            continue
+        if step > expected:
+            yield _missing(expected, step, gaps)
+        expected = step + 1
+        while (seal is None or seal.step < step) and (following := next(seals, None)):
+            before, seal = seal, following
+        if seal is None or seal.step != step:
+            yield f"step {step} has no checksums in {folder.SEALS}"
+            continue
+        previous = before.hash if before and before.step == step - 1 else seal.previous
+        if seal.previous != (previous if step else ""):
+            yield f"step {step} does not follow from the step before it"
+        yield from _damage(out, line, seal)
+        for path in kept.pop(step, ()):
+            yield from _snapshot_damage(path, step, seal.snapshot)
+    for step, paths in sorted(kept.items()):  # A run may stop at a step that has no line yet.
+        for path in paths:
+            yield from _snapshot_damage(path, step, None)
+    if (end := max(promised, gaps[-1].last + 1 if gaps else 0)) > expected:
+        yield _missing(expected, end, gaps)
+    yield from snapshots.losses(out).values()
+
+
+def _missing(first: int, end: int, gaps: list[NamedGap]) -> str:
+    text = f"{span(range(first, end))} {'is' if end == first + 1 else 'are'} missing"
+    reasons = [gap.reason for gap in gaps if gap.first < end and gap.last >= first]
+    return f"{text} ({'; '.join(reasons)})" if reasons else text
+
+
+def _seals(out: Path) -> Iterator[Seal]:
+    for line in folder.whole_lines(out / folder.SEALS):
+        try:
+            seal = msgspec.json.decode(line, type=Seal)
+            bytes.fromhex(seal.snapshot + " " + seal.previous)
+        except ValueError:
+            continue  # Its step is reported as having none.
+        yield seal
+
+
+def _snapshot_damage(path: Path, step: int, digest: str | None) -> Iterator[str]:
+    """People delete snapshots to make room, so only those that are there are checked."""
+    try:
+        snapshot = snapshots.read_snapshot(path, step)
+        snapshot.check()
+    except (LockstepError, FileNotFoundError) as error:
+        if path.exists():  # A live run replaces the snapshot of a stop.
+            yield str(error)
+    else:
+        if digest not in (None, snapshot.digest):
+            yield f"{snapshot.path} is not the snapshot that step {step} was analysed from"
+
+
+def _damage(out: Path, line: bytes, seal: Seal) -> Iterator[str]:
+    found = [] if folder.checksum(line) == seal.line else [f"step {seal.step}'s line was changed"]
+    files = {}
+    for name, checksum in seal.files.items():
+        if not (folder.FILE_NAME.fullmatch(name) and (out / name).is_file()):
+            found.append(f"{name} is missing")
+            continue
+        files[name] = (out / name).read_bytes()
+        if folder.checksum(files[name]) != checksum:
+            found.append(f"{name} is damaged")
+    digests = bytes.fromhex(seal.snapshot), bytes.fromhex(seal.previous)
+    whole = result.pack(Result(seal.step, *digests, line, files))
+    if not found and folder.checksum(whole) != seal.hash:
+        found.append(f"step {seal.step} is not the result that was published")
+    yield from found

@@ -1,0 +1,51 @@
+"""Finds the modules that stored pickles name: blocks and programs of 0.7.0 and earlier."""
+
+_MOVES = {
+    ("apps.md.analysis", "apps.analysis"): (
+        "again analysis cells custom dump halo quantities selection settings surroundings view"
+    ),
+    ("apps.md.analysis", "apps.analysis.measures"): (
+        "centrosymmetry clusters displacement far_pairs mechanics nearest pairs shells structure"
+    ),
+    ("apps.md.analysis.render", "apps.analysis.render"): (
+        "camera colours fragments frame legend png shading tracer"
+    ),
+    ("apps.md", "apps.md.timestep"): (
+        "anchors halo layout neighbour_lists rows second_try simulation staging start timestep"
+    ),
+    ("apps.md", "apps.md.domains"): ("balance charts decomposition domains histogram_tree shapes"),
+    ("apps.md", "apps.atoms"): ("box periodic_table snapshot units"),
+    ("apps.md", "apps.md.config"): (
+        "conditions elements first_shell potentials settings split_check stages"
+    ),
+    ("apps.md", "apps.md.integrate"): (
+        "couplings dynamics groups integrator minimizer opening pacing thermo"
+    ),
+    ("apps.md", "apps.kernels"): (
+        "elementary exact_numpy exact_sums grouping kernel kernel_cache noise simd"
+    ),
+    ("apps.md.inputs", "apps.atoms.formats"): (
+        "bins branch configuration conversion data dump frame kept lines shuffle source table "
+        "text xyz"
+    ),
+    ("apps.md.inputs", "apps.md.forces"): ("eam_files"),
+    ("apps.md.inputs", "apps.md.config"): ("lattice"),
+    ("client", "output"): (
+        "aside data_link file_errors folder histories inert linked_files meter movie output "
+        "snapshots spending table timeline verify versions"
+    ),
+    ("model", "bundle"): (
+        "assignments bundle dry_run fresh_import imports library_settings listing loading "
+        "manifest module_digests module_values opened own_classes prepared program_classes "
+        "script_copies variables"
+    ),
+}
+_NOW = {
+    f"lockstep.{old}.{name}": f"lockstep.{new}.{name}"
+    for (old, new), names in _MOVES.items()
+    for name in names.split()
+}
+
+
+def present_name(module: str) -> str:
+    return _NOW.get(module, module)

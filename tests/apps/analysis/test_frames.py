@@ -1,0 +1,165 @@
+"""Frames against a brute-force tracer, and against the frame of one partition."""
+
+import dataclasses
+import io
+import zlib
+
+import numpy as np
+import pytest
+from numba.core import event
+from PIL import Image
+
+import lockstep
+from lockstep.apps.analysis import AnalysisSettings
+from lockstep.apps.analysis.render import frame, png
+from lockstep.apps.analysis.render.camera import aim
+from lockstep.apps.analysis.render.fragments import SAMPLE_OFFSETS
+from lockstep.apps.analysis.settings import Distances
+from tests.apps.analysis.scenes import analyse, droplets, liquid, pixels_of, program_of, system_of
+
+ALONG_AN_AXIS = {"azimuth": 0, "elevation": 0, "field_of_view": 0}
+PLAIN = {"outline": False, "background": "black", "fog": 0, "colour": "type"}
+
+
+@pytest.mark.parametrize(
+    ("scene", "grid", "settings"),
+    [
+        (droplets, (4, 3, 5), {}),
+        (liquid, (5, 5, 4), {"width": 900, "height": 500, "colour": "speed"}),
+        (droplets, (2, 2, 2), {"colour": "cluster", "samples": 8, "occlusion_distance": 6}),
+        (droplets, (1, 8, 1), {"colour": "cluster_size", "camera": {"field_of_view": 90}}),
+        (liquid, (3, 3, 3), {"radius": [0.3, 1.6], "occlusion_distance": 1, "samples": 2}),
+        (liquid, (3, 3, 3), {"camera": {"zoom": 6, "look_at": [22, 0, 9]}, "width": 333}),
+        (droplets, (3, 3, 3), {"camera": ALONG_AN_AXIS, "samples": 1, "height": 7}),
+    ],
+)
+def test_the_frame_equals_that_of_one_partition_and_one_task(scene, grid, settings, monkeypatch):
+    positions = scene(22)
+    monkeypatch.setattr(frame, "TASK_S", 1e9)
+    whole = analyse(system_of(22, names=("1", "2")), positions, **settings)
+    monkeypatch.setattr(frame, "TASK_S", 5e-4)
+    monkeypatch.setattr(frame, "FAN_IN", 3)
+    parts = analyse(system_of(22, grid, names=("1", "2")), positions, **settings)
+    assert len(np.unique(pixels_of(whole))) > 20
+    assert parts["frame"] == whole["frame"]
+
+
+def test_a_moving_camera_shows_what_a_fixed_one_would_from_each_place():
+    system, positions = system_of(22, (3, 2, 2)), droplets(22)
+    path = {"azimuth": [[0, 10], [2, 50]], "elevation": [[1, 0], [2, 40]], "zoom": [[0, 1], [2, 3]]}
+    moving = analyse(system, *[positions] * 4, camera=path, legend=False)
+    places = [(10, 0, 1), (30, 0, 2), (50, 40, 3), (50, 40, 3)]
+    for result, place in zip(moving, places, strict=True):
+        fixed = analyse(system, positions, camera=dict(zip(path, place, strict=True)), legend=False)
+        assert result["frame"] == fixed["frame"]
+
+
+def test_the_camera_follows_a_periodic_box_but_not_an_open_one():
+    system, settings = system_of(10), AnalysisSettings()
+    renderer = frame.Renderer(system, settings, Distances(system, settings))
+    taller = dataclasses.replace(system, lengths=(10.0, 10.0, 30.0))
+    camera = renderer.at(0, taller, (True, True, True)).camera
+    assert 0 < camera.project(camera.transform(np.array([5.0, 5, 30])))[1] < 480
+    assert renderer.at(0, taller, (True, True, False)).camera == renderer.camera
+
+
+@pytest.mark.parametrize("zoom", [[], [[2, 1], [2, 3]], [[0, 0]], [[-1, 1]], [1, 2]])
+def test_a_wrong_schedule_for_the_camera_is_refused(zoom):
+    with pytest.raises(lockstep.ProgramError, match="camera"):
+        analyse(system_of(22), droplets(22), camera={"zoom": zoom})
+
+
+def test_spheres_that_a_ray_meets_at_the_same_depth_do_not_depend_on_their_order():
+    sites = np.indices((8, 8, 8)).reshape(3, -1).T + 0.5
+    settings = {"camera": ALONG_AN_AXIS, "radius": 0.9, "samples": 1, "width": 101, "height": 101}
+    frames = {
+        analyse(system_of(8, grid), positions, colour="x", **settings)["frame"]
+        for grid, positions in [((1, 1, 1), sites), ((1, 1, 1), sites[::-1]), ((2, 2, 2), sites)]
+    }
+    assert len(frames) == 1
+
+
+@pytest.mark.parametrize("field_of_view", [0, 60])
+@pytest.mark.parametrize("samples", [1, 4])
+def test_each_sample_shows_the_sphere_that_brute_force_finds(field_of_view, samples):
+    positions = np.random.default_rng(2).random((150, 3)) * 8
+    radii = np.resize([0.3, 0.6, 0.9], 150)
+    system = system_of(8, (2, 2, 2), names=("1", "2", "3"))
+    table = PLAIN | {"width": 96, "height": 80, "samples": samples, "radius": [0.3, 0.6, 0.9]}
+    table |= {"type_colours": ["red", "lime", "blue"], "camera": {"field_of_view": field_of_view}}
+    image = pixels_of(analyse(system, positions, **table))
+
+    camera = aim(system, lockstep.read_settings(table, AnalysisSettings), 0.9)
+    screen = np.indices((80, 96))[::-1].transpose(1, 2, 0)[:, :, None] + SAMPLE_OFFSETS[samples]
+    flat = (screen - camera.centre) / camera.focal @ np.array(camera.axes[:2])
+    rays = camera.axes[2] + flat * camera.perspective
+    rays /= np.linalg.norm(rays, axis=-1, keepdims=True)
+    gaps = positions - (camera.eye + flat * (not camera.perspective))[..., None, :]
+    along = (gaps * rays[..., None, :]).sum(axis=-1)
+    inside = radii**2 - (gaps**2).sum(axis=-1) + along**2
+    depth = np.where(inside > 0, along - np.sqrt(abs(inside)), np.inf)
+    kinds = np.where(np.isinf(depth.min(axis=-1)), -1, depth.argmin(axis=-1) % 3)
+
+    assert ((image.sum(axis=-1) > 0) != (kinds >= 0).any(axis=-1)).sum() <= 1
+    pure = (kinds == kinds[..., :1]).all(axis=-1) & (kinds[..., 0] >= 0)
+    assert pure.sum() > 1000
+    assert (image.argmax(axis=-1) != kinds[..., 0])[pure].sum() <= 1
+
+
+def test_an_atom_is_shaded_by_another_partition_but_not_by_a_periodic_image():
+    system = system_of(10, (2, 1, 1))
+    settings = PLAIN | {"camera": ALONG_AN_AXIS}
+    for lit, blocker, is_shaded in [(5.55, 4.5, True), (0.55, 9.5, False)]:
+        alone = pixels_of(analyse(system, np.array([[lit, 5, 5]]), **settings))
+        both = pixels_of(analyse(system, np.array([[lit, 5, 5], [blocker, 5, 5]]), **settings))
+        change = (both - alone)[alone.any(axis=-1)]
+        assert change.max() == 0
+        assert change.min() < -20 if is_shaded else change.min() == 0
+
+
+def test_own_function_colours_atoms(tmp_path):
+    (tmp_path / "paint.py").write_text(
+        "def height(positions):\n return positions[:, 2]\ndef one(ids):\n return 1"
+    )
+    system, positions = system_of(12, (2, 2, 2)), liquid(12)
+    own = analyse(system, positions, colour=f"{tmp_path}/paint.py:height", legend=False)
+    assert own["frame"] == analyse(system, positions, colour="z", legend=False)["frame"]
+    assert own["colour_range"] == [positions[:, 2].min(), positions[:, 2].max()]
+    with pytest.raises(lockstep.ProgramError, match="one number for each"):
+        analyse(system, positions, colour=f"{tmp_path}/paint.py:one")
+
+
+@pytest.mark.parametrize("count", [0, 1])
+@pytest.mark.parametrize(("length", "grid"), [(0.5, (1, 1, 1)), (1e5, (2, 1, 2))])
+def test_defaults_suit_any_box(count, length, grid):
+    result = analyse(system_of(length, grid), np.full((count, 3), length / 3))
+    assert pixels_of(result).shape == (480, 640, 3)
+    assert (result["clusters"], result["msd"], max(result["rdf"])) == (count, 0, 0)
+
+
+def test_more_atoms_make_more_tasks():
+    system, settings = system_of(100), AnalysisSettings(width=1920, height=1080)
+    renderer = frame.Renderer(system, settings, Distances(system, settings))
+    positions = np.random.default_rng(0).random((1_000_000, 3)) * 100
+    area = np.array([[400, 20], [1500, 1060]])
+    few, some, many = (len(renderer.cut(positions[:n], area)) - 1 for n in (100, 50_000, None))
+    assert 1 == few < some < many
+
+
+def test_a_run_compiles_nothing_after_warm_up():
+    program = program_of(system_of(22, (4, 4, 4)), [droplets(22)] * 2, colour="cluster")
+    program.warm_up()
+    with event.install_recorder("numba:compiler_lock") as recorder:
+        list(lockstep.run_inline(program))
+    assert not recorder.buffer
+
+
+def test_bands_join_into_a_valid_png():
+    image = np.random.default_rng(0).integers(0, 256, (300, 211, 3), np.uint8)
+    bands = [png.compress(rows) for rows in np.split(image, [1, 130, 131])]
+    data = png.assemble(bands, 211, 300)
+    assert (np.asarray(Image.open(io.BytesIO(data))) == image).all()
+    Image.open(io.BytesIO(data)).verify()
+    # Pillow does not check the stream's own checksum, but other readers do.
+    stream = b"\x78\x01" + b"".join(band.chunk[8:-4] for band in bands) + data[-22:-16]
+    assert len(zlib.decompress(stream)) == 300 * (1 + 211 * 3)

@@ -1,0 +1,86 @@
+"""LAMMPS as a wide task on real nodes."""
+
+import os
+import shutil
+import signal
+import tarfile
+from pathlib import Path
+
+import pytest
+
+import lockstep
+from benchmarks.lammps import differential
+from lockstep.apps.lammps import atoms, library
+from lockstep.bundle import loading
+from lockstep.client.leader import Leader
+from lockstep.cluster.local.local import LocalCluster
+from tests.apps.lammps import styles
+
+pytest.importorskip("lammps")
+
+COPPER = """
+units metal
+lattice fcc 3.615
+region box block 0 7 0 7 0 7
+create_box 1 box
+create_atoms 1 box
+pair_style eam
+pair_coeff 1 1 ours.eam
+velocity all create $T 7 loop geom
+fix 1 all nvt temp $T 300 0.1
+run 80
+"""
+
+
+def test_replicas_resume_on_another_thread_count(tmp_path):
+    shutil.copy(library.shared_folder() / "bench" / "Cu_u3.eam", tmp_path / "ours.eam")
+    (tmp_path / "in.copper").write_text(COPPER)
+    run_file = tmp_path / "run.toml"
+    settings = 'app = "lammps"\ninput = "in.copper"\ntimesteps_per_step = 20\n'
+    settings += "variables = { T = [600, 1200] }\n"
+    cluster = {"out": tmp_path / "out", "nodes": 2, "cores": 3, "virtual_cores": True}
+
+    run_file.write_text(settings + "steps = 2")
+    lockstep.run(run_file, policy="static:2", **cluster).wait()
+    run_file.write_text(settings)
+    with lockstep.run(run_file, policy="static:1", **cluster) as run:
+        results = list(run)
+
+    assert [each["replica1.threads"] for each in results] == [2, 2, 1, 1]
+    for result, expected in zip(results, lockstep.run_inline(run_file), strict=True):
+        for name in ("replica0.Temp", "replica1.TotEng", "replica1.msd"):
+            assert result[name] == pytest.approx(expected[name], rel=1e-9)
+
+
+def test_sums_noise_and_files_are_exact_through_the_loss_of_each_node(tmp_path):
+    text = styles.THREADED["averages"].replace("run 24", "fix noise all langevin 1 2 1 3\nrun 480")
+    (tmp_path / "in.test").write_text(text)
+    run_file = tmp_path / "run.toml"
+    run_file.write_text('app = "lammps"\ninput = "in.test"\ntimesteps_per_step = 10')
+    results = []
+    with LocalCluster(tmp_path / "state", 2, 1, virtual=True) as local:
+        for result in lockstep.Cluster(Leader(local.access, 120)).submit(run_file):
+            results.append(result)
+            if node := {5: "node-000", 25: "node-001"}.get(result["step"]):
+                os.kill(local.pids()[node], signal.SIGKILL)
+    expected = differential.unbroken(tmp_path / "in.test")
+    assert differential.differences(expected, differential.joined(results)) == []
+
+
+def test_a_run_that_0_2_0_stopped_resumes(tmp_path, monkeypatch):
+    """Its second replica deletes a group, and 0.2.0 itself could not have gone on with that."""
+    with tarfile.open(Path(__file__).with_name("stopped-0.2.0.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    run_file = tmp_path / "run.toml"
+    run_file.write_text(run_file.read_text().replace("steps = 1", ""))
+    before = (tmp_path / "run/results.jsonl").read_text()
+    options = {"out": tmp_path / "run", "nodes": 2, "cores": 1, "virtual_cores": True}
+    with lockstep.run(run_file, **options) as run:
+        results = list(run)
+    assert (tmp_path / "run/results.jsonl").read_text().startswith(before)
+    assert len(results) == 4 and b"107 atoms" in results[-1]["replica1.end.data"]
+    monkeypatch.setattr(atoms, "read_starts", lambda _: None)  # 0.2.0 saved none.
+    for result, expected in zip(results, lockstep.run_inline(loading.load(run_file)), strict=True):
+        for name in ("replica0.Temp", "replica0.msd", "replica1.Temp", "replica1.timestep"):
+            assert result[name] == pytest.approx(expected[name], rel=1e-9)
+    assert b"read_restart" in results[1]["replica0.log.lammps"]  # No step was simulated again.

@@ -1,0 +1,80 @@
+"""A run gets a domain for each core, and no byte of it depends on their number."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from lockstep.apps.kernels import exact_sums
+from lockstep.apps.md.timestep import staging
+from tests.apps.md.harness import droplet_in_gas, potential_file, run, write_data
+
+COPPER = {"eam": potential_file("Cu_u3.eam"), "lattice": {"cells": 9, "constant": 3.615}}
+SILICON = {"pair_style": "tersoff", "pair_coeff": "* * Si.tersoff Si", "masses": [28.0]}
+SILICON["lattice"] = {"kind": "diamond", "cells": 7, "constant": 5.431}
+BATH = {"kind": "nose-hoover", "temperature": 1500, "damping": 0.05}
+STAGES = {
+    "csvr": [{"thermostat": BATH | {"kind": "csvr"}}],
+    "npt": [{"thermostat": BATH, "barostat": {"pressure": {"x": 0, "z": 900}, "damping": 0.5}}],
+    "stretch": [{"thermostat": BATH}, {"thermostat": BATH, "deform": {"y": {"rate": 0.2}}}],
+}
+
+
+def as_bytes(step):
+    return {k: v.tobytes() if isinstance(v, np.ndarray) else v for k, v in vars(step).items()}
+
+
+@pytest.mark.parametrize("stages", STAGES)
+@pytest.mark.parametrize("material", [COPPER, SILICON], ids=["eam", "tersoff"])
+def test_the_cores_decide_the_domains_and_no_digit(tmp_path, monkeypatch, material, stages):
+    keys = material | {"initial_temperature": 2000, "timesteps_per_step": 12, "grid": [2, 1, 1]}
+    first, *later = (each | {"steps": 2} for each in STAGES[stages])
+    keys |= first | {"stages": later}
+    found, asked, for_cores = [], [], staging.for_cores
+    for cores in (2, 6):
+
+        def as_if(division, potential, _, cores=cores):
+            asked.append((chosen := for_cores(division, potential, cores)).count)
+            return chosen
+
+        monkeypatch.setattr(staging, "for_cores", as_if)
+        asked.clear()
+        found.append(as_bytes(run(tmp_path, **keys)[-1]))
+        assert asked.count(cores // 2) >= 2 * len(STAGES[stages])
+    assert found[0] == found[1]
+
+
+def test_planned_domains_are_cut_further_for_more_cores(tmp_path, monkeypatch):
+    name = write_data(tmp_path / "start.data", *droplet_in_gas())
+    keys = {"input": name, "grid": [2, 2, 1], "steps": 3, "timesteps_per_step": 15}
+    keys["thermostat"] = BATH | {"temperature": 1.5, "damping": 0.5}
+    found, cuts, subdivided = [], set(), staging.subdivided
+    monkeypatch.setattr(staging, "subdivided", lambda t, n: cuts.add(n) or subdivided(t, n))
+    for n in (1, 6):
+        monkeypatch.setattr(staging, "for_cores", lambda d, *_, n=n: replace(d, count=d.count * n))
+        found.append(as_bytes(run(tmp_path, **keys)[-1]))
+    assert cuts == {1, 6} and found[0] == found[1]
+
+
+def test_the_virial_is_that_of_exact_arithmetic_however_forces_are_shared():
+    random = np.random.default_rng(0)
+    points = np.round(random.uniform(-700, 700, (1001, 4)) * 2**30) / 2**30
+    one, other = np.round(random.normal(0, 9, (2, 1001, 3)) * 2**20) / 2**20
+    shared = exact_sums.total(exact_sums.virial(points, one) + exact_sums.virial(points, other))
+    pairs = zip(points[:-1, 0] * 2**30, (one + other)[:-1, 1] * 2**20, strict=True)
+    assert shared[3] == math.ldexp(sum(int(x) * int(force) for x, force in pairs), -50)
+
+
+def test_a_short_timestep_keeps_the_sums_exact(tmp_path):
+    keys = SILICON | {"initial_temperature": 2000, "timesteps_per_step": 12, "grid": [2, 1, 1]}
+    few, many = (run(tmp_path, **keys, dt=1e-4, domains=each)[-1] for each in (2, 8))
+    assert as_bytes(few) == as_bytes(many)
+
+
+def test_the_pressure_tensor_of_an_uneven_system_does_not_depend_on_the_domains(tmp_path):
+    name = write_data(tmp_path / "start.data", *droplet_in_gas())
+    keys = {"input": name, "grid": [2, 2, 1], "steps": 3, "timesteps_per_step": 15}
+    keys |= {"pressure_tensor": True, "initial_temperature": 1.5}
+    few, many = ([*map(as_bytes, run(tmp_path, **keys, domains=each))] for each in (4, 16))
+    assert few == many

@@ -1,0 +1,202 @@
+"""What a script has chosen or set up reaches the nodes with its `Program` object, or is refused."""
+
+import cmath
+import json
+import math
+import types
+
+import pytest
+from msgspec import structs
+
+import lockstep
+from lockstep.bundle import loading
+from lockstep.client.continuing import changed_inputs
+from lockstep.client.packing import pack
+from tests.bundle.test_changed_modules import refusal
+from tests.bundle.test_same_program_everywhere import on_a_node, python
+
+LAB = {
+    "__init__": "",
+    "params": "RATE, TERMS, KINDS = 1, [], {'lj': int}",
+    "morse": "from lab import params; params.KINDS['morse'] = float",
+    "pairs": "PAIRS = {('Cu', 'Cu'): int}",
+    "soft": "from lab import pairs; pairs.PAIRS['Cu', 'Cu'] = float",
+    "options": "import sys; HOT = '--hot' in sys.argv",
+    "kinds": "from lab import params\nanalyse = lambda step: step.publish('all', [*params.KINDS])",
+    "report": "FIGURES = []",
+    "energy": "from lab import report; report.FIGURES.append(1)",
+    "rdf": "from lab import report; report.FIGURES.append(2)",
+    "model": "from lab import params\nanalyse = lambda step: step.publish('rate', params.RATE)",
+    "hot": "from lab import params; params.RATE = 5",
+    "cold": "from lab import params; params.RATE = 0",
+    "both": "from lab import cold, hot\nfrom lab.model import analyse",
+    "field": "from lab import params; params.TERMS.append(2)",
+    "plots": "from lab import params; STYLE = 1",
+    "plugins": "import importlib, lab.params\nload = lambda name: importlib.import_module(name)",
+}
+SUBMIT = """
+import lockstep, zipfile; from lockstep.client.packing import pack
+made = pack(lockstep.Program(simulate=id, analyse=params.analyse, partitions=1, steps=1))
+zipfile.ZipFile(made.file).extractall("node")"""
+SETTINGS = """
+import decimal, sys, numpy as np, lockstep
+np.seterr(over="raise"); decimal.getcontext().prec = 40
+import model
+hard = model.spring(7)
+def analyse(step):
+    step.publish("found", [np.geterr()["over"], str(decimal.Decimal(1) / 3)])
+    step.publish("soft", model.SOFT()), step.publish("hard", hard())
+program = lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)
+lockstep.run(program, out="out", nodes=2, cores=1, virtual_cores=True).wait()
+"""
+
+
+@pytest.mark.parametrize(
+    ("imported", "used", "said"),
+    [
+        ("hot", "model", "lab.params.RATE"),
+        ("field", "model", "lab.params.TERMS"),
+        ("hot, lab.cold", "both", "lab.params.RATE"),
+        ("plots", "model", ""),
+        ("rdf, lab.energy", "model", ""),
+        ("morse", "model", ""),
+        ("soft", "pairs", "lab.pairs.PAIRS"),
+        pytest.param(
+            *("model; sys.argv.append('--hot'); import lab.options", "model", ""),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it is imported without the options"
+            ),
+        ),
+        ("plots; lab.plots.STYLE = 2", "model", "lab.plots.STYLE"),
+        ("field", "plugins", ""),
+    ],
+)
+def test_a_module_is_checked_as_a_node_imports_it(tmp_path, imported, used, said):
+    write_lab(tmp_path)
+    change = f"import lab.{imported}; from lab import {used} as params; del lab"
+    assert refusal(tmp_path, change, "").partition(" ")[0].strip() == said
+
+
+def write_lab(folder):
+    (folder / "lab").mkdir()
+    for name, text in LAB.items():
+        (folder / f"lab/{name}.py").write_text(text)
+
+
+@pytest.mark.parametrize("first", [[], ["lj"]])
+def test_the_nodes_import_a_module_that_adds_to_a_dict_of_classes_and_no_other(tmp_path, first):
+    write_lab(tmp_path)
+    (tmp_path / "lab/params.py").write_text(f"KINDS = dict.fromkeys({first}, int)")
+    (tmp_path / "lab/window.py").write_text("import lab.morse; open('opened', 'w')")
+    meanings = set()
+    for imports, kinds in ("lab", first), ("lab.window", [*first, "morse"]):
+        python(tmp_path, "-c", f"import {imports}; from lab import kinds as params{SUBMIT}")
+        assert on_a_node(tmp_path / "node")["all"] == kinds
+        meanings.add(json.loads((tmp_path / "node/manifest.json").read_text())["meaning"])
+    assert len(meanings) == 2 and not [*tmp_path.glob("node/**/opened")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a private name may be a cache")
+def test_so_they_do_if_the_dict_is_private(tmp_path):
+    write_lab(tmp_path)
+    for name in "params", "morse", "kinds":
+        (tmp_path / f"lab/{name}.py").write_text(LAB[name].replace("KINDS", "_KINDS"))
+    python(tmp_path, "-c", f"import lab.morse; from lab import kinds as params{SUBMIT}")
+    assert on_a_node(tmp_path / "node")["all"] == ["lj", "morse"]
+
+
+def test_the_nodes_get_the_settings_of_libraries(tmp_path):
+    model = "import lockstep\nspring = lambda k: lockstep.task(lambda: k)\nSOFT = spring(2)"
+    (tmp_path / "model.py").write_text(model)
+    python(tmp_path, "-c", SETTINGS)
+    result = json.loads((tmp_path / "out/results.jsonl").read_text())
+    assert result == {"step": 0, "found": ["raise", "0." + "3" * 40], "soft": 2, "hard": 7}
+
+
+def test_a_node_imports_no_library_only_to_set_it(tmp_path):
+    change = (
+        "from types import SimpleNamespace as Space\n"
+        "params, sys.modules['mpmath'] = 0, Space(mp=Space(prec=99))"
+    )
+    refusal(tmp_path, change, "")
+    assert '"mpmath":99' in (tmp_path / "node/manifest.json").read_text()
+    assert on_a_node(tmp_path / "node") == {"step": 0}
+
+
+JAX = """
+import os
+class Config:
+    _on = "JAX_ENABLE_X64" in os.environ
+    jax_enable_x64 = property(lambda self: self._on)
+    def update(self, name, value): self._on = value
+config = Config()
+"""
+X64 = "import jax; jax.config.update('jax_enable_x64', True)\n"
+
+
+@pytest.mark.parametrize(
+    ("script", "module", "is_double"),
+    [
+        ("import params", X64, False),
+        (X64 + "import params", X64, True),
+        (X64 + "import params", "", True),
+        ("import params\n" + X64, "", False),
+    ],
+)
+def test_a_modules_array_has_the_precision_that_it_had(tmp_path, script, module, is_double):
+    (tmp_path / "jax.py").write_text(JAX)
+    found = "def analyse(step): step.publish('x64', [_AT_IMPORT, jax.config.jax_enable_x64])"
+    (tmp_path / "params.py").write_text(
+        f"import jax\n_AT_IMPORT = jax.config.jax_enable_x64\n{module}{found}"
+    )
+    python(tmp_path, "-c", script + SUBMIT)
+    assert on_a_node(tmp_path / "node")["x64"] == [is_double, True]
+
+
+def test_a_later_module_keeps_its_precision_beside_an_earlier_ones_value(tmp_path):
+    (tmp_path / "jax.py").write_text(JAX)
+    (tmp_path / "first.py").write_text("import jax, os\nK, PID = jax.config._on, os.getpid()")
+    (tmp_path / "params.py").write_text(
+        "import jax; from first import K\n_MIXED = [K, jax.config._on]\n"
+        "def analyse(step): step.publish('x64', _MIXED)"
+    )
+    python(tmp_path, "-c", f"import first\n{X64}import params{SUBMIT}")
+    assert on_a_node(tmp_path / "node")["x64"] == [False, True]
+
+
+def test_a_module_of_a_class_of_its_own_travels(tmp_path):
+    params = "import sys\nsys.modules[__name__].__class__ = type('Own', (type(sys),), {})"
+    assert not refusal(tmp_path, "", params).strip()
+    assert on_a_node(tmp_path / "node") == {"step": 0}
+
+
+def packed(used):
+    return pack(lockstep.Program(simulate=id, analyse=lambda _: used, partitions=1, steps=1))
+
+
+def test_functions_of_one_name_make_different_programs():
+    real, other = packed(math.sqrt), packed(cmath.sqrt)
+    for release in real.manifest.lockstep, "0.0.0":
+        before = structs.replace(real.manifest, lockstep=release)
+        assert not other.is_same_program("", before) and real.is_same_program("", before)
+    assert real.is_same_program("", structs.replace(before, meaning=""))
+
+
+def test_so_do_modules_that_travel_by_value():
+    def with_rate(rate):
+        (config := types.ModuleType("case")).RATE = rate
+        return packed(config).manifest
+
+    assert with_rate(1) == with_rate(1) != with_rate(500)
+
+
+def test_an_input_in_place_of_another_is_noticed_within_one_process(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(loading, "script_inputs", {})
+    for name in "argon", "copper", "colours":
+        (tmp_path / name).write_text(name)
+    argon = packed(lockstep.input_file("argon")).manifest
+    copper = packed(lockstep.input_file("copper")).manifest
+    more = packed([lockstep.input_file("argon"), lockstep.input_file("colours")]).manifest
+    assert changed_inputs(argon, copper) == ["copper"] and not changed_inputs(argon, more)
+    assert not changed_inputs(structs.replace(argon, meaning=""), copper)  # Argon may be in use.
