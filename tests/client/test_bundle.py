@@ -58,7 +58,7 @@ FILES = {
 }
 RUN_BUNDLE = """
 import sys, json, pathlib, lockstep
-from lockstep.model import bundle
+from lockstep.bundle import bundle
 try:
     print(json.dumps(list(lockstep.run_inline(bundle.load(pathlib.Path(sys.argv[1]))))))
 except lockstep.ProgramError as error:

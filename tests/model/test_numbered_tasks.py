@@ -12,7 +12,8 @@ from lockstep.model import builder, numbering, pickling
 SCRIPT = """
 import pickle, sys
 from pathlib import Path
-from lockstep.model import builder, loading, numbering, pickling
+from lockstep.bundle import loading
+from lockstep.model import builder, numbering, pickling
 
 loading.load(Path("p.py"))
 numbering.settle(Path.cwd(), loading.MODULE_NAME)

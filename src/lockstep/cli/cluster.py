@@ -158,7 +158,7 @@ def forget(node: str, cluster: Path | None) -> None:
 @cluster.command()
 def sbatch() -> None:
     """Print a Slurm job script for `lockstep cluster job`."""
-    script = resources.files("lockstep.cluster").joinpath("job.sbatch").read_text()
+    script = resources.files("lockstep.cluster.slurm").joinpath("job.sbatch").read_text()
     click.echo(script.replace("@LOCKSTEP@", shlex.join(lockstep_command())), nl=False)
 
 
