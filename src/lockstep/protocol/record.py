@@ -9,9 +9,10 @@ from msgspec import Struct, structs
 
 from lockstep.protocol.deletions import Serial
 from lockstep.protocol.layout import Layout, Topology, unpack_indices
+from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.policy import Policy
 
-RECORD_FORMAT = 6
+RECORD_FORMAT = 7
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
 
 PARTITIONS_MAX = 65_536
@@ -263,6 +264,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     phase: Phase
     error: str = ""
     revision: int = 0
+    obeyed: RunOrders = RunOrders()  # The register may have later ones, if this is a backup.
     orders: int = 0  # From users. No generation that a restored ledger begins outranks one.
     stops: tuple[int, ...] = ()  # A random number for each of the last orders to stop or go on.
     generation: int = 0  # Every recovery raises it.

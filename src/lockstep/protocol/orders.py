@@ -1,0 +1,99 @@
+"""The register of what people have ordered: the state of each run, drains and revocations.
+
+The ledger and every node keep it. Each entry has a version or only grows, so any two copies merge.
+`controller/core/membership/admin.py` sees to it that a later order has a higher version.
+"""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from msgspec import Struct, structs
+
+from lockstep.protocol.deletions import Deletions, Serial
+from lockstep.protocol.drains import Drains, Service
+
+K = TypeVar("K")
+V = TypeVar("V")
+
+SUBMITTED = 1
+"""The version of the resume that ends an upload. No order for its run is older."""
+
+
+def version(epoch: int, count: int) -> int:
+    """Of the leader's `count`th order in its epoch."""
+    return epoch << 32 | count
+
+
+class RunOrders(Struct, frozen=True, array_like=True, gc=False):
+    """The version of a run's latest order of each kind, or 0."""
+
+    resumed: int = 0
+    spec: int = 0  # The digest of the spec that it was resumed with.
+    paused: int = 0
+    cancelled: int = 0
+
+    @property
+    def latest(self) -> int:
+        return max(self.resumed, self.paused, self.cancelled)
+
+    def __or__(self, other: "RunOrders") -> "RunOrders":
+        return RunOrders(
+            *max((self.resumed, self.spec), (other.resumed, other.spec)),
+            max(self.paused, other.paused),
+            max(self.cancelled, other.cancelled),
+        )
+
+
+class Voters(Struct, frozen=True, array_like=True, order=True):
+    """The nodes that confirm orders, each on a machine of its own."""
+
+    version: int = 0
+    sets: tuple[tuple[str, ...], ...] = ()  # While they change, the old set and then the new.
+
+
+class OrderRegister(Struct, frozen=True):
+    runs: dict[Serial, RunOrders] = {}
+    drains: Drains = {}
+    revoked: frozenset[str] = frozenset()
+    voters: Voters = Voters()
+    # Nodes that were given up while no quorum could say which version is next, by name and a
+    # random id. Each only falls, and is `IN_SERVICE` once `drains` has taken it over.
+    provisional: dict[tuple[str, str], Service] = {}
+
+    def __or__(self, other: "OrderRegister") -> "OrderRegister":
+        return OrderRegister(
+            _merged(self.runs, other.runs, RunOrders.__or__),
+            _merged(self.drains, other.drains, max),
+            self.revoked | other.revoked,
+            max(self.voters, other.voters),
+            _merged(self.provisional, other.provisional, min),
+        )
+
+    def since(self, old: "OrderRegister") -> "OrderRegister":
+        """What a holder of `old` lacks, and the voters."""
+        return OrderRegister(
+            _changed(self.runs, old.runs),
+            _changed(self.drains, old.drains),
+            self.revoked - old.revoked,
+            self.voters,
+            _changed(self.provisional, old.provisional),
+        )
+
+    def without(self, deleted: Deletions) -> "OrderRegister":
+        runs = {serial: each for serial, each in self.runs.items() if serial not in deleted}
+        return self if len(runs) == len(self.runs) else structs.replace(self, runs=runs)
+
+    def out_of_service(self) -> dict[str, Service]:
+        services = {name: each.service for name, each in self.drains.items()}
+        for (name, _), service in self.provisional.items():
+            services[name] = max(service, services.get(name, service))
+        return {name: each for name, each in services.items() if each is not Service.IN_SERVICE}
+
+
+def _changed(new: dict[K, V], old: dict[K, V]) -> dict[K, V]:
+    return {} if new == old else {key: each for key, each in new.items() if old.get(key) != each}
+
+
+def _merged(ours: dict[K, V], theirs: dict[K, V], later: Callable[[V, V], V]) -> dict[K, V]:
+    news = {key: later(each, ours.get(key, each)) for key, each in _changed(theirs, ours).items()}
+    return ours | news if _changed(news, ours) else ours
