@@ -4,7 +4,15 @@ Its code and its heap lie at fixed addresses, so every pointer in a saved image 
 """
 
 from lockstep.apps.lammps.image.files import LAB, Piece, ascii_name, local_name, plain_name
-from lockstep.apps.lammps.image.instance import Image, Instance, fits, prepare, session
+from lockstep.apps.lammps.image.instance import (
+    Image,
+    Instance,
+    fits,
+    has_mpi,
+    join,
+    prepare,
+    session,
+)
 from lockstep.apps.lammps.image.running import Span
 
 __all__ = [
@@ -15,6 +23,8 @@ __all__ = [
     "Span",
     "ascii_name",
     "fits",
+    "has_mpi",
+    "join",
     "local_name",
     "plain_name",
     "prepare",

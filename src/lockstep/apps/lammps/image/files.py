@@ -11,6 +11,7 @@ from pathlib import Path, PurePath
 
 from msgspec import Struct
 
+from lockstep.apps.lammps.image import ranks
 from lockstep.apps.lammps.image.relocated import libc
 
 ReadLater = Callable[[list[str]], Collection[str]]
@@ -64,7 +65,11 @@ def ascii_name(name: str) -> str:
 
 
 class Files:
-    """Whatever path the script names, it writes within the working directory."""
+    """Whatever path the script names, it writes within the working directory.
+
+    Each rank has its own. LAMMPS has all ranks ask whether a file exists, and the one that wrote
+    it read it. So another rank's file opens, but reading it fails.
+    """
 
     def __init__(self, base: int, inputs: Mapping[str, Path], potentials: Path) -> None:
         self._base, self._inputs, self._potentials = base, inputs, potentials
@@ -74,6 +79,10 @@ class Files:
         self._streams: dict[int, Stream] = {}
         self._originals: dict[int, int] = {}
         self._taken: dict[str, int] = {}  # Of files that go on: the bytes that are in pieces.
+        self._told: list[str] = []  # The names that the other ranks know of.
+        self._elsewhere: set[str] = set()  # Those that they have told.
+        self._has_news = False
+        self.misread: str | None = None  # One of those that this rank has tried to read.
         self.on_binary: Callable[[bool], None] | None = None
         """Hears when LAMMPS opens a binary file to write it, and when it closes that."""
 
@@ -84,6 +93,7 @@ class Files:
             return 0
         name = _true_name(name)
         local = local_name(name)
+        self._has_news |= not mode.startswith("r")
         if local != name and not mode.startswith("r"):
             self._spellings[local] = name
         if mode.startswith("w"):
@@ -114,11 +124,13 @@ class Files:
         self._taken.pop(local, None)
         self._spellings.pop(local, None)
         Path(local).unlink(missing_ok=True)
+        self._has_news = True
         return 0
 
     def rename(self, old: str, new: str) -> int:
         old, new = (local_name(_true_name(name)) for name in (old, new))
         Path(old).rename(new)
+        self._has_news = True
         self._taken = {name: size for name, size in self._taken.items() if name not in (old, new)}
         return 0
 
@@ -138,7 +150,7 @@ class Files:
         return ctypes.addressof(self._entry)
 
     def names_in(self, folder: str) -> list[str]:
-        paths = map(PurePath, [*map(local_name, self._inputs), *self.names()])
+        paths = map(PurePath, [*map(local_name, self._inputs), *self.names(), *self._elsewhere])
         local = PurePath(local_name(_true_name(folder)))
         return sorted({path.name for path in paths if path.parent == local})
 
@@ -152,6 +164,7 @@ class Files:
             return -1 if is_ours else int(libc.fclose(handle))
         if self.on_binary and stream.mode == "wb":
             self.on_binary(False)
+        self._note_misreading(address, stream)
         failed = libc.fflush(handle) if stream.writes else 0
         libc.setvbuf(handle, None, _UNBUFFERED, 0)  # Frees its buffer.
         close = libc.pclose if stream.program else libc.fclose
@@ -169,7 +182,20 @@ class Files:
             return Path(name)
         if name in _DEVICES or os.path.lexists(local_name(name)):
             return Path(name if name in _DEVICES else local_name(name))
+        if local_name(name) in self._elsewhere:
+            return Path(os.devnull)
         return self._inputs.get(plain_name(name))
+
+    def share_names(self) -> None:
+        """All ranks call it together, and learn which files the others have."""
+        names = self.names() if self._has_news and ranks.count() > 1 else self._told
+        if ranks.anywhere(names != self._told):
+            self._elsewhere = ranks.broadcast(set[str]().union(*ranks.gather(names))) - {*names}
+        self._told, self._has_news = names, False
+
+    def note_misreadings(self) -> None:
+        for address, stream in self._streams.items():
+            self._note_misreading(address, stream)
 
     def names(self) -> list[str]:
         return sorted(str(path) for path in Path().rglob("*") if path.is_file())
@@ -221,6 +247,8 @@ class Files:
             os.truncate(name, length)
         for address, stream in saved.streams.items():
             self._reopen(address, stream)
+        self._has_news = True
+        self.share_names()
 
     @contextlib.contextmanager
     def unwritten(self) -> Iterator[None]:
@@ -238,6 +266,10 @@ class Files:
     def close_all(self) -> None:
         for address in list(self._streams):
             self.close(address)
+
+    def _note_misreading(self, address: int, stream: Stream) -> None:
+        if local_name(stream.name) in self._elsewhere and libc.ferror(ctypes.c_void_p(address)):
+            self.misread = stream.name
 
     def _flush(self) -> None:
         for address, stream in list(self._streams.items()):
@@ -263,6 +295,8 @@ class Files:
         elif stream.name not in _DEVICES:
             path = Path(local_name(stream.name))
             path.parent.mkdir(parents=True, exist_ok=True)
+        if path == Path(os.devnull) and local_name(stream.name) in self._elsewhere:
+            mode = "w"
         if stream.program and path:
             arrow = {"r": "<", "w": ">", "a": ">>"}[mode[0]]
             command = f"{stream.program} {arrow} {shlex.quote(str(path))}"

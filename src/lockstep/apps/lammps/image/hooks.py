@@ -11,8 +11,10 @@ from typing import Any
 
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.image import outside, relocated
+from lockstep.apps.lammps.image import outside, ranks, relocated
 from lockstep.apps.lammps.image.files import STREAM_BYTES, STREAMS_MAX, Files
+from lockstep.apps.lammps.image.handles import Handles
+from lockstep.apps.lammps.image.mpi import Mpi
 from lockstep.apps.lammps.image.relocated import Relocated, address_of
 
 # A stored format. Linux puts nothing at 2 TiB, whatever the stack limit and the randomisation.
@@ -70,6 +72,12 @@ _METHODS = {
         for method, name in (("5setupEi", "setup"), ("3runEi", "run"), ("7cleanupEv", "cleanup"))
     },
 }
+_ORDERED = {
+    "MPI_Waitany": "wait_any",
+    "_ZN9LAMMPS_NS9Irregular11create_atomEiPiS1_i": "plan_atoms",
+    "_ZN9LAMMPS_NS9Irregular11create_dataEiPii": "plan_data",
+    "_ZN9LAMMPS_NS9Irregular19create_data_groupedEiPii": "plan_groups",
+}
 _CALLED = {
     "_ZN9LAMMPS_NS6Thermo7computeEi": "thermo_compute",
     "_ZN9LAMMPS_NS6FinishC1EPNS_6LAMMPSE": "construct_finish",
@@ -96,6 +104,7 @@ class Hooked:
 
     files: Files  # Of the living instance.
     refusal: str | None = None  # A function that it has called, and that an image cannot carry.
+    handles: Handles | None = None  # Once this process is a rank of a gang.
 
     def __init__(self) -> None:
         beside = Path(library.load().__file__).with_name("liblammps.so")  # As its module looks.
@@ -140,6 +149,42 @@ class Hooked:
         setattr(self, name, function)
         return function
 
+    @property
+    def has_mpi(self) -> bool:
+        """A serial build has stubs in its place, which are in the image."""
+        return "MPI_Op_create" in self._lammps.imports()
+
+    def join(self, members: range) -> None:
+        """From now on, this process computes one LAMMPS with those ranks of its gang."""
+        if not self.has_mpi:
+            return
+        self.lammps_mpi_init()
+        mpi = Mpi(self._original)
+        world = mpi.communicator_of(members)
+        ranks.join(mpi, world)
+        none = self._stand_ins.get("ompi_mpi_comm_null", mpi.no_communicator)
+        self.handles = Handles(mpi, self.native, world, none)
+        for name in self._lammps.imports():
+            if name.startswith("MPI_") and hasattr(self.native, f"hook_{name}"):
+                self._lammps.redirect(name, address_of(self._original[name]))
+                self._wrap(self._lammps, name, name)
+        self._rank_callbacks = self.handles.callbacks() | {
+            name: self._refusing(name, 1) for name in outside.OF_MPI
+        }
+        for name, callback in self._rank_callbacks.items():
+            self._lammps.redirect(name, address_of(callback))
+        c_void_p.in_dll(self.native, "no_request").value = mpi.no_request
+        c_void_p.in_dll(self.native, "real_MPI_Wait").value = address_of(self._original.MPI_Wait)
+        for name, hook in _ORDERED.items():
+            self._wrap(self._lammps, name, hook)
+
+    def _refusing(self, name: str, failure: int) -> Any:
+        def refuse() -> int:
+            self.refusal = self.refusal or name
+            return failure
+
+        return CFUNCTYPE(c_int64)(refuse)
+
     def _redirect(self, copy: Relocated) -> None:
         for name, hook in _REPLACED.items():
             copy.redirect(name, address_of(self.native[f"hook_{hook}"]))
@@ -165,14 +210,15 @@ class Hooked:
         handles = sorted(name for name in imports if name.startswith("ompi_mpi_"))
         c_void_p.in_dll(self.native, "first_stand_in").value = _STAND_INS_AT
         real = (c_void_p * 256).in_dll(self.native, "real_handles")
+        self._stand_ins = {name: _STAND_INS_AT + number for number, name in enumerate(handles)}
         for number, name in enumerate(handles):
-            real[number] = self._lammps.redirect(name, _STAND_INS_AT + number)
+            real[number] = self._lammps.redirect(name, self._stand_ins[name])
         for name in imports if handles else ():
             if name.startswith("MPI_") and hasattr(self.native, f"real_{name}"):
                 self._wrap(self._lammps, name, name)
 
     def _fix_made_handles(self) -> None:
-        if "MPI_Op_create" not in self._lammps.imports():  # LAMMPS's own stubs are in the image.
+        if not self.has_mpi:
             return
         size = self._original.lammps_config_has_mpi_support()
         ctypes.c_size_t.in_dll(self.native, "handle_bytes").value = size
@@ -203,10 +249,6 @@ class Hooked:
     def _make_outer_callbacks(self) -> dict[str, Any]:
         """For LAMMPS alone: the C++ library and FFTW call some of these for their own ends."""
 
-        def refuse(name: str, failure: int) -> int:
-            self.refusal = self.refusal or name
-            return failure
-
         def draw() -> int:
             """Any number will do, but a step that runs again must get the same."""
             return zlib.crc32(
@@ -215,7 +257,7 @@ class Hooked:
 
         return {
             **{
-                name: CFUNCTYPE(c_int64)(functools.partial(refuse, name, failure))
+                name: self._refusing(name, failure)
                 for name, failure in outside.refused(self._lammps.imports()).items()
             },
             **dict.fromkeys(("remove", "unlink"), self._on_files(Files.remove, 1, c_int)),

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.image import hooks, running
+from lockstep.apps.lammps.image import handles, hooks, ranks, running
 from lockstep.apps.lammps.image.files import LAB, Files, ReadLater, SavedFiles
 from lockstep.apps.lammps.image.relocated import words_at
 
@@ -43,6 +43,7 @@ class _Contents(_Build):
     numbers: bytes  # Of the pages.
     variables: list[tuple[bytes, bytes]]  # For each library: which words changed, and to what.
     files: SavedFiles
+    recipes: dict[int, handles.Recipe] = {}
 
 
 def prepare() -> None:
@@ -57,6 +58,15 @@ def build_id() -> str:
     for each in hooks.hooked().saved:
         digest.update(each.build_id())
     return digest.hexdigest()[:16]
+
+
+def has_mpi() -> bool:
+    return hooks.hooked().has_mpi
+
+
+def join(members: range) -> None:
+    """Starts MPI. From now on, this process computes one LAMMPS with those ranks of its gang."""
+    hooks.hooked().join(members)
 
 
 def fits(contents: bytes) -> bool:
@@ -125,9 +135,10 @@ class Instance:
         for each in reversed(self._hooked.saved):
             each.construct()
         words = [word.encode() for word in ("lammps", *arguments)]
-        open_ = self._hooked.lammps_open_no_mpi
+        world = [ctypes.c_size_t(handles.WORLD)] if self._hooked.handles else []
+        open_ = self._hooked.lammps_open if world else self._hooked.lammps_open_no_mpi
         open_.restype = ctypes.c_void_p
-        handle = open_(len(words), (ctypes.c_char_p * (len(words) + 1))(*words), None)
+        handle = open_(len(words), (ctypes.c_char_p * (len(words) + 1))(*words), *world, None)
         if not handle:
             raise ProgramError(f"LAMMPS did not start with {' '.join(arguments)}")
         self._attach(handle)
@@ -148,6 +159,8 @@ class Instance:
         contents = _Contents(
             build_id(), handle, self._threads_max, len(heap), numbers.tobytes(), variables, files
         )
+        if self._hooked.handles:
+            contents.recipes = self._hooked.handles.save()
         return Image(pages, msgspec.msgpack.encode(contents))
 
     def load(self, image: Image) -> None:
@@ -162,6 +175,8 @@ class Instance:
         for each, (changed, values) in zip(self._hooked.saved, contents.variables, strict=True):
             each.variables()[np.frombuffer(changed, np.int64)] = np.frombuffer(values, np.int64)
         self.files.load(contents.files)
+        if self._hooked.handles:
+            self._hooked.handles.load(contents.recipes)
         self._attach(contents.handle)
 
     def undoer(self) -> Callable[[], None]:
@@ -169,8 +184,11 @@ class Instance:
         heap = self._heap()
         count, numbers = len(heap), _pages_in_use(heap)
         pages, variables = heap[numbers], [each.variables().copy() for each in self._hooked.saved]
+        recipes = made.save() if (made := self._hooked.handles) else {}
 
         def undo() -> None:
+            if made:
+                made.load(recipes)
             self._reset(self._threads_max, count)
             self._heap(count)[numbers] = pages
             for each, values in zip(self._hooked.saved, variables, strict=True):
@@ -201,10 +219,14 @@ class Instance:
         finally:
             is_running.value = None
             if function := self._hooked.refusal:
-                raise ProgramError(
+                raise ranks.own_error(
                     f"LAMMPS calls `{function}` here, and a snapshot cannot carry what that does. "
                     "Run it in plain LAMMPS"
                 )
+            self.files.note_misreadings()
+            if name := self.files.misread:
+                raise ranks.own_error(f"one rank reads {name}, which another wrote: set ranks = 1")
+        self.files.share_names()
 
     def run_part(
         self,
@@ -285,5 +307,10 @@ def _pages_in_use(heap: NDArray[np.int64]) -> NDArray[np.int64]:
 @functools.cache
 def _interface() -> Any:
     """LAMMPS's Python class, on the relocated library in place of the one that it loads."""
-    lib = property(lambda _: hooks.hooked(), lambda *_: None)
-    return type("lammps", (library.load().lammps,), {"lib": lib})
+    module, lib = library.load(), property(lambda _: hooks.hooked(), lambda *_: None)
+
+    def last_error(lammps: Any) -> BaseException:
+        error = module.lammps._lammps_exception.fget(lammps)
+        return ranks.Aborted(error.message) if type(error) is module.MPIAbortException else error
+
+    return type("lammps", (module.lammps,), {"lib": lib, "_lammps_exception": property(last_error)})

@@ -200,54 +200,6 @@ void hook_parallel(void (*body)(void *), void *data, unsigned count, unsigned fl
 void hook_barrier(void) { end_turn(), real_barrier(), begin_turn(); }
 void hook_loop_end(void) { end_turn(), real_loop_end(), begin_turn(); }
 
-// Open MPI's handles, such as MPI_SUM, are addresses in its library. LAMMPS gets fixed stand-ins.
-// All arguments of these functions are integers or pointers, and there are at most twelve.
-
-uintptr_t first_stand_in, real_handles[256];
-#define REAL(x) (x - first_stand_in < 256 ? real_handles[x - first_stand_in] : x)
-#define TWELVE(F) F(a), F(b), F(c), F(d), F(e), F(f), F(g), F(h), F(i), F(j), F(k), F(l)
-#define WORD(x) uintptr_t x
-#define MPI(name)                         \
-    int (*real_MPI_##name)(TWELVE(WORD)); \
-    int hook_MPI_##name(TWELVE(WORD)) { return real_MPI_##name(TWELVE(REAL)); }
-
-MPI(Abort) MPI(Allgather) MPI(Allgatherv) MPI(Allreduce) MPI(Alltoall) MPI(Alltoallv) MPI(Barrier)
-MPI(Bcast) MPI(Cart_create) MPI(Comm_c2f) MPI(Comm_group) MPI(Comm_rank) MPI(Comm_size) MPI(Gather)
-MPI(Gatherv) MPI(Iprobe) MPI(Irecv) MPI(Isend) MPI(Recv) MPI(Reduce) MPI(Reduce_scatter) MPI(Rsend)
-MPI(Scan) MPI(Scatter) MPI(Scatterv) MPI(Send) MPI(Sendrecv) MPI(Get_count) MPI(Type_size)
-MPI(Type_contiguous) MPI(Type_create_resized) MPI(Type_create_subarray)
-
-// The operations and types that LAMMPS makes would exist in one process only. With one rank, a
-// reduction is a copy: an operation needs no state, and a type's handle can be its size.
-
-#define MADE ((uintptr_t)0x7FED0000)
-size_t handle_bytes;
-int (*real_allreduce)(void *, void *, int, uintptr_t, uintptr_t, uintptr_t);
-int (*real_commit)(void *), (*real_free_type)(void *);
-
-static uintptr_t read_handle(void *at) {
-    return handle_bytes == sizeof(int) ? *(uint32_t *)at : *(uintptr_t *)at;
-}
-
-static int is_made(uintptr_t handle) { return read_handle(&handle) >> 16 == MADE >> 16; }
-static int make(void *at, uintptr_t handle) { return memcpy(at, &handle, handle_bytes), 0; }
-
-static int size_of(uintptr_t type) {
-    int size = type & 0xFFFF;
-    if (!is_made(type)) hook_MPI_Type_size(type, (uintptr_t)&size, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
-    return size;
-}
-
-int hook_make_operation(void *function, int commutes, void *made) { return make(made, MADE); }
-int hook_make_type(int n, uintptr_t of, void *made) { return make(made, MADE + n * size_of(of)); }
-int hook_commit(void *type) { return is_made(read_handle(type)) ? 0 : real_commit(type); }
-int hook_free_type(void *type) { return is_made(read_handle(type)) ? 0 : real_free_type(type); }
-
-int hook_allreduce(void *from, void *to, int n, uintptr_t type, uintptr_t op, uintptr_t ranks) {
-    if (!is_made(op)) return real_allreduce(from, to, n, type, op, ranks);
-    return memcpy(to, from, (size_t)n * size_of(type)), 0;
-}
-
 // A `run` in parts. Each part issues the same command from the run's first timestep, so that
 // LAMMPS sees one run. Only the first part sets up, and only the last one cleans up.
 

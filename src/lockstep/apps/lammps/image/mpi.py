@@ -1,0 +1,69 @@
+"""Calls the MPI library that LAMMPS was built with: one with MPICH's interface, or Open MPI."""
+
+import ctypes
+from collections.abc import Sequence
+from ctypes import c_size_t
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lockstep import ProgramError
+from lockstep.apps.lammps.image.relocated import address_of
+
+_CONSTANTS = {  # Open MPI's symbol for each, and MPICH's number.
+    "ompi_mpi_comm_world": 0x44000000,
+    "ompi_mpi_comm_null": 0x04000000,
+    "ompi_request_null": 0x2C000000,
+    "ompi_mpi_byte": 0x4C00010D,
+    "ompi_mpi_op_bor": 0x58000008,
+}
+
+
+class Mpi:
+    """Handles are plain numbers here, whether the library takes them as `int` or as pointers."""
+
+    def __init__(self, lammps: ctypes.CDLL) -> None:
+        self._library = lammps
+        self.handle: Any = c_size_t
+        if hasattr(lammps, "ompi_mpi_comm_world"):
+            values = [address_of(lammps[name]) for name in _CONSTANTS]
+        elif lammps.lammps_config_has_mpi_support() == ctypes.sizeof(ctypes.c_uint):
+            self.handle, values = ctypes.c_uint, [*_CONSTANTS.values()]
+        else:
+            raise ProgramError("this LAMMPS has neither Open MPI nor an MPI that is like MPICH")
+        self.world, self.no_communicator, self.no_request, self.byte, self.bitwise_or = values
+
+    def call(self, name: str, *arguments: Any) -> None:
+        """Takes numbers, arrays and ctypes's pointers. MPI ends the process at an error."""
+        plain = (each.ctypes.data if isinstance(each, np.ndarray) else each for each in arguments)
+        function = getattr(self._library, f"MPI_{name}")
+        function(*(c_size_t(each) if isinstance(each, int) else each for each in plain))
+
+    def get(self, name: str, *arguments: Any, kind: Any = None) -> int:
+        """The handle, or the value of another `kind`, that the last argument receives."""
+        result = (kind or self.handle)()
+        self.call(name, *arguments, ctypes.byref(result))
+        return int(result.value)
+
+    def free(self, kind: str, handle: int) -> int:
+        """Returns the null handle of that kind."""
+        self.call(f"{kind}_free", ctypes.byref(place := self.handle(handle)))
+        return int(place.value)
+
+    def communicator_of(self, members: Sequence[int] | NDArray[Any]) -> int:
+        """Only they take part in making it."""
+        everyone = self.get("Comm_group", self.world)
+        group = self.get("Group_incl", everyone, len(members), np.array(members, np.intc))
+        made = self.get("Comm_create_group", self.world, group, 0)
+        for each in (group, everyone):
+            self.free("Group", each)
+        return made
+
+    def members_of(self, communicator: int) -> NDArray[np.intc]:
+        group, everyone = (self.get("Comm_group", each) for each in (communicator, self.world))
+        own = np.arange(self.get("Group_size", group, kind=ctypes.c_int), dtype=np.intc)
+        self.call("Group_translate_ranks", group, len(own), own, everyone, members := own.copy())
+        for each in (group, everyone):
+            self.free("Group", each)
+        return members

@@ -1,0 +1,96 @@
+"""The ranks that compute one LAMMPS together. Outside a gang, this process is the only one.
+
+Every rank makes the same calls of this module in the same order.
+"""
+
+import ctypes
+import pickle
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+
+from lockstep import ProgramError
+from lockstep.apps.lammps.image.mpi import Mpi
+
+Value = TypeVar("Value")
+_MESSAGE_BYTES = 1 << 30  # MPI counts in `int`.
+
+
+class Aborted(BaseException):
+    """An error of this rank alone. The others wait in MPI, so nothing may catch it and go on."""
+
+
+class _Joined(NamedTuple):
+    mpi: Mpi
+    world: int
+    number: int
+    size: int
+
+
+_joined: _Joined | None = None
+
+
+def join(mpi: Mpi, world: int) -> None:
+    global _joined
+    number, size = (mpi.get(name, world, kind=ctypes.c_int) for name in ("Comm_rank", "Comm_size"))
+    _joined = _Joined(mpi, mpi.get("Comm_dup", world), number, size) if size > 1 else None
+
+
+def number() -> int:
+    return _joined.number if _joined else 0
+
+
+def count() -> int:
+    return _joined.size if _joined else 1
+
+
+def own_error(message: str) -> BaseException:
+    """For what other ranks may not have met."""
+    return Aborted(message) if _joined else ProgramError(message)
+
+
+def anywhere(is_so: bool) -> bool:
+    if not _joined:
+        return is_so
+    mpi, flags = _joined.mpi, np.array([is_so, False])
+    mpi.call("Allreduce", flags, flags[1:], 1, mpi.byte, mpi.bitwise_or, _joined.world)
+    return bool(flags[1])
+
+
+def broadcast(value: Value) -> Value:
+    """That of rank 0."""
+    if not _joined:
+        return value
+    if _joined.number:
+        value = _receive("Bcast", 0)
+    else:
+        _send(value, "Bcast", 0)
+    return value
+
+
+def gather(value: Value) -> list[Value]:
+    """Rank 0 gets every rank's, and the others get none."""
+    if number():
+        _send(value, "Send", 0, 0)
+        return []
+    status = np.zeros(8, np.int64)
+    return [value, *(_receive("Recv", rank, 0, after=(status,)) for rank in range(1, count()))]
+
+
+def _send(value: Any, name: str, *to: int) -> None:
+    data = np.frombuffer(pickle.dumps(value, pickle.HIGHEST_PROTOCOL), np.uint8)
+    for each in (np.array([len(data)]), data):
+        _move(each, name, to)
+
+
+def _receive(name: str, *source: int, after: tuple[Any, ...] = ()) -> Any:
+    _move(size := np.array([0]), name, source, after)
+    _move(data := np.empty(size[0], np.uint8), name, source, after)
+    return pickle.loads(data.data)
+
+
+def _move(array: Any, name: str, peer: tuple[int, ...], after: tuple[Any, ...] = ()) -> None:
+    assert _joined is not None
+    for start in range(0, array.nbytes, _MESSAGE_BYTES):
+        part = array.view(np.uint8)[start : start + _MESSAGE_BYTES]
+        _joined.mpi.call(name, part, len(part), _joined.mpi.byte, *peer, _joined.world, *after)
