@@ -110,7 +110,7 @@ def test_an_empty_member_waits_for_a_majority_that_remembers(etcd):
 @pytest.mark.parametrize("disk", ["empty", "damaged", "of another etcd"])
 def test_two_members_serve_without_the_third_whatever_their_disks(etcd, disk):
     async def scenario(ledger):
-        await statuses(ledger)  # Each member has then applied the write.
+        before = await statuses(ledger)  # Each member has then applied the write.
         etcd.stop(0, 2)
         if disk == "empty":
             shutil.rmtree(etcd.data(2))
@@ -123,7 +123,8 @@ def test_two_members_serve_without_the_third_whatever_their_disks(etcd, disk):
         etcd.start(2)
         assert await patiently(ledger.swap, {}, {"after": b"1"})
         etcd.start(0)
-        assert len({each["header"]["cluster_id"] for each in await statuses(ledger)}) == 1
+        [cluster] = {each["header"]["cluster_id"] for each in await statuses(ledger)}
+        assert cluster != before[0]["header"]["cluster_id"]  # So it hears no former member.
         assert await patiently(ledger.read, "") == {"kept": b"1", "after": b"1"}
         etcd.stop(1)  # The one that kept the data is not needed any more.
         assert await patiently(ledger.read, "") == {"kept": b"1", "after": b"1"}
@@ -260,3 +261,30 @@ def test_members_start_again_on_other_addresses(etcd, moved):
             return len(listed["members"]), await patiently(ledger.read, "")
 
     assert asyncio.run(main()) == (3, {"kept": b"1"} if len(moved) == 1 else {})
+
+
+def test_a_member_has_no_vote_until_it_has_caught_up(etcd):
+    held, gate = etcd.folder / "held-etcd", etcd.folder / "gate"
+    held.write_text(
+        f'#!/bin/sh\n[ "$1" = --version ] || until [ -e {gate} ]; do sleep 0.1; done\n'
+        f'exec {etcd.program} "$@"\n'
+    )
+    held.chmod(0o755)
+
+    async def scenario(ledger):
+        async def newcomers():
+            listed = await patiently(ledger.gateway.call, "cluster/member/list", {}, True)
+            return [each for each in listed["members"] if each["ID"] not in before]
+
+        before = await identities(ledger)
+        etcd.stop(2)
+        etcd.program = held
+        etcd.start(2)
+        while not (added := await newcomers()):
+            await asyncio.sleep(0.05)
+        assert [each.get("isLearner") for each in added] == [True]
+        gate.touch()
+        await statuses(ledger)
+        assert [each.get("isLearner") for each in await newcomers()] == [None]
+
+    using(etcd, scenario)

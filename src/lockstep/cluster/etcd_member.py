@@ -5,7 +5,7 @@ is a week-old copy. So before etcd starts:
 
 | The other members        | This disk | This member                                          |
 |--------------------------|-----------|------------------------------------------------------|
-| serve                    | any       | is removed and added again, and copies their state   |
+| serve                    | any       | joins anew as a learner, and votes once it caught up |
 | do not serve             | has data  | starts with it: this is how a whole cluster restarts |
 | make an empty majority   | is empty  | founds a new etcd with them, under a new token       |
 | otherwise                | is empty  | waits                                                |
@@ -16,7 +16,7 @@ the nodes.
 Disks of different ages can leave one member unable to follow, so such a member starts again.
 Two members that hear each other must come to serve. So a disk also counts as empty if etcd fails
 on it. And a member that has long been the only one of its etcd gives way to a newer etcd, or else
-makes a new one of its data with an empty member. That is as safe as a ledger from a backup.
+copies its keys into a new one with an empty member. That is as safe as a ledger from a backup.
 Each member has three ports in a row: etcd's for clients, etcd's for peers, and this module's.
 """
 
@@ -31,6 +31,7 @@ import signal
 import socket
 import time
 from asyncio.subprocess import Process
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import msgspec
@@ -38,6 +39,7 @@ import msgspec
 from lockstep.cluster.etcd_program import Version, checked_version
 from lockstep.durable import write_private
 from lockstep.errors import LockstepError
+from lockstep.ledger.etcd import EtcdLedger
 from lockstep.ledger.gateway import Gateway
 from lockstep.ledger.interface import Unavailable
 from lockstep.linux import die_with_parent
@@ -105,8 +107,7 @@ class EtcdMember:
         context = self._credential.server_context()
         await asyncio.start_server(self._tell, self._bind, port, ssl=context)
         try:
-            state = await self._settle()
-            await self._run(state)
+            await self._run(await self._settle())
         finally:
             await self._gateway.close()
             await self._own.close()
@@ -120,8 +121,8 @@ class EtcdMember:
         same = set(before).intersection(self._urls)
         return own != self._urls[self._number] or len(same) <= max(len(before), len(self._urls)) / 2
 
-    async def _settle(self) -> str:
-        """Waits until etcd may start, and returns its `--initial-cluster-state`."""
+    async def _settle(self) -> Process:
+        """Starts etcd once this member may vote."""
         patient_until = time.monotonic() + _ELECTION_S
         while True:
             others = await self._hear()
@@ -129,21 +130,20 @@ class EtcdMember:
                 for number, other in others.items():
                     if self._standing.life in other.invited and not other.has_kept:
                         self._begin_empty(other.token)
-                        return "new"
+                        return await self._start(self._flags("new"))
                     if self._standing.life in other.invited and other.sound:
                         self._begin_empty(other.token)
                         self._initial = {self._number, number}
-                        return "existing"
+                        return await self._start(self._flags("existing"))
             if token := await self._served_token(others):
                 try:
-                    await self._replace_self(token)
-                    return "existing"
+                    return await self._catch_up(await self._replace_self(), token)
                 except Unavailable as error:
                     log.warning("cannot rejoin yet: %s", error)
             elif self._standing.token:
                 running = sum(other.running for other in others.values())
                 if running <= len(self._members) // 2 or time.monotonic() > patient_until:
-                    return "existing"
+                    return await self._start(self._flags("existing"))
             else:
                 empty = {number: other.life for number, other in others.items() if not other.token}
                 is_first = all(self._number < number for number in empty)
@@ -151,7 +151,7 @@ class EtcdMember:
                     self._begin_empty(_new_token())
                     self._standing.invited = list(empty.values())
                     log.info("founding a new etcd")
-                    return "new"
+                    return await self._start(self._flags("new"))
             await asyncio.sleep(_RETRY_S)
 
     async def _served_token(self, others: dict[int, Standing]) -> str:
@@ -161,27 +161,53 @@ class EtcdMember:
             return ""
         return tokens.pop() if len(await self._gateway.serving(_ASK_S)) == len(others) else ""
 
-    async def _replace_self(self, token: str) -> None:
+    async def _replace_self(self) -> str:
+        """Returns the id of the learner that takes its place."""
         url = self._peer_url(self._number)
         listed = await self._gateway.call("cluster/member/list", {}, repeatable=True)
         for member in listed["members"]:
             if member["peerURLs"][0] not in map(self._peer_url, self._others):  # Also a former one.
                 await self._gateway.call("cluster/member/remove", {"ID": member["ID"]}, False)
         self._begin_empty("")
-        await self._gateway.call("cluster/member/add", {"peerURLs": [url]}, False)
+        learner = {"peerURLs": [url], "isLearner": True}
+        added = await self._gateway.call("cluster/member/add", learner, False)
         await self._gateway.serving(_ASK_S)  # Both have then applied the change.
-        self._begin_empty(token)
         log.info("rejoining etcd as a new member")
+        return str(added["member"]["ID"])
+
+    async def _catch_up(self, learner: str, token: str) -> Process:
+        """Makes a learner a voter, which etcd refuses while it lags. Till then, it has no token."""
+        process = await self._start(self._flags("existing"))
+        written, patient_until = 0, time.monotonic() + _ELECTION_S
+        while process.returncode is None and time.monotonic() < patient_until:
+            await asyncio.sleep(_RETRY_S)
+            try:
+                await self._gateway.call("cluster/member/promote", {"ID": learner}, False)
+            except Unavailable:
+                if written != (written := _last_write_ns(self._data / "raft")):
+                    patient_until = time.monotonic() + _ELECTION_S
+                if not await self._own.serving(_ASK_S):  # If it does, only the answer was lost.
+                    continue
+            self._belong_to(token)
+            return process
+        await _stop(process)
+        self._standing.running = False
+        raise Unavailable("this member has stopped catching up")
 
     def _begin_empty(self, token: str) -> None:
+        self._set_aside()
+        self._belong_to(token)
+
+    def _set_aside(self) -> None:
         if (self._data / "raft").exists():
             shutil.rmtree(self._data / "raft.before", ignore_errors=True)
             (self._data / "raft").rename(self._data / "raft.before")
+
+    def _belong_to(self, token: str) -> None:
         write_private(self._data / "token", token.encode())
         self._standing.token = token
 
-    async def _run(self, state: str) -> None:
-        process = await self._start(self._flags(state))
+    async def _run(self, process: Process) -> None:
         while others := await self._watch(process):
             await _stop(process)  # Only with this member could its etcd serve beside another.
             if any(other.token > self._standing.token for other in others.values()):
@@ -194,7 +220,6 @@ class EtcdMember:
         self._standing.sound = False
         if process.returncode in (None, -signal.SIGKILL, -signal.SIGTERM):
             return
-        # A newer etcd that was made of the same data tells this member that it has been removed.
         heard = (await self._hear()).values()
         if any(other.sound and other.token >= self._standing.token for other in heard):
             log.warning("etcd cannot go on with this member's data, which is set aside")
@@ -240,26 +265,42 @@ class EtcdMember:
                 return others
 
     async def _keep_with(self, number: int, life: str) -> None:
-        """Makes this member's data an etcd of two. Nobody may use it while it is an etcd of one."""
+        """Copies this member's keys into a new etcd of two.
+
+        `--force-new-cluster` serves only to read them. It keeps the etcd's id, so a former member
+        that is still alive could win its vote and overwrite its log.
+        """
         log.warning("no other member has this etcd's data, so it goes on with member %d", number)
         write_private(self._data / "token", b"")
-        with socket.create_server((_LOOPBACK, 0)) as probe:
-            port = probe.getsockname()[1]
-        apart = {"force-new-cluster": "true", "listen-client-urls": _url(_LOOPBACK, port)}
-        process = await self._start(self._flags("existing") | apart)
-        lone = Gateway([format_address(_LOOPBACK, port)], self._credential.ledger_context(), b"/")
-        try:
-            while process.returncode is None and not await lone.serving(_ASK_S):
-                await asyncio.sleep(_RETRY_S)
+        async with self._alone({"force-new-cluster": "true"}) as old:
+            keys = await old.read("")
+        self._set_aside()
+        self._initial = {self._number}
+        async with self._alone({"initial-cluster-token": (token := _new_token())}) as new:
+            for key, value in keys.items():
+                await new.swap({}, {key: value})
             added = {"peerURLs": [self._peer_url(number)]}
-            await lone.post(lone.endpoint, "cluster/member/add", added, _STRANDED_S)
+            await new.gateway.post(new.gateway.endpoint, "cluster/member/add", added, _STRANDED_S)
+        self._belong_to(token)
+        self._standing = Standing(self._standing.life, token, [life], has_kept=True)
+
+    @contextlib.asynccontextmanager
+    async def _alone(self, flags: dict[str, object]) -> AsyncIterator[EtcdLedger]:
+        """An etcd of one, on ports that no controller and no other member knows."""
+        with socket.create_server((_LOOPBACK, 0)) as a, socket.create_server((_LOOPBACK, 0)) as b:
+            client, peer = a.getsockname(), b.getsockname()
+        apart = {"listen-client-urls": _url(*client), "listen-peer-urls": _url(*peer)}
+        process = await self._start(self._flags("new") | apart | flags)
+        ledger = EtcdLedger([format_address(*client)], self._credential.ledger_context(), "")
+        try:
+            while process.returncode is None and not await ledger.gateway.serving(_ASK_S):
+                await asyncio.sleep(_RETRY_S)
+            yield ledger
         except Unavailable as error:
             raise LockstepError(f"etcd cannot go on with this member's data: {error}") from None
         finally:
-            await lone.close()
-        await _stop(process)
-        write_private(self._data / "token", (token := _new_token()).encode())
-        self._standing = Standing(self._standing.life, token, [life], has_kept=True)
+            await ledger.close()
+            await _stop(process)
 
     def _fellows(self, others: dict[int, Standing]) -> list[Standing]:
         return [other for other in others.values() if other.token == self._standing.token]

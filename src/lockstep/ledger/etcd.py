@@ -31,7 +31,7 @@ class EtcdLedger:
         namespace: str = "lockstep",
         upkeep: bool = True,
     ) -> None:
-        self._root = f"/{namespace}/".encode()
+        self._root = f"/{namespace}/".encode() if namespace else b"/"
         self.gateway = Gateway(endpoints, context, self._root)
         self._does_upkeep = upkeep
         self._upkeep: asyncio.Task[None] | None = None
