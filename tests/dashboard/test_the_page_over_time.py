@@ -66,6 +66,8 @@ def test_a_last_verdict_is_not_given_for_the_whole_run(opened, source):
 
 def test_the_nodes_trouble_goes_with_the_nodes(opened, source):
     expect(opened.locator("#unwell")).to_contain_text("is slow")
+    source.nodes = [structs.replace(source.nodes[5], speed=0.25, runs=[])]
+    expect(opened.locator("#unwell")).to_have_text("node-005 is slow")
     source.nodes = []
     expect(opened.locator("#unwell")).to_be_hidden()
 

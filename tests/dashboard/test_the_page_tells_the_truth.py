@@ -82,6 +82,11 @@ def test_a_long_run_that_fails_stays_and_no_other_stands_in(page):
         expect(page.locator("#older")).to_have_text("50 older runs")
         expect(page.locator("#queue tr.chosen")).to_contain_text("failed")
 
+        page.locator("#queue tr", has_text="bob").first.click()
+        expect(page.locator("#phase")).to_have_text("finished")
+        page.go_back()
+        expect(page.locator("#phase")).to_have_text("failed")
+
         page.goto(f"{url}/#pass={own_pass}&run=short-1")
         expect(page.locator("#about")).to_contain_text("short-1 ")
         page.goto(f"{url}/#run=mis/typed")
@@ -118,7 +123,9 @@ def test_the_folder_of_a_submitted_run_and_a_dead_node(page, start_dashboard, tm
             status = eventually(lab.admin.status, holds=lambda now: now.leader != before.leader)
             expect(page.locator("#cluster")).to_contain_text(f"{status.leader} leads")
             expect(page.locator("#cluster")).to_contain_text("2 of 3 nodes up")
-            expect(page.locator("#unwell")).to_have_text("node-002 is silent")
+            expect(page.locator("#unwell")).to_have_text(
+                re.compile("^node-002 is silent(; [^;]* slow)?$")
+            )
             url, _, own_pass = link.partition("/#pass=")
             line = 'lockstep_node_up{machine="stand-in-002",node="node-002"} 0.0'
             assert line in get(f"{url}/metrics", own_pass)[1]

@@ -64,6 +64,7 @@ def run_view(
         "first": status.record.first_result,
         "error": status.record.error,
         "diagnosis": _diagnosis(status),
+        "efficiency": _efficiency(status),
         "totals": status.record.totals,
         "uses": [
             {"label": group.label, "colour": group.colour, "share": round(share, 4)}
@@ -80,6 +81,13 @@ def run_view(
         "spent": spent,
         "series": history.plots(),
     }
+
+
+def _efficiency(status: RunStatus) -> float | None:
+    if isinstance(status, Summed) and status.efficiency is not None:
+        return status.efficiency
+    totals = status.record.totals
+    return totals.useful_core_s / totals.core_s if totals.core_s else None
 
 
 def _diagnosis(status: RunStatus) -> str:

@@ -5,7 +5,7 @@ import time
 
 from lockstep.client.leader import Unreachable
 from lockstep.dashboard import documents, metrics
-from lockstep.dashboard.sources import FolderSource, Source
+from lockstep.dashboard.sources import FolderSource, Source, identity
 from lockstep.dashboard.track import Track
 
 SURVEY_EVERY_S = 1.0
@@ -19,7 +19,7 @@ class Hub:
         self._source = source
         self._trouble = ""
         self._asked_at = self._surveyed_at = time.monotonic()
-        self._tracks: dict[str, Track] = {}
+        self._tracks: dict[tuple[str, str], Track] = {}
         self._document: documents.Document | None = None
         self._metrics = b""
 
@@ -55,8 +55,9 @@ class Hub:
         status = next((each for each in self.status.runs if each.record.id == run), None)
         if status is None:
             return None
-        if run not in self._tracks or self._tracks[run].ended:
-            self._tracks[run] = Track(self._source, status)
-        self._tracks[run].offer(status, self._asked_at)
-        self._tracks[run].viewed_at = time.monotonic()
-        return self._tracks[run]
+        track = self._tracks.get(identity(status))
+        if track is None or track.ended:
+            track = self._tracks[identity(status)] = Track(self._source, status)
+        track.offer(status, self._asked_at)
+        track.viewed_at = time.monotonic()
+        return track

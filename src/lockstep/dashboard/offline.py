@@ -17,7 +17,9 @@ _STOPPED = (Phase.PAUSED, Phase.CANCELLED, Phase.FAILED)
 
 
 class Summed(RunStatus, frozen=True):
-    """Its diagnosis is that of the folder's summary."""
+    """Its diagnosis and its efficiency are those of the folder's summary."""
+
+    efficiency: float | None = None
 
 
 class Offline(Summed, frozen=True):
@@ -51,15 +53,16 @@ def read_status(path: Path) -> Offline:
         totals=_totals(summary),
     )
     diagnosis = folder.what_it_lacks(path) or summary.get("diagnosis", "")
-    return Offline(
-        record, last, 0, (0, 0), reason, [], diagnosis=diagnosis, policy=policy, phase=phase
-    )
+    summed: dict[str, Any] = {"diagnosis": diagnosis, "efficiency": summary.get("efficiency")}
+    return Offline(record, last, 0, (0, 0), reason, [], policy=policy, phase=phase, **summed)
 
 
 def with_summary(status: RunStatus, path: Path) -> RunStatus:
     """A stopped run's status, with the verdict on all of it if the folder has one."""
-    if status.record.phase.stopped and (diagnosis := read_status(path).diagnosis):
-        return structs.replace(Summed(**structs.asdict(status)), diagnosis=diagnosis)
+    stored = read_status(path) if status.record.phase.stopped else None
+    if stored and (stored.diagnosis or stored.efficiency is not None):
+        summed = Summed(**structs.asdict(status), efficiency=stored.efficiency)
+        return structs.replace(summed, diagnosis=stored.diagnosis)
     return status
 
 
@@ -80,8 +83,8 @@ def _phase(path: Path, made: Provenance, summary: dict[str, Any], last: int) -> 
             if daemon.holder(path / folder.CLUSTER) is None:
                 return ended or "stopped", ""
         return "unknown", "its cluster has been started, but no controller answers"
-    if made.run == "inline":
-        return "inline", "it runs, or ran, with --inline"
+    if made.run == folder.INLINE_RUN:
+        return (ended, "") if ended else ("inline", "it runs, or ran, with --inline")
     if ended:
         return ended, "as of the last fetch: no controller answers for this run"
     return "unknown", "no controller answers for this run: name its access file with --cluster"

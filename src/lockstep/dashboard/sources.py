@@ -150,12 +150,19 @@ class _Files:
     def line(self, status: RunStatus, step: int) -> bytes:
         if (line := folder.line_of(self._path, step)) is None:
             raise Unavailable(f"the folder lacks step {step}")
-        return line
+        return self._if_of(status, line)
 
     def file(self, status: RunStatus, step: int, path: str) -> bytes:
         if not (folder.FILE_NAME.fullmatch(path) and (self._path / path).is_file()):
             raise Unavailable(f"the folder lacks that file of step {step}")
-        return (self._path / path).read_bytes()
+        return self._if_of(status, (self._path / path).read_bytes())
+
+    def _if_of(self, status: RunStatus, data: bytes) -> bytes:
+        """The folder may have been filled anew since the last survey."""
+        made = folder.read_provenance(self._path)
+        if made is None or (made.run, made.name) != identity(status):
+            raise Unavailable("the folder now belongs to another run")
+        return data
 
     def close(self) -> None:
         pass
@@ -210,6 +217,11 @@ class FolderSource:
         if made and made.local:
             return Leader(access.find(self._path / folder.CLUSTER / ACCESS_FILE), _PATIENCE_S)
         return Leader(access.find(self._cluster or folder.read_access(self._path)), _PATIENCE_S)
+
+
+def identity(status: RunStatus) -> tuple[str, str]:
+    """With the name, since all inline runs have one id."""
+    return status.record.id, status.record.spec.name
 
 
 def untimed(stats: StepStats) -> StepStats:

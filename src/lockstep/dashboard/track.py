@@ -10,7 +10,7 @@ import msgspec
 
 from lockstep.dashboard import documents
 from lockstep.dashboard.history import History, stride
-from lockstep.dashboard.sources import Source, untimed
+from lockstep.dashboard.sources import Source, identity, untimed
 from lockstep.errors import LockstepError
 from lockstep.protocol.client import RunStatus, StepStats
 
@@ -46,6 +46,10 @@ class Track:
             self._ended.set()
         return self._ended.is_set()
 
+    @property
+    def edition(self) -> str:
+        return self._history.edition
+
     def offer(self, status: RunStatus, asked_at: float) -> None:
         """Takes the survey's status if its own link had long been quiet when that was asked for."""
         with self._lock:
@@ -74,6 +78,8 @@ class Track:
 
     def _listen(self) -> None:
         for status in self._source.watch(self.status.record.id):
+            if identity(status) != identity(self.status):
+                return
             with self._lock:
                 self.status, self._heard_at = status, time.monotonic()
                 if (admitted_at := status.record.totals.admitted_at) != self._admitted_at:

@@ -128,6 +128,8 @@ class _Routes:
 
     def _step(self, request: web.Request) -> tuple[Track, int]:
         track, step = self._track(request), int(request.match_info["step"])
+        if request.query.get("edition", track.edition) != track.edition:
+            raise web.HTTPConflict(text="these results have been replaced")
         if not track.status.record.first_result <= step <= track.status.record.published:
             raise web.HTTPNotFound(text=f"step {step} is not published")
         return track, step

@@ -7,7 +7,7 @@ import { showRun } from "./run.js";
 const POLL_MS = 500, OLD_S = 5;
 const STOPPED = ["finished", "paused", "cancelled", "failed"];
 
-let chosen = null, user = null, wake = () => {};
+let openedOn = null, user = null, wake = () => {};
 let freshAt = null, trouble = "", doubt = "";
 
 // The page never turns to another run by itself. A folder, though, has only one.
@@ -16,7 +16,7 @@ function choose({ folder, runs }) {
   const own = runs.filter((run) => run.user === user);
   const open = (own.length ? own : runs).filter((run) => !STOPPED.includes(run.phase));
   const likeliest = open.findLast((run) => run.phase === "running") ?? open.at(-1) ?? own[0] ?? runs[0];
-  return named || (!folder && chosen) || likeliest?.id;
+  return folder ? likeliest?.id : named || (openedOn ??= likeliest?.id);
 }
 
 async function getRun(id) {
@@ -51,7 +51,7 @@ function showAge() {
 async function refresh() {
   user ??= await getJson("user");
   const cluster = await getJson("cluster"), surveyedAt = Date.now() - 1000 * cluster.age_s;
-  chosen = choose(cluster);
+  const chosen = choose(cluster);
   const run = chosen && (await getRun(chosen));
   freshAt = surveyedAt;
   trouble = cluster.trouble && (cluster.folder ? "The folder cannot be read" : "No controller leads");
@@ -84,7 +84,7 @@ document.addEventListener("visibilitychange", () => wake());
 setInterval(showAge, POLL_MS);
 
 for (;;) {
-  if (takePass()) user = chosen = null;
+  if (takePass()) user = openedOn = null;
   try {
     if (!document.hidden) await refresh();
   } catch (error) {

@@ -4,10 +4,11 @@ import { $, count, html, number, percent, show, tip } from "./dom.js";
 
 const HEAT = [[38, 52, 84], [37, 122, 142], [76, 192, 140], [232, 228, 92]];
 const SPLIT = [[240, 166, 60], [150, 152, 160], [76, 155, 232]];
+const ALARM = [[38, 52, 84], [240, 166, 60], [242, 98, 93], [210, 51, 45]];
 const METRICS = {
   busy: { colours: HEAT, ends: ["idle", "all cores busy"], of: (node) => node.busy },
   split: { colours: SPLIT, ends: ["analysis", "simulation"], of: ({ granted: [a, b] }) => a / (a + b) },
-  slowness: { colours: HEAT, ends: ["full speed", "stopped"], of: (node) => 1 - node.speed },
+  slowness: { colours: ALARM, ends: ["full speed", "stopped"], of: (node) => 1 - node.speed },
   lag: { colours: HEAT, ends: ["0", "4 steps"], of: (node) => node.lag / 4 },
 };
 const HEIGHT = 320, CELL_MAX = 60, LABELS_FROM = 34, NAMED_MAX = 12, SLOW = 0.7;
@@ -35,7 +36,7 @@ export function showNodes(all, run) {
 
 // One square in a thousand is easy to miss, so trouble is also spelled out: each kind, the worst first.
 function unwell() {
-  const trouble = (node) => (node.state !== "up" ? node.state : node.speed < SLOW && node.runs.length ? "slow" : "");
+  const trouble = (node) => (node.state !== "up" ? node.state : node.speed < SLOW ? "slow" : "");
   const rank = (state) => ["draining", "slow", "drained"].indexOf(state);
   const states = [...new Set(nodes.map(trouble))].filter(Boolean).sort((a, b) => rank(a) - rank(b));
   const sentence = (state) => {

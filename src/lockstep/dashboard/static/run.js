@@ -43,7 +43,7 @@ function showProgress(run) {
   const moving = run.phase === "running" && pace && totals.wall_s - timed.at(-1).published_s < STALL_S + 2 * pace;
   const figures = [
     [`${run.saved - run.published} of ${LAG_STEPS_MAX}`, "lag"],
-    [totals.core_s ? percent(Math.min(1, totals.useful_core_s / totals.core_s)) : "–", "mean efficiency"],
+    [run.efficiency !== null ? percent(Math.min(1, run.efficiency)) : "–", "mean efficiency"],
     [pace ? duration(pace) : "–", "a step"],
     moving ? [duration(pace * (run.steps - run.published - 1)), "left"] : [totals.wall_s ? duration(totals.wall_s) : "–", "taken"],
     [number(totals.recoveries), "recoveries"],

@@ -73,14 +73,14 @@ export class Viewer {
     if (this.#loading || $("slider").disabled) return;
     this.#loading = true;
     try {
-      const path = (each) => `runs/${id}/steps/${each}`;
-      const steps = [...(await getJson(`${path(step)}/earlier`)).reverse(), step], wanted = `${edition} ${steps} ${view}`;
+      const path = (each, part = "") => `runs/${id}/steps/${each}${part}?edition=${edition}`;
+      const steps = [...(await getJson(path(step, "/earlier"))).reverse(), step], wanted = `${edition} ${steps} ${view}`;
       if (wanted !== this.#shown) {
         const lines = await Promise.all(steps.map((each) => this.#lines.get(each) ?? getJson(path(each))));
         const [values, from] = merge(lines);
         const names = [...values.keys()].filter((name) => isFrame(values.get(name))).sort();
         const shown = names.includes(view) ? [view] : names, files = shown.map((name) => values.get(name));
-        const load = (file, index) => this.#images.get(file) ?? image(path(from.get(shown[index])), FRAME.exec(file)[1]);
+        const load = (file, index) => this.#images.get(file) ?? image(path, from.get(shown[index]), FRAME.exec(file)[1]);
         const images = await Promise.all(files.map(load));
         if (edition === this.#run.edition) {
           const whole = images.every(Boolean); // Or else it is tried again.
@@ -139,9 +139,9 @@ function merge(lines) {
   return [values, from];
 }
 
-async function image(path, name) {
+async function image(path, step, name) {
   try {
-    const blob = await (await get(`${path}/frames/${encodeURIComponent(name)}`)).blob();
+    const blob = await (await get(path(step, `/frames/${encodeURIComponent(name)}`))).blob();
     const element = html("img", { alt: name, src: URL.createObjectURL(blob) });
     await element.decode().finally(() => URL.revokeObjectURL(element.src));
     return element;
