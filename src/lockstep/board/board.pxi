@@ -282,6 +282,16 @@ cdef class Board:
         finally:
             unlock(self.state)
 
+    def relieve(self, int row, int64_t serial):
+        cdef Place *place = self.place(row)
+        cdef Task *task = NULL
+        if not self.lock():
+            return None
+        if place.serial == serial:
+            task, place.task = place.task, NULL
+        unlock(self.state)
+        return self.job(task) if task else None
+
     def claim(self, int row, list blobs):
         cdef Place *place = self.place(row)
         cdef Extent *extent

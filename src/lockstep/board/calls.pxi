@@ -10,7 +10,7 @@ cdef enum:
 cdef class Caller:
     cdef readonly Values heap
     cdef readonly bint in_task
-    cdef readonly object receipt
+    cdef readonly object receipt, unfiled
     cdef public bint is_marking
     cdef public int cores
     cdef public double slept_s, marked_at
@@ -24,13 +24,16 @@ cdef class Caller:
     def serve(self, WorkerHandle seat not None, list spans):
         cdef Task *task
         while (task := seat.await_task(True)) != NULL:
+            hashed = [task.hashed[at] for at in range(task.hashed_count)] if task.hashed_count else ()
             made = self.run(seat, None, task.call[: task.call_bytes], task.turn)
-            for at in range(task.hashed_count):
-                self.hash(made, task.hashed[at])
-            if spans is not None:
-                spans.append(Traced(*seat.where(), seconds_now(), self.spent.wall_s))
+            for index in hashed:
+                self.hash(made, index)
+            if spans is not None and (where := seat.where()):
+                spans.append(Traced(*where, seconds_now(), self.spent.wall_s))
             if seat.end_task(made, &self.spent):
                 return True
+            if seat.is_relieved:
+                self.unfiled = made.blobs(), Usage(**<object>self.spent)
         return False
 
     def call(self, WorkerHandle seat not None, call):

@@ -165,6 +165,7 @@ cdef struct Mail:  # The blocks that the graphs of one step pass to each other.
 
 cdef struct Kind:  # One partition's tasks of one name.
     bint short, is_limited
+    bint is_awaited  # The next that is ready goes to the agent, however short it is.
     Pile *pile
     double predicted_s
     int64_t shippable_bytes  # Inputs up to this size are worth shipping.

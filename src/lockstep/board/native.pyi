@@ -106,6 +106,12 @@ class Board:
         """Of the short task on a row: its program, step and partition, a number that changes
         with each task there, and its name."""
 
+    def relieve(self, row: int, serial: int) -> Job | None:
+        """Takes charge of the short task that `running` gave with this number, if it still runs.
+
+        Its worker goes on with it, and then replies with its outputs as if the agent had sent it.
+        """
+
     def claim(self, row: int, blobs: list[Blob]) -> bool:
         """After a row's task: holds its outputs, and frees whatever else it took. False if an
         output lies in memory that the task did not take."""
@@ -160,6 +166,9 @@ class PostedGraph:
         slots, and one for each given block that the piece lacked."""
 
     def predict(self, name: str, predicted_s: float, short: bool, shippable_bytes: int) -> None: ...
+    def await_next(self, name: str) -> None:
+        """The next ready task of this name goes to the agent. Call it before `post`."""
+
     def harvest(self) -> list[tuple[str, int, int, tuple[float, float, float]]]:
         """What workers have run by themselves since the last call: the name, how many, the bytes
         that the last one wrote, and their summed `Usage`."""
@@ -228,6 +237,8 @@ class WorkerHandle:
 
     idle: bool
     """It has no task yet, and `next` would wait a moment for one."""
+    is_relieved: bool
+    """`finish` has found that the agent is in charge of the task, and needs its outputs."""
     def __init__(self, address: int, spin_s: float = 0, arrivals: int = -1) -> None:
         """A worker with a core of its own stays awake for the first `spin_s` of a wait. It runs the
         links' threads on that core, and finds in `arrivals` which of them has something to read."""
@@ -238,8 +249,8 @@ class WorkerHandle:
     def allocate(self, sizes: list[int]) -> list[int]:
         """Offsets of fresh bytes in the arena. What the task does not return is freed after it."""
 
-    def where(self) -> tuple[int, int, int, str]:
-        """The running task's program, step, partition and name."""
+    def where(self) -> tuple[int, int, int, str] | None:
+        """The running task's program, step, partition and name, until `Board.relieve`."""
 
     def finish(self, made: Outputs | list[Blob], usage: Usage) -> bool:
         """Returns whether to nudge the agent."""
@@ -288,6 +299,8 @@ class Caller:
     in_task: bool
     receipt: Receipt | None
     """If the last task has packed a result."""
+    unfiled: tuple[list[Blob], Usage]
+    """What came of the last task of `serve`, if its seat was relieved."""
     is_marking: bool
     """A task's end must call `await_marks`."""
     cores: int

@@ -70,6 +70,10 @@ cdef class PostedGraph:
             kind = self.kind(name)  # Any mix of old and new values is fine, so no lock.
             kind.predicted_s, kind.short, kind.shippable_bytes = predicted_s, short, shippable_bytes
 
+    def await_next(self, name):
+        if self.part:
+            self.kind(name).is_awaited = True
+
     def harvest(self):
         cdef Kind *kind
         found = []

@@ -197,12 +197,13 @@ cdef int make_ready(State *state, Task *task) except -1 nogil:
     cdef int64_t step = task.part.step
     cdef Entry entry = Entry(step, task.order, ready.serial, kind.predicted_s, False, task, NULL)
     state.readied |= task.part.side == state.watched
-    if kind.short and not task.agents_only:
+    if kind.short and not (task.agents_only or kind.is_awaited):
         ready.serial += 1
         entry.home = home_of(task)
         if kind.shippable_bytes >= 0 and not task.builtin:
             entry.shippable = input_bytes(task) <= kind.shippable_bytes
         return push(state, ready, entry)
+    kind.is_awaited = False
     append(&state.handed, task)
     if not ready.rivals or before(&entry, &ready.rival):
         ready.rival = entry

@@ -46,6 +46,7 @@ cdef class WorkerHandle:
     cdef int64_t wanted[SPARES_A_TASK]  # The sizes of spares that its task could have used.
     cdef int wanted_count
     cdef TaskClock clock
+    cdef readonly bint is_relieved
 
     def __init__(self, size_t address, double spin_s=0, int arrivals=-1):
         global is_host
@@ -117,6 +118,8 @@ cdef class WorkerHandle:
 
     def where(self):
         cdef Task *task = self.running()
+        if self.place.task != task:
+            return None
         return task.part.side, task.part.step, task.part.partition, name_of(task)
 
     def finish(self, made, usage):
@@ -127,10 +130,12 @@ cdef class WorkerHandle:
         cdef Place *place = self.place
         cdef State *state = place.state
         cdef Task *task = self.running()
+        self.task, self.is_relieved = NULL, place.task != task
+        if self.is_relieved:  # Its memory may be another task's by now.
+            return False
         cdef double useful_s = spent.useful_s * (not task.builtin)
         cdef Outputs outputs
         check_outputs(task, len(made))
-        self.task = NULL
         prefetch_end(state, self.spinner.end, task)
         if not lock(state, WORKER_WAIT_TENTHS):
             return False
@@ -140,7 +145,8 @@ cdef class WorkerHandle:
         cdef Block *block
         cdef int index
         try:
-            if place.task != task:  # The agent has taken the row back.
+            self.is_relieved = place.task != task
+            if self.is_relieved:
                 return False
             kind.count, kind.output_bytes = kind.count + 1, 0
             kind.wall_s += spent.wall_s

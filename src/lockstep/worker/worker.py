@@ -74,8 +74,8 @@ class Worker(context.Context):
             runner.is_marking = True
             if runner.in_task and not self._timers and 0 < fraction < math.inf:
                 since, runner.marked_at = runner.marked_at, time.monotonic()
-                side, step, partition, _ = self._seat.where() if self._seat else (0, 0, 0, "")
-                at = (Side(side), step, partition) if self._seat else None
+                where = self._seat.where() if self._seat else None
+                at = (Side(where[0]), where[1], where[2]) if where else None
                 wall_s = (runner.marked_at - since) * self.cores
                 self._agent.tell(work.Marked(min(float(fraction), 1.0), wall_s, at))
 
