@@ -1,4 +1,4 @@
-"""Lockstep against the ideal peer: LAMMPS under MPI, plus our analysis spread perfectly.
+"""Lockstep against the ideal peer: tuned LAMMPS under MPI, plus our analysis spread perfectly.
 
     python -m benchmarks.md.grain snap meam tersoff eam
     python -m benchmarks.md.grain particle@500 front@20000 --repeats 3
@@ -6,6 +6,7 @@
 
 After the @ come the atoms a core, 1,200 by default, and then more keys for the run file. Lockstep
 saves two copies and renders; LAMMPS only simulates, with the best of several settings.
+Build it first: benchmarks/md/build-tuned-lammps.sh build/tuned-lammps
 """
 
 import json
@@ -19,23 +20,22 @@ from pathlib import Path
 
 import click
 
-from benchmarks.md.studies import GRAIN, POTENTIALS, STUDIES, crystal
+from benchmarks.md.studies import GRAIN, POTENTIALS, STUDIES, Study, crystal
 
 BIN = Path(sys.executable).parent
-ENVIRONMENT = os.environ | {"LD_LIBRARY_PATH": str(BIN.parent / "lib"), "OMP_NUM_THREADS": "1"}
+ENVIRONMENT = os.environ | {"OMP_NUM_THREADS": "1"}
 ENVIRONMENT["LAMMPS_POTENTIALS"] = str(POTENTIALS)
 
 _RCB = "comm_style tiled\nbalance 1.0 rcb\nfix balance all balance 100 1.05 rcb"
 _SHIFT = "balance 1.0 shift xyz 20 1.0\nfix balance all balance 100 1.05 shift xyz 10 1.02"
-EVEN = {"skin 1": "neighbor 1 bin", "skin 0.5": "neighbor 0.5 bin"}
+EVEN = {f"skin {skin}": f"neighbor {skin} bin" for skin in (0.5, 0.3, 1, 1.5)}
 UNEVEN = {
     "rcb": f"neighbor 1 bin\n{_RCB}",
     "rcb by time": f"neighbor 1 bin\n{_RCB} weight time 0.8",
     "shift by time": f"neighbor 1 bin\n{_SHIFT} weight time 0.8",
 }
-_PEER = """import lammps
-engine = lammps.lammps(cmdargs=['-screen', 'none', '-nocite'])
-engine.file('in.peer'); engine.close(); engine.finalize()"""
+_INTEL = "-pk intel 0 mode double -sf intel"
+BUILDS = {"intel": f"lmp {_INTEL}", "gather": f"lmp-gather {_INTEL}", "opt": "lmp -sf opt"}
 _AGREEMENT = 0.01  # LAMMPS draws other velocities.
 
 
@@ -45,11 +45,22 @@ def _call(command: list, folder: Path) -> None:
         raise click.ClickException((done.stdout + done.stderr).decode()[-1500:])
 
 
-def _lammps(folder: Path, cpus: list[int], tuning: str) -> tuple[float, float, float]:
+def _tunings(study: Study) -> list[tuple[str, str, str]]:
+    """The settings to try: each one's name, LAMMPS's command, and lines for its script."""
+    scripts = EVEN if study.shape is crystal and len(study.material.masses) == 1 else UNEVEN
+    if study.material.style.startswith("lj/"):
+        scripts = scripts | {f"{k}, newton off": f"{v}\nnewton off on" for k, v in scripts.items()}
+    return [(f"{b}, {s}", BUILDS[b], scripts[s]) for b in BUILDS for s in scripts]
+
+
+def _lammps(
+    folder: Path, cpus: list[int], peer: Path, command: str, tuning: str
+) -> tuple[float, float, float]:
     """The seconds in its loop and in forces, and the last total energy."""
     (folder / "tuning").write_text(tuning + "\n")
-    ranks = [BIN / "mpiexec", "-n", len(cpus), "-bind-to", f"user:{','.join(map(str, cpus))}"]
-    _call([*ranks, sys.executable, "-c", _PEER], folder)
+    ranks = [peer / "mpiexec", "-n", len(cpus), "-bind-to", f"user:{','.join(map(str, cpus))}"]
+    program, *flags = command.split()
+    _call([*ranks, peer / program, *flags, "-screen", "none", "-nocite", "-in", "in.peer"], folder)
     before, after = (folder / "log.lammps").read_text().split("Loop time of ")
     pair_s = re.search(r"Pair +\| *\S+ *\| *(\S+)", after)[1]
     return float(after.split()[0]), float(pair_s), float(before.split()[-1])
@@ -69,23 +80,24 @@ def _lockstep(folder: Path, command: Path, shape: tuple[int, int], out: str) -> 
 @click.option("--repeats", default=1, help="Runs of each side, in turns.")
 @click.option("--quick", is_flag=True, help="Try only LAMMPS's first setting, once for equal jobs.")
 @click.option("--lockstep", type=click.Path(exists=True, path_type=Path), default=BIN / "lockstep")
+@click.option("--peer", type=click.Path(exists=True, path_type=Path), default="build/tuned-lammps")
 @click.option("--record", type=click.File("a"), help="Also append each job as a JSON line.")
-def main(jobs, shape, repeats, quick, lockstep, record) -> None:
+def main(jobs, shape, repeats, quick, lockstep, peer, record) -> None:
+    programs = peer.resolve() / "bin"
     cpus, peers = sorted(os.sched_getaffinity(0))[: shape[0] * shape[1]], {}
     for job in jobs:
         size, *more = job.split()
         name, _, grain = size.partition("@")
         study = STUDIES[name]
-        is_even = study.shape is crystal and len(study.material.masses) == 1
-        tunings = [*(EVEN if is_even else UNEVEN).items()][: 1 if quick else None]
+        tunings = _tunings(study)[: 1 if quick else None]
         with tempfile.TemporaryDirectory(prefix="lockstep-grain-") as scratch:
             folder, runs = Path(scratch), []
             atoms = study.write(folder, int(grain or GRAIN) * len(cpus), len(cpus), more)
             for repeat in range(repeats):
                 if not (quick and size in peers):
-                    tried = [(_lammps(folder, cpus, each[1]), each) for each in tunings]
+                    tried = [(_lammps(folder, cpus, programs, *each[1:]), each) for each in tunings]
                     peers[size], tunings = min(tried), [min(tried)[1]]
-                (peer_s, pair_s, energy), (tuning, _) = peers[size]
+                (peer_s, pair_s, energy), (tuning, *_) = peers[size]
                 ours, results = _lockstep(folder, lockstep.resolve(), shape, f"out-{repeat}")
                 last = json.loads(results.splitlines()[-1])["total_energy"]
                 if abs(last / energy - 1) > _AGREEMENT or (runs and results != runs[0][-1]):

@@ -120,7 +120,7 @@ class Study:
         keys = {"app": "md", "input": "start.data", "units": "metal", "steps": steps}
         keys |= {"timesteps_per_step": each, "dt": self.dt, "initial_temperature": self.temperature}
         keys |= {"analysis": self.analysis} | self._potential()
-        lines = ["units metal", "read_data start.data", "suffix opt"]
+        lines = ["units metal", "read_data start.data"]
         lines += [
             f"pair_style {material.style}",
             *(f"pair_coeff {x}" for x in material.coefficients),
