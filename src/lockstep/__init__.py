@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from lockstep.bundle.opened import noting_inputs as noting_inputs
     from lockstep.bundle.prepared import prepared_input as prepared_input
     from lockstep.client.inline import run_inline as run_inline
+    from lockstep.client.rank_count import rank_count as rank_count
     from lockstep.client.remote import Cluster as Cluster
     from lockstep.client.remote import Run as Run
     from lockstep.client.remote import connect as connect
@@ -26,6 +27,9 @@ if TYPE_CHECKING:
     from lockstep.model.context import empty as empty
     from lockstep.model.context import progress as progress
     from lockstep.model.context import sleep as sleep
+    from lockstep.model.gang import Gang as Gang
+    from lockstep.model.gang import Rank as Rank
+    from lockstep.model.gang import RankStep as RankStep
     from lockstep.model.parallel import parallel_map as parallel_map
     from lockstep.model.parallel import show_progress as show_progress
     from lockstep.model.program import Grid as Grid
@@ -50,11 +54,13 @@ _MODULES = {
     "bundle.opened": ["noting_inputs"],
     "bundle.prepared": ["prepared_input"],
     "client.inline": ["run_inline"],
+    "client.rank_count": ["rank_count"],
     "client.remote": ["Cluster", "Run", "connect"],
     "cluster.local.background": ["LocalRun", "run"],
     "errors": ["LockstepError", "ProgramError", "RunFailed"],
     "model.builder": ["Block"],
     "model.context": ["cores", "empty", "progress", "sleep"],
+    "model.gang": ["Gang", "Rank", "RankStep"],
     "model.parallel": ["parallel_map", "show_progress"],
     "model.program": ["Grid", "Program", "ring"],
     "model.publishing": ["File"],

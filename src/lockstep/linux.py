@@ -13,6 +13,8 @@ import sys
 import termios
 import time
 import weakref
+from collections.abc import Iterator
+from pathlib import Path
 
 PARENT_VARIABLE = "LOCKSTEP_PARENT"
 
@@ -159,6 +161,22 @@ def cpu_time_s(pid: int) -> float:
         return time.clock_gettime(~pid << 3 | _CPUCLOCK_SCHED)
     except OSError:
         return 0.0
+
+
+def describe_exit(code: int) -> str:
+    if code < 0:
+        return f"was killed by signal {-code} ({signal.strsignal(-code)})"
+    return f"exited with code {code}"
+
+
+def threads_below(pid: int) -> Iterator[int]:
+    """Of a process, and of all that it has started."""
+    with contextlib.suppress(OSError):  # It has ended.
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            yield int(thread.name)
+            with contextlib.suppress(OSError):
+                for child in (thread / "children").read_text().split():
+                    yield from threads_below(int(child))
 
 
 def current_cpu() -> int:

@@ -2,7 +2,7 @@
 
 In reading order:
 
-    What a researcher writes  program, task, step, context, settings, parallel
+    What a researcher writes  program, task, step, gang, context, settings, parallel
     From a step to a graph    unfold, builder, loop, look_ahead, urgency, pairing, topology
     From a graph to a result  tally, publishing
     Naming code               pickling, numbering, places, class_copies, fingerprint

@@ -7,9 +7,11 @@ from dataclasses import dataclass, field
 from numbers import Integral
 
 from lockstep.errors import ProgramError
+from lockstep.model.gang import Gang
 from lockstep.model.step import AnalysisStep, SimulationStep
 from lockstep.model.task import Task
 from lockstep.protocol import remedies
+from lockstep.protocol.gang import RANKS
 from lockstep.protocol.record import PARTITIONS_MAX
 
 Neighbours = Callable[[int, int], Sequence[int]]
@@ -73,7 +75,7 @@ def _nothing(*_: object) -> None:
 class Program:
     """A simulation and its analysis. Each function declares one step of one partition."""
 
-    simulate: Callable[[SimulationStep], None]
+    simulate: Callable[[SimulationStep], None] | Gang
     analyse: Callable[[AnalysisStep], None]
     partitions: int
     steps: int
@@ -102,7 +104,7 @@ class Program:
     def __post_init__(self) -> None:
         for name in ("start", "simulate", "analyse", "neighbours", "warm_up"):
             function = getattr(self, name)
-            if not callable(function):
+            if not (callable(function) or (name == "simulate" and isinstance(function, Gang))):
                 raise ProgramError(f"{name} must be a function, not {function!r}")
             if isinstance(function, Task) and name in ("start", "simulate", "analyse"):
                 raise ProgramError(f"{name} declares tasks and is not one: remove @lockstep.task")
@@ -116,6 +118,12 @@ class Program:
                     f"{name} must be an integer from {least} to {limit:,}, not {value!r}"
                 )
             object.__setattr__(self, name, int(value))
+        if isinstance(self.simulate, Gang):
+            if self.start is not _nothing or self.sleeping:
+                raise ProgramError("a gang sets itself up in main(): it has no start or sleeping")
+            object.__setattr__(self, "identity", {**self.identity, RANKS: str(self.partitions)})
+        elif RANKS in self.identity:
+            raise ProgramError(f"only a gang has {RANKS!r} in its identity")
 
     def neighbours_of(self, partition: int) -> list[int]:
         try:

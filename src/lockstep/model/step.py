@@ -12,6 +12,7 @@ import numpy as np
 from lockstep.errors import ProgramError
 from lockstep.model import loop
 from lockstep.model.builder import COUNT, ELSEWHERE, Block, Builder, Turn
+from lockstep.protocol.gang import HIDDEN
 from lockstep.protocol.graph import COUNTER, DIGEST, REUSES_MAX, UNLISTED, Validity
 
 FAN_IN = 8
@@ -49,6 +50,7 @@ class Step:
         self.cores = cores
         """Of the nodes that compute this step. It may shape the graph, but no result."""
         self.neighbours = tuple(neighbours)
+        piece = {name: load for name, load in piece.items() if not name.startswith(HIDDEN)}
         marks = {name for name in piece if name.startswith(UNLISTED)}
         self.unlisted = tuple(sorted(mark.removeprefix(UNLISTED) for mark in marks))
         """The blocks that were saved with `listed=False`."""

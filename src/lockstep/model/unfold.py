@@ -26,6 +26,7 @@ def unfold(
     try:
         if side is Side.SIMULATION:
             declared: Step = (simulation := SimulationStep(*arguments))
+            assert callable(program.simulate), "a gang declares no tasks"
             (program.start if step == START else program.simulate)(simulation)
             simulation._hand_on_unlisted()
         else:

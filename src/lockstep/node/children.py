@@ -53,12 +53,6 @@ async def reap(process: subprocess.Popen[bytes]) -> int:
     return code
 
 
-def describe_exit(code: int) -> str:
-    if code < 0:
-        return f"was killed by signal {-code} ({signal.strsignal(-code)})"
-    return f"exited with code {code}"
-
-
 class Watchdog:
     def __init__(self) -> None:
         self._stopped_since: dict[int, float] = {}

@@ -15,16 +15,17 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from lockstep import linux
+from lockstep import linux, preload
 from lockstep.net.frames import Codec, frame
 from lockstep.net.link import Link
 from lockstep.node import children
 from lockstep.node.config import NodeConfig
 from lockstep.node.core import events
-from lockstep.node.core.effects import Execute, StartProgram
+from lockstep.node.core.effects import Execute, StartProgram, TellLauncher
 from lockstep.node.core.node import Node
 from lockstep.node.core.scheduling.core_table import Row
 from lockstep.node.core.scheduling.ready_queue import (
+    GangTurn,
     Item,
     OwnTask,
     StolenTask,
@@ -34,6 +35,7 @@ from lockstep.node.core.scheduling.ready_queue import (
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
 from lockstep.protocol.environment import OF_TASKS
+from lockstep.protocol.gang import rings
 from lockstep.protocol.graph import COUNTER, DIGEST
 
 _FROM_WORKER: Codec[work.FromWorker] = Codec(work.FromWorker)
@@ -52,6 +54,9 @@ _ENVIRONMENT = OF_TASKS | {
     "PYTHONUNBUFFERED": "1",
 }
 
+Place = int | str
+"""Tells a pool's workers apart. A gang's launcher has a name."""
+
 log = logging.getLogger(__name__)
 
 
@@ -68,7 +73,7 @@ class Host:
 
 
 class Worker:
-    def __init__(self, number: int, place: int, cpu: int | None) -> None:
+    def __init__(self, number: int, place: Place, cpu: int | None) -> None:
         self.number = number
         self.place = place
         self.cpu = cpu  # None if it is not pinned.
@@ -98,7 +103,7 @@ class Pool:
         self._run = start.run
         self._numbers = itertools.count()
         self._workers: dict[int, Worker] = {}
-        self._placed: dict[int, Worker] = {}
+        self._placed: dict[Place, Worker] = {}
         self._outbox: defaultdict[Worker, list[work.ToWorker]] = defaultdict(list)
         self._unasked: deque[tuple[work.Fork, socket.socket]] = deque()
         self._forks_asked = 0
@@ -112,7 +117,9 @@ class Pool:
                 [start.files.folder, self.mode],
                 [*host.core_locks, self._arrivals.fileno()],
                 cwd=start.files.folder,
-                env=os.environ | _ENVIRONMENT,
+                env=os.environ
+                | _ENVIRONMENT
+                | (preload.environment() if start.spec.is_gang else {}),
                 stdout=log,
                 stderr=log,
             )
@@ -121,7 +128,9 @@ class Pool:
         host.tasks.create_task(children.attach(self._link, connection))
 
     def execute(self, effect: Execute) -> None:
-        row, worker = effect.rows[0], self._worker(self._place_of(effect))
+        message = effect.message
+        place = message.launcher if isinstance(message, work.Turn) else self._place_of(effect)
+        row, worker = effect.rows[0], self._worker(place)
         worker.rows.append(row)
         board = self._item(row).lane.board
         if worker.source != board.source:
@@ -129,9 +138,16 @@ class Pool:
             board.announce_arrivals(self._arrivals)
             attach = work.Attach(board.source, board.address, self._arrivals.fileno())
             self._outbox[worker].append(attach)
-        if isinstance(effect.message, work.Call):
-            effect.message.seat = board.seat(row)
-        self._outbox[worker].append(effect.message)
+        if isinstance(message, work.Call):
+            message.seat = board.seat(row)
+        elif isinstance(message, work.Turn):
+            message.seats = [*map(board.seat, effect.rows)]
+            message.is_pinned = not self._host.config.virtual
+        self._outbox[worker].append(message)
+
+    def tell_launcher(self, effect: TellLauncher) -> None:
+        if worker := self._placed.get(effect.launcher):
+            self._outbox[worker].append(effect.message)
 
     def flush(self) -> None:
         while self._outbox:
@@ -165,16 +181,16 @@ class Pool:
     def _cpu_of(self, place: int) -> int | None:
         return self._host.cpus[place]
 
-    def _worker(self, place: int) -> Worker:
+    def _worker(self, place: Place) -> Worker:
         if worker := self._placed.get(place):
             return worker
-        cpu = self._cpu_of(place)
+        cpu = None if isinstance(place, str) else self._cpu_of(place)
         worker = self._placed[place] = Worker(next(self._numbers), place, cpu)
         self._workers[worker.number] = worker
         worker.link.on_message = functools.partial(self._on_worker, worker)
         worker.link.on_close = functools.partial(self._on_worker_closed, worker)
         ours, theirs = socket.socketpair()
-        self._unasked.append((work.Fork(worker.number, cpu), theirs))
+        self._unasked.append((work.Fork(worker.number, cpu, isinstance(place, str)), theirs))
         self._ask_for_forks()
         self._host.tasks.create_task(children.attach(worker.link, ours))
         return worker
@@ -200,12 +216,13 @@ class Pool:
                 self._tell(events.ProgramFailed(self._run, error))
             case work.Forked(number, pid):
                 worker = self._workers[number]
-                worker.pid, worker.thread = pid, None if worker.cpu is None else linux.Thread(pid)
+                worker.pid = pid
+                worker.thread = None if self._host.config.virtual else linux.Thread(pid)
                 self._forks_asked -= 1
                 self._ask_for_forks()
             case work.Exited(number, code):
                 worker = self._workers[number]
-                worker.fate, worker.pid = children.describe_exit(code), 0
+                worker.fate, worker.pid = linux.describe_exit(code), 0
                 worker.link.close()
                 self._bury(worker)
         self._host.wake()
@@ -220,7 +237,7 @@ class Pool:
     async def _bury_server(self) -> None:
         self._forks.close()
         self._ask_for_forks()  # In vain, which closes their sockets.
-        self._server_fate = children.describe_exit(await children.reap(self._server))
+        self._server_fate = linux.describe_exit(await children.reap(self._server))
         if not self._stopping:
             self._tell(events.ProgramDied(self._run, self._server_fate + self._last_words))
         for worker in list(self._workers.values()):
@@ -242,7 +259,8 @@ class Pool:
             self._outbox.pop(worker, None)
             while worker.rows:
                 row = worker.rows.popleft()
-                self._item(row).lane.board.claim(row, [])
+                for each in self._row(row).rows:
+                    self._item(row).lane.board.claim(each, [])
                 self._tell(events.WorkerDied(self._run, row, worker.fate))
             self._host.wake()
 
@@ -251,6 +269,9 @@ class Pool:
             self._host.wake()
         elif isinstance(message, work.Marked) and worker.rows:
             self._tell(events.TaskMarked(self._run, worker.rows[0], message))
+        elif isinstance(message, work.Fenced) and worker.rows:
+            self._tell(events.RanksFenced(self._run, worker.rows[0], message.data))
+            self._host.wake()
         elif isinstance(message, work.Reply) and worker.rows and self._accepts(worker, message):
             self._on_reply(worker, worker.rows.popleft(), message)
         else:
@@ -261,6 +282,8 @@ class Pool:
     def _accepts(self, worker: Worker, reply: work.Reply) -> bool:
         """Workers run user code, so the cores get only replies that fit what they asked."""
         item = self._item(row := worker.rows[0])
+        if isinstance(item, GangTurn):
+            return _claim_pieces(item, self._row(row).rows, reply)
         outputs = reply.outputs if isinstance(reply, work.Called) else []
         return _answers(item, row, reply) and item.lane.board.claim(row, outputs)
 
@@ -287,8 +310,19 @@ class Pool:
         return item
 
 
+def _claim_pieces(item: GangTurn, rows: tuple[int, ...], reply: work.Reply) -> bool:
+    reports = reply.reports if isinstance(reply, work.Turned) else []
+    fits = isinstance(reply, work.Raised) or len(reports) == item.ranks
+    for row, ring in zip(rows, rings(item.ranks, len(rows)), strict=True):
+        pieces = (each.blobs or {} for each in reports[ring.start : ring.stop])
+        fits &= item.lane.board.claim(row, [blob for piece in pieces for blob in piece.values()])
+    return fits
+
+
 def _answers(item: Item, row: int, reply: work.Reply) -> bool:
     match reply:
+        case work.Turned():
+            return False
         case work.Served():
             return isinstance(item, WorkerLease) and item.lane.board.running(row) is None
         case work.Called(outputs):

@@ -22,6 +22,7 @@ from lockstep.net.checked_files import copy_head, read_chunks, read_manifest
 from lockstep.output import folder, linked_files
 from lockstep.output.file_errors import own_errors
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest
+from lockstep.protocol.gang import HIDDEN
 from lockstep.protocol.graph import UNLISTED, add_digests
 from lockstep.protocol.record import Key, Kind
 from lockstep.words import few
@@ -160,7 +161,7 @@ class _Piece(Mapping[str, Any]):
         self._manifest = manifest
         self._offsets = {}
         for name, blob in manifest.blobs.items():
-            if not name.startswith(UNLISTED):
+            if not name.startswith((UNLISTED, HIDDEN)):
                 self._offsets[name] = offset
             offset += blob.nbytes
 

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from lockstep.protocol.gang import Figures
 from lockstep.protocol.graph import Blob, Side
 from lockstep.protocol.record import Key
 from lockstep.protocol.work import Call, Usage
@@ -38,6 +39,15 @@ class Vouch(Message):
     """The sender and all that vouch to it have analysed a step and then found their files good."""
 
     step: int
+
+
+class Fence(Message):
+    """Among a gang's nodes: what a subtree has given, or else what all have."""
+
+    key: str
+    data: bytes
+    figures: Figures
+    is_total: bool = False
 
 
 class Pace(Struct, frozen=True, array_like=True):
@@ -95,7 +105,7 @@ class Returned(Message):
 
 
 PeerMessage = (
-    Want | Handover | PieceStored | Vouch | Offer | Steal | Volunteer | Shipment | Returned
+    Want | Handover | PieceStored | Vouch | Fence | Offer | Steal | Volunteer | Shipment | Returned
 )
 
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from msgspec import Struct, structs
 
 from lockstep.protocol.deletions import Serial
+from lockstep.protocol.gang import RANKS
 from lockstep.protocol.layout import Layout, Topology, unpack_indices
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.policy import Policy
@@ -83,6 +84,10 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     trace: bool = False
     nodes_min: int = 1  # The run waits for this many before it starts or resumes.
     nodes_max: int = 0  # 0 means as many as it can use.
+
+    @property
+    def is_gang(self) -> bool:
+        return RANKS in self.identity
 
 
 class Phase(StrEnum):

@@ -5,10 +5,13 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from lockstep.protocol.arena import Source
+from lockstep.protocol.gang import Launch, RankReport, Seconds
 from lockstep.protocol.graph import Blob, Packed, Side
 from lockstep.protocol.result import Receipt
 
-Seconds = Annotated[float, Meta(ge=0, le=1e12)]
+LEAVING_S = 30.0
+"""When one rank has left its gang's `main`, the others have so long to do the same."""
+LEFT_ALONE = "rank {} has left main(), and other ranks have not"
 
 
 class Message(Struct, tag=True, array_like=True):
@@ -47,8 +50,31 @@ class Attach(Message):
     arrivals: int  # An inherited descriptor: see `Board.announce_arrivals`.
 
 
-Work = Call | Unfold | Serve
-ToWorker = Work | Attach
+class Turn(Message):
+    """Lets a launcher's ranks run until each is at the beginning of a step again."""
+
+    launcher: str
+    step: int
+    wants_state: bool
+    is_replay: bool
+    launch: Launch | None  # In its first turn, which ends where `step` begins.
+    cpus: list[int] = []  # Of its rows.
+    seats: list[int] = []  # Where the ranks on each row get memory.
+    is_pinned: bool = False
+
+
+class Fenced(Message):
+    """From a launcher, its ranks' part of a fence. To one, the parts of all nodes."""
+
+    data: bytes
+
+
+class Dismiss(Message):
+    """Has a launcher kill its ranks, and end."""
+
+
+Work = Call | Unfold | Serve | Turn
+ToWorker = Work | Attach | Fenced | Dismiss
 
 
 class Usage(Struct, array_like=True, gc=False):
@@ -69,6 +95,13 @@ class Unfolded(Message):
     graph: Packed
 
 
+class Turned(Message):
+    reports: list[RankReport]
+    usage: Usage
+    turn_s: Seconds
+    may_replay: bool
+
+
 class Span(Struct, array_like=True, gc=False):
     side: int
     step: int
@@ -86,6 +119,7 @@ class Raised(Message):
     error: str  # With the user's own traceback.
     out_of_memory: bool = False
     is_end: bool = False  # It is `errors.Ended`.
+    tries: int = 1  # Of a gang: the run fails when this has happened so often in one step.
 
 
 class Marked(Message):
@@ -98,8 +132,8 @@ class Nudge(Message):
     """Something on the board is for the agent."""
 
 
-Reply = Called | Unfolded | Served | Raised
-FromWorker = Reply | Marked | Nudge
+Reply = Called | Unfolded | Served | Turned | Raised
+FromWorker = Reply | Marked | Nudge | Fenced
 
 
 class Fork(Message):
@@ -107,6 +141,7 @@ class Fork(Message):
 
     worker: int
     cpu: int | None  # None on virtual cores.
+    is_launcher: bool = False
 
 
 class Loaded(Message):

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import sys
 import threading
 import traceback
 from collections.abc import Mapping, Sequence
@@ -10,7 +11,7 @@ from typing import Any, NoReturn
 
 from lockstep.board import Caller
 from lockstep.errors import ProgramError
-from lockstep.model import builder, pickling
+from lockstep.model import builder, pickling, tracebacks
 from lockstep.model.program import Program
 from lockstep.model.task import Task
 from lockstep.model.unfold import unfold
@@ -18,6 +19,7 @@ from lockstep.protocol.graph import Blob, Graph, Side
 from lockstep.worker.values import Heap
 
 _DEPTH_MAX = 20
+_ERROR_CHARS_MAX = 8000
 _CONTAINERS = (tuple, list, dict)
 
 
@@ -78,6 +80,18 @@ def unfold_piece(
         return graph
     finally:
         heap.end()
+
+
+def describe(error: BaseException) -> str:
+    text = tracebacks.describe(error).encode(errors="replace").decode()
+    half = _ERROR_CHARS_MAX // 2
+    return text if len(text) <= _ERROR_CHARS_MAX else f"{text[:half]}\n...\n{text[-half:]}"
+
+
+def reseed() -> None:
+    """After a fork, or every process would draw the same numbers. Python's own reseeds itself."""
+    if numbers := sys.modules.get("numpy.random"):
+        numbers.seed()
 
 
 def _end_child(error: BaseException | None) -> NoReturn:

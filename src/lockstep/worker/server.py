@@ -21,7 +21,7 @@ from lockstep.model import numbering
 from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
-from lockstep.worker import prints, threads
+from lockstep.worker import execute, prints, threads
 from lockstep.worker.worker import Worker
 
 NO_PRELOAD = "--no-preload"
@@ -106,21 +106,27 @@ class _Server:
             for inherited in (self._agent, self._signals, self._signal_sink):
                 inherited.close()
             link.set_inheritable(False)
-            if numbers := sys.modules.get("numpy.random"):
-                numbers.seed()  # Or every worker would draw the same ones. Python's reseeds itself.
+            execute.reseed()
             # Before the program starts its threads, which inherit both.
             if request.cpu is not None:
                 os.sched_setaffinity(0, {request.cpu})
             # A batch process never preempts the agent that has just woken it.
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-            program = _load(self._program) if isinstance(self._program, Path) else self._program
-            Worker(link, program, request.cpu, self._timers).run()
+            if request.is_launcher:
+                from lockstep.worker.gang.service import Service  # It loads a library.
+
+                Service(link, self._loaded).run()
+            else:
+                Worker(link, self._loaded(), request.cpu, self._timers).run()
         except ConnectionError:
             pass  # The agent has let this worker go.
         except BaseException:
             traceback.print_exc()
         finally:
             os._exit(1)
+
+    def _loaded(self) -> Program:
+        return _load(self._program) if isinstance(self._program, Path) else self._program
 
     def _reap(self) -> None:
         for pid in list(self._workers):

@@ -8,10 +8,11 @@ A recovery throws the whole attempt away, so nothing here has to undo anything.
 import functools
 import itertools
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from lockstep.board import Board
 from lockstep.node.core.effects import CarryHalos, Effect, SettleAgain, ToPeer
+from lockstep.node.core.gang.gang import Gang
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.idle_time import Waits
 from lockstep.node.core.replication.copies import Blobs, Copies
@@ -20,6 +21,7 @@ from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.migration import Handovers
 from lockstep.node.core.replication.vouching import Vouching
 from lockstep.node.core.scheduling.chores import Chores
+from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.node.core.scheduling.priority import Backfill, Deadline, arrange, is_overdue
 from lockstep.node.core.scheduling.ready_queue import (
@@ -27,7 +29,6 @@ from lockstep.node.core.scheduling.ready_queue import (
     OwnTask,
     ReadyQueue,
     StolenTask,
-    Tenant,
     Unfolding,
     queue_ready,
 )
@@ -37,7 +38,7 @@ from lockstep.node.core.stealing.rejoin import Rejoin
 from lockstep.node.core.stealing.shipping import Ring, Shipping
 from lockstep.protocol import peer
 from lockstep.protocol.control import Progress
-from lockstep.protocol.graph import START, Packed, Side, digest_of
+from lockstep.protocol.graph import START, Blob, Packed, Side, digest_of
 from lockstep.protocol.record import Copy, Key, Kind, Member, RunRecord
 from lockstep.protocol.result import Receipt
 from lockstep.protocol.uses import Use
@@ -72,7 +73,7 @@ class Attempt:
         self.lanes += [ReadyQueue(record, side, board, self.lanes) for side in Side]
         # Timers hold the rows of sleeping tasks on virtual cores, and only the agent has those.
         shifts = not (hardware.virtual and record.spec.sleeping)
-        first = START if record.saved < 0 else record.saved + 1
+        first = START if record.saved < 0 and not record.spec.is_gang else record.saved + 1
         self.simulation = Pipeline(here, self.lanes[Side.SIMULATION], first, shifts)
         self.analysis = Pipeline(here, self.lanes[Side.ANALYSIS], record.published + 1, shifts)
         self.pipelines = (self.simulation, self.analysis)
@@ -83,6 +84,9 @@ class Attempt:
             here, cores, hardware.memory_bytes, record, ring, self.lanes, self._send
         )
         self.homecoming = Rejoin(here, self.lanes, self.shipping, self._send)
+        self.gang: Gang | None = None
+        if record.spec.is_gang:
+            self.gang = Gang(here, record, self.pipelines, out, self._send_reliably, self._made)
         self.reserve = Backfill(cores)
         self._deadline = Deadline()
         self.waits = Waits(board, self.pipelines)
@@ -119,6 +123,8 @@ class Attempt:
         self.vouching.forget_through(record.published)
         self.shipping.update(record)
         self.homecoming.update(record)
+        if self.gang:
+            self.gang.record = record
         if record.saved >= 0:
             self.simulation.close_through(record.saved)
         self.analysis.close_through(record.published)
@@ -143,13 +149,20 @@ class Attempt:
             is_sure = self.analysis.computed_through() >= max(self._first_step, 0)
             self.shipping.set_pace(peer.Pace(meter.share, meter.clock, load_s), is_sure)
         self.shipping.tick(now)
+        if self.gang:
+            self.gang.tick(now)
 
-    def arrange(self, owned: Mapping[Tenant, int]) -> None:
+    def arrange(self, table: CoreTable, now: float) -> None:
         """Before cores are given out: settles which program wins one that both want."""
+        owned = table.owned
         behind = self.simulation.computed_through() - self.analysis.computed_through()
         overdue = self._deadline.has_passed or is_overdue(self.record)
         circumstances = (bool(self.shipping.away), self.reserve.wanted, overdue)
-        is_open, loan = arrange(self.lanes, self.record.spec.policy, behind, owned, *circumstances)
+        is_open, loan = (
+            ((True, True), self.gang.arrange(owned, table.running, now))
+            if self.gang
+            else arrange(self.lanes, self.record.spec.policy, behind, owned, *circumstances)
+        )
         for lane, sign in zip(self.lanes, (1, -1), strict=True):
             lane.steer(is_open[lane.side], sign * loan, lane.side in self.homecoming.volunteers)
 
@@ -176,6 +189,8 @@ class Attempt:
                 self.copies.stored_elsewhere(message.key)
             case peer.Vouch():
                 self.vouching.on_vouch(node, message.step)
+            case peer.Fence() if self.gang:
+                self.gang.on_peer(message)
             case peer.Offer():
                 self.shipping.on_offer(node, message.pace)
             case peer.Steal():
@@ -286,7 +301,8 @@ class Attempt:
         stages = (*self.simulation.stages.values(), *due)
         ordered = sorted(stages, key=lambda stage: (stage.flow.step, stage.flow.side))
         waits = (line for stage in ordered for line in stage.flow.waits())
-        return "\n".join(itertools.islice(waits, _STORY_LINES))
+        of_gang = self.gang.waits() if self.gang else []
+        return "\n".join([*of_gang, *itertools.islice(waits, _STORY_LINES)])
 
     def state_of(self, step: int) -> list[str]:
         lines = []
@@ -353,7 +369,7 @@ class Attempt:
     def _open(self, pipeline: Pipeline) -> None:
         step = pipeline.next_step
         for partition in pipeline.open(self.record.plan.placement(step)).partitions:
-            if step == START:
+            if step == (0 if self.gang else START) and pipeline is self.simulation:
                 self._pieces[step, partition] = {}
             elif step == 0 and pipeline is self.analysis:
                 self._carries[step, partition] = {}
@@ -365,10 +381,12 @@ class Attempt:
         elif step in self.simulation.stages:
             if not self._owns(step, partition):
                 self._hand_over(Side.SIMULATION, step, partition, piece)
-            elif self._lookahead.admit(step):
-                self._unfold(self.simulation, step, partition, piece)
-            else:
+            elif not self._lookahead.admit(step):
                 self._pieces[step, partition] = piece
+            elif self.gang:
+                self.gang.offer(step, partition, piece)
+            else:
+                self._unfold(self.simulation, step, partition, piece)
 
     def _analyse(self, step: int, partition: int, piece: Blobs) -> None:
         if step in self.analysis.stages and self._owns(step, partition):
@@ -438,13 +456,17 @@ class Attempt:
             self._out.append(CarryHalos(self.record.id, self.record.generation, member))
 
     def _computed(self, part: Part, now: float) -> None:
-        step, partition, pipeline = part.flow.step, part.partition, self.pipelines[part.flow.side]
+        step, pipeline = part.flow.step, self.pipelines[part.flow.side]
         pipeline.harvest(part)
         if not self.board.broken:
             self.waits.ended(part, pipeline.stages[step])
-        if (made := part.close()) is None:
-            return
-        (blobs, result), stage = made, pipeline.stages[step]
+        if made := part.close():
+            self._made(pipeline.stages[step], part.partition, made[0], now, made[1])
+
+    def _made(
+        self, stage: Stage, partition: int, blobs: Blobs, now: float, result: Blob | None = None
+    ) -> None:
+        step, pipeline = stage.flow.step, self.pipelines[stage.flow.side]
         nbytes = sum(blob.nbytes for blob in blobs.values())
         stage.computed(partition, digest_of(step, partition, blobs), nbytes, now)
         pipeline.lane.finish(step == self.record.last_step and not stage.computing)
@@ -486,9 +508,9 @@ class Attempt:
         self._send_reliably(node, peer.Want(key.run, self.record.generation, [], key), key.step + 1)
 
     def _send_reliably(self, node: str, message: peer.PeerMessage, step: int) -> None:
-        member = self.record.plan.member[node]
-        self.relied_on[member] = max(step, 0, self.relied_on.get(member, 0))
-        self._send(node, message)
+        if member := self.record.plan.member.get(node):
+            self.relied_on[member] = max(step, 0, self.relied_on.get(member, 0))
+            self._send(node, message)
 
     def _send(self, node: str, message: peer.PeerMessage) -> None:
         if (member := self.record.plan.member.get(node)) is not None:

@@ -7,7 +7,7 @@ from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Member, RunSpec
 from lockstep.protocol.vault import Request, Unpacked
-from lockstep.protocol.work import Work
+from lockstep.protocol.work import Dismiss, Fenced, Work
 
 
 @dataclass(slots=True)
@@ -82,6 +82,17 @@ class SuspendProgram:
 class SettleAgain:
     """Long work is done in slices, so that other events get their turn in between."""
 
+    after_s: float = 0.0
+
+
+@dataclass(slots=True)
+class TellLauncher:
+    """If it still lives. One that is dismissed in a turn is reported as crashed."""
+
+    run: str
+    launcher: str
+    message: Fenced | Dismiss
+
 
 @dataclass(slots=True)
 class Log:
@@ -110,6 +121,7 @@ Effect = (
     | StopProgram
     | SuspendProgram
     | SettleAgain
+    | TellLauncher
     | Log
     | Execute
 )

@@ -108,6 +108,13 @@ class TaskMarked:
     mark: work.Marked
 
 
+@dataclass(slots=True)
+class RanksFenced:
+    run: str
+    row: int
+    data: bytes
+
+
 Event = (
     Tick
     | SpeedProbed
@@ -125,4 +132,5 @@ Event = (
     | WorkerReplied
     | WorkerDied
     | TaskMarked
+    | RanksFenced
 )

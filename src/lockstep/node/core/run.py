@@ -16,7 +16,9 @@ from lockstep.node.core.effects import (
     SettleAgain,
     StartProgram,
     StopProgram,
+    TellLauncher,
 )
+from lockstep.node.core.gang.gang import Failure
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.logs import RunLogs
 from lockstep.node.core.metrics.story import Story
@@ -25,7 +27,7 @@ from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.repair import Duplication, Rebuild
 from lockstep.node.core.scheduling.memo import Memo
 from lockstep.node.core.scheduling.partition_graph import waits_on
-from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask, Unfolding
+from lockstep.node.core.scheduling.ready_queue import GangTurn, Item, OwnTask, StolenTask, Unfolding
 from lockstep.node.core.stealing.shipping import Ring
 from lockstep.protocol import vault
 from lockstep.protocol.bulk import describe
@@ -45,6 +47,7 @@ from lockstep.protocol.graph import START, Side
 from lockstep.protocol.knots import Waits
 from lockstep.protocol.peer import PeerMessage, Returned
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
+from lockstep.protocol.work import Dismiss
 
 TRIES_MAX = 4
 """How many workers a task, or the loading of a program, may kill."""
@@ -88,6 +91,8 @@ class Run:
         self._checks = FileChecks(out)
         self._alterations = Counter[str]()  # Of the program's files, since the last result.
         self._load_crashes = 0  # Since the last result.
+        self._gang_failures = Counter[int]()  # By step.
+        self._launchers: set[str] = set()
         self._altered_in: int | None = None  # The generation in which a block first changed.
         self._recorded_s = 0.0  # `busy_s` when the last record came.
         self._rebuild: Rebuild | None = None
@@ -118,6 +123,7 @@ class Run:
             self.busy_s = self.paused_s = 0.0
         if record.phase.stopped:
             self._altered_in, self._tells_waits = None, False
+            self._gang_failures.clear()
             self.lookahead = MemoryWindow(self._hardware.memory_bytes)
         if not record.phase.active or record.spec != old.spec:
             self.memo = Memo(self._hardware.memory_bytes)
@@ -136,6 +142,17 @@ class Run:
                 del self._held[key]
         self._manage_program()
         self._proceed(now)
+        self.follow_gang()
+
+    def follow_gang(self) -> None:
+        """Acts on its failures, and dismisses the launchers that no attempt wants any more."""
+        gang = self.attempt and self.attempt.gang
+        while gang and gang.failures:
+            self._on_gang_failed(gang.failures.pop(0))
+        wanted = {*gang.launchers} if gang else set()
+        for name in sorted(self._launchers - wanted):
+            self._out.append(TellLauncher(self.record.id, name, Dismiss()))
+        self._launchers = wanted
 
     def collect(self, now: float) -> None:
         if self._unlisted:
@@ -326,20 +343,35 @@ class Run:
         lanes = self.attempt.lanes if self.attempt else []
         return item.lane in lanes and not item.lane.board.broken
 
+    def on_ranks_fenced(self, item: Item | None, data: bytes) -> None:
+        if isinstance(item, GangTurn) and self.attempt and self.attempt.gang:
+            self.attempt.gang.on_fence(item, data)
+
     def on_crashed(self, item: Item, cause: str | None) -> None:
         """`cause` is None for a task that was only waiting in the worker that died."""
         item.crashed(to_blame=cause is not None)
-        if isinstance(item, StolenTask) or item.crashes >= TRIES_MAX:
+        if isinstance(item, GangTurn):
+            self.on_raised(item, f"its launcher {cause or 'has ended'}", tries=TRIES_MAX)
+        elif isinstance(item, StolenTask) or item.crashes >= TRIES_MAX:
             self.on_raised(item, f"its worker {cause}, {TRIES_MAX} times")
         else:
             item.lane.push(item)
 
     def on_raised(
-        self, item: Item, error: str, out_of_memory: bool = False, is_end: bool = False
+        self,
+        item: Item,
+        error: str,
+        out_of_memory: bool = False,
+        is_end: bool = False,
+        tries: int = 1,
     ) -> None:
         assert self.attempt is not None
         if isinstance(item, StolenTask):
             self.attempt.shipping.give_back(item, [], None)
+            return
+        if isinstance(item, GangTurn) and self.attempt.gang:
+            if not (out_of_memory and self._retreats()):
+                self.attempt.gang.on_lost(item, error, tries)
             return
         if out_of_memory and self.attempt.shipping.let_go():
             item.lane.push(item)
@@ -383,6 +415,17 @@ class Run:
             self._announce(Broken(self.record.id, failure.generation))
             self._distrust_files()
             self._reload()
+
+    def _on_gang_failed(self, failure: Failure) -> None:
+        """Ranks are tried again all together, by a recovery."""
+        step, error = failure.step, failure.error
+        self._gang_failures[step] += 1
+        if self._gang_failures[step] < failure.tries:
+            cause = f"lost its gang in step {step}: {error.splitlines()[0]:.200}"
+            self._announce(Broken(self.record.id, self.record.generation, cause=cause))
+        else:
+            error = f"the gang failed in step {step}, on {self._me.name}:\n{error}"
+            self.fail(step, error, failure.is_end, has_inputs=True)
 
     def _retreats(self) -> bool:
         if how := self.lookahead.retreat(has_stalled=self._tells_waits):

@@ -87,12 +87,14 @@ class CoreTable:
         """Gives out free rows: to owners first, then on loan."""
         self._follow_shifts()
         while self.free and (lane := self._next_lane(self._unbarred(lanes, now))) is not None:
+            if lane.width:  # So that each rank finds its caches and its memory where they were.
+                self.free.sort(key=lambda row: -row.index)
             row = self.free.pop()
             item = lane.start(row.index)
             if item.wide:
                 unwanted = lane.borrows and not any(each.waiting for each in lanes)
                 count = self._width(lane) - 1
-                if unwanted:
+                if unwanted and not lane.width:
                     spare = len(self.free) - self._kept_from(item, lanes, now)
                     count = min(max(count, spare), len(self.free))
                 extra = [self.free.pop().index for _ in range(count)]
@@ -253,7 +255,7 @@ class CoreTable:
         return self.owned[lane.tenant] + lane.loan - self.running[lane.tenant]
 
     def _width(self, lane: ReadyQueue) -> int:
-        return max(1, self.owned[lane.tenant])
+        return lane.width or max(1, self.owned[lane.tenant])
 
     def _awaits_analysis(self, lane: ReadyQueue, lanes: Sequence[ReadyQueue]) -> bool:
         """Whether a wide task ends sooner if it lets the analysis finish, and takes its cores."""
@@ -261,7 +263,7 @@ class CoreTable:
         analysis = next((each for each in lanes if each.tenant == (run, Side.ANALYSIS)), None)
         if side is Side.ANALYSIS or not lane.borrows or not analysis or not analysis.open:
             return False
-        if not analysis.waiting and not self.running[analysis.tenant]:
+        if lane.width or not (analysis.waiting or self.running[analysis.tenant]):
             return False
         width, cost_s = self._width(lane), lane.head().predicted_s
         gain_s = cost_s / width - cost_s / (width + self.owned[analysis.tenant])
@@ -325,12 +327,12 @@ class CoreTable:
             if head.wide:
                 if self.running[lane.tenant] or self._awaits_analysis(lane, lanes):
                     continue
-                if self.owned[lane.tenant]:
+                if lane.width or self.owned[lane.tenant]:
                     if len(self.free) >= self._width(lane):
                         return lane
                     gathering = True  # Its own cores must come back before it starts.
                     continue
-            elif self._is_brief(head):
+            elif self._is_brief(head) and not (gathering and lane.siblings[0].width):
                 return lane
             if claim > 0 or self._may_borrow(lane):
                 standing = self._standing(lane)

@@ -12,7 +12,7 @@ from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.protocol.graph import Blob, Side
 from lockstep.protocol.peer import Shipped
 from lockstep.protocol.record import RunRecord
-from lockstep.protocol.work import Call, Serve, Unfold, Work
+from lockstep.protocol.work import Call, Serve, Turn, Unfold, Work
 
 Tenant = tuple[str, Side]
 """One program of one run."""
@@ -125,6 +125,23 @@ class StolenTask(Item):
         return self.call
 
 
+class GangTurn(Item):
+    """A node's ranks run together, on as many rows as their queue's `width`."""
+
+    __slots__ = ("ranks", "turn")
+
+    NAME = "rank"
+
+    def __init__(self, lane: "ReadyQueue", turn: Turn, ranks: int, predicted_s: float) -> None:
+        super().__init__(lane, self.NAME, predicted_s, (turn.step, 0))
+        self.wide = True
+        self.turn = turn
+        self.ranks = ranks
+
+    def message(self) -> Turn:
+        return self.turn
+
+
 class WorkerLease(Item):
     """A row's worker takes short tasks from the board by itself, for as long as it may.
 
@@ -168,6 +185,7 @@ class ReadyQueue:
         self.finished = False  # It has no step left to run here.
         self.low = 0  # The agent must hear when fewer short tasks than this are waiting.
         self.loan = 0  # Cores that it has from the run's other program for now, or gives to it.
+        self.width = 0  # Of a gang: the rows that its next turn takes.
         self.predictor = Predictor()
         self.board = board
         self.short = Queue(board, side)

@@ -1,0 +1,98 @@
+"""A simulation that keeps its own main loop: each partition is a process, called a rank."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import KW_ONLY, dataclass
+from pathlib import Path
+from typing import Any
+
+from lockstep.errors import ProgramError
+from lockstep.protocol.gang import HIDDEN, STATE
+
+
+@dataclass(frozen=True)
+class Gang:
+    """Stands in a program's `simulate`. The ranks may wait for each other, and recover together."""
+
+    main: Callable[["Rank"], object]
+    """Called once in each rank's process."""
+    _: KW_ONLY
+    mpi: bool = True
+    """`MPI_Init` in `main` joins the ranks in one `MPI_COMM_WORLD`."""
+    replay: bool = True
+    """A large state may be saved in only some steps, once a replay has proved to be exact."""
+
+    def __post_init__(self) -> None:
+        if not callable(self.main):
+            raise ProgramError(f"a gang's main must be a function, not {self.main!r}")
+
+
+class RankStep:
+    """One step of one rank."""
+
+    def __init__(
+        self,
+        number: int,
+        wants_state: bool,
+        is_replay: bool,
+        keep: Callable[[str, Any, bool], None],
+    ) -> None:
+        self.number = number
+        self.wants_state = wants_state
+        """Whether to call `save_state`. It is the same on all ranks."""
+        self.is_replay = is_replay
+        """The step is saved already. It is computed again to get from an older state to the next."""
+        self._keep: Callable[[str, Any, bool], None] | None = keep
+        self._names: set[str] = set()
+
+    def save(self, name: str, value: Any, *, checked: bool = True) -> None:
+        """Copies a value into this rank's piece, which the analysis reads with `snapshot`.
+
+        A replay must repeat its bytes if it is `checked`. A log with timings cannot be.
+        """
+        self._save("", name, value, checked)
+
+    def save_state(self, name: str, value: Any) -> None:
+        """Copies what else the rank needs to go on after this step, if the step `wants_state`."""
+        if self.wants_state:
+            self._save(STATE, name, value, False)
+
+    def _save(self, prefix: str, name: str, value: Any, checked: bool) -> None:
+        if self._keep is None:
+            raise ProgramError(f"{name!r} is saved after the end of step {self.number}")
+        if not isinstance(name, str) or name.startswith(HIDDEN):
+            raise ProgramError(f"a block cannot have the name {name!r:.80}")
+        if name in self._names:
+            raise ProgramError(f"{name!r} is saved twice in step {self.number}")
+        self._names.add(name)
+        self._keep(prefix + name, value, checked)
+
+
+class Rank(ABC):
+    """What a gang's `main` is given."""
+
+    number: int
+    """That of its partition, and its rank in `MPI_COMM_WORLD`."""
+    count: int
+    beside: tuple[int, ...]
+    """The ranks on this node, with this one. No result may depend on them."""
+    scratch: Path
+    """A folder in memory that those ranks share. It goes when they end."""
+    first_step: int
+    """0, or the step after the one that `restored` is from."""
+    restored: Mapping[str, Any]
+    """What `save` and `save_state` got in that step. Read it before the first step begins."""
+
+    def steps(self) -> Iterator[RankStep]:
+        """Each step ends with the loop's body. Leaving the loop drops the step, and ends the run."""
+        while step := self.begin_step():
+            yield step
+            self.end_step()
+
+    @abstractmethod
+    def begin_step(self) -> RankStep | None:
+        """Sleeps until all ranks are here, and the step has its cores. None after the last step."""
+
+    @abstractmethod
+    def end_step(self) -> None:
+        """Completes this rank's piece. It is saved once every rank on the node has moved on."""

@@ -1,0 +1,329 @@
+"""One node's part of a gang, for one attempt.
+
+The ranks run in turns, and hold no core between two. Before each turn all nodes meet in a fence,
+so that no rank spins while another node lacks the step's credit, or is busy with its analysis.
+"""
+
+import functools
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import xxhash
+from msgspec import structs
+
+from lockstep.node.core.effects import Effect, Log, SettleAgain, TellLauncher
+from lockstep.node.core.gang import sharing
+from lockstep.node.core.gang.fences import Fences
+from lockstep.node.core.gang.schedule import Order, Schedule
+from lockstep.node.core.scheduling.ready_queue import GangTurn, Tenant
+from lockstep.node.core.scheduling.steps import Pipeline, Stage
+from lockstep.protocol import work
+from lockstep.protocol.gang import (
+    STATE,
+    Figures,
+    Launch,
+    Piece,
+    RankReport,
+    Trail,
+    state_of,
+    with_earlier_state,
+)
+from lockstep.protocol.graph import Packed
+from lockstep.protocol.layout import Layout
+from lockstep.protocol.peer import Fence
+from lockstep.protocol.record import RunRecord
+
+_ONE_TASK = Packed(b"", b"", 0, {GangTurn.NAME: 1}, 1, [], {}, {}, {}, None, width=1)
+
+_DIFFERS = (
+    "replayed from the saved state, rank {} did not repeat the steps before. Its simulation "
+    "depends on the machine, on timing or on something that its state lacks. "
+    "On the processors and libraries that computed those steps, the run may resume"
+)
+
+
+class Failure(NamedTuple):
+    step: int
+    error: str
+    tries: int = 1  # It fails the run when it has happened so often in that step.
+    is_end: bool = False
+
+
+@dataclass
+class _Replay:
+    """Where some ranks begin, what they must repeat, and how far they have done so."""
+
+    states: list[Piece]
+    wanted: list[Trail]
+    trails: list[Trail]
+
+    @classmethod
+    def after(cls, step: int, pieces: list[Piece]) -> "_Replay":
+        wanted = [Trail.of(step, piece) for piece in pieces]
+        return cls([*map(state_of, pieces)], wanted, [Trail(each.state_step) for each in wanted])
+
+
+@dataclass
+class _Stint:
+    """The gang for as long as its ranks stay on their nodes. A move starts all of them again."""
+
+    name: str
+    layout: Layout
+    ranks: list[int]
+    step: int  # The first that is not computed.
+    schedule: Schedule
+    replay: _Replay | None
+    figures: Figures = field(default_factory=Figures)
+    order: Order | None = None  # Of the last turn.
+    is_busy: bool = False  # In a fence or a turn.
+    is_in_turn: bool = False  # Also after one that has failed.
+    may_replay: bool = True
+    turns: int = 0
+    fences: int = 0
+    left_at: float | None = None
+
+    def launcher(self, is_trial: bool) -> str:
+        return self.name + "t" * is_trial
+
+
+class Gang:
+    def __init__(
+        self,
+        here: str,
+        record: RunRecord,
+        pipelines: tuple[Pipeline, Pipeline],
+        out: list[Effect],
+        send: Callable[[str, Fence, int], None],
+        made: Callable[[Stage, int, Piece, float], None],
+    ) -> None:
+        self.record = record
+        self.launchers: set[str] = set()  # Those that are to live on.
+        self.failures: list[Failure] = []  # For the run to take.
+        self._here = here
+        self._simulation, self._analysis = pipelines
+        self._lane = self._simulation.lane
+        self._out = out
+        self._made = made
+        self._fences = Fences(
+            here, lambda node, fence: send(node, fence, self.record.last_credited)
+        )
+        self._courtesy = sharing.Courtesy()
+        self._pieces: defaultdict[int, dict[int, Piece]] = defaultdict(dict)
+        self._stint: _Stint | None = None
+        self._has_stopped = False
+
+    def offer(self, step: int, rank: int, piece: Piece) -> None:
+        """A step has its credit, and this is the rank's piece of the step before."""
+        self._pieces[step][rank] = piece
+
+    def arrange(
+        self, owned: Mapping[Tenant, int], running: Mapping[Tenant, int], now: float
+    ) -> int:
+        """Asks for the next turn if it is time. Returns the cores that the gang now borrows."""
+        lane, policy, stint = self._lane, self.record.spec.policy, self._current_stint()
+        if stint is not None:
+            lane.width = sharing.rows_for(len(stint.ranks), policy, lane.siblings, owned)
+            if not stint.is_busy and self._is_ready(stint, owned, running, now):
+                self._muster(stint)
+        if not policy.lends:
+            return 0
+        return (lane.width if lane.waiting else running[lane.tenant]) - owned[lane.tenant]
+
+    def tick(self, now: float) -> None:
+        stint = self._stint
+        if stint and stint.left_at is not None and now - stint.left_at > 2 * work.LEAVING_S:
+            self.fail(work.LEFT_ALONE.format(stint.figures.left), tries=2)
+
+    def on_peer(self, fence: Fence) -> None:
+        self._fences.receive(fence)
+
+    def on_fence(self, item: GangTurn, data: bytes) -> None:
+        """This node's ranks have entered a fence of their MPI library."""
+        if (stint := self._stint) and (name := item.turn.launcher) in self.launchers:
+            stint.fences += 1
+            part = self._part(f"{name} fence {stint.fences}", data, Figures())
+            self._fences.enter(stint.layout.nodes, part, functools.partial(self._fenced, name))
+
+    def on_turned(self, item: GangTurn, reply: work.Turned, now: float) -> None:
+        stint = self._stint
+        if not (stint and stint.order and item.turn.launcher in self.launchers):
+            return
+        order, reports = stint.order, dict(zip(stint.ranks, reply.reports, strict=True))
+        left = [rank for rank, each in reports.items() if each.has_left and each.blobs is None]
+        stint.is_busy, stint.is_in_turn, stint.may_replay = False, False, reply.may_replay
+        stint.figures = Figures(
+            turn_s=reply.turn_s,
+            state_bytes=max(_state_bytes(each.blobs or {}) for each in reply.reports),
+            ended=max(reports.keys() - left, default=-1),
+            left=max(left, default=-1),
+            differs=-1 if order.is_new else self._compare(stint, order, reply.reports, left),
+        )
+        if left:
+            stint.left_at = now
+        elif order.is_new:
+            self._keep(stint, order, reply.reports, now)
+
+    def on_lost(self, item: GangTurn, error: str, tries: int) -> None:
+        if item.turn.launcher in self.launchers:
+            self.fail(error, tries)
+
+    def fail(self, error: str, tries: int = 1, is_end: bool = False) -> None:
+        """The ranks stay until the leader has heard, or their ends would fail other nodes' too."""
+        assert self._stint is not None
+        self.failures.append(Failure(self._stint.step, error, tries, is_end))
+        self._stint.is_busy, self._stint.left_at = True, None
+
+    def waits(self) -> list[str]:
+        if (stint := self._stint) is None or not stint.is_busy:
+            return []
+        if stint.left_at is not None:
+            return [work.LEFT_ALONE.format(stint.figures.left)]
+        return [f"simulation step {stint.step}: the gang waits for its other nodes"]
+
+    def _current_stint(self) -> _Stint | None:
+        stint, record = self._stint, self.record
+        if stint and stint.is_in_turn and stint.step > record.last_step:  # The run has failed.
+            while self._lane.heap:
+                self._lane.pop()
+            self._has_stopped, self._stint, self.launchers = True, None, set()
+        elif stint and stint.step < self._simulation.next_step:
+            layout = record.plan.placement(stint.step)
+            if (layout.nodes, layout.owners) != (stint.layout.nodes, stint.layout.owners):
+                self._stint = None
+                self._retire(stint)
+        if self._stint is None and self._pieces and not self._has_stopped:
+            self._stint = self._new_stint(min(self._pieces))
+        return self._stint
+
+    def _retire(self, stint: _Stint) -> None:
+        """Ranks on other nodes may still be in their last step, and need ours until it ends."""
+        name = stint.launcher(is_trial=False)
+        part = self._part(f"{name} end", b"", Figures())
+        self._fences.enter(stint.layout.nodes, part, lambda _: self.launchers.discard(name))
+
+    def _new_stint(self, step: int) -> _Stint | None:
+        record, layout = self.record, self.record.plan.placement(step)
+        ranks = layout.partitions_of[self._here]
+        if len(self._pieces[step]) < len(ranks):
+            return None
+        replay = _Replay.after(step - 1, [self._pieces[step][rank] for rank in ranks])
+        root = record.plan.member[layout.nodes[0]].incarnation
+        name = xxhash.xxh3_64_hexdigest(f"{record.id} {record.generation} {step} {root}".encode())
+        return _Stint(
+            name, layout, ranks, step, Schedule(replay.wanted[0].state_step, step), replay
+        )
+
+    def _is_ready(
+        self, stint: _Stint, owned: Mapping[Tenant, int], running: Mapping[Tenant, int], now: float
+    ) -> bool:
+        if stint.left_at is not None:
+            return True
+        if len(self._pieces.get(stint.step, ())) < len(stint.ranks):
+            return False
+        policy, analysis, rows = self.record.spec.policy, self._analysis.lane, self._lane.width
+        if not policy.lends or self._analysis.computed_through() >= stint.step - 1:
+            return True
+        if policy.name == "turns":
+            return False
+        spare = max(0, sum(owned[tenant] for tenant in analysis.family) - rows)
+        busy = running[analysis.tenant] - analysis.short.idle - spare
+        wait_s = self._courtesy.wait_s(analysis.waiting, busy, rows, stint.figures.turn_s, now)
+        if wait_s:
+            self._out.append(SettleAgain(wait_s))
+        return wait_s == 0
+
+    def _muster(self, stint: _Stint) -> None:
+        record, step = self.record, stint.step
+        must_save = not stint.may_replay or step == record.last_step or record.keeps(step)
+        figures = structs.replace(stint.figures, must_save=must_save)
+        stint.is_busy, stint.turns = True, stint.turns + 1
+        self._courtesy.reset()
+        part = self._part(f"{stint.name} turn {stint.turns}", b"", figures)
+        self._fences.enter(stint.layout.nodes, part, functools.partial(self._begin_turn, stint))
+
+    def _begin_turn(self, stint: _Stint, total: Fence) -> None:
+        figures, was_trial = total.figures, bool(stint.order and stint.order.is_trial)
+        if stint is not self._stint or (not was_trial and self._stops(stint, figures)):
+            return
+        order = stint.order = stint.schedule.next(figures)
+        if was_trial and not order.is_trial:
+            self.launchers.remove(stint.launcher(is_trial=True))
+            verdict = stint.schedule.replays.name.lower()
+            self._out.append(Log(f"run {self.record.id}: the gang's replays are {verdict}"))
+        if order.is_new:
+            self._begin_step(stint, order)
+        name, stint.left_at, stint.is_in_turn = stint.launcher(order.is_trial), None, True
+        self.launchers.add(name)
+        launch = self._launch(stint, order) if order.is_launch else None
+        turn = work.Turn(name, order.step, order.wants_state, order.is_replay, launch)
+        self._lane.push(GangTurn(self._lane, turn, len(stint.ranks), figures.turn_s))
+
+    def _stops(self, stint: _Stint, figures: Figures) -> bool:
+        if figures.differs >= 0:
+            self.fail(_DIFFERS.format(figures.differs))
+        elif figures.left >= 0 and figures.ended >= 0:
+            self.fail(work.LEFT_ALONE.format(figures.left))
+        elif figures.left >= 0:
+            self.fail("its ranks have left main() without ending a step", is_end=stint.step > 0)
+        return figures.differs >= 0 or figures.left >= 0
+
+    def _begin_step(self, stint: _Stint, order: Order) -> None:
+        for rank in stint.ranks:
+            costs = {GangTurn.NAME: self._lane.predictor.cost_s(GangTurn.NAME, rank)}
+            self._simulation.stages[order.step].add(rank, _ONE_TASK, costs)
+        if not order.is_sampled:
+            stint.replay = None
+        elif stint.replay is None:
+            pieces = [self._pieces[order.step][rank] for rank in stint.ranks]
+            stint.replay = _Replay.after(order.step - 1, pieces)
+
+    def _launch(self, stint: _Stint, order: Order) -> Launch:
+        assert stint.replay is not None
+        layout = stint.layout
+        hosts = [self.record.plan.member[node].host for node in layout.nodes]
+        here = layout.nodes.index(self._here)
+        return Launch(layout.owners, hosts, here, order.step, stint.replay.states)
+
+    def _compare(
+        self, stint: _Stint, order: Order, reports: list[RankReport], left: list[int]
+    ) -> int:
+        """After a launch or a replayed step: a rank that is now known to differ, or -1."""
+        replay = stint.replay
+        assert replay is not None
+        if left and order.step < stint.step:
+            return left[0]
+        if order.is_replay:
+            replay.trails = _extended(replay.trails, reports)
+        if not (order.is_replay and order.step == stint.step - 1):
+            return -1
+        trails = zip(stint.ranks, replay.trails, replay.wanted, strict=True)
+        return next((rank for rank, got, wanted in trails if got != wanted), -1)
+
+    def _keep(self, stint: _Stint, order: Order, reports: list[RankReport], now: float) -> None:
+        step, stint.step = stint.step, stint.step + 1
+        stage, before = self._simulation.stages[step], self._pieces.pop(step)
+        if stint.replay is not None:
+            stint.replay.wanted = _extended(stint.replay.wanted, reports)
+        for rank, report in zip(stint.ranks, reports, strict=True):
+            piece = report.blobs or {}
+            if not order.wants_state:
+                piece = with_earlier_state(piece, report.digest, step, before[rank])
+            self._lane.predictor.learn(GangTurn.NAME, rank, report.cpu_s, 0)
+            stage.tallies[rank].add(GangTurn.NAME, 1, report.cpu_s, report.cpu_s)
+            self._made(stage, rank, piece, now)
+
+    def _fenced(self, launcher: str, total: Fence) -> None:
+        self._out.append(TellLauncher(self.record.id, launcher, work.Fenced(total.data)))
+
+    def _part(self, key: str, data: bytes, figures: Figures) -> Fence:
+        return Fence(self.record.id, self.record.generation, [], key, data, figures)
+
+
+def _extended(trails: list[Trail], reports: list[RankReport]) -> list[Trail]:
+    return [trail.then(each.digest) for trail, each in zip(trails, reports, strict=True)]
+
+
+def _state_bytes(blobs: Piece) -> int:
+    return sum(blob.nbytes for name, blob in blobs.items() if name.startswith(STATE))

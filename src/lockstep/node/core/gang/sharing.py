@@ -1,0 +1,39 @@
+"""How a gang and its analysis share a node's cores. See journal/gang-cores.md."""
+
+from collections.abc import Mapping, Sequence
+
+from lockstep.node.core.scheduling.ready_queue import ReadyQueue, Tenant
+from lockstep.protocol.policy import Policy
+
+_PATIENCE = 0.01
+"""Of a step: for so long, cores may idle so that the last tasks of an analysis need not wait."""
+
+
+def rows_for(
+    ranks: int, policy: Policy, lanes: Sequence[ReadyQueue], owned: Mapping[Tenant, int]
+) -> int:
+    """The fullest row sets the pace, so a gang takes no row that would not make that emptier."""
+    allowed = max(1, sum(owned[lane.tenant] for lane in (lanes if policy.lends else lanes[:1])))
+    return -(-ranks // -(-ranks // allowed))
+
+
+class Courtesy:
+    """Says when the analysis has had its turn."""
+
+    def __init__(self) -> None:
+        self._until: float | None = None
+
+    def wait_s(self, waiting: int, busy: int, rows: int, step_s: float, now: float) -> float | None:
+        """For how much longer the gang holds back. None means until something else happens.
+
+        The analysis has `waiting` tasks, and runs on `busy` of the `rows` that the gang wants.
+        """
+        if waiting or 2 * busy > rows:
+            return None
+        if self._until is None:
+            self._until = now + _PATIENCE * step_s
+            return self._until - now
+        return None if now < self._until else 0.0
+
+    def reset(self) -> None:
+        self._until = None

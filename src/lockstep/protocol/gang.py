@@ -1,0 +1,92 @@
+"""Gangs: simulations whose partitions are long-lived ranks. See journal/gangs.md."""
+
+from typing import Annotated
+
+import msgspec
+import xxhash
+from msgspec import Meta, Struct
+
+from lockstep.protocol.graph import FORM_LITERAL, Blob
+
+RANKS = "gang ranks"
+"""The entry of a program's identity that marks it as a gang, and records its rank count."""
+
+HIDDEN = "lockstep gang: "
+"""Blocks whose names begin so are the runtime's. No analysis and no reader of snapshots sees them."""
+
+STATE = HIDDEN + "state "
+TRAIL = HIDDEN + "trail 1"  # The number is its format.
+
+Seconds = Annotated[float, Meta(ge=0, le=1e12)]
+Piece = dict[str, Blob]
+
+
+class Trail(Struct, frozen=True, array_like=True):
+    """How a rank got to a piece: from the state of `state_step`, by steps with this digest."""
+
+    state_step: int
+    digest: bytes = b""
+
+    @classmethod
+    def of(cls, step: int, piece: Piece) -> "Trail":
+        if TRAIL not in piece:
+            return cls(step)
+        return msgspec.msgpack.decode(piece[TRAIL].form.removeprefix(FORM_LITERAL), type=cls)
+
+    def then(self, digest: bytes) -> "Trail":
+        return Trail(self.state_step, xxhash.xxh3_128_digest(self.digest + digest))
+
+    def blob(self) -> Blob:
+        """It has no bytes but its form, so an agent can read it."""
+        return Blob(FORM_LITERAL + msgspec.msgpack.encode(self), -1, 0, 0)
+
+
+def state_of(piece: Piece) -> Piece:
+    """All that a rank saved in the last step with a state, by the rank's own names."""
+    names = (name for name in piece if TRAIL not in piece or name.startswith(STATE))
+    return {name.removeprefix(STATE): piece[name] for name in names}
+
+
+def with_earlier_state(blobs: Piece, digest: bytes, step: int, before: Piece) -> Piece:
+    """The piece of a step without a state. Like any other, it is enough to go on from."""
+    state = {STATE + name: blob for name, blob in state_of(before).items()}
+    return blobs | state | {TRAIL: Trail.of(step - 1, before).then(digest).blob()}
+
+
+def rings(ranks: int, rows: int) -> list[range]:
+    """For each row of a turn: which of the node's ranks share it, by their places among those."""
+    return [range(-(-row * ranks // rows), -(-(row + 1) * ranks // rows)) for row in range(rows)]
+
+
+class Launch(Struct, array_like=True):
+    """What one node needs to start its ranks."""
+
+    owners: bytes  # For each rank, the index of its node: see `layout.unpack_indices`.
+    hosts: list[str]  # Each node's address.
+    node: int
+    first_step: int
+    states: list[Piece]  # Of this node's ranks, in order.
+
+
+class RankReport(Struct, array_like=True):
+    """What one rank has done in a turn."""
+
+    blobs: Piece | None = None  # None unless it has ended a step.
+    digest: bytes = b""  # Of the blocks that a replay must repeat.
+    has_left: bool = False  # Its `main` has returned.
+    cpu_s: Seconds = 0.0
+    delay_s: Seconds = 0.0  # For which other processes had its core.
+
+
+class Figures(Struct, frozen=True, array_like=True):
+    """What the nodes of a gang tell each other before each turn. All get the largest of each."""
+
+    turn_s: Seconds = 0.0  # This and the next four are of the turn before.
+    state_bytes: int = 0  # Of one rank.
+    ended: int = -1  # A rank that ended its step.
+    left: int = -1  # A rank that left `main` instead.
+    differs: int = -1  # A rank whose replay gave other digests.
+    must_save: bool = False  # The next new step needs a state.
+
+    def merged(self, other: "Figures") -> "Figures":
+        return Figures(*map(max, msgspec.structs.astuple(self), msgspec.structs.astuple(other)))

@@ -1,0 +1,57 @@
+"""Lets only one rank run on each row, also where a node has fewer cores than ranks."""
+
+import contextlib
+import ctypes
+import mmap
+import os
+from collections.abc import Iterator
+
+import numpy as np
+
+from lockstep import linux, preload
+
+_SEAT = np.dtype(  # As in `native.c`.
+    {"names": ["may_run", "is_parked", "next", "is_pinned"], "formats": ["i4"] * 4, "itemsize": 64}
+)
+
+native = ctypes.CDLL(preload.library(), use_errno=True)
+
+
+class Batons:
+    """The launcher's side: a seat for each of the node's ranks."""
+
+    def __init__(self, count: int) -> None:
+        self.fd = linux.shared_memory("lockstep-batons", count * _SEAT.itemsize)
+        self._seats = np.frombuffer(mmap.mmap(self.fd, 0), _SEAT)
+
+    def start(self, rings: list[list[int]], is_pinned: bool) -> None:
+        """Wakes the first seat of each ring. All must be parked."""
+        for ring in rings:
+            self._seats["next"][ring] = ring[1:] + ring[:1]
+            self._seats["is_parked"][ring] = False
+            self._seats["is_pinned"][ring] = is_pinned
+        for ring in rings:
+            native.lockstep_baton_give(ctypes.c_void_p(self._seats[ring[0] :].ctypes.data))
+
+
+def join(fd: int, seat: int) -> None:
+    if native.lockstep_baton_join(fd, seat):
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def wait() -> None:
+    native.lockstep_baton_await()
+
+
+def park() -> None:
+    native.lockstep_baton_park()
+
+
+@contextlib.contextmanager
+def kept() -> Iterator[None]:
+    """This process passes no baton meanwhile."""
+    native.lockstep_baton_allow(False)
+    try:
+        yield
+    finally:
+        native.lockstep_baton_allow(True)

@@ -1,0 +1,241 @@
+"""Does on one node what mpiexec would: forks a gang's ranks, wires them up and watches them.
+
+To its agent it is one worker, and each turn is one wide task.
+"""
+
+import contextlib
+import functools
+import os
+import selectors
+import signal
+import socket
+import time
+import traceback
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import NoReturn
+
+from lockstep import linux
+from lockstep.model.program import Program
+from lockstep.net.frames import Channel, Codec
+from lockstep.protocol import work
+from lockstep.protocol.gang import RankReport, rings
+from lockstep.protocol.layout import unpack_indices
+from lockstep.worker import execute
+from lockstep.worker.gang import baton
+from lockstep.worker.gang.pmi import Aborted, Pmi
+from lockstep.worker.gang.rank import Begin, FromRank, Leaving, RankProcess
+from lockstep.worker.gang.scratch import Scratch
+
+_WATCH_EVERY_S = 1.0
+_STOPPED_LOOKS_MAX = 3
+_TAIL_BYTES = 2000
+KILLS_MAX = 4
+
+_UNKNOWN_MPI = (
+    "rank {} has initialised an MPI library that did not ask for the other ranks. "
+    "Lockstep starts MPICH, libraries that derive from it, and Open MPI 5"
+)
+
+
+class _Failed(Exception):
+    def __init__(self, reply: work.Raised) -> None:
+        self.reply = reply
+
+
+@dataclass
+class _Child:
+    rank: int
+    pid: int
+    link: Channel[FromRank]
+    errors: socket.socket
+    cpu: int | None = None
+    report: RankReport | None = None
+    tail: bytes = b""  # Of its standard error.
+    stopped_looks: int = 0
+
+
+class Launcher:
+    def __init__(
+        self,
+        program: Callable[[], Program],
+        attach: work.Attach,
+        first: work.Turn,
+        fence: Callable[[bytes], bytes],
+    ) -> None:
+        """`fence` gives some bytes to all nodes, and returns those of all."""
+        assert first.launch is not None
+        self.selector = selectors.PollSelector()  # Each key's data is the function to call.
+        self._program, self._attach, self._launch = program, attach, first.launch
+        addresses, owners = first.launch.hosts, unpack_indices(first.launch.owners)
+        numbers = {host: at for at, host in enumerate(dict.fromkeys(addresses))}
+        hosts = [numbers[addresses[node]] for node in owners]
+        self._ranks = [rank for rank, node in enumerate(owners) if node == first.launch.node]
+        self._is_on_one_host = len(numbers) == 1
+        self._may_replay = False
+        self._left: list[int] = []
+        self._pmi = Pmi(first.launcher, hosts, self.selector, fence)
+        self._batons = baton.Batons(len(self._ranks))
+        self._scratch = Scratch(first.launcher)
+        self._children: list[_Child] = []
+
+    def turn(self, turn: work.Turn) -> work.Turned | work.Raised:
+        began = time.monotonic()
+        try:
+            for rank in self._ranks[len(self._children) :]:
+                self._fork(rank)
+            self._wake(turn)
+            reports = self._await_reports()
+        except _Failed as failure:
+            # Killed, they would close their links, and ranks elsewhere would fail with that.
+            self._signal_all(signal.SIGSTOP)
+            if self._is_on_one_host and failure.reply.tries < KILLS_MAX:
+                failure.reply.tries = 1  # No network can have caused it.
+            return failure.reply
+        turn_s = time.monotonic() - began
+        wall_s, cpu_s = turn_s * len(turn.cpus), sum(each.cpu_s for each in reports)
+        cost_s = max(0.0, wall_s - sum(each.delay_s for each in reports))
+        return work.Turned(reports, work.Usage(wall_s, cost_s, cpu_s), turn_s, self._may_replay)
+
+    def close(self) -> None:
+        for child in self._children:
+            if child.pid:
+                os.kill(child.pid, signal.SIGKILL)
+        for child in self._children:
+            if child.pid:
+                os.waitpid(child.pid, 0)
+        self._close_links()
+        os.close(self._batons.fd)
+        self._scratch.remove()
+
+    def _close_links(self) -> None:
+        for child in self._children:
+            child.link.close()
+            child.errors.close()
+        self._pmi.close()
+
+    def _fork(self, rank: int) -> None:
+        (ours, theirs), (errors, their_errors) = socket.socketpair(), socket.socketpair()
+        wire, variables = self._pmi.connect(rank)
+        parent = os.getpid()
+        if not (pid := os.fork()):
+            ours.close()
+            errors.close()
+            self._become_rank(parent, theirs, their_errors, variables)
+        for each in (theirs, their_errors, wire):
+            each.close()
+        errors.setblocking(False)
+        self._children.append(child := _Child(rank, pid, Channel(ours, Codec(FromRank)), errors))
+        for link, read in ((ours, self._read_report), (errors, self._read_errors)):
+            self.selector.register(link, selectors.EVENT_READ, functools.partial(read, child))
+
+    def _become_rank(
+        self, parent: int, link: socket.socket, errors: socket.socket, variables: dict[str, str]
+    ) -> NoReturn:
+        try:
+            linux.die_with_parent(parent)
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+            baton.join(self._batons.fd, seat := len(self._children))
+            baton.wait()
+            os.dup2(errors.fileno(), 2)
+            self._close_links()
+            execute.reseed()
+            os.environ["LOCKSTEP_GANG_FOLDER"] = str(self._scratch.path)
+            (folder := self._scratch.path / f"node-{self._launch.node}").mkdir(exist_ok=True)
+            process = RankProcess(link, self._attach, self._launch, seat, self._batons.fd, folder)
+            process.run(self._program(), variables)
+        except BaseException:
+            os.write(2, traceback.format_exc().encode(errors="replace"))
+        finally:
+            os._exit(1)
+
+    def _wake(self, turn: work.Turn) -> None:
+        sharing = [[*ring] for ring in rings(len(self._children), len(turn.cpus))]
+        rows = (row for row, ring in enumerate(sharing) for _ in ring)
+        for row, child in zip(rows, self._children, strict=True):
+            child.report = None
+            try:
+                if turn.is_pinned and child.cpu != turn.cpus[row]:
+                    child.cpu = turn.cpus[row]
+                    for thread in linux.threads_below(child.pid):
+                        with contextlib.suppress(ProcessLookupError):
+                            os.sched_setaffinity(thread, {child.cpu})
+                if turn.launch is None:
+                    child.link.send(
+                        Begin(turn.step, turn.wants_state, turn.is_replay, turn.seats[row])
+                    )
+            except ConnectionError:
+                self._mourn(child)
+        self._batons.start(sharing, turn.is_pinned)
+
+    def _await_reports(self) -> list[RankReport]:
+        look_at, looks_since_leaving = time.monotonic() + _WATCH_EVERY_S, 0
+        while not all(child.report for child in self._children):
+            for key, _ in self.selector.select(_WATCH_EVERY_S):
+                try:
+                    key.data()
+                except Aborted as abort:
+                    self._on_abort(*abort.args)
+            if time.monotonic() >= look_at:
+                look_at = time.monotonic() + _WATCH_EVERY_S
+                self._look_for_lost_ranks()
+                looks_since_leaving += bool(self._left)
+                if looks_since_leaving * _WATCH_EVERY_S > work.LEAVING_S:
+                    raise _Failed(work.Raised(work.LEFT_ALONE.format(self._left[0]), tries=2))
+        return [child.report for child in self._children if child.report]
+
+    def _look_for_lost_ranks(self) -> None:
+        """A rank that a signal has stopped holds up all. A dead one's child may keep its link."""
+        for child in self._children:
+            stopped = any(linux.Thread(n).is_stopped() for n in linux.threads_below(child.pid))
+            child.stopped_looks = (child.stopped_looks + 1) * stopped
+            has_ended = os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+            if has_ended or child.stopped_looks == _STOPPED_LOOKS_MAX:
+                self._mourn(child)
+
+    def _read_report(self, child: _Child) -> None:
+        try:
+            message = child.link.receive()
+        except OSError:
+            self._mourn(child)
+        if isinstance(message, Leaving):
+            self._left.append(child.rank)
+            return
+        if isinstance(message, work.Raised):
+            self._read_errors(child)
+            message.error += _last_words(child) * (message.tries > 1)
+            raise _Failed(message)
+        if message.uses_mpi and child.rank not in self._pmi.joined:
+            raise _Failed(work.Raised(_UNKNOWN_MPI.format(child.rank)))
+        child.report, self._may_replay = message.report, message.may_replay
+
+    def _read_errors(self, child: _Child) -> None:
+        """Passes them on to the node's log."""
+        with contextlib.suppress(OSError, KeyError):
+            while data := child.errors.recv(1 << 16):
+                child.tail = (child.tail + data)[-_TAIL_BYTES:]
+                os.write(2, data)
+            self.selector.unregister(child.errors)
+
+    def _on_abort(self, rank: int, code: int) -> NoReturn:
+        self._read_errors(child := self._children[self._ranks.index(rank)])
+        error = f"rank {rank} called MPI_Abort with code {code}{_last_words(child)}"
+        raise _Failed(work.Raised(error, tries=2))
+
+    def _mourn(self, child: _Child) -> NoReturn:
+        os.kill(child.pid, signal.SIGKILL)
+        code, child.pid = os.waitstatus_to_exitcode(os.waitpid(child.pid, 0)[1]), 0
+        self._read_errors(child)
+        error = f"rank {child.rank} {linux.describe_exit(code)}{_last_words(child)}"
+        raise _Failed(work.Raised(error, tries=KILLS_MAX if code < 0 else 2))
+
+    def _signal_all(self, number: int) -> None:
+        for child in self._children:
+            for thread in linux.threads_below(child.pid) if child.pid else ():
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(thread, number)
+
+
+def _last_words(child: _Child) -> str:
+    text = child.tail.decode(errors="replace").strip()
+    return text and f"\nIts standard error ended with:\n{text}"

@@ -1,0 +1,149 @@
+// Loaded into every process of a gang, ahead of the C library. It holds no policy.
+//
+// The baton: the ranks on one row of the core table form a ring, and only one of them is awake.
+// It wakes the next when it waits, which MPI shows by calling sched_yield, or after a time slice.
+// Shared memory: shm_open makes its files in the gang's folder, which goes with the gang.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <linux/futex.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+enum {
+    SLICE_NS = 10000000,  // For waits that never yield, such as a read.
+    HOLD_NS_MIN = 50000,  // Two ranks that both wait would otherwise do nothing but switch.
+    POLLS_A_YIELD = 64,   // Alone on a core. The node's own services then run during the wait.
+};
+
+typedef struct {  // `baton.py` lays out the rings.
+    _Atomic int32_t may_run, is_parked;
+    int32_t next, is_pinned, padding[12];
+} Seat;
+
+static Seat *seats, *mine;
+static timer_t timer;
+static int64_t taken_ns;
+static __thread volatile sig_atomic_t may_pass __attribute__((tls_model("initial-exec")));
+
+static int64_t now_ns(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000000000L + now.tv_nsec;
+}
+
+static Seat *successor(void) {
+    Seat *seat = seats + mine->next;
+    while (seat != mine && seat->is_parked) seat = seats + seat->next;
+    return seat;
+}
+
+// Whether the baton may pass from this thread. It must not while the rank has the board's lock.
+void lockstep_baton_allow(int allowed) {
+    may_pass = allowed;
+    if (seats + mine->next != mine)
+        timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = allowed * SLICE_NS}, NULL);
+}
+
+void lockstep_baton_give(Seat *seat) {
+    seat->may_run = 1;
+    syscall(SYS_futex, &seat->may_run, FUTEX_WAKE, 1);
+}
+
+void lockstep_baton_await(void) {
+    while (!mine->may_run) syscall(SYS_futex, &mine->may_run, FUTEX_WAIT, 0, NULL);
+    taken_ns = now_ns();
+    lockstep_baton_allow(1);
+}
+
+// Leaves the ring until the next turn.
+void lockstep_baton_park(void) {
+    lockstep_baton_allow(0);
+    mine->is_parked = 1;
+    mine->may_run = 0;
+    if (successor() != mine) lockstep_baton_give(successor());
+}
+
+static void pass(int signal) {
+    if (!may_pass) return;
+    int error = errno;
+    lockstep_baton_allow(0);
+    mine->may_run = 0;
+    lockstep_baton_give(successor());
+    lockstep_baton_await();
+    errno = error;
+}
+
+static void leave_to_parent(void) { may_pass = 0; }
+
+// Makes the calling thread the one that passes a seat's baton. Returns 0, or -1 with errno.
+int lockstep_baton_join(int fd, int seat) {
+    struct stat file;
+    if (fstat(fd, &file)) return -1;
+    seats = mmap(NULL, file.st_size, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    if (seats == MAP_FAILED) return -1;
+    mine = seats + seat;
+    pthread_atfork(NULL, NULL, leave_to_parent);
+    struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGRTMAX - 2};
+    event._sigev_un._tid = syscall(SYS_gettid);
+    sigaction(event.sigev_signo, &(struct sigaction){.sa_handler = pass, .sa_flags = SA_RESTART}, NULL);
+    return timer_create(CLOCK_MONOTONIC, &event, &timer);
+}
+
+int sched_yield(void) {
+    static unsigned polls;
+    if (!may_pass) return syscall(SYS_sched_yield);
+    if (successor() != mine) {
+        if (now_ns() - taken_ns > HOLD_NS_MIN) pass(0);
+        return 0;
+    }
+    return mine->is_pinned && ++polls % POLLS_A_YIELD ? 0 : syscall(SYS_sched_yield);
+}
+
+static int mpi_says(void *library, const char *question) {
+    int (*ask)(int *) = dlsym(library, question), answer = 0;
+    return ask && !ask(&answer) && answer;
+}
+
+int lockstep_mpi_is_initialised(void *library) { return mpi_says(library, "PMPI_Initialized"); }
+
+// A send may return with its bytes still in the library, which a sleeping rank would never pass on.
+// After a barrier only its own messages can be left, and a second one finds their links open.
+void lockstep_mpi_drain(void *library) {
+    if (!lockstep_mpi_is_initialised(library) || mpi_says(library, "PMPI_Finalized")) return;
+    int (*barrier)(void *) = dlsym(library, "PMPI_Barrier");
+    Dl_info found;
+    dladdr(barrier, &found);
+    void *numbered = (void *)(strstr(found.dli_fname, "mpi_abi") ? 0x101L : 0x44000000L);
+    void *world = dlsym(library, "ompi_mpi_comm_world") ?: numbered;
+    barrier(world);
+    barrier(world);
+}
+
+static const char *shared_path(char *path, const char *name) {
+    snprintf(path, PATH_MAX, "%s/%s", getenv("LOCKSTEP_GANG_FOLDER") ?: "/dev/shm", name);
+    return path;
+}
+
+int shm_open(const char *name, int flags, mode_t mode) {
+    return open(shared_path((char[PATH_MAX]){0}, name), flags | O_NOFOLLOW | O_CLOEXEC, mode);
+}
+
+int shm_unlink(const char *name) { return unlink(shared_path((char[PATH_MAX]){0}, name)); }
+
+// A program that a rank starts ends with the rank, however deep it lies.
+__attribute__((constructor)) static void follow_parent(void) {
+    if (getenv("LOCKSTEP_GANG_FOLDER")) prctl(PR_SET_PDEATHSIG, SIGKILL);
+}

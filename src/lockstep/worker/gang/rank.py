@@ -1,0 +1,194 @@
+"""One rank's process: runs the gang's `main`, and sleeps in `begin_step` while it has no row."""
+
+import contextlib
+import ctypes
+import os
+import socket
+import time
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct
+
+from lockstep.board import Attachment, WorkerHandle
+from lockstep.errors import Ended, LockstepError, ProgramError
+from lockstep.model import context
+from lockstep.model.gang import Gang, Rank, RankStep
+from lockstep.model.program import Program
+from lockstep.net.frames import Channel, Codec, frame
+from lockstep.protocol import work
+from lockstep.protocol.gang import Launch, Piece, RankReport
+from lockstep.protocol.graph import digest_of
+from lockstep.protocol.layout import unpack_indices
+from lockstep.worker import execute, prints
+from lockstep.worker.gang import baton, mpi
+from lockstep.worker.values import Heap
+
+
+class Begin(Struct, array_like=True):
+    """From the launcher, before each turn."""
+
+    step: int
+    wants_state: bool
+    is_replay: bool
+    seat: int  # Where it gets memory. Only the rank that has the baton uses it.
+
+
+class Parked(Struct, tag=True, array_like=True):
+    report: RankReport
+    uses_mpi: bool
+    may_replay: bool
+
+
+class Leaving(Struct, tag=True, array_like=True):
+    """It has left `main` without ending this turn's step, and waits for the others."""
+
+
+FromRank = Parked | Leaving | work.Raised
+
+_TOO_EARLY = (
+    "MPI was initialised while the program loaded, so each rank would be alone. "
+    "Initialise it in the gang's main(): with mpi4py, import MPI there"
+)
+
+_libc = ctypes.CDLL(None)
+
+
+class _Restored(Mapping[str, Any]):
+    def __init__(self, heap: Heap, blobs: Piece) -> None:
+        self.is_open = True  # The agent holds the blocks only for the first turn.
+        self._heap = heap
+        self._blobs = blobs
+
+    def __getitem__(self, name: str) -> Any:
+        blob = self._blobs[name]
+        if not self.is_open:
+            raise ProgramError("rank.restored can be read only before the first step")
+        return self._heap.read(blob)
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._blobs
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._blobs)
+
+    def __len__(self) -> int:
+        return len(self._blobs)
+
+
+class RankProcess(Rank):
+    def __init__(
+        self,
+        link: socket.socket,
+        attach: work.Attach,
+        launch: Launch,
+        seat: int,
+        batons: int,
+        scratch: Path,
+    ) -> None:
+        owners = unpack_indices(launch.owners)
+        self.beside = tuple(rank for rank, node in enumerate(owners) if node == launch.node)
+        self.number, self.count = self.beside[seat], len(owners)
+        self.scratch = scratch
+        self.first_step = launch.first_step
+        self.baton = batons, seat
+        self.child = 0  # A process that runs in this one's place.
+        self.child_uses_mpi = False
+        self._launcher: Channel[Begin] = Channel(link, Codec(Begin))
+        self._board = Attachment(attach.source, attach.address)
+        self._heap = Heap(attach.source)
+        self._hosts, self._node = launch.hosts, launch.node
+        self.restored = self._restored = _Restored(self._heap, launch.states[seat])
+        self._steps_left = 0
+        self._step: RankStep | None = None
+        self._mpi: ctypes.c_void_p | None = None
+        self._blobs: Piece = {}
+        self._checked: Piece = {}
+        self._report = RankReport()
+        self._times = self._child_times = (0.0, 0.0)
+        self._checks_mpi = self._may_replay = False
+
+    def run(self, program: Program, wiring: dict[str, str]) -> None:
+        """Never returns. Its MPI library keeps its links until the launcher ends the process."""
+        gang, context.current, pid = program.simulate, context.Context(), os.getpid()
+        assert isinstance(gang, Gang)
+        self._checks_mpi, self._may_replay = gang.mpi and self.count > 1, gang.replay
+        self._steps_left = program.steps - self.first_step
+        last: FromRank | None = None
+        try:
+            if gang.mpi:
+                if mpi.in_use():
+                    raise ProgramError(_TOO_EARLY)
+                mpi.set_up(mpi.settings(self._hosts, self._hosts[self._node]) | wiring)
+            gang.main(self)
+        except BaseException as error:
+            if not (isinstance(error, Ended) or (isinstance(error, SystemExit) and not error.code)):
+                tries = 1 if isinstance(error, LockstepError) else 2
+                text = f"rank {self.number}: {execute.describe(error)}"
+                last = work.Raised(text, isinstance(error, MemoryError), tries=tries)
+        if os.getpid() != pid:
+            os._exit(last is not None)
+        while True:
+            self._report.has_left = True
+            if last is None and self._report.blobs is None:
+                self._launcher.send(Leaving())
+            self._park(last)
+
+    def begin_step(self) -> RankStep | None:
+        if self._step is not None:
+            raise ProgramError(f"step {self._step.number} has not ended: call end_step() first")
+        if self._steps_left <= 0:
+            return None
+        begin = self._park()
+        self._heap.begin(WorkerHandle(begin.seat))
+        self._step = RankStep(begin.step, begin.wants_state, begin.is_replay, self._keep)
+        return self._step
+
+    def end_step(self) -> None:
+        if self._step is None:
+            raise ProgramError("no step has begun: call begin_step() first")
+        digest = digest_of(self._step.number, self.number, self._checked)
+        self._report = RankReport(self._blobs, digest)
+        self._step._keep, self._step, self._blobs, self._checked = None, None, {}, {}
+        self._steps_left -= 1
+
+    def _keep(self, name: str, value: Any, checked: bool) -> None:
+        with baton.kept():
+            blob = self._blobs[name] = self._heap.write([value]).blob(0)
+        blob.digest = self._heap.checksum(blob)
+        if checked:
+            self._checked[name] = blob
+
+    def _park(self, failure: FromRank | None = None) -> Begin:
+        self._restored.is_open = False
+        self._heap.end()
+        if self._checks_mpi and not (self._mpi or self.child):
+            self._mpi = mpi.in_use()
+        if self._mpi and failure is None:
+            mpi.drain(self._mpi)
+        prints.flush()
+        _libc.fflush(None)
+        report, self._report = self._report, RankReport()
+        (cpu_s, delay_s), self._times = self._times, self._read_times()
+        report.cpu_s, report.delay_s = self._times[0] - cpu_s, self._times[1] - delay_s
+        uses_mpi = self._checks_mpi and (self.child_uses_mpi or bool(self._mpi))
+        message = frame(failure or Parked(report, uses_mpi, self._may_replay))
+        baton.park()
+        self._launcher.socket.sendall(message)
+        baton.wait()
+        return self._launcher.receive()
+
+    def _read_times(self) -> tuple[float, float]:
+        """On a core, and waiting for one."""
+        if self.child:
+            self._child_times = max(self._child_times, _schedule_times(self.child))
+        cpu_s, delay_s = self._child_times
+        return time.process_time() + cpu_s, _schedule_times(os.getpid())[1] + delay_s
+
+
+def _schedule_times(pid: int) -> tuple[float, float]:
+    with contextlib.suppress(OSError):
+        running_ns, waiting_ns, _ = Path(f"/proc/{pid}/schedstat").read_text().split()
+        return int(running_ns) / 1e9, int(waiting_ns) / 1e9
+    return 0.0, 0.0

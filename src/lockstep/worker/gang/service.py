@@ -1,0 +1,69 @@
+"""A launcher's line to its agent."""
+
+import selectors
+import socket
+from collections.abc import Callable
+
+from lockstep import linux
+from lockstep.model.program import Program
+from lockstep.protocol import work
+from lockstep.worker import execute
+from lockstep.worker.agent_link import Line
+from lockstep.worker.gang.launcher import KILLS_MAX, Launcher
+
+
+class _Dismissed(BaseException):
+    pass
+
+
+class Service:
+    def __init__(self, link: socket.socket, program: Callable[[], Program]) -> None:
+        self._link = link
+        self._agent = Line(link)
+        self._program = program
+        self._launcher: Launcher | None = None
+
+    def run(self) -> None:
+        linux.ask_for_short_slices()  # Ranks wait for it, on cores that other ranks keep busy.
+        try:
+            attach = self._next()
+            assert isinstance(attach, work.Attach)
+            while True:
+                if isinstance(turn := self._next(), work.Turn):
+                    self._agent.tell(self._take(turn, attach))
+        except _Dismissed:
+            pass
+        finally:
+            if self._launcher:
+                self._launcher.close()  # The agent frees the rows when this process has ended.
+
+    def _take(self, turn: work.Turn, attach: work.Attach) -> work.Turned | work.Raised:
+        if self._launcher is None and turn.launch is None:
+            return work.Raised("the process that starts its ranks was killed", tries=KILLS_MAX)
+        if self._agent.has_request:
+            self._next()
+        try:
+            if self._launcher is None:
+                self._launcher = Launcher(self._program, attach, turn, self._fence)
+                self._launcher.selector.register(self._link, selectors.EVENT_READ, self._next)
+            return self._launcher.turn(turn)
+        except Exception as error:
+            return work.Raised(execute.describe(error))
+
+    def _fence(self, data: bytes) -> bytes:
+        self._agent.tell(work.Fenced(data))
+        answer = self._next()
+        if self._agent.has_request:
+            self._next()
+        assert isinstance(answer, work.Fenced)
+        return answer.data
+
+    def _next(self) -> work.ToWorker:
+        """Within a turn, nothing comes unasked but a dismissal."""
+        try:
+            request = self._agent.next_request()
+        except ConnectionError:
+            raise _Dismissed from None
+        if isinstance(request, work.Dismiss):
+            raise _Dismissed
+        return request
