@@ -1,4 +1,4 @@
-"""A gang on a ring, whose results follow from every rank's every step. `settings.json` steers it."""
+"""A gang on a ring, whose results follow from every rank's every step."""
 
 import json
 import os

@@ -41,7 +41,7 @@ class RankStep:
         self.wants_state = wants_state
         """Whether to call `save_state`. It is the same on all ranks."""
         self.is_replay = is_replay
-        """The step is saved already. It is computed again to get from an older state to the next."""
+        """The step is saved already. It is computed again, on the way from an older state."""
         self._keep: Callable[[str, Any, bool], None] | None = keep
         self._names: set[str] = set()
 
@@ -84,7 +84,7 @@ class Rank(ABC):
     """What `save` and `save_state` got in that step. Read it before the first step begins."""
 
     def steps(self) -> Iterator[RankStep]:
-        """Each step ends with the loop's body. Leaving the loop drops the step, and ends the run."""
+        """Each step ends with the loop's body. Leaving the loop drops that step."""
         while step := self.begin_step():
             yield step
             self.end_step()

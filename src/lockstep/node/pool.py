@@ -104,7 +104,7 @@ class Pool:
         self._numbers = itertools.count()
         self._workers: dict[int, Worker] = {}
         self._placed: dict[Place, Worker] = {}
-        self._outbox: defaultdict[Worker, list[work.ToWorker]] = defaultdict(list)
+        self._outbox: defaultdict[Worker, list[work.ToWorker | work.ToLauncher]] = defaultdict(list)
         self._unasked: deque[tuple[work.Fork, socket.socket]] = deque()
         self._forks_asked = 0
         self._loaded = self._stopping = self._suspended = False

@@ -73,8 +73,9 @@ class Dismiss(Message):
     """Has a launcher kill its ranks, and end."""
 
 
-Work = Call | Unfold | Serve | Turn
-ToWorker = Work | Attach | Fenced | Dismiss
+Work = Call | Unfold | Serve
+ToWorker = Work | Attach
+ToLauncher = Attach | Turn | Fenced | Dismiss
 
 
 class Usage(Struct, array_like=True, gc=False):

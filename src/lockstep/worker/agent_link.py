@@ -24,11 +24,6 @@ class Line:
         self._held: list[bytes] = []
         self._held_at = 0.0
 
-    @property
-    def has_request(self) -> bool:
-        """Whether one has been read already, so that the socket no longer shows it."""
-        return bool(self._requests)
-
     def next_request(self) -> work.ToWorker:
         while not self._requests:
             # A blocking `recv` would also wake whenever the agent reads, with no row to run on.

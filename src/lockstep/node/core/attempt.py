@@ -8,7 +8,7 @@ A recovery throws the whole attempt away, so nothing here has to undo anything.
 import functools
 import itertools
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from lockstep.board import Board
 from lockstep.node.core.effects import CarryHalos, Effect, SettleAgain, ToPeer
@@ -21,14 +21,15 @@ from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.migration import Handovers
 from lockstep.node.core.replication.vouching import Vouching
 from lockstep.node.core.scheduling.chores import Chores
-from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.node.core.scheduling.priority import Backfill, Deadline, arrange, is_overdue
 from lockstep.node.core.scheduling.ready_queue import (
+    GangTurn,
     Item,
     OwnTask,
     ReadyQueue,
     StolenTask,
+    Tenant,
     Unfolding,
     queue_ready,
 )
@@ -42,7 +43,7 @@ from lockstep.protocol.graph import START, Blob, Packed, Side, digest_of
 from lockstep.protocol.record import Copy, Key, Kind, Member, RunRecord
 from lockstep.protocol.result import Receipt
 from lockstep.protocol.uses import Use
-from lockstep.protocol.work import Called, Unfolded
+from lockstep.protocol.work import Called, Turned, Unfolded
 from lockstep.words import count
 
 _KIND_OF = {Side.SIMULATION: Kind.PIECE, Side.ANALYSIS: Kind.CARRY}
@@ -152,14 +153,13 @@ class Attempt:
         if self.gang:
             self.gang.tick(now)
 
-    def arrange(self, table: CoreTable, now: float) -> None:
+    def arrange(self, owned: Mapping[Tenant, int]) -> None:
         """Before cores are given out: settles which program wins one that both want."""
-        owned = table.owned
         behind = self.simulation.computed_through() - self.analysis.computed_through()
         overdue = self._deadline.has_passed or is_overdue(self.record)
         circumstances = (bool(self.shipping.away), self.reserve.wanted, overdue)
         is_open, loan = (
-            ((True, True), self.gang.arrange(owned, table.running, now))
+            ((True, True), self.gang.loan)
             if self.gang
             else arrange(self.lanes, self.record.spec.policy, behind, owned, *circumstances)
         )
@@ -207,8 +207,11 @@ class Attempt:
                 elif usage:
                     self.repeated_s += usage.useful_s
 
-    def on_done(self, item: Item, reply: Called | Unfolded) -> None:
-        if isinstance(reply, Unfolded):
+    def on_done(self, item: Item, reply: Called | Unfolded | Turned) -> None:
+        if isinstance(reply, Turned):
+            assert isinstance(item, GangTurn) and self.gang
+            self.gang.turned.append((item, reply))
+        elif isinstance(reply, Unfolded):
             assert isinstance(item, Unfolding)
             self.pipelines[item.lane.side].graphs.keep(item, reply.graph)
             self._add_graph(item, reply.graph)
@@ -224,6 +227,8 @@ class Attempt:
     def collect(self, now: float) -> None:
         """Acts on what has happened on the board, whether through the agent or a worker."""
         self._chores.do_some()
+        while self.gang and self.gang.turned:
+            self.gang.on_turned(*self.gang.turned.pop(), now)
         words = self._post_some(_POSTED_WORDS_MAX)
         while news := self.board.collect():
             ready, unlinked, ended = news

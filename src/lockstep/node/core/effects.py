@@ -7,7 +7,7 @@ from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Member, RunSpec
 from lockstep.protocol.vault import Request, Unpacked
-from lockstep.protocol.work import Dismiss, Fenced, Work
+from lockstep.protocol.work import Dismiss, Fenced, Turn, Work
 
 
 @dataclass(slots=True)
@@ -106,7 +106,7 @@ class Execute:
     rows: tuple[int, ...]
     run: str
     side: Side
-    message: Work
+    message: Work | Turn
 
 
 Effect = (

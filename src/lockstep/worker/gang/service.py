@@ -6,9 +6,9 @@ from collections.abc import Callable
 
 from lockstep import linux
 from lockstep.model.program import Program
+from lockstep.net.frames import Codec, frame
 from lockstep.protocol import work
 from lockstep.worker import execute
-from lockstep.worker.agent_link import Line
 from lockstep.worker.gang.launcher import KILLS_MAX, Launcher
 
 
@@ -19,7 +19,7 @@ class _Dismissed(BaseException):
 class Service:
     def __init__(self, link: socket.socket, program: Callable[[], Program]) -> None:
         self._link = link
-        self._agent = Line(link)
+        self._codec: Codec[work.ToLauncher] = Codec(work.ToLauncher)
         self._program = program
         self._launcher: Launcher | None = None
 
@@ -30,7 +30,7 @@ class Service:
             assert isinstance(attach, work.Attach)
             while True:
                 if isinstance(turn := self._next(), work.Turn):
-                    self._agent.tell(self._take(turn, attach))
+                    self._link.sendall(frame(self._take(turn, attach)))
         except _Dismissed:
             pass
         finally:
@@ -40,8 +40,6 @@ class Service:
     def _take(self, turn: work.Turn, attach: work.Attach) -> work.Turned | work.Raised:
         if self._launcher is None and turn.launch is None:
             return work.Raised("the process that starts its ranks was killed", tries=KILLS_MAX)
-        if self._agent.has_request:
-            self._next()
         try:
             if self._launcher is None:
                 self._launcher = Launcher(self._program, attach, turn, self._fence)
@@ -51,19 +49,26 @@ class Service:
             return work.Raised(execute.describe(error))
 
     def _fence(self, data: bytes) -> bytes:
-        self._agent.tell(work.Fenced(data))
+        self._link.sendall(frame(work.Fenced(data)))
         answer = self._next()
-        if self._agent.has_request:
-            self._next()
         assert isinstance(answer, work.Fenced)
         return answer.data
 
-    def _next(self) -> work.ToWorker:
+    def _next(self) -> work.ToLauncher:
         """Within a turn, nothing comes unasked but a dismissal."""
         try:
-            request = self._agent.next_request()
+            request = self._codec.read(self._read)
         except ConnectionError:
             raise _Dismissed from None
         if isinstance(request, work.Dismiss):
             raise _Dismissed
         return request
+
+    def _read(self, nbytes: int) -> bytearray:
+        """No more than that, so that the socket shows whether another message waits."""
+        data = bytearray()
+        while len(data) < nbytes:
+            if not (more := self._link.recv(nbytes - len(data))):
+                raise ConnectionResetError
+            data += more
+        return data

@@ -101,6 +101,8 @@ class Gang:
         self.record = record
         self.launchers: set[str] = set()  # Those that are to live on.
         self.failures: list[Failure] = []  # For the run to take.
+        self.turned: list[tuple[GangTurn, work.Turned]] = []  # Until the attempt collects.
+        self.loan = 0  # The cores that it has from the analysis for now, or gives to it.
         self._here = here
         self._simulation, self._analysis = pipelines
         self._lane = self._simulation.lane
@@ -120,16 +122,15 @@ class Gang:
 
     def arrange(
         self, owned: Mapping[Tenant, int], running: Mapping[Tenant, int], now: float
-    ) -> int:
-        """Asks for the next turn if it is time. Returns the cores that the gang now borrows."""
+    ) -> None:
+        """Asks for the next turn if it is time."""
         lane, policy, stint = self._lane, self.record.spec.policy, self._current_stint()
         if stint is not None:
             lane.width = sharing.rows_for(len(stint.ranks), policy, lane.siblings, owned)
             if not stint.is_busy and self._is_ready(stint, owned, running, now):
                 self._muster(stint)
-        if not policy.lends:
-            return 0
-        return (lane.width if lane.waiting else running[lane.tenant]) - owned[lane.tenant]
+        if policy.lends:
+            self.loan = (lane.width if lane.waiting else running[lane.tenant]) - owned[lane.tenant]
 
     def tick(self, now: float) -> None:
         stint = self._stint

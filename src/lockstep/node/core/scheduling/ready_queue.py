@@ -49,7 +49,7 @@ class Item:
         self.wide = False
         self.crashes = 0
 
-    def message(self) -> Work:
+    def message(self) -> Work | Turn:
         raise NotImplementedError
 
     def crashed(self, to_blame: bool) -> None:
