@@ -14,6 +14,7 @@ class ReadyQueue:
     def __init__(self, side, borrows):
         self.side, self.tenant, self.family = side, ("run", side), [("run", each) for each in Side]
         self.borrows, self.open, self.loan, self.items = borrows, True, 0, []
+        self.width = 0
 
     def add(self, cost_s):
         wide = self.side is Side.SIMULATION

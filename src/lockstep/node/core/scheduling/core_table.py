@@ -319,7 +319,7 @@ class CoreTable:
         )
 
     def _next_lane(self, lanes: Sequence[ReadyQueue]) -> ReadyQueue | None:
-        best, best_standing, gathering = None, (False, False, 0), False
+        best, best_standing, gathering, gang = None, (False, False, 0), False, None
         for lane in lanes:
             if not lane.waiting or not lane.open:
                 continue
@@ -331,8 +331,9 @@ class CoreTable:
                     if len(self.free) >= self._width(lane):
                         return lane
                     gathering = True  # Its own cores must come back before it starts.
+                    gang = lane.tenant[0] if lane.width else None  # Its other nodes spin meanwhile.
                     continue
-            elif self._is_brief(head) and not (gathering and lane.siblings[0].width):
+            elif self._is_brief(head) and lane.tenant[0] != gang:
                 return lane
             if claim > 0 or self._may_borrow(lane):
                 standing = self._standing(lane)
