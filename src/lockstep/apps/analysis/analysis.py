@@ -1,5 +1,6 @@
 """Declares one step's analysis: which measurements run, and what each hands to the next."""
 
+import math
 from collections.abc import Container
 from typing import Any
 
@@ -99,18 +100,17 @@ class Analysis:
         timestep: int,
         time: float | None = None,
         number: int | None = None,
-        volume: float | None = None,
     ) -> None:
         """Like `declare`, for a box that changes during the run.
 
         `time` is for a timestep that varies, and `number` for the snapshot of another run's step.
-        `volume` is for a box that has been widened to hold all atoms.
         """
         halo.check_partitions(step, system)
         settings, values = self._settings, Values(step)
         time = timestep * system.dt if time is None else time
         now = Moment(step.number if number is None else number, timestep, time, system, periodic)
-        values |= {"origin": np.array(system.origin), "lengths": np.array(system.lengths)}
+        origin, lengths = system.true_box
+        values |= {"origin": np.array(origin), "lengths": np.array(lengths)}
         values |= {"step": now.number, "timestep": timestep, "periodic": np.array(periodic)}
         values[custom.REGION] = Region.of(system, step.partition, self._distances.reach)
         if "masses" in self.needs and "masses" not in step.names:
@@ -143,7 +143,7 @@ class Analysis:
         counts, far = step.reduce(np.add, counts), None
         if self._distances.rdf_is_far:
             far = far_pairs.declare_histogram(step, system, periodic, rule)
-        step.publish_all(pairs.summarise_pairs(counts, volume or system.volume, rule, far))
+        step.publish_all(pairs.summarise_pairs(counts, math.prod(lengths), rule, far))
         if labelled:
             arrays = clusters.declare_clusters(step, around, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))

@@ -110,9 +110,7 @@ def join_shares(shares: list[Rows]) -> Rows:
 def join_dump(
     rows: Rows, system: System, periodic: Periodic, timestep: int, titles: list[str]
 ) -> lockstep.File:
-    header = format_header(
-        timestep, rows.atoms, system.origin, system.lengths, periodic, titles, ()
-    )
+    header = format_header(timestep, rows.atoms, *system.true_box, periodic, titles, ())
     return lockstep.File(b"".join([header.encode(), *rows.parts]), ".lammpstrj")
 
 

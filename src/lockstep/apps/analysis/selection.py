@@ -69,7 +69,8 @@ class Selection:
             [(test, quantity.declare(step, values)) for test, quantity in table]
             for table in self._tables
         )
-        centre = tuple(np.add(system.origin, np.divide(system.lengths, 2)).tolist())
+        origin, lengths = system.true_box
+        centre = tuple(np.add(origin, np.divide(lengths, 2)).tolist())
         return select(values[snapshot.IDS], show, hide, centre)
 
 

@@ -51,7 +51,9 @@ class Box(NamedTuple):
             return self.frame(system)
         frame, (origin, lengths) = self.frame(system), self._faces(system, "m")
         gridded = (frame.origin, frame.lengths)
-        return dataclasses.replace(frame, origin=origin, lengths=lengths, gridded=gridded)
+        return dataclasses.replace(
+            frame, origin=origin, lengths=lengths, gridded=gridded, faces=self.reported(system)
+        )
 
     def reported(self, system: System) -> tuple[Vector, Vector]:
         """The origin and the lengths as LAMMPS has them, which give the volume."""

@@ -101,6 +101,13 @@ class System:
     """Between a face that follows the atoms and the outermost one, if the input has its own."""
     gridded: tuple[Vector, Vector] | None = None
     """The origin and lengths that the cells divide equally, if the outermost reach further."""
+    faces: tuple[Vector, Vector] | None = None
+    """The origin and lengths of the true box, if this one has been widened to hold all cells."""
+
+    @property
+    def true_box(self) -> tuple[Vector, Vector]:
+        """The origin and lengths that a user sees, as LAMMPS has them."""
+        return self.faces or (self.origin, self.lengths)
 
     @property
     def periodic(self) -> tuple[bool, bool, bool]:

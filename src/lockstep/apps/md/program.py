@@ -123,9 +123,8 @@ def assemble(
             step.publish_all(thermo.declare(step, system, stage, timestep, piece))
         if analyses:
             found, (shown, time) = box.saved(step, system), clock(stage, step.number)
-            enclosing, volume = found.enclosing(system), math.prod(found.reported(system)[1])
             time += found.ahead
-            analysis.declare_in(step, enclosing, system.periodic, shown, time, volume=volume)
+            analysis.declare_in(step, found.enclosing(system), system.periodic, shown, time)
 
     def warm_up() -> None:
         for staging in stagings:

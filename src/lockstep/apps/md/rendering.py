@@ -31,10 +31,11 @@ def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, 
         timesteps_per_step=1,
         boundary=header.boundary,
         gridded=header.gridded,
+        faces=header.faces,
     )
     time = header.timestep * dt if header.time is None else header.time
     now = Moment(stored.step, header.timestep, time, system, system.periodic)
     origin, lengths = header.first or header.gridded or (header.origin, header.lengths)
-    first = dataclasses.replace(system, origin=origin, lengths=lengths, gridded=None)
+    first = dataclasses.replace(system, origin=origin, lengths=lengths, gridded=None, faces=None)
     settings = with_gap(read_table(run_file), first, first_shell.recall(identity))
     return render_again(first, now, stored.piece, settings, stored.piece(0))

@@ -40,6 +40,7 @@ class Header(Struct, frozen=True, kw_only=True):
     boundary: str = "ppp"
     time: float | None = None  # Releases before 0.3.0 did not note it.
     gridded: tuple[Vector, Vector] | None = None  # As in `System`.
+    faces: tuple[Vector, Vector] | None = None  # Likewise. Not noted before 0.8.0.
     first: tuple[Vector, Vector] | None = None  # The run's first box. Not noted before 0.4.0.
 
     @property
@@ -75,6 +76,7 @@ def dated(header: Header, system: System, timestep: int, time: float, box: Reals
         origin=system.origin,
         lengths=system.lengths,
         gridded=system.gridded,
+        faces=system.faces,
     )
     return np.frombuffer(msgspec.json.encode(header), np.uint8)
 
