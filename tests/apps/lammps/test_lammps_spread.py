@@ -392,7 +392,7 @@ STAYING = [  # A script's last lines, and the one that keeps it on one node.
     ("variable T equal 1\nfix 2 all langevin v_T 1 1 1\n" + RUN, "fix 2 all langevin"),
     (HALF + "fix 1 half nve\nfix 2 all langevin 1 1 1 1\nrun 10", "fix 2 all langevin"),
     (HALF + "fix 3 half setforce 0 0 0\nfix 2 all langevin 1 1 1 1\n" + RUN, "fix 2 all lang"),
-    ("compute t all temp/com\nfix 2 all temp/csvr 1 1 1 1\nfix_modify 2 temp t\n" + RUN, "fix_m"),
+    ("compute t all temp/com\nfix 2 all nvt temp 1 1 1\nfix_modify 2 temp t\n" + RUN, "fix_m"),
     ("pair_modify tail yes\n" + RUN, "pair_modify tail"),
     ("neigh_modify exclude type 1 2\n" + RUN, "neigh_modify exclude"),
     ("compute m all msd\nthermo_style custom c_m[4]\n" + RUN, "thermo_style custom c_m"),
@@ -416,7 +416,7 @@ STAYING = [  # A script's last lines, and the one that keeps it on one node.
     (RUN + "variable a equal v_b\nvariable b equal temp\nfix 2 all addforce $a 0 0", "fix 2"),
     ("fix 2 all dt/reset 1 NULL 1 0.01\n" + RUN + "unfix 2\nrun 7", "run 7"),
     (RUN + HALF + "run 10\nfix 2 half addforce $(100/count(half)) 0 0\nrun 10", "fix 2 half"),
-    ('fix p all print 5 "$(temp)"\nfix 2 all temp/csvr 1 1 1 1\n' + RUN, "fix p all"),
+    ('fix p all print 5 "$(temp)"\nfix 2 all temp/berendsen 1 1 1\n' + RUN, "fix p all"),
     ("pair_style lj/cut 2.5\npair_coeff 1 1 1 1\n" + RUN, "pair_style lj"),
     ("fix 1 all nve\nrun 10 start 0 stop 20", "run 10 start"),
     ('fix 1 all nve\nrun 10 every 5 "velocity all scale 1"', "run 10 every"),
@@ -474,13 +474,11 @@ def test_a_trial_on_a_part_knows_the_density_of_that_part(tmp_path, any_size):
     assert spreading.differences(tmp_path / "in.test", program) == []
 
 
-@pytest.mark.parametrize("style", ["langevin 0.5 0.5 0.05 7", "temp/csvr 0.5 0.5 0.05 7"])
-def test_random_thermostats_hold_their_temperature(style, tmp_path, any_size):
-    script = LIQUID + f"fix 1 all nve\nfix 2 all {style}\nthermo_modify colname temp T\nrun 400"
+@pytest.mark.parametrize("style", ["langevin 0 0", "langevin 0.5 0.5", "temp/csvr 0.5 0.5"])
+def test_a_random_thermostat_gives_lammpss_own_numbers(style, tmp_path, any_size):
+    script = LIQUID + f"fix 1 all nve\nfix 2 all {style} 0.05 7\nrun 40"
     program = loading.load(run_file(tmp_path, script, timesteps_per_step=20))
-    assert program.partitions > 1
-    temperatures = [each["T"] for each in lockstep.run_inline(program)]
-    assert np.mean(temperatures[5:]) == pytest.approx(0.5, rel=0.04)
+    assert spreading.differences(tmp_path / "in.test", program) == []
 
 
 def test_lammps_goes_on_from_its_restart_files(tmp_path, any_size):

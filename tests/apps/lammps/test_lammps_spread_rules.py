@@ -20,8 +20,8 @@ from lockstep.apps.lammps.spread import (
     run,
     translator,
     trial,
-    vocabulary,
 )
+from lockstep.bundle import loading
 from tests.apps.lammps import comparing, random_scripts
 from tests.apps.lammps.test_lammps_on_one_node import with_analysis
 from tests.waiting import eventually
@@ -125,7 +125,8 @@ STAYING = [  # A script, and the line that keeps it on one node.
     (f"{NVE}{RUN}; run 0 pre no; group hot region low{RUN}", "run 0"),
     (f"{NVE}{RUN}; write_data d noinit; group hot region low{RUN}", "write_data"),
     (f"{NVE}; variable a atom atan2(xcm(all,y),x); dump d all custom 5 d v_a{RUN}", "dump d"),
-    (f"{NVE}; compute t all temp; fix 2 all temp/csvr 1 1 1 1; fix_modify 2 temp t; uncompute t; "
+    (f"{NVE}; compute t all temp; fix 2 all temp/berendsen 1 1 1; fix_modify 2 temp t; "
+     "uncompute t; "
      f"compute t top temp{RUN}", "uncompute"),
     (f"{SLAB}; {EXACT}; fix 1 all nph x 0 0 1{RUN}", "fix 1"),
     (f'{NVE}; fix 2 all temp/berendsen 1 1 1{RUN}; print "$(f_2)"', "print"),
@@ -209,7 +210,7 @@ def test_a_random_script_is_right(seed, tmp_path):
 def test_a_bath_warms_the_atoms_that_its_group_has_then(tmp_path):
     script = (
         f"{NVE}; velocity all scale 1; compute t top temp; thermo_style custom step c_t; "
-        "group g union top; fix 2 g langevin 900 900 0.02 7; run 10; group g clear; run 10"
+        "group g union top; fix 2 g temp/berendsen 900 900 0.01; run 10; group g clear; run 10"
     )
     program = comparing.load(tmp_path, script)
     assert "runs across nodes" in program.description
@@ -232,13 +233,23 @@ def test_the_part_for_the_trial_has_the_groups_that_are_made_later(tmp_path):
             assert "md's first timesteps differ" in comparing.load(tmp_path, script).description
 
 
-def test_the_trial_warms_a_crystal_that_only_a_random_thermostat_would(tmp_path):
-    script = f"{NVE}; velocity all set 0 0 0; compute k all ke; thermo_style custom step c_k; "
-    script += f"fix 2 all langevin 300 300 1 1{RUN}"
-    with mock.patch.object(trial, "_ATOMS", (300, 300)):
-        assert "runs across nodes" in comparing.load(tmp_path, script).description
-    with mock.patch.object(vocabulary.Vocabulary, "_compute", lambda *_: "temperature"):
-        assert "differ: c_k is" in comparing.load(tmp_path, script).description
+@pytest.mark.parametrize(
+    ("boundary", "lists", "is_spread"), [("s", EXACT, True), ("f", "", True), ("s", "", False)]
+)
+def test_the_analysis_has_lammpss_box_at_an_open_face(boundary, lists, is_spread, tmp_path):
+    script = CRYSTAL.format(f"p p {boundary}") + "; change_box all z delta -1 1" * (boundary == "f")
+    script += f"; {lists}; thermo_style custom step pe; fix 1 all nve; run 10"
+    (tmp_path / "own.py").write_text("def z(origin, lengths): return [origin[2], lengths[2]]")
+    program = loading.load(with_analysis(tmp_path, script, 'measure = "own.py:z"\ndump_every = 1'))
+    [result] = lockstep.run_inline(program)
+    with (tmp_path / "in.test").open("a") as file:
+        file.write('print "$(zlo) $(lz)" file box.txt\n')
+    written = comparing.differential.unbroken(tmp_path / "in.test").files["box.txt"]
+    low, length = map(float, written.split())
+    assert result["z"] == pytest.approx([low, length])
+    dumped = [*map(float, result["dump"].splitlines()[7].split())]
+    assert dumped == pytest.approx([low, low + length])
+    assert ("md does its timesteps" in program.description) == is_spread
 
 
 def test_an_atom_beyond_a_fixed_face_stops_the_run_as_in_lammps(tmp_path):

@@ -192,7 +192,7 @@ class Definitions:
         """Whether a compute is the temperature that a thermostat has anyway."""
         fix = self.fixes[name]
         is_same = self.vocabulary.computes.get(compute) == Defined(fix.group, "temp", [])
-        return is_same and fix.style in ("nvt", "temp/berendsen", "temp/rescale", *fixes.RANDOM)
+        return is_same and fix.style in ("nvt", "temp/berendsen", "temp/rescale")
 
     def handover(
         self, line: Line, groups: list[str], defined: list[str], commands: list[str]

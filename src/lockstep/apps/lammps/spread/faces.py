@@ -17,7 +17,7 @@ from lockstep.apps.lammps.spread.fixes import YES, Spacing, Stage, Unfit, region
 from lockstep.apps.lammps.spread.plan import Rebuilds
 from lockstep.apps.md.config.conditions import Stretch
 
-_WHY = (
+WHY = (
     "depends on when LAMMPS last rebuilt its lists. "
     "With `neigh_modify every 1 delay 0 check no` it is known"
 )
@@ -55,13 +55,13 @@ class Faces:
 
     def check_box(self) -> None:
         if self.stray and "s" in self._boundary:
-            raise Unfit(f"the place of an `s` face, and so the volume and the pressure, {_WHY}")
+            raise Unfit(f"the place of an `s` face, and so the volume and the pressure, {WHY}")
 
     def check_columns(self, words: Iterable[str]) -> None:
         """Values for each atom, by their names in a dump."""
         for found in filter(None, (re.fullmatch("i?([xyz])s?", word) for word in words)):
             if self.stray and self._boundary["xyz".index(found[1])] == "p":
-                raise Unfit(f"the {found[0]} of an atom at a periodic face {_WHY}")
+                raise Unfit(f"the {found[0]} of an atom at a periodic face {WHY}")
 
     def check_names(self, names: Iterable[str]) -> None:
         """Those of md's values."""
@@ -80,12 +80,12 @@ class Faces:
         try:
             table = region_of(words, spacing)
         except Unfit:
-            raise Unfit(f"which atoms are in this region {_WHY}") from None
+            raise Unfit(f"which atoms are in this region {WHY}") from None
         for at in (at for at, face in enumerate(self._boundary) if face == "p"):
             low, high = np.subtract(_extent(table, at), self._centre[at])
             room = self._stretched[at] * self._squeezed[at] / 2 - self.stray
             if max(-low, high) >= room and min(-low, high) < 1e19:
-                raise Unfit(f"which atoms are in a region near a periodic face {_WHY}")
+                raise Unfit(f"which atoms are in a region near a periodic face {WHY}")
 
 
 def _extent(region: Mapping[str, Any], at: int) -> list[float]:

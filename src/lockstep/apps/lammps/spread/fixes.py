@@ -1,4 +1,8 @@
-"""Says in the keys of an `md` stage what a script's fixes do during one run."""
+"""Says in the keys of an `md` stage what a script's fixes do during one run.
+
+Only a fix that the trial can compare with LAMMPS, number by number, is listed. So md's own random
+thermostats never stand in for a script's.
+"""
 
 from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
@@ -10,12 +14,10 @@ Stage = dict[str, Any]
 Spacing = tuple[float, float, float]
 
 YES = ("yes", "on", "true", "1")
-RANDOM = ("langevin", "temp/csvr")
-_KINDS = {"langevin": "langevin", "temp/csvr": "csvr", "temp/berendsen": "berendsen"}
 WITHOUT_EFFECT = ("print", "ave/time", "balance", "property/atom", "box/relax")
 _OF_MOTION = r"temperature|kinetic|pressure|velocity|atom\.(v|stress)"
 AT_END_OF_STEP = {
-    **dict.fromkeys(("temp/berendsen", "temp/csvr", "temp/rescale"), _OF_MOTION),
+    **dict.fromkeys(("temp/berendsen", "temp/rescale"), _OF_MOTION),
     "deform": r"lengths|origin|volume|pressure|centre|atom\.[xyz]",
     "dt/reset": r"(^| )dt( |$)",
     **dict.fromkeys(("setforce", "addforce"), r"atom\.f"),  # Where a run begins.
@@ -95,9 +97,8 @@ def _add(stage: Stage, fix: Fix, duration: float) -> None:
         case "nvt" | "npt" | "nph", _:
             stage["integrate"].append(fix.group)
             _add_nose_hoover(stage, fix)
-        case "langevin" | "temp/csvr" | "temp/berendsen", arguments:
-            options(arguments[4:], zero="no", tally="no")
-            stage["thermostat"].append(_thermostat(_KINDS[fix.style], fix.group, arguments[:3]))
+        case "temp/berendsen", [_, _, _]:
+            stage["thermostat"].append(_thermostat("berendsen", fix.group, fix.arguments))
         case "temp/rescale", [every, first, last, window, fraction]:
             table = _thermostat("rescale", fix.group, [first, last, "0"])
             del table["damping"]
@@ -208,7 +209,7 @@ def hastened(name: str, fix: Fix) -> list[str]:
 
 
 def shortened(stage: Stage, timesteps: int) -> Stage:
-    """The beginning of a stage, without its random thermostats."""
+    """The beginning of a stage."""
     share: float = timesteps / stage["timesteps"]
 
     def on_the_way(first: float, last: float) -> float:
@@ -218,10 +219,9 @@ def shortened(stage: Stage, timesteps: int) -> Stage:
     if "adaptive_dt" in stage:
         short["adaptive_dt"] = stage["adaptive_dt"] | {"every": 1}
     for each in stage.get("thermostat", ()):
-        if each["kind"] not in (_KINDS[style] for style in RANDOM):
-            final = on_the_way(first := each["temperature"], each.get("final_temperature", first))
-            always = {"every": 1, "window": 0.0} if "every" in each else {}
-            short["thermostat"].append(each | {"final_temperature": final} | always)
+        final = on_the_way(first := each["temperature"], each.get("final_temperature", first))
+        always = {"every": 1, "window": 0.0} if "every" in each else {}
+        short["thermostat"].append(each | {"final_temperature": final} | always)
     if barostat := stage.get("barostat"):
         finals = barostat["final_pressure"].items()
         final_pressure = {axis: on_the_way(barostat["pressure"][axis], p) for axis, p in finals}

@@ -3,7 +3,6 @@
 from lockstep.apps.lammps.spread.fixes import (
     BAROSTATS,
     INTEGRATORS,
-    RANDOM,
     WITHOUT_EFFECT,
     Fix,
     Stage,
@@ -13,14 +12,14 @@ from lockstep.apps.lammps.spread.membership import Groups
 from lockstep.apps.lammps.spread.plan import Obstacle
 
 _RESCALING = ("nvt", "npt", "temp/berendsen", "temp/rescale")
-_BESIDE_RANDOM = ("nve", "nph", "addforce", "deform")
 
 
 def check(fixes: list[Fix], stage: Stage, groups: Groups, boundary: str) -> None:
     acting = [each for each in fixes if each.style not in WITHOUT_EFFECT]
     for at, fix in enumerate(acting):
         try:
-            _check_reach(fix, acting, groups)
+            if fix.style in BAROSTATS and not groups.cover([fix.group], "all"):
+                raise Unfit("md needs a barostat to move all atoms")
             if fix.style in BAROSTATS and "s" in boundary:
                 raise Unfit("md has no barostat in a box with an `s` face")
             if fix.style == "deform" and any(
@@ -37,23 +36,8 @@ def check(fixes: list[Fix], stage: Stage, groups: Groups, boundary: str) -> None
             raise Obstacle.at(fix.line, str(error)) from None
 
 
-def _check_reach(fix: Fix, fixes: list[Fix], groups: Groups) -> None:
-    moved = [each.group for each in fixes if each.style in ("nve", "nph")]
-    if fix.style in RANDOM and not groups.cover(moved, fix.group):
-        raise Unfit("md needs a `fix nve` on all atoms of this thermostat")
-    if fix.style in BAROSTATS and not groups.cover([fix.group], "all"):
-        raise Unfit("md needs a barostat to move all atoms")
-
-
 def _clash(fix: Fix, other: Fix, is_later: bool) -> str | None:
     """Why two fixes must not act on one atom. `is_later` is of the other."""
-    if fix.style in RANDOM:
-        # A later `setforce` also removes the friction and the noise, as it does in md.
-        is_held = other.style == "setforce" and (is_later or fix.style == "temp/csvr")
-        # LAMMPS's `dt/reset` counts the random forces.
-        is_paced = other.style == "dt/reset" and fix.style == "temp/csvr"
-        if not (other.style in _BESIDE_RANDOM or is_held or is_paced):
-            return "md cannot combine them"
     if fix.style in INTEGRATORS and other.style in INTEGRATORS and not is_later:
         return "md moves each atom once"
     if fix.style in _RESCALING and other.style in _RESCALING and not is_later:

@@ -152,7 +152,7 @@ class Run(Struct, kw_only=True):
     time: float  # At `first`.
     dt: float
     stage: dict[str, Any]  # Keys of md.
-    random: list[str]  # The ids of its random thermostats.
+    random: list[str] = []  # The ids of its random thermostats, which were spread until 0.7.0.
     columns: dict[str, Formula] = {}  # By the words of `thermo_style`, until the trial names them.
     heading: int | None = None  # Which of `periodic` is the head of the log's table.
     reductions: list[Reduction] = []  # They give the values `reduced.0` and so on.
@@ -217,7 +217,7 @@ class Plan(Struct, kw_only=True):
     boundary: str
     clearance: tuple[float, float, float]  # Between the atoms and a face that follows them.
     potential: dict[str, Any]  # Keys of md.
-    seed: int
+    seed: int = 0  # Of `Run.random`.
     runs: list[Run]
     marks: list[tuple[Formula, str]]  # Each with its format.
     files: list[str]  # All that the script may read, by their names as inputs.

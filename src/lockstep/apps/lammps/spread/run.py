@@ -18,6 +18,10 @@ from lockstep.apps.lammps.spread.translation import make_plan
 from lockstep.apps.md import remedies
 
 _MARK = "spread format"
+_OWN_THERMOSTAT = (
+    "This run goes on with md's random thermostat, as it began. Its friction differs from LAMMPS's "
+    "by about the timestep over the damping time. A new run uses LAMMPS's own"
+)
 _OUTDATED = (
     "This run goes on as release 0.3.0 translated it, which for some scripts differs from LAMMPS. "
     "The changelog of 0.4.0 lists them. A new run may stay on one node, and then names the line"
@@ -54,6 +58,7 @@ def build(job: Job) -> lockstep.Program:
     identity["variables"] = json.dumps(job.variables, sort_keys=True)
     opening = f"{job.script} runs across nodes. LAMMPS has set it up, and md does its timesteps"
     notes = plan.notes + [_OUTDATED] * (found == 1)
+    notes += [_OWN_THERMOSTAT] * any(each.random for each in plan.runs)
     return dataclasses.replace(
         made,
         identity=identity,

@@ -3,7 +3,6 @@
 import re
 import sys
 import tempfile
-import zlib
 from collections.abc import Callable
 from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path, PurePath
@@ -82,7 +81,6 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
             boundary=translator.defined.boundary,
             clearance=tried.clearance,
             potential=potential.keys(instance.lammps, named),
-            seed=zlib.crc32(" ".join(translator.seeds).encode()),
             runs=translator.runs,
             marks=[*translator.defined.marks],
             files=sorted({*inputs.given.values()} - {job.script}),

@@ -64,7 +64,6 @@ class Translator(Interpreter):
         self.notes: dict[str, None] = {}
         self.pieces: list[Piece] = []  # What the set-up wrote.
         self.saved: tuple[Image, Cursor]  # At the first run.
-        self.seeds: list[str] = []
         self._minimises, self._line, self._commands = minimises, Line("", 0, ""), 0
         self._plain = Interpreter(instance, self.cursor, ())
         self._gap = self._new_gap()
@@ -167,7 +166,6 @@ class Translator(Interpreter):
         for fix in active:
             if self.defined.has_restarted and fix.style in ("nvt", "npt", "nph", "move"):
                 raise Obstacle.at(fix.line, "md cannot take its state from a restart file")
-            self.seeds += fix.arguments[3:4] * (fix.style in fixes.RANDOM)
         box_changes = "barostat" in stage or "deform" in stage or "s" in self.defined.boundary
         vocabulary.has_fixed_box &= not box_changes
         per_atom, lacking = vocabulary.arrays()
@@ -183,7 +181,6 @@ class Translator(Interpreter):
             reductions=vocabulary.reductions,
             per_atom=per_atom,
             lacking=lacking,
-            random=[name for name, fix in self.defined.fixes.items() if fix.style in fixes.RANDOM],
         )
         shows_volume = box_changes or any(fix.style == "balance" for fix in active)
         self.script.append(self._add_reports(made, shows_volume))

@@ -1,7 +1,6 @@
 """LAMMPS's half of the check of a translation: the first timesteps of each run.
 
-The trial leaves out random thermostats, whose streams are not md's. Of a system that is large or
-costly it takes a part, with atoms of every combination of groups.
+Of a system that is large or costly it takes a part, with atoms of every combination of groups.
 """
 
 import itertools
@@ -38,7 +37,6 @@ from lockstep.apps.lammps.spread.vocabulary import TIMINGS, WHOLE_NUMBERS
 _TIMESTEPS, _FULL_RUNS = 5, 10  # Later runs get one timestep, or chaos would begin to show.
 _TIMESTEP_S, _ATOMS = 0.1, (400, 40_000)
 _PARTS_MAX = 24
-_WARM = {"lj": 0.1, "metal": 100}
 _REST, _DATA = "lockstep_rest", "lockstep.data"
 _SHORT_TABLE = "lockstep.eam"
 _ENERGY, _ROWS, _LOG = "lockstep_energy", "lockstep.rows.", "lockstep.log"
@@ -84,10 +82,6 @@ def perform(
     size = int(np.clip(_TIMESTEP_S / translator.atom_s, *_ATOMS))
     if lammps.get_natoms() > size:
         members = _cut(lammps, size, members, members[1] << 32 | masks)
-    if any(run.random for run in translator.runs) and not atoms.read(lammps, "v").any():
-        # Without its thermostat, a crystal would stay at rest and show nothing.
-        temperature = _WARM[lammps.extract_global("units")]
-        lammps.command(f"velocity all create {temperature} 1 loop local")
     begun = start.write(lammps, translator.defined.boundary, groups, members, [], target)
     outcomes: list[Outcome] = []
     for entry in translator.script:
@@ -182,7 +176,6 @@ def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     lammps, first, run = player.lammps, player.instance.timestep, watched.run
     time, stop = lammps.extract_global("atime"), first + run.last - run.first
     lammps.commands_list(["restart 0", *watched.hastened])
-    lammps.commands_list([f"unfix {name}" for name in run.random if lammps.has_id("fix", name)])
     energy = Probe(run.line, {"c_thermo_pe": "potential_energy"})
     averages = [Average(e.name, e.formulas) for e in run.outputs if isinstance(e, Average)]
     for name, words in watched.sampled.items():

@@ -81,7 +81,7 @@ class Vocabulary:
 
     def begin_run(self) -> None:
         self.reductions = []
-        self.forcing = [f for f in self.fixes.values() if f.style.endswith(("force", "langevin"))]
+        self.forcing = [f for f in self.fixes.values() if f.style.endswith("force")]
         self.reset, self.normalises = {}, self._units == "lj" if self.norm is None else self.norm
 
     def measure_with(self, thermometer: str) -> None:
@@ -154,9 +154,7 @@ class Vocabulary:
     def arrays(self) -> tuple[dict[str, Formula], list[str]]:
         """What the analysis can have of the script's values for each atom, and what it cannot."""
         found, lacking = {}, []
-        if any(fix.style == "langevin" for fix in self.forcing):
-            lacking.append(NET_FORCES)
-        elif self.forcing:
+        if self.forcing:
             found[NET_FORCES] = ["row", *(self._force(axis, self.forcing) for axis in "xyz")]
         forced = formulas.names_in(*found.values())  # md has the groups of those fixes.
         for name in (*(f"c_{n}" for n in self.computes), *(f"v_{n}" for n in self.atom_variables)):
@@ -226,8 +224,6 @@ class Vocabulary:
         """The potential's, after these fixes."""
         force: Formula = f"atom.f{axis}"
         for group, style, arguments in fixes:
-            if style == "langevin":
-                raise Unknown("the random forces of `fix langevin`")
             if (word := arguments["xyz".index(axis)]) != "NULL":
                 kept = force if style == "addforce" else ["-", force, _within(group, force)]
                 force = ["+", kept, _within(group, float(word))]

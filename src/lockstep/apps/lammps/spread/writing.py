@@ -18,6 +18,7 @@ from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.spread import (
     atom_files,
     averages,
+    faces,
     formulas,
     handover,
     per_atom,
@@ -50,6 +51,7 @@ WRITTEN = "written by the set-up"
 
 _ENDS, _AVERAGES, _WARNED = "ends of runs", "averages", "last run that warned"
 _CHANGED = "atoms from LAMMPS"
+_BOX = frozenset({"origin", "lengths"})  # As parameters of a function in [analysis].
 _PAUSES_MAX = 100
 _FOLLOWED_BYTES_MAX = 2 << 30
 _ROWS_PER_TASK = 20_000
@@ -149,8 +151,11 @@ class Writer(Observer):
         self._used, runs = sorted({*self.arrays}.intersection(needs)), self._plan.runs
         for run in runs:
             for name in sorted({*run.lacking}.intersection(needs)):
-                what = "the random forces" if name == snapshot.NET_FORCES else name
-                raise Obstacle.at(run.line, f"[analysis] needs {what}, which md lacks in this run")
+                raise Obstacle.at(run.line, f"[analysis] needs {name}, which md lacks in this run")
+            has_loose_face = run.stray and "s" in self._plan.boundary
+            # A run that has begun stays where it is, and gets the faces that fit its atoms.
+            if has_loose_face and _BOX.intersection(needs) and not lockstep.earlier_identity():
+                raise Obstacle.at(run.line, f"[analysis] needs the box, whose `s` face {faces.WHY}")
         wanted = [*self._plan.formulas(), *(r.per_atom.get(n) for r in runs for n in self._used)]
         return snapshot.VIRIALS in per_atom.blocks_for("all", *wanted)
 
