@@ -55,6 +55,7 @@ def _cpu_list(_context: click.Context, _option: click.Parameter, text: str | Non
 @click.option("--cpus", callback=_cpu_list, metavar="0-3,8", help="[default: all it may use]")
 @click.option("--cores", type=click.IntRange(0), help="How many to use. With 0 it only stores.")
 @click.option("--memory-bytes", type=click.IntRange(1), help="For blocks.")
+@click.option("--rack", default="", help="Its second copies go to another one.")
 @click.option("--machine", help="For tests: the name of a stand-in machine.")
 @click.option("--virtual-cores", "virtual", is_flag=True, help="For tests: pin and lock nothing.")
 @click.option("--slowdown", type=click.FloatRange(1), default=1.0, help="For tests: a factor.")

@@ -105,7 +105,8 @@ class Agent:
         )
         offset_s = time.time() - time.monotonic()
         parts = (self._rows, self._boards.memory_bytes, self._release, config.virtual, offset_s)
-        return Node(me, Hardware(*parts, self._boards.make, cpus.processor_type()), opened)
+        hardware = Hardware(*parts, self._boards.make, cpus.processor_type(), rack=config.rack)
+        return Node(me, hardware, opened)
 
     def _services_cpu_s(self) -> tuple[float, float, float]:
         agent_s = time.thread_time()

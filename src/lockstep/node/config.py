@@ -13,6 +13,7 @@ class NodeConfig:
     controllers: list[tuple[str, int]]
     bind: str
     host: str  # Where others reach it.
+    rack: str = ""
     port: int = 0
     vault_port: int = 0
     cpus: list[int] | None = None

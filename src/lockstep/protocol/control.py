@@ -48,6 +48,7 @@ class Hello(Message, frozen=True):
     revoked: list[str] = []  # So that a lost ledger lets nobody back in.
     deletions: Deletions = Deletions()  # And revives no run.
     drains: Drains = {}
+    rack: str = ""  # Empty unless the cluster names its racks.
 
 
 class Outranked(Message, frozen=True):

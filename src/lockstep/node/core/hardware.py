@@ -15,3 +15,4 @@ class Hardware:
     unix_offset_s: float = 0.0  # Turns the node's clock into Unix time, for traces.
     make_board: Callable[[int], Board] = Board  # Given the number of rows.
     processor: str = ""  # Its type, for people.
+    rack: str = ""

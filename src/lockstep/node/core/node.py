@@ -293,6 +293,7 @@ class Node:
         }
         sizes = (len(hardware.cpus), hardware.memory_bytes, self._disk.free_bytes)
         hello = control.Hello(self.me, hardware.version, *sizes, marks, sorted(self._revoked))
+        hello = structs.replace(hello, rack=hardware.rack)
         self._tell_leader(structs.replace(hello, drains=self._drains, deletions=self._deletions))
         for run in self._live:
             run.repeat_news(now)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import LinkId, Note, Tell
 from lockstep.protocol.control import REPORT_EVERY_S, Disk, Hello, Probe, Report, Revoked, ToNode
+from lockstep.protocol.racks import Place, Racks
 from lockstep.protocol.record import Member
 
 SILENCE_S = 2.5
@@ -42,6 +43,10 @@ class NodeState:
         return self.hello.member
 
     @property
+    def place(self) -> Place:
+        return Place(self.member.machine, self.hello.rack)
+
+    @property
     def cores(self) -> int:
         return self.hello.cores
 
@@ -57,6 +62,8 @@ class Membership:
         self.given_up: frozenset[str] = frozenset()  # Those of `draining` that are gone for good.
         self.changes = 0  # Counts changes of `up` and `draining`.
         self.late_s = 0.0  # Of the median node.
+        self.places: dict[str, Place] = {}  # Of every node that is not forgotten.
+        self._racks: tuple[object, Racks] | None = None
         self._expected = 0  # The most nodes that any record names.
         self._present_at = present_at
         self._names: dict[LinkId, str] = {}
@@ -108,6 +115,14 @@ class Membership:
         members = {name: node.member for name, node in self.up.items()}
         willing = {name: each for name, each in members.items() if name not in self.draining}
         return willing if machines(willing.values()) > 1 else members
+
+    def racks(self) -> Racks:
+        """Where each node's second copies go, among the `stores`."""
+        state = (self.changes, len(self.places), stores := self.stores())
+        if self._racks is None or self._racks[0] != state:
+            places = self.places | {name: node.place for name, node in self.up.items()}
+            self._racks = (state, Racks(places, stores))
+        return self._racks[1]
 
     def tell(self, name: str, message: ToNode) -> None:
         """A node that is refused still serves its copies, so it must know whom to turn away."""

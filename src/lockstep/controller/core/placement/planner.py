@@ -85,6 +85,9 @@ class Planner:
             return self.amend(record, homes=home_pairs.refill(record, record.plan.homes))
         return record
 
+    def must_replace_keepers(self, record: RunRecord) -> bool:
+        return not self._membership.draining.isdisjoint(record.keepers)
+
     def with_homes(self, record: RunRecord) -> RunRecord:
         """Follows the membership and the latest layout."""
         if not home_pairs.are_needed(record):

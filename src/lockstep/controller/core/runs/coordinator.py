@@ -373,7 +373,7 @@ class Coordinator:
             return self._recovering(record)
         if self._checked >= 0 and self.crew != self._generation.followed:
             self._generation.followed = self.crew
-            if self._membership.draining.intersection(record.keepers):
+            if not record.degraded and self.planner.must_replace_keepers(record):
                 record = self.planner.with_keepers(record, record.plan.crew)
             record = crews.follow(record, self.crew, self._membership, self.planner)
         record = crews.let_finish(
