@@ -216,3 +216,36 @@ def test_a_toolkit_run_keeps_its_unlisted_gap_on_nodes_and_in_a_kept_snapshot(tm
     piece = lockstep.read_snapshot(tmp_path / "out").piece(1)
     assert {*piece} == {"first shell", "ids", "images", "positions", "types"}
     assert len(piece["positions"]) == len(piece["first shell"]) == 256
+
+
+def test_a_partition_that_began_empty_has_the_gap_though_save_atoms_is_not_called_again():
+    atoms = bulk("Pb", cubic=True) * 4
+    side = atoms.cell.lengths()[0]
+    system = toolkit.make_system(
+        lengths=(side, side, 4 * side), atoms=256, grid=(1, 1, 2), cutoff=6, units="metal"
+    )
+
+    def arrays(partition, lift):
+        positions = atoms.positions + np.array([0.1, 0.1, lift * side])
+        rows = np.flatnonzero(positions[:, 2] // (2 * side) == partition)
+        zeros = np.zeros((len(rows), 3), np.int32)
+        return {
+            "ids": rows + 1,
+            "positions": positions[rows],
+            "types": zeros[:, 0] + 1,
+            "images": zeros,
+        }
+
+    def simulate(step):
+        for name, block in arrays(step.partition, 1.6 + step.number).items():
+            step.save(name, block)
+
+    program = lockstep.Program(
+        start=lambda step: toolkit.save_atoms(step, system, **arrays(step.partition, 0.6)),
+        simulate=simulate,
+        analyse=toolkit.make_analysis(system, frame_every=0).declare,
+        partitions=2,
+        steps=2,
+    )
+    results = [(e["mean_coordination"], e["clusters"]) for e in lockstep.run_inline(program)]
+    assert results == [(11, 1)] * 2

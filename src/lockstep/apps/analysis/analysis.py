@@ -13,7 +13,7 @@ from lockstep.apps.analysis.custom import UserFunction, Workshop
 from lockstep.apps.analysis.measures import clusters, far_pairs, mechanics, pairs, structure
 from lockstep.apps.analysis.measures.centrosymmetry import centrosymmetry_of
 from lockstep.apps.analysis.measures.displacement import declare_displacement
-from lockstep.apps.analysis.measures.shells import GAP, has_gap
+from lockstep.apps.analysis.measures.shells import GAP, agree_on_gap, has_gap
 from lockstep.apps.analysis.quantities import Values
 from lockstep.apps.analysis.settings import (
     AnalysisSettings,
@@ -128,7 +128,7 @@ class Analysis:
         opposite, searched = distances.centrosymmetry, shells
         if by_gap:
             near_rule, searched = up_to_gap(
-                step.snapshot(GAP), neighbour, near_rule, distances, system
+                agree_on_gap(step, step.snapshot(GAP)), neighbour, near_rule, distances, system
             )
         reach = max(distances.halo, neighbour, shells, opposite * ("centrosymmetry" in self.needs))
         around = halo.Around.within(system, step.partition, periodic, reach, self._picture_depth)
@@ -209,10 +209,10 @@ def find_neighbours(
 
 @lockstep.task(outputs=2)
 def up_to_gap(
-    gaps: Array, most: float, rule: pairs.PairRule, distances: Distances, system: System
+    gap: float, most: float, rule: pairs.PairRule, distances: Distances, system: System
 ) -> tuple[pairs.PairRule, float]:
     """The rule for near pairs, and how far to look for a structure."""
-    neighbour = min(float(gaps.max(initial=0)) or rule.neighbour_distance, most)
+    neighbour = min(gap or rule.neighbour_distance, most)
     return rule._replace(neighbour_distance=neighbour), distances.structure(system, neighbour)
 
 

@@ -60,10 +60,15 @@ def has_gap(step: lockstep.Step) -> bool:
     return GAP in (*step.unlisted, *step.names)
 
 
+def agree_on_gap(step: lockstep.Step, block: Any) -> Any:
+    """The distance in the block `GAP`, which a partition lacks if it had no atoms then."""
+    return step.allreduce(max, _largest(block))
+
+
 def declare_gap(step: lockstep.SimulationStep, system: System, positions: Any) -> Any:
     """The block `GAP`, for a program that shows no atoms while it loads."""
-    if has_gap(step):  # A partition that had no atoms has lost it.
-        return _for_each(step.allreduce(max, _largest(step.previous(GAP))), positions)
+    if has_gap(step):
+        return _for_each(agree_on_gap(step, step.previous(GAP)), positions)
     middle = np.add(system.origin, np.divide(system.lengths, 2)).tolist()
     # The atoms round a void are one thin layer, so the sample is centred on an atom.
     centre = step.broadcast(_first(step.reduce(_nearest, _sample(positions, middle)), middle))
