@@ -16,6 +16,11 @@ BLOCKS = (
     *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS),
     *(snapshot.VELOCITIES, snapshot.IMAGES, snapshot.ENERGIES),
 )
+_MORE: dict[str, tuple[str, type]] = {
+    snapshot.MASSES: ("rmass", np.float64),
+    snapshot.CHARGES: ("q", np.float64),
+    snapshot.MOLECULES: ("molecule", np.int64),
+}
 _ENERGY_COMPUTE = "lockstep_energies"
 
 
@@ -72,6 +77,15 @@ def read(lammps: Any, name: str) -> NDArray[Any]:
     """A copy of a per-atom array, without the ghosts that LAMMPS appends."""
     count = lammps.extract_setting("nlocal")
     return np.array(lammps.numpy.extract_atom(name)[:count]) if count else np.empty(0)
+
+
+def read_more(lammps: Any) -> dict[str, NDArray[Any]]:
+    """The blocks that only some atom styles have."""
+    return {
+        block: read(lammps, name).astype(kind)
+        for block, (name, kind) in _MORE.items()
+        if lammps.extract_setting(f"{name}_flag")
+    }
 
 
 def ask_for_energies(lammps: Any, timestep: int) -> None:

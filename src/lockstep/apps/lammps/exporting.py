@@ -1,7 +1,9 @@
 """Writes the atoms in a snapshot of a script on one node. That of a spread script is md's."""
 
 import math
+import os
 import re
+import tempfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, cast
@@ -13,10 +15,11 @@ import lockstep
 from lockstep import LockstepError
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats.kept import HEADER, Header
-from lockstep.apps.lammps import atoms
+from lockstep.apps.lammps import atoms, children, whole_state
 from lockstep.apps.lammps.stepping import Report
 from lockstep.apps.md import exporting
 
+_PART_BYTES = 4 << 20
 _CLEARANCE = 1e-4  # Of a length, as LAMMPS leaves it at an `s` face.
 
 
@@ -38,19 +41,19 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
     if stored.partitions > 1 and not named:
         raise LockstepError(f"this run has replicas: say which in the name, as in replica0.{name}")
     piece = stored.piece(int(named[1]) if named else 0)
+    is_data = exporting.is_data_file(name)
+    if is_data and (whole := piece.get(whole_state.BLOCK)):
+        return _written_by_lammps(whole, name)
     report: Report = piece.get("last report") or piece["report"]
     if not (box := report.box) or not (kinds := report.kinds):
         why = report.values.get("not_analysed", "the script did not run in it")
         raise LockstepError(f"step {stored.step} has no atoms to write: {why}")
-    is_dump = re.search(r"\.(dump|lammpstrj)(\.gz)?$", name.lower())
-    if any(map(math.isnan, kinds.masses)):
+    blocks = {name: piece[name] for name in atoms.BLOCKS} | piece.get("per_atom", {})
+    lacks_masses = any(map(math.isnan, kinds.masses)) and (is_data or snapshot.MASSES not in blocks)
+    if lacks_masses or (is_data and kinds.atom_style != "atomic"):
         raise LockstepError(
-            f"{name} would lack the mass that each atom has: end the script with `write_data`"
-        )
-    if not (is_dump or kinds.atom_style == "atomic"):
-        raise LockstepError(
-            f"{name} would lack what atom_style {kinds.atom_style} adds to the atoms: "
-            "end the script with `write_data`"
+            f"{name} would lack some of the atoms' values, which releases before 0.8.0 did not "
+            "save for export: resume the run for a step, and export that"
         )
     origin, lengths = _enclosing(box, piece[snapshot.POSITIONS])
     header = Header(
@@ -64,9 +67,21 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
         pairs=[],
         boundary="".join("p" if each else "f" for each in box.periodic),
     )
-    blocks = {name: piece[name] for name in atoms.BLOCKS}
     blocks[HEADER] = np.frombuffer(msgspec.json.encode(header), np.uint8)
     return exporting.export(cast(lockstep.Snapshot, _AsOfMd(stored.path, blocks)), name)
+
+
+def _written_by_lammps(whole: dict[str, Any], name: str) -> Iterator[bytes]:
+    with tempfile.TemporaryDirectory(prefix="lockstep-export-") as folder:
+        with children.child() as child:
+            child.submit(whole_state.write_data, whole, path := Path(folder, "data")).result()
+
+        def read(offset: int) -> bytes:
+            with path.open("rb") as file:
+                return os.pread(file.fileno(), _PART_BYTES, offset)
+
+        offsets = [*range(0, path.stat().st_size, _PART_BYTES)]
+        yield from exporting.in_parts(read, offsets, name, f"Writing {name}")
 
 
 def _enclosing(box: atoms.Box, positions: Any) -> tuple[snapshot.Vector, snapshot.Vector]:

@@ -41,7 +41,7 @@ from lockstep.errors import Ended
 Value = str | int | float
 _BYTES_PER_ATOM = 80  # The analysis's arrays.
 _ATOMS_PER_THREAD = 500
-_SHOWN_LAST = (*atoms.BLOCKS, "per_atom", "sample", "last report")
+_SHOWN_LAST = (*stepping.SEEN, "sample", "last report")
 _OPEN_STEPS = 1_000_000
 """The most steps of a script whose length depends on its results. The run ends when it does."""
 _MINIMISED_PER_STEP = 2_000_000

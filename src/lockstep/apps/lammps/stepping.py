@@ -26,6 +26,7 @@ from lockstep.apps.lammps import (
     renumbering,
     replay,
     upgrade,
+    whole_state,
 )
 from lockstep.apps.lammps.image import Image, Instance, Piece, Span
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run
@@ -33,10 +34,11 @@ from lockstep.apps.lammps.jumps import Jumps
 from lockstep.apps.lammps.rehearsal import Survey
 from lockstep.apps.lammps.script import Line, unquoted
 
-FORMAT = 5
-_ONLY_ADDED_FIELDS = ((2, 5), (3, 5), (4, 5))
+FORMAT = 6
+_ONLY_ADDED_FIELDS = ((2, 6), (3, 6), (4, 6), (5, 6))
 STATE = ("pages", "state", "backlog")
-BLOCKS = (*STATE, "outputs", STARTS, "renumbered", "report", *atoms.BLOCKS, "per_atom", "jumps")
+SEEN = (*atoms.BLOCKS, "per_atom", whole_state.BLOCK)
+BLOCKS = (*STATE, "outputs", STARTS, "renumbered", "report", *SEEN, "jumps")
 
 QUIT = "quit"
 """A value of the report: the status with which the script has given up."""
@@ -177,9 +179,10 @@ class _Live(Interpreter):
         lammps, timestep = self.lammps, self.instance.timestep
         values = {"timestep": timestep, "atoms": lammps.get_natoms(), **self.thermo()}
         values["threads"] = self.instance.threads
+        whole = whole_state.read(self.instance, self.features)
         if obstacle := atoms.obstacle_to_analysis(lammps):
             report = Report(None, timestep, values | {"not_analysed": obstacle})
-            self.seen = _without_atoms(report, self.renumbered, self.jumps)
+            self.seen = _without_atoms(report, self.renumbered, self.jumps, whole)
         else:
             box = atoms.read_box(lammps)
             span = self._latest.span if self._latest else Span(*[timestep] * 4)
@@ -187,7 +190,9 @@ class _Live(Interpreter):
                 self.renumbered,
                 Report(box, timestep, values, atoms.read_time(lammps), atoms.read_kinds(lammps)),
                 *atoms.read_atoms(lammps, box),
-                per_atom.read(self.instance, self.wanted, span, self.remembers),
+                atoms.read_more(lammps)
+                | per_atom.read(self.instance, self.wanted, span, self.remembers),
+                whole,
                 self.jumps,
             ]
 
@@ -395,12 +400,15 @@ def _check_ahead(live: _Live, run: Run, ahead: list[float]) -> None:
         )
 
 
-def _without_atoms(report: Report, renumbered: Any = None, jumps: Any = None) -> list[Any]:
+def _without_atoms(
+    report: Report, renumbered: Any = None, jumps: Any = None, whole: Any = None
+) -> list[Any]:
     return [
         renumbered,
         Report(None, report.timestep, report.values),
         *[None] * len(atoms.BLOCKS),
         {},
+        whole,
         jumps,
     ]
 

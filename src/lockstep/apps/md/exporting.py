@@ -4,36 +4,54 @@ import struct
 import zlib
 from collections.abc import Callable, Iterator
 from pathlib import PurePath
+from typing import Any
 
 import numpy as np
 
 import lockstep
 from lockstep.apps.analysis.dump import element_symbols, format_columns, format_header
-from lockstep.apps.atoms.formats.kept import Kept
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.formats.kept import Kept, Slice
 from lockstep.apps.atoms.formats.source import Atoms
 
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
+_OWN_COLUMNS = {"mass": snapshot.MASSES, "q": snapshot.CHARGES, "mol": snapshot.MOLECULES}
 
-Section = tuple[str, Callable[[Atoms], bytes]]
+Section = tuple[str, Callable[[list[Slice]], bytes]]
 """A heading, and how to write the rows below it."""
 
 
 def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
     """The contents of a file of that name, a part at a time."""
-    plain = name.lower().removesuffix(".gz")
-    if (layout := _FORMATS.get(PurePath(plain).suffix)) is None:
-        raise lockstep.LockstepError(
-            f"cannot tell the format of {name}: end its name in {', '.join(_FORMATS)}, "
-            "and add .gz to compress it"
-        )
+    layout = _layout_of(name)
     kept, label = Kept(stored, stored.path.name), f"Writing {name}"
     jobs = [(section, at) for section in layout(kept) for at in range(len(kept.batches))]
 
     def write(job: tuple[Section, int]) -> bytes:
         (heading, rows), at = job
-        return (b"" if at else heading.encode()) + rows(kept.atoms(kept.batches[at]))
+        return (b"" if at else heading.encode()) + rows(kept.batches[at])
 
-    if plain == name.lower():
+    return in_parts(write, jobs, name, label)
+
+
+def is_data_file(name: str) -> bool:
+    return _layout_of(name) is _data_file
+
+
+def _layout_of(name: str) -> Callable[[Kept], list[Section]]:
+    if (layout := _FORMATS.get(PurePath(name.lower().removesuffix(".gz")).suffix)) is None:
+        raise lockstep.LockstepError(
+            f"cannot tell the format of {name}: end its name in {', '.join(_FORMATS)}, "
+            "and add .gz to compress it"
+        )
+    return layout
+
+
+def in_parts(
+    write: Callable[[Any], bytes], jobs: list[Any], name: str, label: str
+) -> Iterator[bytes]:
+    """What `write` makes of each job, compressed if the name asks for that."""
+    if not name.lower().endswith(".gz"):
         return lockstep.parallel_map(write, jobs, label)
     return _gzip(lockstep.parallel_map(lambda job: _deflate(write(job)), jobs, label))
 
@@ -66,10 +84,16 @@ def _data_file(kept: Kept) -> list[Section]:
         *_coefficients({} if kept.has_own_potential else dict(header.pairs), len(header.masses)),
         "\nAtoms # atomic\n\n",
     ]
-    return [
-        ("\n".join(heading), lambda a: format_columns(a.ids, a.types, *a.positions.T, *a.images.T)),
-        ("\nVelocities\n\n", lambda a: format_columns(a.ids, *a.velocities.T)),
-    ]
+
+    def places(batch: list[Slice]) -> bytes:
+        atoms = kept.atoms(batch)
+        return format_columns(atoms.ids, atoms.types, *atoms.positions.T, *atoms.images.T)
+
+    def velocities(batch: list[Slice]) -> bytes:
+        atoms = kept.atoms(batch)
+        return format_columns(atoms.ids, *atoms.velocities.T)
+
+    return [("\n".join(heading), places), ("\nVelocities\n\n", velocities)]
 
 
 def _coefficients(pairs: dict[tuple[int, int], list[float]], types: int) -> list[str]:
@@ -88,16 +112,17 @@ def _dump(kept: Kept) -> list[Section]:
     kinds = range(1, len(header.masses) + 1)
     elements = element_symbols(tuple(header.type_names.get(kind, "") for kind in kinds))
     more = {"mass": header.masses} | ({"element": elements} if elements else {})
+    own = {title: name for title, name in _OWN_COLUMNS.items() if name in kept.names}
+    more = {title: each for title, each in more.items() if title not in own}
     heading = format_header(
-        header.timestep, kept.count, header.origin, header.lengths, header.periodic, [*more]
+        header.timestep, kept.count, header.origin, header.lengths, header.periodic, [*more, *own]
     )
 
-    def rows(atoms: Atoms) -> bytes:
-        ids, types, vectors = atoms.ids, atoms.types, atoms[2:]
+    def rows(batch: list[Slice]) -> bytes:
+        ids, types, *vectors = kept.rows(Atoms._fields, batch)
         columns = [column for each in vectors for column in each.T]
-        return format_columns(
-            ids, types, *columns, *(np.take(each, types - 1) for each in more.values())
-        )
+        columns += [np.take(each, types - 1) for each in more.values()]
+        return format_columns(ids, types, *columns, *kept.rows(own.values(), batch))
 
     return [(f"ITEM: UNITS\n{header.units}\n{heading}", rows)]
 

@@ -1,7 +1,7 @@
 """A kept snapshot of this program, read a few atoms at a time."""
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Callable, Collection
 from typing import Any
 
 import msgspec
@@ -85,7 +85,7 @@ class Kept:
     def __init__(self, stored: lockstep.Snapshot, name: str) -> None:
         if "md format" not in stored.identity or HEADER not in stored.piece(0):
             raise InputError(f'{name} is not a snapshot that a run with app = "md" has kept')
-        self._stored = stored
+        self._stored, self.names = stored, {*stored.piece(0)}
         self.header = msgspec.json.decode(stored.piece(0)[HEADER].tobytes(), type=Header)
         self._blocks = functools.lru_cache(maxsize=1)(self._read)
 
@@ -113,12 +113,15 @@ class Kept:
         )
 
     def atoms(self, batch: list[Slice]) -> Atoms:
+        return Atoms._make(self.rows(Atoms._fields, batch))
+
+    def rows(self, names: Collection[str], batch: list[Slice]) -> list[Any]:
+        """Of each of those blocks."""
         parts = [
-            [self._blocks(partition)[name][first:end] for name in Atoms._fields]
+            [self._blocks(partition)(name)[first:end] for name in names]
             for partition, first, end in batch
         ]
-        return Atoms._make(map(np.concatenate, zip(*parts, strict=True)))
+        return [*map(np.concatenate, zip(*parts, strict=True))]
 
-    def _read(self, partition: int) -> Mapping[str, Any]:
-        piece = self._stored.piece(partition)
-        return {name: piece[name] for name in Atoms._fields}
+    def _read(self, partition: int) -> Callable[[str], Any]:
+        return functools.cache(self._stored.piece(partition).__getitem__)

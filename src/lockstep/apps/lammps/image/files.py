@@ -263,6 +263,18 @@ class Files:
                     libc.fseek(handle, ctypes.c_int64(place), os.SEEK_SET)
                     libc.ftruncate(libc.fileno(handle), ctypes.c_int64(place))
 
+    @contextlib.contextmanager
+    def passing(self) -> Iterator[None]:
+        """Closes and removes the files that are made meanwhile, so that none is published."""
+        streams, names = {*self._streams}, {*self.names()}
+        try:
+            yield
+        finally:
+            for address in self._streams.keys() - streams:
+                self.close(address)
+            for name in {*self.names()} - names:
+                self.remove(name)
+
     def close_all(self) -> None:
         for address in list(self._streams):
             self.close(address)

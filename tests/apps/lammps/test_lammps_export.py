@@ -1,0 +1,143 @@
+"""Plain LAMMPS reads an exported state, and finds the energies that the run published."""
+
+import gzip
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import lockstep
+from benchmarks.lammps import differential
+from lockstep.apps.lammps import exporting
+from tests.apps.lammps import comparing
+from tests.apps.lammps.test_lammps_on_one_node import CLUSTER, command
+
+pytest.importorskip("lammps")
+
+THERMO = "thermo_style custom step pe ke ebond eangle ecoul elong; thermo_modify norm no"
+SALT = (
+    "lattice bcc 0.8; region box block 0 4 0 4 0 4; create_box 2 box; "
+    "create_atoms 1 box basis 2 2; mass * 1; {}; set type 1 charge 1; set type 2 charge -1"
+)
+IONS = "pair_coeff 1 1 1 1; pair_coeff 2 2 0.25 1"
+MOVE = "velocity all create 1 5; fix 1 all nve"
+WATER = (
+    "region box prism 0 12.8 0 12.8 0 12.8 3.2 0 -3.2; create_box 2 box bond/types 1 angle/types 1 "
+    "extra/bond/per/atom 2 extra/angle/per/atom 1 extra/special/per/atom 2; mass 1 16; mass 2 1; "
+    "molecule w water.mol; lattice sc 3.2; create_atoms 0 box mol w 7; pair_coeff * * 0 1; "
+    "pair_coeff 1 1 0.1553 3.166; pair_coeff 1 2 0.01 1.5; bond_coeff 1 500 1; "
+    "set type 1 charge -0.8476; set type 2 charge 0.4238; "
+    "angle_coeff 1 50 109.47; velocity all create 300 1; fix 1 all nve"
+)
+WATER_STYLES = (
+    "units real; atom_style full; pair_style lj/cut/coul/long 6; bond_style harmonic; "
+    "angle_style harmonic"
+)
+CHARGES = "fix q all property/atom q ghost yes"
+
+# The styles, what makes the system, what follows the box, and the options of `read_data`.
+SYSTEMS = {
+    "charges": (
+        "atom_style charge; pair_style lj/cut/coul/long 2.5",
+        f"{SALT.format(IONS)}; {MOVE}",
+        "kspace_style ewald 1e-5",
+        "",
+    ),
+    "faces that lag": (
+        "atom_style charge; boundary p s s; pair_style lj/cut/coul/cut 2.5",
+        f"{SALT.format(IONS)}; {MOVE}",
+        "",
+        "",
+    ),
+    "a fix's charges": (
+        "pair_style lj/cut/coul/cut 2.5",
+        f"{SALT.format(CHARGES)}; {IONS}; {MOVE}",
+        "",
+        "fix q NULL Charges",
+    ),
+    "tilted water": (WATER_STYLES, WATER, "kspace_style ewald 1e-5", ""),
+    "sheared plane": (
+        "dimension 2; pair_style lj/cut 2.5",
+        "lattice hex 0.8; region box prism 0 8 0 5 -0.5 0.5 0 0 0; create_box 1 box; "
+        f"create_atoms 1 box; mass 1 1; pair_coeff * * 1 1; {MOVE}; fix 2 all deform 7 xy erate 1",
+        "",
+        "",
+    ),
+    "spheres": (
+        "atom_style sphere; pair_style lj/cut 2.5",
+        "lattice fcc 0.8; region box block 0 3 0 3 0 3; create_box 1 box; create_atoms 1 box; "
+        f"set atom 5*50 diameter 1.3; set atom 5*50 mass 3; pair_coeff * * 1 1; {MOVE}",
+        "",
+        "",
+    ),
+}
+
+
+class Saved:
+    """The last snapshot of a run in this process."""
+
+    partitions, step, path = 1, 1, Path("saved")
+
+    def __init__(self, program):
+        self._blocks = {}
+
+        def analyse(step):
+            self._blocks = {name: step.snapshot(name).value for name in step.names}
+            program.analyse(step)
+
+        watched = lockstep.Program(
+            simulate=program.simulate, analyse=analyse, partitions=1, steps=program.steps
+        )
+        *_, self.result = lockstep.run_inline(watched)
+
+    def piece(self, _):
+        return self._blocks
+
+    def export(self, name):
+        return b"".join(exporting.export(self, name))
+
+
+def saved(folder, script, **keys):
+    shutil.copy(Path(__file__).with_name("water.mol"), folder)
+    return Saved(comparing.load(folder, script, threads=1, **keys))
+
+
+def read_back(folder, data, styles, rest="", options=""):
+    (folder / "end.data").write_bytes(data)
+    fix = CHARGES * bool(options)
+    script = f"{styles}; {fix}; read_data end.data {options}; {rest}; {THERMO}; run 0; "
+    (folder / "in.more").write_text(script.replace("; ", "\n"))
+    return differential.unbroken(folder / "in.more").thermo
+
+
+@pytest.mark.parametrize("name", SYSTEMS)
+def test_a_state_within_a_run_is_exported_whole(name, tmp_path):
+    styles, made, rest, options = SYSTEMS[name]
+    state = saved(tmp_path, f"{styles}; {made}; {rest}; {THERMO}; run 50", steps=2)
+    found = read_back(tmp_path, state.export("end.data"), styles, rest, options)
+    del found["Step"]
+    assert found == pytest.approx({key: state.result[key] for key in found}, rel=1e-7)
+
+
+def test_bonds_that_shake_holds_are_exported_and_a_dump_has_charges_and_molecules(tmp_path):
+    shaken = WATER.replace("3.2 0 -3.2", "0 0 0")
+    shaken += "; kspace_style ewald 1e-3; fix 2 all shake 1e-6 20 0 b 1 a 1"
+    state = saved(tmp_path, f"{WATER_STYLES}; {shaken}; run 15; clear")
+    bonds = state.export("end.data").partition(b"\nBonds\n")[2].partition(b"Angles")[0]
+    assert np.array(bonds.split(), int)[1::4].tolist() == [1] * 128
+    titles, *rows = state.export("end.dump").partition(b"ITEM: ATOMS")[2].decode().splitlines()
+    columns = dict(zip(titles.split(), np.loadtxt(rows).T, strict=True))
+    assert (columns["mol"] == (columns["id"] + 2) // 3).all()
+    assert ((columns["q"] < -0.8) == (columns["type"] == 1)).all()
+
+
+def test_the_command_exports_the_charges_of_a_script_that_has_ended(tmp_path):
+    styles, made, rest, _ = SYSTEMS["charges"]
+    comparing.load(tmp_path, f"{styles}; {made}; {rest}; {THERMO}; run 15")
+    with lockstep.run(tmp_path / "run.toml", out=tmp_path / "out", **CLUSTER) as run:
+        *_, last = run
+    command("export", tmp_path / "out", tmp_path / "end.data.gz")
+    data = gzip.decompress((tmp_path / "end.data.gz").read_bytes())
+    assert read_back(tmp_path, data, styles, rest)["PotEng"] == pytest.approx(last["PotEng"], 1e-7)
+    assert not [*(tmp_path / "out").rglob("lockstep-whole*")]
