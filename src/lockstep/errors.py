@@ -3,6 +3,9 @@
 import operator
 from typing import SupportsIndex
 
+RUN_FAILED = "run_failed"
+"""A text that is published under this name fails the run, once that result is published."""
+
 
 class LockstepError(Exception):
     """Something that the user can mend. The message names the cause."""

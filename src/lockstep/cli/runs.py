@@ -7,7 +7,7 @@ import click
 
 from lockstep.cli import views
 from lockstep.cli.completion import complete_run, run_argument
-from lockstep.cli.live import LiveLine, sum_up
+from lockstep.cli.live import LiveLine, plain, sum_up
 from lockstep.cli.options import (
     changed_inputs_option,
     cluster_option,
@@ -30,6 +30,7 @@ from lockstep.output.folder import (
     CLUSTER,
     INLINE_RUN,
     Provenance,
+    failure_of,
     last_step,
     read_access,
     read_provenance,
@@ -224,6 +225,8 @@ def _show_at_rest(out: Path, provenance: Provenance, as_json: bool, short: str =
     last, steps = last_step(out), provenance.steps
     phase, lack = Phase.FINISHED if last + 1 == steps else short, what_it_lacks(out)
     lack = lack or next(iter(snapshots.losses(out).values()), "")
+    if failure := failure_of(out):
+        phase, lack = Phase.FAILED, plain(f"{failure}; {lack}" if lack else failure)
     if as_json:
         fields = {"id": provenance.run, "phase": phase, "steps": steps, "published": last}
         print_json(fields | ({"reason": lack} if lack else {}))

@@ -76,6 +76,8 @@ def _totals(summary: dict[str, Any]) -> Totals:
 
 def _phase(path: Path, made: Provenance, summary: dict[str, Any], last: int) -> tuple[str, str]:
     ended = summary["phase"] if summary.get("phase") in _STOPPED else ""
+    if failure := folder.failure_of(path):
+        return Phase.FAILED, failure
     if last + 1 == made.steps:
         return Phase.FINISHED, ""
     if made.local:

@@ -46,7 +46,9 @@ def pack_result(
     packed = result.pack(Result(step, snapshot, previous, line, files))
     if len(packed) > RESULT_BYTES_MAX:
         raise ProgramError(f"a result has at most {RESULT_BYTES_MAX:,} bytes, not {len(packed):,}")
-    return packed, Receipt(step, snapshot, previous, result.hash_of(packed))
+    return packed, Receipt(
+        step, snapshot, previous, result.hash_of(packed), result.failure_in(line)
+    )
 
 
 def bytes_of(name: object, value: Any) -> bytes:

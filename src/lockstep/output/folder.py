@@ -187,6 +187,12 @@ def last_step(folder: Path) -> int:
     return -1 if step is None else step
 
 
+def failure_of(folder: Path) -> str:
+    """The text with which its last result has failed the run, if any."""
+    line, _ = next(lines_backwards(folder / RESULTS), (b"", 0))
+    return result.failure_in(line)
+
+
 def has_had_results(folder: Path) -> bool:
     """Seals outlast the removal of their lines."""
     return next(lines_backwards(folder / SEALS), None) is not None

@@ -1,13 +1,18 @@
 """A step's published result, as keepers store it and clients read it."""
 
+from contextlib import suppress
+
 import msgspec
 import xxhash
 from msgspec import Struct
+
+from lockstep.errors import RUN_FAILED
 
 RESULT_FORMAT = 1
 RESULT_BYTES_MAX = 512 << 20
 UNKNOWN_HASH = b""
 """In a record's `pledged` and `replaced`: of a result that may have been seen, and is gone."""
+_FAILURE_CHARS_MAX = 4000  # It goes into the ledger.
 
 
 class Result(Struct, frozen=True):
@@ -26,6 +31,7 @@ class Receipt(Struct, frozen=True):
     snapshot: bytes
     previous: bytes
     hash: bytes
+    failure: str = ""  # With which the run stops there.
 
 
 class Kept(Struct, frozen=True):
@@ -41,11 +47,23 @@ class _Heading(Struct):
     step: int
     snapshot: bytes
     previous: bytes
+    line: bytes
 
 
 def receipt_of(packed: bytes | memoryview) -> Receipt:
     heading = msgspec.msgpack.decode(packed, type=_Heading)
-    return Receipt(heading.step, heading.snapshot, heading.previous, hash_of(packed))
+    failure = failure_in(heading.line)
+    return Receipt(heading.step, heading.snapshot, heading.previous, hash_of(packed), failure)
+
+
+def failure_in(line: bytes) -> str:
+    """The text with which a line of results fails its run, if it does."""
+    if RUN_FAILED.encode() in line:  # That spares decoding the others.
+        with suppress(msgspec.DecodeError):
+            values = msgspec.json.decode(line, type=dict[str, msgspec.Raw])
+            text = msgspec.json.decode(values.get(RUN_FAILED, b""), type=str)
+            return text[:_FAILURE_CHARS_MAX]
+    return ""
 
 
 def hash_of(packed: bytes | memoryview) -> bytes:

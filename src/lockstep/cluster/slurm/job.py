@@ -232,6 +232,8 @@ class Job:
 
     def _whole(self, packed: Packed) -> str:
         """What the folder of a finished run has. Raises if that is less than it should."""
+        if failure := folder.failure_of(self.out):
+            raise RunFailed(failure)
         if lost := snapshots.all_losses(self.out):
             raise LockstepError(f"the run has ended, but {lost[0]}: see `lockstep verify`")
         provenance, steps = folder.read_provenance(self.out), continuing.steps_of(self.out, packed)

@@ -20,6 +20,19 @@ def with_saved(record: RunRecord, saved: int) -> RunRecord:
     return structs.replace(record, saved=saved, live=live)
 
 
+def with_failure(record: RunRecord, receipt: Receipt) -> RunRecord:
+    """A result that reports a failure is published, and the run then stops with that error."""
+    if not receipt.failure:
+        return record
+    return structs.replace(record, error=receipt.failure, stop_after=record.published)
+
+
+def has_failed_at_end(record: RunRecord) -> bool:
+    """Whether its last result reported a failure. With all its steps, it is still not finished."""
+    is_whole = record.stop_after == record.published == record.spec.steps - 1
+    return is_whole and bool(record.error) and not record.rivals
+
+
 def have_holders_reported(record: RunRecord) -> bool:
     """Whether every first holder of the last steps also computed in them. In a move, some don't."""
     plan = record.plan
@@ -112,7 +125,7 @@ class Steps:
             live=tuple(each for each in record.live if each.step >= min(step + 1, record.saved)),
             thin=step if record.degraded else record.thin,
         )
-        return record, list(self.works.pop((Side.ANALYSIS, step)).values())
+        return with_failure(record, receipt), list(self.works.pop((Side.ANALYSIS, step)).values())
 
     def forget_through(self, record: RunRecord) -> None:
         """Drops repeats that came in while their step was being committed."""

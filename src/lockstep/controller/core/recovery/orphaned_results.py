@@ -6,11 +6,13 @@ does on a lone machine. Their steps were saved, since nodes make a result only a
 0.2.0 did not wait, so witnesses are still heard on it.
 """
 
+import functools
 import itertools
 from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec import structs
 
+from lockstep.controller.core.commit import with_failure
 from lockstep.controller.core.recovery.inventories import Inventories
 from lockstep.protocol.record import Fallback, Key, Kind, RunRecord, SavedStep
 from lockstep.protocol.result import Kept
@@ -97,7 +99,7 @@ def publish(record: RunRecord, results: Sequence[Kept]) -> RunRecord:
         eras += ((receipts[0].step, record.attempt),)
     new = (each for each in receipts if each.step > record.reach)
     live = (*record.live, *(SavedStep(each.step, record.attempt, each.snapshot) for each in new))
-    return structs.replace(
+    record = structs.replace(
         pledge(record, results),
         fallback=record.fallback or Fallback(record.published, record.saved, live, record.chain),
         published=last.step,
@@ -107,6 +109,7 @@ def publish(record: RunRecord, results: Sequence[Kept]) -> RunRecord:
         eras=eras,
         thin=last.step,
     )
+    return functools.reduce(with_failure, receipts, record)
 
 
 def _snapshot(record: RunRecord, held: Inventories, kept: Kept) -> list[Key]:

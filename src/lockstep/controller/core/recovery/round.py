@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping, Set
 
 from msgspec import structs
 
+from lockstep.controller.core.commit import has_failed_at_end
 from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.recovery import degraded, freshness, orphaned_results, search
 from lockstep.controller.core.recovery.freshness import Freshness
@@ -127,6 +128,8 @@ class InventoryRound:
         """Ends a hopeless run, unless its stored results are all that it had yet to publish."""
         assert isinstance(self._searched, Missing)
         record = orphaned_results.publish(record, self._searched.results)
+        if has_failed_at_end(record):
+            return structs.replace(record, phase=Phase.FAILED)
         if record.published == record.spec.steps - 1:
             return structs.replace(record, phase=Phase.FINISHED, error="")
         return structs.replace(record, phase=Phase.FAILED, error=error)

@@ -5,6 +5,7 @@ import zlib
 
 from msgspec import structs
 
+from lockstep.controller.core.commit import has_failed_at_end
 from lockstep.protocol import client, lineage, remedies
 from lockstep.protocol.control import Fatal
 from lockstep.protocol.identity import changed_names
@@ -200,6 +201,8 @@ def _resume(record: RunRecord, spec: RunSpec) -> RunRecord | str:
     ):
         return NotYet(f"the run cannot be changed yet, since step {record.reach + 1} may be saved")
     done = record.published == spec.steps - 1
+    if done and has_failed_at_end(record):
+        return record
     phase = Phase.FINISHED if done else Phase.QUEUED
     record = structs.replace(
         lineage.without_rivals(_without_pledges(record)), quiescent=record.settled, holds={}
