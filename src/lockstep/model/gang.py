@@ -1,7 +1,8 @@
 """A simulation that keeps its own main loop: each partition is a process, called a rank."""
 
+import os
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
 from typing import Any
@@ -96,3 +97,12 @@ class Rank(ABC):
     @abstractmethod
     def end_step(self) -> None:
         """Completes this rank's piece. It is saved once every rank on the node has moved on."""
+
+    @abstractmethod
+    def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:
+        """Runs a program in this rank's place. It makes the steps, with `lockstep.h`."""
+
+
+def include_folder() -> Path:
+    """Where `lockstep.h` and `lockstep.f90` are."""
+    return Path(__file__).parents[1] / "include"

@@ -24,13 +24,13 @@ from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute
 from lockstep.worker.gang import baton
 from lockstep.worker.gang.pmi import Aborted, Pmi
-from lockstep.worker.gang.rank import Begin, FromRank, Leaving, RankProcess
+from lockstep.worker.gang.pmix import Pmix
+from lockstep.worker.gang.rank import KILLS_MAX, Begin, FromRank, Leaving, NeedsPmix, RankProcess, death_of
 from lockstep.worker.gang.scratch import Scratch
 
 _WATCH_EVERY_S = 1.0
 _STOPPED_LOOKS_MAX = 3
 _TAIL_BYTES = 2000
-KILLS_MAX = 4
 
 _UNKNOWN_MPI = (
     "rank {} has initialised an MPI library that did not ask for the other ranks. "
@@ -75,8 +75,11 @@ class Launcher:
         self._may_replay = False
         self._left: list[int] = []
         self._pmi = Pmi(first.launcher, hosts, self.selector, fence)
+        self._pmix: Pmix | None = None
+        self._name, self._fence = first.launcher, fence
         self._batons = baton.Batons(len(self._ranks))
         self._scratch = Scratch(first.launcher)
+        self._folder = self._scratch.path / f"node-{first.launch.node}"
         self._children: list[_Child] = []
 
     def turn(self, turn: work.Turn) -> work.Turned | work.Raised:
@@ -141,8 +144,8 @@ class Launcher:
             self._close_links()
             execute.reseed()
             os.environ["LOCKSTEP_GANG_FOLDER"] = str(self._scratch.path)
-            (folder := self._scratch.path / f"node-{self._launch.node}").mkdir(exist_ok=True)
-            process = RankProcess(link, self._attach, self._launch, seat, self._batons.fd, folder)
+            self._folder.mkdir(exist_ok=True)
+            process = RankProcess(link, self._attach, self._launch, seat, self._batons.fd, self._folder)
             process.run(self._program(), variables)
         except BaseException:
             os.write(2, traceback.format_exc().encode(errors="replace"))
@@ -198,6 +201,9 @@ class Launcher:
             message = child.link.receive()
         except OSError:
             self._mourn(child)
+        if isinstance(message, NeedsPmix):
+            child.link.send(self._pmix_of(message.library).connect(child.rank))
+            return
         if isinstance(message, Leaving):
             self._left.append(child.rank)
             return
@@ -205,9 +211,16 @@ class Launcher:
             self._read_errors(child)
             message.error += _last_words(child) * (message.tries > 1)
             raise _Failed(message)
-        if message.uses_mpi and child.rank not in self._pmi.joined:
+        has_joined = child.rank in self._pmi.joined or (self._pmix and self._pmix.has_fenced)
+        if message.uses_mpi and not has_joined:
             raise _Failed(work.Raised(_UNKNOWN_MPI.format(child.rank)))
         child.report, self._may_replay = message.report, message.may_replay
+
+    def _pmix_of(self, library: str) -> Pmix:
+        if self._pmix is None:
+            place = (unpack_indices(self._launch.owners), self._launch.node, self._folder)
+            self._pmix = Pmix(library, self._name, *place, self.selector, self._fence)
+        return self._pmix
 
     def _read_errors(self, child: _Child) -> None:
         """Passes them on to the node's log."""
@@ -226,8 +239,9 @@ class Launcher:
         os.kill(child.pid, signal.SIGKILL)
         code, child.pid = os.waitstatus_to_exitcode(os.waitpid(child.pid, 0)[1]), 0
         self._read_errors(child)
-        error = f"rank {child.rank} {linux.describe_exit(code)}{_last_words(child)}"
-        raise _Failed(work.Raised(error, tries=KILLS_MAX if code < 0 else 2))
+        death = death_of(child.rank, code)
+        death.error += _last_words(child)
+        raise _Failed(death)
 
     def _signal_all(self, number: int) -> None:
         for child in self._children:

@@ -8,6 +8,8 @@ import os
 import re
 import socket
 import struct
+import subprocess
+import sys
 from pathlib import Path
 
 from lockstep.worker.gang.baton import native
@@ -45,8 +47,6 @@ def settings(hosts: list[str], own: str) -> dict[str, str]:
         chosen |= {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,sm,tcp"}
         if len(set(hosts)) > 1:
             chosen["MPIR_CVAR_CH4_NETMOD"] = "ofi"  # UCX refuses some routes, such as loopback's.
-        else:
-            chosen["OMPI_MCA_btl"] = "self,sm"
     return {name: _of_node.get(name, value) for name, value in (_ALWAYS | chosen).items()}
 
 
@@ -72,6 +72,24 @@ def in_use() -> ctypes.c_void_p | None:
 def drain(library: ctypes.c_void_p) -> None:
     """All ranks call it, and then none needs another to be awake."""
     native.lockstep_mpi_drain(library)
+
+
+def pmix_for(program: str | None = None) -> str | None:
+    """The libpmix of the Open MPI that a program, or else this process, would use, if any."""
+    if program is None:
+        folders = [*os.environ.get("LD_LIBRARY_PATH", "").split(":"), f"{sys.prefix}/lib"]
+        files = (f"{folder}/libmpi.so.40" for folder in folders if folder)
+        named = (*loaded("libmpi"), os.environ.get("MPI4PY_LIBMPI", ""), *files)
+        program = next((each for each in named if _is_open_mpi(Path(each))), None)
+    if program is None:
+        return None
+    needed = subprocess.run(["ldd", program], capture_output=True, errors="replace").stdout
+    found = re.search(r"libpmix\.so\S* => (/.*) \(", needed)
+    return found[1] if found and "libopen-pal" in needed else None
+
+
+def _is_open_mpi(library: Path) -> bool:
+    return library.is_file() and library.resolve().name.startswith("libmpi.so.40")
 
 
 def loaded(pattern: str) -> set[str]:

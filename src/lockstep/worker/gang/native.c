@@ -22,6 +22,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "native.h"
+
 enum {
     SLICE_NS = 10000000,  // For waits that never yield, such as a read.
     HOLD_NS_MIN = 50000,  // Two ranks that both wait would otherwise do nothing but switch.
@@ -30,10 +32,13 @@ enum {
 
 typedef struct {  // `baton.py` lays out the rings.
     _Atomic int32_t may_run, is_parked;
-    int32_t next, is_pinned, padding[12];
+    int32_t next, is_pinned;
+    int32_t process;  // Of those that the rank has started, the one that now speaks for it.
+    int32_t padding[11];
 } Seat;
 
 static Seat *seats, *mine;
+static int process;
 static timer_t timer;
 static int64_t taken_ns;
 static __thread volatile sig_atomic_t may_pass __attribute__((tls_model("initial-exec")));
@@ -52,7 +57,8 @@ static Seat *successor(void) {
 
 // Whether the baton may pass from this thread. It must not while the rank has the board's lock.
 void lockstep_baton_allow(int allowed) {
-    may_pass = allowed;
+    if (!mine) return;
+    if ((may_pass = allowed)) mine->process = process;
     if (seats + mine->next != mine)
         timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = allowed * SLICE_NS}, NULL);
 }
@@ -77,7 +83,7 @@ void lockstep_baton_park(void) {
 }
 
 static void pass(int signal) {
-    if (!may_pass) return;
+    if (!may_pass || mine->process != process) return;
     int error = errno;
     lockstep_baton_allow(0);
     mine->may_run = 0;
@@ -91,10 +97,10 @@ static void leave_to_parent(void) { may_pass = 0; }
 // Makes the calling thread the one that passes a seat's baton. Returns 0, or -1 with errno.
 int lockstep_baton_join(int fd, int seat) {
     struct stat file;
-    if (fstat(fd, &file)) return -1;
+    if (fcntl(fd, F_GET_SEALS) < 0 || fstat(fd, &file)) return -1;  // Only a file in memory.
     seats = mmap(NULL, file.st_size, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
     if (seats == MAP_FAILED) return -1;
-    mine = seats + seat;
+    mine = seats + seat, process = getpid();
     pthread_atfork(NULL, NULL, leave_to_parent);
     struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGRTMAX - 2};
     event._sigev_un._tid = syscall(SYS_gettid);

@@ -3,14 +3,16 @@
 import contextlib
 import ctypes
 import os
+import shutil
 import socket
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from msgspec import Struct
 
+from lockstep import linux
 from lockstep.board import Attachment, WorkerHandle
 from lockstep.errors import Ended, LockstepError, ProgramError
 from lockstep.model import context
@@ -22,7 +24,7 @@ from lockstep.protocol.gang import Launch, Piece, RankReport
 from lockstep.protocol.graph import digest_of
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, prints
-from lockstep.worker.gang import baton, mpi
+from lockstep.worker.gang import baton, executable, mpi
 from lockstep.worker.values import Heap
 
 
@@ -45,7 +47,16 @@ class Leaving(Struct, tag=True, array_like=True):
     """It has left `main` without ending this turn's step, and waits for the others."""
 
 
-FromRank = Parked | Leaving | work.Raised
+class NeedsPmix(Struct, tag=True, array_like=True):
+    """It is answered with environment variables."""
+
+    library: str
+
+
+FromRank = Parked | Leaving | NeedsPmix | work.Raised
+
+KILLS_MAX = 4
+"""How often one step may lose a rank to a signal."""
 
 _TOO_EARLY = (
     "MPI was initialised while the program loaded, so each rank would be alone. "
@@ -92,10 +103,10 @@ class RankProcess(Rank):
         self.number, self.count = self.beside[seat], len(owners)
         self.scratch = scratch
         self.first_step = launch.first_step
-        self.baton = batons, seat
-        self.child = 0  # A process that runs in this one's place.
-        self.child_uses_mpi = False
-        self._launcher: Channel[Begin] = Channel(link, Codec(Begin))
+        self._baton = batons, seat
+        self._child = 0  # A process that runs in this one's place.
+        self._child_uses_mpi = False
+        self._launcher: Channel[Any] = Channel(link, Codec(Begin | dict[str, str]))
         self._board = Attachment(attach.source, attach.address)
         self._heap = Heap(attach.source)
         self._hosts, self._node = launch.hosts, launch.node
@@ -121,7 +132,10 @@ class RankProcess(Rank):
                 if mpi.in_use():
                     raise ProgramError(_TOO_EARLY)
                 mpi.set_up(mpi.settings(self._hosts, self._hosts[self._node]) | wiring)
+                self._join_pmix(mpi.pmix_for())
             gang.main(self)
+        except executable.Died as death:
+            last = death_of(self.number, *death.args)
         except BaseException as error:
             if not (isinstance(error, Ended) or (isinstance(error, SystemExit) and not error.code)):
                 tries = 1 if isinstance(error, LockstepError) else 2
@@ -153,6 +167,25 @@ class RankProcess(Rank):
         self._step._keep, self._step, self._blobs, self._checked = None, None, {}, {}
         self._steps_left -= 1
 
+    def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:
+        if isinstance(command, str | os.PathLike) or not command:
+            raise ProgramError("execute() takes a list: the program, and then its arguments")
+        if (program := shutil.which(command[0])) is None:
+            raise ProgramError(f"there is no executable file {command[0]} on this node")
+        self._join_pmix(mpi.pmix_for(str(program)))
+        executable.execute(self, [*map(str, command)], self._baton, self._on_child)
+
+    def _on_child(self, pid: int, uses_mpi: bool) -> None:
+        self._child, self._child_uses_mpi = pid, uses_mpi
+        self._child_times = _schedule_times(pid)
+
+    def _join_pmix(self, library: str | None) -> None:
+        if library and "PMIX_RANK" not in os.environ:
+            self._launcher.send(NeedsPmix(library))
+            os.environ.update(self._launcher.receive())
+            for part in ("btl_sm", "osc_sm", "osc_rdma"):
+                os.environ[f"OMPI_MCA_{part}_backing_directory"] = str(self.scratch)
+
     def _keep(self, name: str, value: Any, checked: bool) -> None:
         with baton.kept():
             blob = self._blobs[name] = self._heap.write([value]).blob(0)
@@ -163,7 +196,7 @@ class RankProcess(Rank):
     def _park(self, failure: FromRank | None = None) -> Begin:
         self._restored.is_open = False
         self._heap.end()
-        if self._checks_mpi and not (self._mpi or self.child):
+        if self._checks_mpi and not (self._mpi or self._child):
             self._mpi = mpi.in_use()
         if self._mpi and failure is None:
             mpi.drain(self._mpi)
@@ -172,19 +205,22 @@ class RankProcess(Rank):
         report, self._report = self._report, RankReport()
         (cpu_s, delay_s), self._times = self._times, self._read_times()
         report.cpu_s, report.delay_s = self._times[0] - cpu_s, self._times[1] - delay_s
-        uses_mpi = self._checks_mpi and (self.child_uses_mpi or bool(self._mpi))
+        uses_mpi = self._checks_mpi and (self._child_uses_mpi or bool(self._mpi))
         message = frame(failure or Parked(report, uses_mpi, self._may_replay))
         baton.park()
         self._launcher.socket.sendall(message)
         baton.wait()
-        return self._launcher.receive()
+        begin: Begin = self._launcher.receive()
+        return begin
 
     def _read_times(self) -> tuple[float, float]:
         """On a core, and waiting for one."""
-        if self.child:
-            self._child_times = max(self._child_times, _schedule_times(self.child))
         cpu_s, delay_s = self._child_times
         return time.process_time() + cpu_s, _schedule_times(os.getpid())[1] + delay_s
+
+
+def death_of(rank: int, code: int) -> work.Raised:
+    return work.Raised(f"rank {rank} {linux.describe_exit(code)}", tries=KILLS_MAX if code < 0 else 2)
 
 
 def _schedule_times(pid: int) -> tuple[float, float]:

@@ -9,7 +9,8 @@ from lockstep.model.program import Program
 from lockstep.net.frames import Codec, frame
 from lockstep.protocol import work
 from lockstep.worker import execute
-from lockstep.worker.gang.launcher import KILLS_MAX, Launcher
+from lockstep.worker.gang.launcher import Launcher
+from lockstep.worker.gang.rank import KILLS_MAX
 
 
 class _Dismissed(BaseException):

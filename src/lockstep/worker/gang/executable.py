@@ -1,0 +1,100 @@
+"""Runs a compiled program in a rank's place, and answers its calls of `lockstep.h`."""
+
+import contextlib
+import mmap
+import os
+import socket
+import struct
+import subprocess
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lockstep import linux
+from lockstep.model.gang import Rank, RankStep
+from lockstep.worker.gang import baton
+
+# As in `calls.c` and `lockstep.h`.
+_HEADER, _REQUEST, _ANSWER = struct.Struct("112s8s2q15q"), struct.Struct("4q"), struct.Struct("q")
+_BEGIN = 0
+_CHECKPOINT, _STOP = 1, 2
+
+_FILE = "file/"
+
+
+class Died(Exception):
+    """Its argument is the exit code."""
+
+
+def execute(
+    rank: Rank, command: Sequence[str], seat: tuple[int, int], seen: Callable[[int, bool], None]
+) -> None:
+    """`seen` learns which process makes the calls, and whether that has initialised MPI."""
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    exchange = _Exchange(rank)
+    fds = [theirs.fileno(), exchange.fd, seat[0]]
+    given = (*fds, seat[1], rank.first_step, exchange.restore(), exchange.folder)
+    for fd in fds:
+        os.set_inheritable(fd, True)
+    with baton.kept():  # Only one of the two processes is ever awake.
+        variables = os.environ | {"LOCKSTEP_RANK": " ".join(map(str, given))}
+        child = subprocess.Popen(command, close_fds=False, env=variables)
+        theirs.close()
+        request = ours.recv(_REQUEST.size)
+    step = None
+    while request:
+        kind, nbytes, pid, uses_mpi = _REQUEST.unpack(request)
+        seen(pid, bool(uses_mpi))
+        if kind == _BEGIN:
+            step = rank.begin_step()
+        else:
+            if step:
+                exchange.save(step, nbytes)
+            rank.end_step()
+        request = b""
+        with baton.kept(), contextlib.suppress(ConnectionError):
+            ours.send(_ANSWER.pack(_CHECKPOINT * step.wants_state if step else _STOP))
+            request = ours.recv(_REQUEST.size)
+    if code := child.wait():
+        raise Died(code)
+
+
+class _Exchange:
+    """A file in memory for the arrays, and a folder for the restart files."""
+
+    def __init__(self, rank: Rank) -> None:
+        self.fd = linux.shared_memory("lockstep-arrays", 0)
+        self.folder = rank.scratch / f"files-{rank.number}"
+        self.folder.mkdir()
+        self._restored = rank.restored
+        self._mapped: mmap.mmap | bytes = b""
+
+    def restore(self) -> int:
+        """Returns the bytes of the arrays."""
+        with open(self.fd, "wb", closefd=False) as file:
+            for name, value in self._restored.items():
+                if name.startswith(_FILE):
+                    (self.folder / name.removeprefix(_FILE)).write_bytes(value)
+                else:
+                    sizes = (value.nbytes, value.ndim, *value.shape, *[0] * (15 - value.ndim))
+                    file.write(_HEADER.pack(name.encode(), value.dtype.str[1:].encode(), *sizes))
+                    file.write(value.data)
+            return file.tell()
+
+    def save(self, step: RankStep, nbytes: int) -> None:
+        for name, array in self._arrays(nbytes):
+            step.save(name, array)
+        for path in sorted(self.folder.iterdir()) if step.wants_state else ():
+            step.save_state(_FILE + path.name, np.fromfile(path, np.uint8))
+
+    def _arrays(self, end: int) -> Iterator[tuple[str, NDArray[Any]]]:
+        if end > len(self._mapped):
+            self._mapped = mmap.mmap(self.fd, end)
+        at = 0
+        while at < end:
+            name, dtype, nbytes, axes, *shape = _HEADER.unpack_from(self._mapped, at)
+            name, dtype = (each.rstrip(b"\0").decode() for each in (name, dtype))
+            yield name, np.ndarray(shape[:axes], dtype, self._mapped, at + _HEADER.size)
+            at += _HEADER.size + nbytes
