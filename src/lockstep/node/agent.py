@@ -26,7 +26,7 @@ from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.node import TICK_S, Node
 from lockstep.node.halo_links import HaloLinks
 from lockstep.node.peers import Peers
-from lockstep.node.pool import Host, Pool
+from lockstep.node.pool import TIMER_STEP_S, Host, Pool
 from lockstep.node.vault_link import VaultLink
 from lockstep.node.virtual_pool import virtual_pool
 from lockstep.protocol import control, vault
@@ -154,6 +154,11 @@ class Agent:
                     pool.suspend(effect.suspended)
             case effects.Log():
                 log.warning("%s", effect.text)
+            case effects.TellLauncher():
+                if pool := self._pools.get(effect.run):
+                    pool.tell_launcher(effect)
+            case effects.SettleAgain(after_s) if after_s:
+                self._loop.call_later(after_s + TIMER_STEP_S, self._wake)
             case effects.SettleAgain():
                 self._wake()
 

@@ -35,7 +35,7 @@ from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Member, Phase, RunRecord
 from lockstep.protocol.uses import Amounts, Spent, Use
-from lockstep.protocol.work import Call, Called, Marked, Raised, Reply, Served
+from lockstep.protocol.work import Call, Called, Marked, Raised, Reply, Served, Turn, Turned
 
 TICK_S = 0.1
 
@@ -92,6 +92,8 @@ class Node:
                 self._on_tick(now)
             case events.TaskMarked():
                 self._on_marked(self.runs[event.run], event.row, event.mark)
+            case events.RanksFenced(name, row, data):
+                self.runs[name].on_ranks_fenced(self.table.row(name, row).item, data)
             case events.SpeedProbed():
                 self.speedometer.on_probed(event.seconds, event.share, event.clock)
             case events.ControllerLost():
@@ -118,7 +120,7 @@ class Node:
         """Gives out free cores, and returns everything that the shell should now do."""
         for run in self._live:
             run.collect(now)
-        lanes = self._open_lanes()
+        lanes = self._open_lanes(now)
         if self._turns.suspended:
             self._out += [SuspendProgram(run, False) for run in self._turns.resume()]
             lanes = [lane for lane in lanes if self._turns.may_work(lane.tenant[0])]
@@ -127,7 +129,7 @@ class Node:
                 run.attempt.shipping.push(now)
         for row, item in self.table.assign(lanes, now):
             message = item.message()
-            if item.wide and isinstance(message, Call):
+            if item.wide and isinstance(message, Call | Turn):
                 message.cpus = [self._hardware.cpus[each] for each in row.rows]
             self._out.append(Execute(row.rows, *item.lane.tenant, message))
         for run in self._live:
@@ -205,7 +207,7 @@ class Node:
             )
             plans = (run.record.plan for run in self._live)
             leaves = any(self.me.name in p.workers and self.me.name not in p.crew for p in plans)
-            stuck = self._turns.tick(self._open_lanes(), long_tasks, leaves, unix_s)
+            stuck = self._turns.tick(self._open_lanes(now), long_tasks, leaves, unix_s)
             self._out += [SuspendProgram(run, True) for run in stuck]
 
     def _on_control(self, controller: str, message: control.ToNode, now: float) -> None:
@@ -244,7 +246,7 @@ class Node:
     def _on_finished(self, run: Run, row: int, reply: Reply, now: float) -> None:
         item, held_s = self.table.release(run.record.id, row, now)
         run.count(busy_s=held_s)
-        if isinstance(reply, Called):
+        if isinstance(reply, Called | Turned):
             self.speedometer.add(reply.usage)
         if item.lane.traced:
             run.logs.row_done(item, row, reply, now, held_s, self._hardware.unix_offset_s)
@@ -256,7 +258,7 @@ class Node:
         if ended is item:
             run.attempt.waits.finished(item, reply, held_s)
         if isinstance(reply, Raised):
-            run.on_raised(ended, reply.error, reply.out_of_memory, reply.is_end)
+            run.on_raised(ended, reply.error, reply.out_of_memory, reply.is_end, reply.tries)
         else:
             assert not isinstance(reply, Served)
             run.attempt.on_done(ended, reply)
@@ -366,12 +368,15 @@ class Node:
         self.runs[record.id] = run
         return run
 
-    def _open_lanes(self) -> list[ReadyQueue]:
+    def _open_lanes(self, now: float) -> list[ReadyQueue]:
         lanes = []
         for run in self._live:
             if run.attempt and run.program == "loaded":
+                if gang := run.attempt.gang:
+                    gang.arrange(self.table.owned, self.table.running, now)
                 run.attempt.arrange(self.table.owned)
                 lanes += run.attempt.lanes
+            run.follow_gang()
         return lanes
 
     def _report(self, now: float) -> None:

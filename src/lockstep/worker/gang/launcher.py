@@ -25,7 +25,15 @@ from lockstep.worker import execute
 from lockstep.worker.gang import baton
 from lockstep.worker.gang.pmi import Aborted, Pmi
 from lockstep.worker.gang.pmix import Pmix
-from lockstep.worker.gang.rank import KILLS_MAX, Begin, FromRank, Leaving, NeedsPmix, RankProcess, death_of
+from lockstep.worker.gang.rank import (
+    KILLS_MAX,
+    Begin,
+    FromRank,
+    Leaving,
+    NeedsPmix,
+    RankProcess,
+    death_of,
+)
 from lockstep.worker.gang.scratch import Scratch
 
 _WATCH_EVERY_S = 1.0
@@ -145,7 +153,9 @@ class Launcher:
             execute.reseed()
             os.environ["LOCKSTEP_GANG_FOLDER"] = str(self._scratch.path)
             self._folder.mkdir(exist_ok=True)
-            process = RankProcess(link, self._attach, self._launch, seat, self._batons.fd, self._folder)
+            process = RankProcess(
+                link, self._attach, self._launch, seat, self._batons.fd, self._folder
+            )
             process.run(self._program(), variables)
         except BaseException:
             os.write(2, traceback.format_exc().encode(errors="replace"))

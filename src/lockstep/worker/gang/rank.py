@@ -220,7 +220,9 @@ class RankProcess(Rank):
 
 
 def death_of(rank: int, code: int) -> work.Raised:
-    return work.Raised(f"rank {rank} {linux.describe_exit(code)}", tries=KILLS_MAX if code < 0 else 2)
+    return work.Raised(
+        f"rank {rank} {linux.describe_exit(code)}", tries=KILLS_MAX if code < 0 else 2
+    )
 
 
 def _schedule_times(pid: int) -> tuple[float, float]:
