@@ -40,6 +40,7 @@ if TYPE_CHECKING:
     from lockstep.model.step import AnalysisStep as AnalysisStep
     from lockstep.model.step import SimulationStep as SimulationStep
     from lockstep.model.step import Step as Step
+    from lockstep.model.task import naming as naming
     from lockstep.model.task import task as task
     from lockstep.output.snapshots import Snapshot as Snapshot
     from lockstep.output.snapshots import kept_steps as kept_steps
@@ -66,7 +67,7 @@ _MODULES = {
     "model.publishing": ["File"],
     "model.settings": ["read_settings"],
     "model.step": ["AnalysisStep", "SimulationStep", "Step"],
-    "model.task": ["task"],
+    "model.task": ["naming", "task"],
     "output.snapshots": ["Snapshot", "kept_steps", "read_snapshot"],
     "output.verify": ["verify"],
     "protocol.result": ["RESULT_BYTES_MAX"],

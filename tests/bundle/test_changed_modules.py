@@ -1,7 +1,6 @@
-"""A `Program` object is refused if, and only if, its script has changed a module's setting."""
+"""A `Program` object is refused unless a fresh import gives all that it can reach."""
 
 import contextlib
-import os
 import sqlite3
 
 import pytest
@@ -16,15 +15,15 @@ class Bond:
 BOND = Bond(1)
 """
 PARAMS = """
-import enum, logging, math, os, re, threading, time, types
+import enum, logging, math, os, re, threading, types
 import numpy as np, scipy.stats, scipy.interpolate
 import registry, one, other
 Mode = enum.Enum("Mode", "NVE NVT")
 MODE, SHAPE, EXP, FILTER, FLAG, XP = Mode.NVE, np.sin, math.exp, None, re.I, np
 HERE, log, LAZY = os.path.dirname(__file__), logging.getLogger(__name__), None
 LOCKED = types.SimpleNamespace(lock=threading.Lock(), rate=1)
-STAMPED = {"at": time.time(), "rate": 1}
-LAW, NORM, PATHS = scipy.stats.norm(1, 2), scipy.stats.norm, __import__("sys").path
+STAMPED = {"rate": 1}
+LAW, NORM = scipy.stats.norm(1, 2), scipy.stats.norm
 CURVE = scipy.interpolate.CubicSpline([0, 1, 2], [0, 1, 4])
 class Gas:
     mass = 1
@@ -47,9 +46,9 @@ HEAT = Kelvin(300)
 pull = lambda k: lambda x, *, k=k: k * x
 PULL = pull(1)
 well = lambda keys: lambda x: keys["depth"] * x
-Spline = scipy.interpolate.UnivariateSpline
+Spline = scipy.interpolate.make_interp_spline
 WELL, SPLINE = well({"depth": 1}), Spline(range(5), [0, 1, 4, 9, 16])
-EXTRA, RANDOM, LOCKED.bond = [], np.random.default_rng(), Bond(1)
+EXTRA, RANDOM, LOCKED.bond = [], np.random.default_rng(0), Bond(1)
 """
 SCRIPT = """
 import pathlib, sys
@@ -71,11 +70,8 @@ def refusal(folder, change, params=BOND + PARAMS, **options):
     (lib / "registry.py").write_text("ALL = {}")
     for name in "one", "other":
         (lib / f"{name}.py").write_text("import registry; registry.ALL[__name__] = 1")
-    # A message names only the first few, and two imports do for what varies here.
-    whole = "from lockstep.bundle import module_values; module_values.few = ', '.join\n"
-    whole += "module_values._IMPORTS_MAX = 2\n"
     root = __file__.rpartition("/tests/")[0]
-    return python(folder, "-c", SCRIPT.format(root=root, change=whole + change), **options)
+    return python(folder, "-c", SCRIPT.format(root=root, change=change), **options)
 
 
 def test_every_kind_of_setting_counts(tmp_path):
@@ -86,7 +82,7 @@ def test_every_kind_of_setting_counts(tmp_path):
         "FILTER": " = np.abs",
         "FLAG": " = re.M",
         "XP": " = math",
-        "Argon.mass": " = 40",
+        "Argon": ".mass = 40",
         "SET": ".heat = 5",
         "OTHER": " = params.Argon(2)",
         "LOCKED": ".rate = 2",
@@ -111,7 +107,7 @@ def test_so_does_all_of_a_value_that_the_script_assigns(tmp_path):
         "import linecache; linecache.cache['<cell>'] = len(cell), None, [cell], '<cell>'"
     )
     named = refusal(tmp_path, changes).partition(" changed since")[0].replace("params.", "")
-    assert named == "BOND, EXTRA, LOCKED.bond, RANDOM, SPLINE, WELL"
+    assert named == "BOND, EXTRA, LOCKED, RANDOM, SPLINE, WELL"
 
 
 def test_so_does_what_is_set_on_a_function_or_in_a_context(tmp_path):
@@ -126,57 +122,60 @@ def test_so_does_what_is_set_on_a_function_or_in_a_context(tmp_path):
     change = "params.energy.register(int, abs); params.force.k = 5; params.SCALE.set(5)\n"
     change += "params.Model.energy.register(int, max)\n"
     said = refusal(tmp_path, change + "params.force(), params.other(1)", params)
-    assert said.replace("params.", "").startswith("Model.energy, SCALE, energy, force.k ch")
+    assert said.replace("params.", "").startswith("Model, SCALE, energy, force ch")
 
 
 def test_so_does_all_of_one_that_a_modules_function_sets_for_the_script(tmp_path):
     setter = "MEMO = {}\ndef configure(k):\n    global BOND, MEMO\n    BOND = Bond(k); MEMO = {}"
     said = refusal(tmp_path, "params.configure(2); params.MEMO[1] = 1", BOND + setter)
-    assert said.startswith("params.BOND changed")
+    assert said.startswith("params.BOND, params.MEMO changed") and "factory" in said
 
 
-def test_an_assignment_that_the_nodes_make_or_a_reload_has_undone_does_not_count(tmp_path):
-    use = (
-        "def id(step): params.A = step\ndef unused(step): params.A = step\nimport linecache\n"
-        "for cell in 'params.B = 1', 'reload(params)': linecache.cache[cell] = 0, None, [cell], ''"
-    )
-    assert not refusal(tmp_path, use, "import os; A = B = os.getpid()").strip()
+PRIVATE = """
+import os, sqlite3, sys
+_rate, PID, _db, _cache = 1, os.getpid(), sqlite3.connect(":memory:"), {}
+def configure(rate): globals()["_rate"] = rate
+def rate(): return _rate
+def computed(): return globals()["_" + "rate"]
+class Model:
+    def rate(self): return [rate() for _ in "a"]
+"""
 
 
-@pytest.mark.parametrize("method", ["setup(self): pass", "other(self): self.options = 1"])
-def test_a_like_name_in_a_class_that_travels_hides_no_assignment(tmp_path, method):
-    change = "def setup(): params.options = {'heat': 500}\nsetup()\n"
-    change += f"class Walker:\n    def {method}\nid = lambda step: Walker()"
-    assert refusal(tmp_path, change, "options = {}").startswith("params.options changed")
+@pytest.mark.parametrize(
+    "use",
+    [
+        "id = params.rate",
+        "id = params.computed",
+        "id = params.Model().rate",
+        "def id(step): return getattr(module, '_rate')",
+        "def id(step): from params import _rate",
+        "def id(step): return module.sys.modules['params']._rate",
+    ],
+)
+def test_a_private_setting_counts_however_the_program_reaches_it(tmp_path, use):
+    change = f"params.configure(5); module = params\n{use}\nparams = None"
+    assert "params._rate" in refusal(tmp_path, change, PRIVATE)
 
 
-def test_a_function_that_the_nodes_call_may_set_what_it_likes(tmp_path):
-    setter = "def {}(n):\n    global rng\n    rng = random.Random(n)\n".format
-    params = "import random\nrng = random.Random()\nadvance = lambda n: reseed(n)\n"
-    params += setter("simulate") + setter("seed") + setter("reseed")
-    use = "id = params.simulate; np.random.seed(1); params.reseed(1)"
-    assert not refusal(tmp_path, use, params).strip()
-
-
-AS_A_CACHE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a cache")
+@pytest.mark.parametrize(
+    ("name", "said"), [("rate", ""), ("PID", "params.PID"), ("_db", "params._db")]
+)
+def test_only_what_it_reaches_must_be_shown_to_arrive(tmp_path, name, said):
+    change = f"params._cache[1] = 2; module, params = params, None; id = lambda _: module.{name}"
+    assert refusal(tmp_path, change, PRIVATE).partition(" ")[0].strip() == said
 
 
 @pytest.mark.parametrize(
     "change",
     [
         "setattr(params, 'BOND', params.Bond(2))",
-        pytest.param("name = 'BOND'; setattr(params, name, params.Bond(2))", marks=AS_A_CACHE),
-        pytest.param("vars(params).update(BOND=params.Bond(2))", marks=AS_A_CACHE),
+        "name = 'BOND'; setattr(params, name, params.Bond(2))",
+        "vars(params).update(BOND=params.Bond(2))",
     ],
 )
 def test_so_does_all_of_one_that_is_replaced_in_another_way(tmp_path, change):
     assert refusal(tmp_path, change, BOND).startswith("params.BOND changed")
-
-
-def test_what_setattr_leaves_alone_may_still_vary(tmp_path):
-    use = "from params import PID; setattr(params, 'RATE', 1); setattr(id := lambda _: 0, 'PID', 1)"
-    use += "\nfor name in {}: setattr(params, name, 1)"
-    assert not refusal(tmp_path, use, "import os; RATE, PID = 1, os.getpid()").strip()
 
 
 def test_so_does_what_a_factory_was_given_and_an_optional_setting(tmp_path):
@@ -191,10 +190,10 @@ def test_so_does_what_a_factory_was_given_and_an_optional_setting(tmp_path):
     )
     change = (
         "vars(params).update(WELL=params.around(params.Keys(2)), WAVE=params.around(math.cos))\n"
-        "vars(params).update(Steel=params.material(2), DAMPING=2); params.NOTE = params.fill()"
+        "vars(params).update(Steel=params.material(2), DAMPING=2)"
     )
     named = refusal(tmp_path, change, params).partition(" changed since")[0]
-    assert named.replace("params.", "") == "Steel, WAVE, WELL, DAMPING"
+    assert named.replace("params.", "") == "*, DAMPING, Steel, WAVE, WELL"
 
 
 def test_the_padding_of_an_array_does_not_count(tmp_path):
@@ -208,10 +207,8 @@ def test_the_padding_of_an_array_does_not_count(tmp_path):
 
 def test_a_module_that_has_only_been_used_is_not_refused(tmp_path):
     use = (
-        "params.log.setLevel('INFO'); params.LAZY = math; params.SET.table; params.FORCE(2)\n"
-        "params.LAW.rvs(3), params.LAW.pdf(0), params.NORM.cdf(1), params.CURVE(0.5)\n"
-        "params.log.propagate, params.BOND = False, params.Bond(1)\n"
-        "def id(step): params.RANDOM = np.random.default_rng(step.number)"
+        "params.log.setLevel('INFO'); params.log.propagate, params.BOND = False, params.Bond(1)\n"
+        "params.LAW.rvs(3), params.LAW.pdf(0), params.NORM.cdf(1), params.CURVE(0.5)"
     )
     assert not refusal(tmp_path, use).strip()
 
@@ -237,7 +234,7 @@ def test_so_it_does_a_database_that_an_import_makes_anew(tmp_path):
         "import pathlib, sqlite3\npathlib.Path('notes.db').unlink(missing_ok=True)\n"
         "_db = sqlite3.connect('notes.db', isolation_level=None)\n"
         "_db.executescript('create table if not exists t(x); insert into t values (1)')\n"
-        "[(ROWS,)] = _db.execute('select count(*) from t')"
+        "[(ROWS,)] = _db.execute('select count(*) from t'); del _db"
     )
     assert not refusal(tmp_path, "", params).strip()
     with contextlib.closing(sqlite3.connect(tmp_path / "notes.db")) as notes:
@@ -253,14 +250,7 @@ def test_a_setting_counts_although_its_module_makes_a_folder_that_is_there_by_th
 def test_a_modules_input_may_be_a_link(tmp_path, name):
     (tmp_path / "copper").touch(), (tmp_path / "table").symlink_to("copper")
     params = f"import lockstep, pathlib; T = lockstep.input_file({name}); NAME = T.name"
-    assert not refusal(tmp_path, NO_LANDLOCK, params).strip()
-
-
-def test_a_module_may_ask_whether_it_has_a_terminal(tmp_path):
-    params = "import sys\nINTERACTIVE = sys.stdin.isatty()"
-    master, terminal = os.openpty()
-    with os.fdopen(master), os.fdopen(terminal):
-        assert not refusal(tmp_path, "", params, stdin=terminal).strip()
+    assert not refusal(tmp_path, "", params).strip()
 
 
 WRITERS = """
@@ -275,40 +265,22 @@ for _at in {places}:
     os.system(f"printf s >> {{_at}}/log")
 RATE = 1
 """
-NO_LANDLOCK = "lockstep.linux.can_confine_writes = lambda: False\n"
 needs_landlock = pytest.mark.skipif(not linux.can_confine_writes(), reason="Linux has no Landlock")
 
 
 @pytest.mark.parametrize(
-    ("places", "kernel"),
-    [
-        ("'.', HERE", NO_LANDLOCK),
-        pytest.param("'{top}', HERE", "", marks=needs_landlock),
-    ],
+    "places", ["'.', HERE", pytest.param("'{top}', HERE", marks=needs_landlock)]
 )
-def test_the_check_repeats_no_write_of_compiled_code(tmp_path, places, kernel):
+def test_the_check_repeats_no_write_of_compiled_code(tmp_path, places):
     params = WRITERS.format(places=places.format(top=tmp_path))
-    said = refusal(tmp_path, kernel + "vars(params)['RATE'] = 2", params)
-    assert said.startswith("params.RATE changed")
+    assert "factory" in refusal(tmp_path, "vars(params)['RATE'] = 2", params)
     for folder in tmp_path, tmp_path / "lib":
         with contextlib.closing(sqlite3.connect(folder / "notes.db")) as notes:
             assert notes.execute("select x from t").fetchall() == [(1,)]
         assert (folder / "log").read_text() == "cs"
 
 
-@needs_landlock
-def test_a_value_may_describe_the_users_folder(tmp_path):
-    params = (
-        "import os, sqlite3\nFILES, HERE = sorted(os.listdir('lib')), os.getcwd()\n"
-        f"_db = sqlite3.connect({str(tmp_path / 'notes.db')!r}, isolation_level=None)\n"
-        "_db.executescript('pragma journal_mode=wal; create table if not exists t(x)')\n"
-        "[(ROWS,)] = _db.execute('select count(*) from sqlite_master')"
-    )
-    assert not refusal(tmp_path, "", params).strip()
-
-
 @pytest.mark.parametrize("end", ["raise OSError", "os._exit(2)"])
-@pytest.mark.parametrize(("change", "said"), [("", ""), ("params.RATE = 5", "params.RATE")])
-def test_an_assignment_counts_although_no_second_import_succeeds(tmp_path, end, change, said):
+def test_a_module_that_cannot_be_imported_again_is_refused(tmp_path, end):
     params = f"import os\nif 'TAKEN' in os.environ: {end}\nos.environ['TAKEN'], RATE = '', 1"
-    assert refusal(tmp_path, change, params).partition(" ")[0].strip() == said
+    assert "factory" in refusal(tmp_path, "params.RATE = 5", params)

@@ -89,30 +89,34 @@ def test_so_it_is_after_a_resume_with_other_code(tmp_path):
     assert in_two_workers(tmp_path, "old", "new") == [[True] * 7]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task may have made the saved one")
 def test_so_it_is_if_an_earlier_release_has_saved_it(tmp_path):
-    submit(tmp_path, "file", UNNAMED + MAKE, "node")
-    as_before = WORKER.replace("program = ", "server.program_classes.settle = id\nprogram = ")
-    python(tmp_path, "-P", "-c", as_before, "node")
-    assert json.loads(python(tmp_path, "-P", "-c", WORKER, "node")) == [[True] * 7]
+    as_before = WORKER.replace("encoding.parts_of(value)", "b'p', [cloudpickle.dumps(value)]")
+    for tin in "3", "1":
+        (folder := tmp_path / tin).mkdir()
+        submit(folder, "file", UNNAMED.replace("1, 1)", f"1, {tin})") + MAKE, "node")
+        python(folder, "-P", "-c", "import cloudpickle" + as_before, "node")
+    assert json.loads(python(tmp_path / "3", "-P", "-c", WORKER, "node")) == [[True] * 7]
+    with pytest.raises(AssertionError, match=r"nothing tells which .* called Material"):
+        python(tmp_path / "1", "-P", "-c", WORKER, "node")  # Its copies of two classes are alike.
 
 
-@pytest.mark.parametrize(
-    "line",
-    [
-        "Phase = type(HEAT)",
-        pytest.param(
-            "", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy")
-        ),
-    ],
-)
+def test_no_alias_or_order_gives_a_saved_object_another_class(tmp_path):
+    submit(tmp_path, "file", UNNAMED + MAKE + "\nBest = Steel", "old")
+    text = UNNAMED.replace("Steel, Lead, Tin =", "Tin, Lead, Steel =") + MAKE
+    submit(tmp_path, "file", text + "\nBest = Steel", "new")
+    assert in_two_workers(tmp_path, "old", "new") == [[True] * 7]
+    submit(tmp_path, "file", text + "\nBest = Lead", "other")
+    with pytest.raises(AssertionError, match=r"nothing tells which .* called Material"):
+        python(tmp_path, "-P", "-c", WORKER, "other")
+
+
+@pytest.mark.parametrize("line", ["Phase = type(HEAT)", ""])
 def test_so_it_is_in_a_script_and_in_the_module_that_made_it(tmp_path, line):
     (tmp_path / "kinds.py").write_text(UNNAMED + line)
     submit(tmp_path, "script", f"from kinds import *\n{MAKE}", "node")
     assert in_two_workers(tmp_path, "node", "node") == [[True] * 7] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each worker makes its own")
 def test_so_is_one_that_is_made_after_the_program_has_loaded(tmp_path):
     (tmp_path / "late.py").write_text("import enum; Kind = enum.Enum('kind', 'A B')")
     text = "import lockstep\ndef make(): import late; return late.Kind.A\n"
@@ -138,7 +142,6 @@ def test_a_saved_function_of_a_script_gets_its_new_code(tmp_path, second):
     assert in_two_workers(tmp_path, "old", "new") == [[True, 100, 200]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the script's may lack a decorator")
 def test_so_does_one_of_a_file_that_goes_on_as_a_script(tmp_path):
     text = NAMED.replace("VALUES", "[Phase.HEAT, force, twice]") + "RATE = 1"
     submit(tmp_path, "file", text, "old"), submit(tmp_path, "script", text, "new")

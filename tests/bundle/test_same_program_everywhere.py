@@ -96,23 +96,22 @@ def test_a_block_of_an_earlier_release_gets_the_mended_class(tmp_path, state, ex
     )
     python(tmp_path, "-c", f"{define}{made}open('block', 'wb').write(cloudpickle.dumps({state}))")
     write_walk(tmp_path, "100", "1")
-    python(tmp_path, "-c", define + "open('program', 'wb').write(cloudpickle.dumps(program))")
+    python(tmp_path, "-c", define + "cloudpickle.dump(program, open('program.pickle', 'wb'))")
     read = (
-        "from lockstep.bundle import own_classes as c;c.load_program(open('program', 'rb').read());"
+        "import pathlib; from lockstep.bundle import loading, sealing, stored as c\n"
+        "c.symbols.table = sealing.table_of(loading.load(pathlib.Path('program.pickle')))\n"
         "s = c.loads(open('block', 'rb').read()); print(getattr(s, 'advanced', lambda: s)().x)"
     )
     assert python(tmp_path, "-c", read) == f"{expected}\n"
 
 
-def test_a_class_that_a_task_makes_is_not_taken_for_the_scripts_of_that_name(tmp_path):
+def test_a_class_that_a_task_makes_is_refused(tmp_path):
     write_walk(tmp_path, "1", "1")
     text = (tmp_path / "walk.py").read_text()
     other = "lambda state: type('State', (), {'x': 7})()"
     (tmp_path / "walk.py").write_text(text.replace("lambda state: state.advanced()", other))
-    python(tmp_path, "walk.py")
-    read = "import lockstep; print(lockstep.read_snapshot('out').piece(0)['state'].x)"
-    assert json.loads((tmp_path / "out/results.jsonl").read_text())["x"] == 7
-    assert python(tmp_path, "-c", read) == "7\n"
+    with pytest.raises(AssertionError, match="State was made after the program had loaded"):
+        python(tmp_path, "walk.py")
 
 
 def test_a_kept_block_of_the_programs_own_class_is_read(tmp_path):

@@ -23,21 +23,21 @@ class Settings:
     rate = 0
 @lockstep.task
 def rate(more=0):
-    return RATE + TABLE["rate"] + OBJECT.rate + Settings.rate + more
+    return RATE + FAST + TABLE["rate"] + OBJECT.rate + Settings.rate + more
 """
 PROCESS = """
 import functools, os, random, sys, lockstep, numpy
 from random import gauss
 from numpy.random import normal
-SPECIES, PID, CACHE, _ready = list({"Cu", "Ni"}), os.getpid(), {}, False
-ROUND, NAME = numpy.vectorize(round, otypes=[int]), sys.argv[0]
+SPECIES, PID, _CACHE, _ready = list({"Cu", "Ni"}), os.getpid(), {}, False
+_ROUND, NAME = numpy.vectorize(round, otypes=[int]), sys.argv[0]
 class Mesh:
     size = functools.cached_property(lambda _: 1.0)
-MESH = Mesh()
+_MESH = Mesh()
 @lockstep.task
 def draw(file=sys.stdout):
     global _ready
-    before, _ready, CACHE[1] = [_ready, len(CACHE)], True, ROUND([MESH.size])
+    before, _ready, _CACHE[1] = [_ready, len(_CACHE)], True, _ROUND([_MESH.size])
     random.seed(1), numpy.random.seed(1)
     return [*before, gauss(), normal()]
 """
@@ -66,7 +66,7 @@ def submitted(folder, change):
         ("params.RATE = 5; import os; os.mkdir('case'); os.chdir('case')", "RATE"),
         (
             "params.TABLE['rate'] = params.OBJECT.rate = params.Settings.rate = 2",
-            "OBJECT, params.Settings.rate.* params.TABLE",
+            "OBJECT, params.Settings, params.TABLE",
         ),
         ("params.hurry()", "FAST"),
         ("edit('+ more', '- more'); edit('= 1,', '= 9,')", "RATE.* params.rate"),
@@ -77,14 +77,17 @@ def test_a_module_that_has_changed_since_its_import_is_refused(tmp_path, change,
         submitted(tmp_path, change)
 
 
-def test_what_only_describes_the_process_is_neither_refused_nor_sent(tmp_path):
+def test_what_only_describes_the_process_is_not_sent_with_a_factory(tmp_path):
     (tmp_path / "lab.py").write_text(PROCESS)
     change = (
         "import io, sys, lockstep, numpy; sys.stdout = io.StringIO(); import lab\n"
-        "numpy.random.seed(0), lab.draw()\n"
-        "analyse = lambda step: step.publish('drawn', lab.draw())"
+        "analyse = lambda step: step.publish('drawn', lab.draw())\n"
     )
     submitted(tmp_path, change)
+    change += "numpy.random.seed(0), lab.draw()\n"
+    with pytest.raises(AssertionError, match=r"lab._ready changed since the import"):
+        submitted(tmp_path, change)
+    submitted(tmp_path, change + "unpack = lambda made, at, send=unpack: send(lambda: made, at)")
     drawn = [False, 0, random.Random(1).gauss(), np.random.RandomState(1).normal()]
     assert on_a_node(tmp_path / "node")["drawn"] == drawn
 

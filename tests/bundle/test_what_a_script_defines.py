@@ -67,14 +67,17 @@ def test_another_attribute_of_an_enums_member_makes_another_version(tmp_path):
 
 
 @pytest.mark.parametrize("change", ["kinds.Steel.given['k'] = 5", "kinds._K = 5", "kinds.note(5)"])
-def test_a_class_that_a_module_has_made_keeps_what_the_script_has_set(tmp_path, change):
+def test_a_class_that_a_module_has_made_is_refused_if_the_script_has_set_it(tmp_path, change):
     (tmp_path / "kinds.py").write_text(
         "_K = 1\ndef material(**keys):\n    class Material:\n        given = keys\n"
         "        def k(self): return self.given.get('k', _K)\n    return Material\n"
         "Steel = material()\ndef note(k): globals()['Late'] = material(k=k)"
     )
     script = f"import kinds; {change}; Kind = vars(kinds).get('Late', kinds.Steel)\n"
-    assert on_the_nodes(tmp_path, script + "found = lambda: kinds and Kind().k()") == 5
+    with pytest.raises(AssertionError, match="factory"):
+        on_the_nodes(tmp_path, script + "found = lambda: kinds and Kind().k()")
+    own = "import kinds; Kind = kinds.material(k=5); found = lambda: kinds and Kind().k()"
+    assert on_the_nodes(tmp_path, own) == 5
 
 
 def test_a_function_in_a_block_keeps_its_helpers_and_its_defaults(tmp_path):
@@ -92,16 +95,14 @@ def found():
 
 
 @pytest.mark.parametrize("base", ["class Term: pass", "from terms import Term"])
-def test_a_subclass_that_would_not_travel_is_refused(tmp_path, base):
+def test_a_subclass_travels_if_the_program_may_ask_for_it(tmp_path, base):
     (tmp_path / "terms.py").write_text("class Term: pass")
     script = f"{base}\nclass Bond(Term): pass\nfound = lambda: len(Term.__subclasses__())"
-    with pytest.raises(AssertionError, match="does not refer to Bond"):
-        on_the_nodes(tmp_path, script)
-    assert on_the_nodes(tmp_path, script + " if Bond else 0") == 1
+    assert on_the_nodes(tmp_path, script) == 1
 
 
 @pytest.mark.parametrize("count", ["Term.count()", "count()"])
-def test_one_of_another_base_is_not(tmp_path, count):
+def test_one_of_another_base_does_not(tmp_path, count):
     (tmp_path / "terms.py").write_text(
         "class Term:\n    @classmethod\n    def count(kind): return len(kind.__subclasses__())\n"
         "class Plot: pass\ndef count(): return len(Term.__subclasses__())"
@@ -110,19 +111,50 @@ def test_one_of_another_base_is_not(tmp_path, count):
     assert on_the_nodes(tmp_path, script) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task may call any method")
-def test_nor_is_one_that_only_the_script_has_looked_up(tmp_path):
+def test_the_script_may_look_one_up_for_itself(tmp_path):
     script = "class Term:\n    def first(): return Term.__subclasses__()[0]\n"
     script += "class Bond(Term): k = 2\nclass Angle(Term): pass\n"
     assert on_the_nodes(tmp_path, script + "TERM = Term.first(); found = lambda: TERM.k") == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy of a class begins empty")
+def test_a_class_has_its_constants_when_its_base_looks_at_it(tmp_path):
+    script = "class Base:\n    def __init_subclass__(kind): kind.k\nclass Keys(Base): k = 3\n"
+    assert on_the_nodes(tmp_path, script + "found = lambda: Keys().k") == 3
+
+
 @pytest.mark.parametrize(
     "base",
-    ["from msgspec import Struct", "class Struct:\n    def __init_subclass__(kind): kind.k"],
+    ["from msgspec import Struct", "class Struct:\n    def __init_subclass__(kind, frozen): pass"],
 )
-def test_a_class_has_its_body_when_its_base_looks_at_it(tmp_path, base):
-    script = f"{base}\nclass Keys(Struct): k: int = 3\n"
-    script += "found = lambda: (Keys(3) if hasattr(Struct, '__struct_fields__') else Keys()).k"
-    assert on_the_nodes(tmp_path, script) == 3
+def test_one_that_cannot_be_copied_is_refused_at_once(tmp_path, base):
+    script = f"{base}\nclass Keys(Struct, frozen=True): k: int = 3\nfound = lambda: Keys().k"
+    with pytest.raises(AssertionError, match="submit that factory"):
+        python(tmp_path, "-c", script + SUBMIT)
+
+
+def test_the_usual_kinds_of_classes_are_copied(tmp_path):
+    script = """
+import abc, collections, dataclasses, typing
+class Pair(typing.NamedTuple):
+    a: int
+    b: int = 2
+class Keys(typing.TypedDict): k: int
+class Shape(typing.Protocol):
+    def area(self): ...
+class Base(abc.ABC):
+    @abc.abstractmethod
+    def k(self): return 1
+@dataclasses.dataclass
+class Bond(Base):
+    more: list = dataclasses.field(default_factory=list)
+    twice = property(lambda self: 2 * self.k())
+    def k(self): return super().k() + 1
+class Wrong(ValueError): pass
+Base.register(float)
+Point = collections.namedtuple("Point", "x")
+found = lambda: [
+    *Pair(1), Keys(k=3)["k"], Bond().twice, Point(5).x, isinstance(1.0, Base),
+    dataclasses.asdict(Bond()), Shape.__name__, str(Wrong("no")),
+]
+"""
+    assert on_the_nodes(tmp_path, script) == [1, 2, 3, 4, 5, True, {"more": []}, "Shape", "no"]

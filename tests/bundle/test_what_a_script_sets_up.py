@@ -1,6 +1,7 @@
 """What a script has chosen or set up reaches the nodes with its `Program` object, or is refused."""
 
 import cmath
+import contextlib
 import json
 import math
 import types
@@ -19,20 +20,15 @@ LAB = {
     "__init__": "",
     "params": "RATE, TERMS, KINDS = 1, [], {'lj': int}",
     "morse": "from lab import params; params.KINDS['morse'] = float",
-    "pairs": "PAIRS = {('Cu', 'Cu'): int}",
-    "soft": "from lab import pairs; pairs.PAIRS['Cu', 'Cu'] = float",
     "options": "import sys; HOT = '--hot' in sys.argv",
     "kinds": "from lab import params\nanalyse = lambda step: step.publish('all', [*params.KINDS])",
-    "report": "FIGURES = []",
-    "energy": "from lab import report; report.FIGURES.append(1)",
-    "rdf": "from lab import report; report.FIGURES.append(2)",
-    "model": "from lab import params\nanalyse = lambda step: step.publish('rate', params.RATE)",
+    "model": "from lab import params\nanalyse = lambda step: "
+    "step.publish('rate', [params.RATE, *params.TERMS])",
     "hot": "from lab import params; params.RATE = 5",
     "cold": "from lab import params; params.RATE = 0",
     "both": "from lab import cold, hot\nfrom lab.model import analyse",
     "field": "from lab import params; params.TERMS.append(2)",
     "plots": "from lab import params; STYLE = 1",
-    "plugins": "import importlib, lab.params\nload = lambda name: importlib.import_module(name)",
 }
 SUBMIT = """
 import lockstep, zipfile; from lockstep.client.packing import pack
@@ -52,29 +48,31 @@ lockstep.run(program, out="out", nodes=2, cores=1, virtual_cores=True).wait()
 
 
 @pytest.mark.parametrize(
-    ("imported", "used", "said"),
+    ("imported", "used", "found"),
     [
-        ("hot", "model", "lab.params.RATE"),
-        ("field", "model", "lab.params.TERMS"),
-        ("hot, lab.cold", "both", "lab.params.RATE"),
-        ("plots", "model", ""),
-        ("rdf, lab.energy", "model", ""),
-        ("morse", "model", ""),
-        ("soft", "pairs", "lab.pairs.PAIRS"),
-        pytest.param(
-            *("model; sys.argv.append('--hot'); import lab.options", "model", ""),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it is imported without the options"
-            ),
-        ),
-        ("plots; lab.plots.STYLE = 2", "model", "lab.plots.STYLE"),
-        ("field", "plugins", ""),
+        ("hot", "model", [5]),
+        ("field", "model", [1, 2]),
+        ("hot, lab.cold", "both", [0]),
+        ("plots; lab.plots.STYLE = 2", "model", [1]),
+        ("model, sys; sys.argv.append('--hot'); import lab.options", "model", [1]),
     ],
 )
-def test_a_module_is_checked_as_a_node_imports_it(tmp_path, imported, used, said):
+def test_the_nodes_have_what_the_scripts_imports_have_set(tmp_path, imported, used, found):
     write_lab(tmp_path)
-    change = f"import lab.{imported}; from lab import {used} as params; del lab"
-    assert refusal(tmp_path, change, "").partition(" ")[0].strip() == said
+    python(tmp_path, "-c", f"import lab.{imported}; from lab import {used} as params{SUBMIT}")
+    assert on_a_node(tmp_path / "node")["rate"] == found
+
+
+@pytest.mark.parametrize("reads", ["", "open(__file__ + '.txt')"])
+def test_and_the_subclasses_that_those_have_made(tmp_path, reads):
+    (tmp_path / "params.py").write_text(
+        "class Term: pass\nanalyse = lambda step: step.publish('n', len(Term.__subclasses__()))"
+    )
+    (tmp_path / "bond.py").write_text(f"import params\n{reads}\nclass Bond(params.Term): pass")
+    (tmp_path / "bond.py.txt").touch()
+    with pytest.raises(AssertionError, match="factory") if reads else contextlib.nullcontext():
+        python(tmp_path, "-c", f"import bond, params{SUBMIT}")
+    assert reads or on_a_node(tmp_path / "node")["n"] == 1
 
 
 def write_lab(folder):
@@ -84,19 +82,17 @@ def write_lab(folder):
 
 
 @pytest.mark.parametrize("first", [[], ["lj"]])
-def test_the_nodes_import_a_module_that_adds_to_a_dict_of_classes_and_no_other(tmp_path, first):
+def test_the_nodes_import_a_module_that_adds_to_a_dict_of_classes(tmp_path, first):
     write_lab(tmp_path)
     (tmp_path / "lab/params.py").write_text(f"KINDS = dict.fromkeys({first}, int)")
-    (tmp_path / "lab/window.py").write_text("import lab.morse; open('opened', 'w')")
     meanings = set()
-    for imports, kinds in ("lab", first), ("lab.window", [*first, "morse"]):
+    for imports, kinds in ("lab", first), ("lab.morse", [*first, "morse"]):
         python(tmp_path, "-c", f"import {imports}; from lab import kinds as params{SUBMIT}")
         assert on_a_node(tmp_path / "node")["all"] == kinds
         meanings.add(json.loads((tmp_path / "node/manifest.json").read_text())["meaning"])
-    assert len(meanings) == 2 and not [*tmp_path.glob("node/**/opened")]
+    assert len(meanings) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a private name may be a cache")
 def test_so_they_do_if_the_dict_is_private(tmp_path):
     write_lab(tmp_path)
     for name in "params", "morse", "kinds":

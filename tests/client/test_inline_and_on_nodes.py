@@ -86,7 +86,6 @@ def test_a_name_that_is_not_utf_8_is_refused(tmp_path, name):
         lockstep.run(path, out=tmp_path / "out", **SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a script resolves the link")
 def test_a_program_objects_linked_input_has_the_name_that_nodes_know(tmp_path):
     (tmp_path / "T300.txt").write_text("300")
     (link := tmp_path / "latest.txt").symlink_to("T300.txt")

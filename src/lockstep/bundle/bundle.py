@@ -3,28 +3,22 @@
 The same program and inputs give the same bytes. Files keep their places relative to each other.
 """
 
-import io
-import operator
 import os
-import pickle
-import pickletools
 import platform
 import stat
 import sys
 import zipfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
-from types import CellType, CodeType, FunctionType, ModuleType
 from typing import IO, Any
 
-import cloudpickle
 import msgspec
 import xxhash
 
 from lockstep import __version__
-from lockstep.bundle import library_settings, loading, module_values, script_copies, variables
+from lockstep.bundle import library_settings, loading, variables
 from lockstep.bundle.imports import APP_PACKAGES, Imports, import_from, installed_version, top_of
 from lockstep.bundle.manifest import (
     BUNDLE_FORMAT,
@@ -36,8 +30,7 @@ from lockstep.bundle.manifest import (
     read_manifest,
 )
 from lockstep.errors import LockstepError, ProgramError, require_utf8
-from lockstep.model import parallel, pickling, tracebacks
-from lockstep.model.fingerprint import FirstWalk, fingerprint
+from lockstep.model import parallel, tracebacks
 from lockstep.model.program import Program
 from lockstep.model.topology import topology_of
 from lockstep.protocol.identity import changed_names
@@ -46,17 +39,45 @@ from lockstep.scratch import OpenFile
 from lockstep.words import few
 
 BUNDLE_BYTES_MAX = 4 << 30
-_PICKLE_NAME = "program.pickle"
 
 
 @dataclass
-class _Object:
-    """What only the manifest of a `Program` object has."""
+class Entry:
+    """The file that a node loads first, and what it imports."""
 
-    digest: bytes = b""  # It stands for the pickle when versions are compared.
-    meaning: str = ""
+    path: Path
+    content: bytes
+    imports: Imports
+    digest: bytes = b""  # It stands for a pickle when versions are compared.
     library_settings: dict[str, Any] = field(default_factory=dict)
-    unmentioned: set[str] = field(default_factory=set)
+
+
+@dataclass
+class Contents:
+    manifest: Manifest
+    topology: Topology
+    entry: bytes
+    files: dict[str, Path]  # The others, by their places in the bundle.
+
+    def write(self, output: IO[bytes], read: variables.Reads) -> None:
+        digests = variables.digests(read, self.manifest.other_files)
+        manifest = msgspec.structs.replace(self.manifest, variables=digests)
+        done, total = 0, sum(path.stat().st_size for path in self.files.values())
+        inputs = {each.path for each in manifest.inputs.values() if not each.prepared}
+        with zipfile.ZipFile(output, "w") as archive:  # A bare ZipInfo has a fixed date.
+            archive.writestr(zipfile.ZipInfo(MANIFEST_NAME), msgspec.json.encode(manifest))
+            if self.topology != Topology():
+                archive.writestr(zipfile.ZipInfo(TOPOLOGY_NAME), msgspec.json.encode(self.topology))
+            archive.writestr(zipfile.ZipInfo(manifest.entry), self.entry)
+            for name, path in sorted(self.files.items()):
+                entry_info = zipfile.ZipInfo(name)
+                entry_info.file_size = path.stat().st_size  # Says whether it needs ZIP64.
+                if name in inputs and path.stat().st_mode & stat.S_IXUSR:
+                    entry_info.external_attr = stat.S_IRWXU << 16
+                with path.open("rb") as source, archive.open(entry_info, "w") as target:
+                    while chunk := source.read(1 << 20):
+                        parallel.show_progress("Packing the program's files", done / total)
+                        done += target.write(chunk)
 
 
 def entry_of(folder: Path) -> Path:
@@ -89,7 +110,7 @@ def load(folder: Path) -> Program:
         {top: folder.resolve() / at for top, at in (homes | manifest.module_folders).items()}
     )
     with users_errors():
-        inputs = {name: (folder / each.path).resolve() for name, each in manifest.inputs.items()}
+        inputs = {name: folder.resolve() / each.path for name, each in manifest.inputs.items()}
         program = loading.load(folder / manifest.entry, inputs, manifest)
         library_settings.apply(manifest.library_settings, manifest.packages)
     _require_same_meaning(program, manifest, is_older)
@@ -122,72 +143,32 @@ def _identity(program: Program) -> dict[str, str]:
 
 def pack_file(path: Path, output: IO[bytes], earlier: Manifest | None) -> None:
     """Runs the file in this process, which should not have loaded another program."""
+    entry = Entry(place := loading.place_of(path), path.read_bytes(), Imports())
+
+    def load_it() -> Program:
+        program = loading.load(path, earlier=earlier)
+        entry.imports.add_file(place.name, place)
+        return program
+
+    pack_loading(entry, load_it, output)
+
+
+def pack_loading(entry: Entry, load_it: Callable[[], Program], output: IO[bytes]) -> None:
+    """Packs a program with what it imports and reads while it loads."""
     before = set(sys.modules)
     with users_errors(), variables.noting_reads() as read:
-        program = loading.load(path, earlier=earlier)
+        program = load_it()
         program.check()
-    path = loading.place_of(path)
-    imports = Imports()
-    imports.add_file(path.name, path)
     for name in sorted(set(sys.modules) - before - {loading.MODULE_NAME}):
-        imports.add_module(name, required=False)
-    if path.suffix.lower() not in (".py", ".pickle"):
+        entry.imports.add_module(name, required=False)
+    if entry.path.suffix.lower() not in (".py", ".pickle"):
         for name in set(APP_PACKAGES).intersection(sys.modules):
-            imports.add_module(name)
-    inputs, fixed = loading.inputs(), loading.fixed_inputs()
-    prepared = loading.origin.prepared
-    _pack(
-        output, program, path, path.read_bytes(), imports, inputs, fixed, prepared, read, _Object()
-    )
+            entry.imports.add_module(name)
+    origin = loading.origin
+    contents_of(program, entry, origin.inputs, origin.fixed, origin.prepared).write(output, read)
 
 
-def pack_program(program: Program, output: IO[bytes]) -> None:
-    """What a script or notebook defines goes in by value, and its modules as files."""
-    program.check()
-    inputs = {name: path for name, path in loading.script_inputs.items() if path.is_file()}
-    cloudpickle.register_pickle_by_value(sys.modules["__main__"])  # It may have another name.
-    pickler = _Sender(program, inputs, {})
-    files = pickler.imports.files
-    if homes := module_values.homes_of(pickler.copied, files, pickler.named, pickler.codes):
-        pickler = _Sender(program, inputs, homes)
-    module_values.require_subclasses(pickler.copied, pickler.named, pickler.codes)
-    settings = module_values.settings_for(pickler.content, pickler.named, pickler.codes)
-    needs = module_values.require_as_imported(
-        pickler.imports.files, pickler.named, pickler.held, pickler.codes, settings
-    )
-    if needs.plugins:
-        pickler = _Sender(_WithImports(program, needs.plugins), inputs, homes)
-    entry = Path.cwd() / _PICKLE_NAME
-    content, fixed, read = pickler.content, loading.script_fixed, needs.read
-    try:
-        first = _first_digest(program, inputs)
-        extras = script_copies.enum_attributes(pickler.copied.values())
-        whole = (program, extras) if extras else program
-        meaning = fingerprint(whole, _Pickler(io.BytesIO(), inputs))
-    except RecursionError:
-        first = meaning = content
-    parts = [meaning, library_settings.changed(), *sorted(needs.plugins)]
-    meaning = xxhash.xxh3_128_digest(msgspec.msgpack.encode(parts))
-    texts = {each for _, each, _ in pickletools.genops(content) if isinstance(each, str)}
-    about = _Object(first, meaning.hex(), needs.settings, inputs.keys() - texts)
-    _pack(output, program, entry, content, pickler.imports, inputs, fixed, {}, read, about)
-
-
-def other_files_of(bundle: Path) -> str:
-    """`Manifest.other_files` for a pickled program of a release that noted none. It is loaded."""
-    with zipfile.ZipFile(bundle) as archive:
-        entry = read_manifest(archive.read(MANIFEST_NAME)).entry
-        program = pickle.loads(archive.read(entry))
-        names = sorted(set(archive.namelist()) - {MANIFEST_NAME, TOPOLOGY_NAME, entry})
-        digests = {name: xxhash.xxh3_128_hexdigest(archive.read(name)) for name in names}
-    return _other_files(_first_digest(program, loading.script_inputs), digests)
-
-
-def _first_digest(program: Program, inputs: dict[str, Path]) -> bytes:
-    return FirstWalk(_Pickler(io.BytesIO(), inputs), {}, "").digest(program)
-
-
-def _other_files(meaning: bytes, digests: Mapping[str, str]) -> str:
+def other_files(meaning: bytes, digests: Mapping[str, str]) -> str:
     return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode([meaning, *digests.items()]))
 
 
@@ -203,82 +184,15 @@ def users_errors() -> Iterator[None]:
         raise ProgramError(f"the program failed while it loaded:\n{text}") from None
 
 
-class _Pickler(pickling.Pickler):
-    """Notes the modules that the pickle names, and points input files at their copies."""
-
-    def __init__(self, file: io.BytesIO, inputs: dict[str, Path]) -> None:
-        super().__init__(file)
-        self.imports = Imports()
-        self.named: dict[str, None] = {}  # Modules, in the order in which a node imports them.
-        self.held: set[str] = set()  # The functions that go by their names.
-        self.codes: list[tuple[CodeType, str]] = []  # What goes in by value, and its package.
-        self._input_names = {path: name for name, path in inputs.items()}
-
-    def reducer_override(self, value: Any) -> Any:
-        if isinstance(value, Path) and value in self._input_names:
-            return loading.input_file, (self._input_names[value],)
-        reduced = super().reducer_override(value)
-        if isinstance(value, FunctionType) and reduced is not NotImplemented:
-            self.codes.append((value.__code__, value.__globals__.get("__package__") or ""))
-            self.imports.add_code(*self.codes[-1])
-            return reduced
-        if isinstance(value, FunctionType):
-            self.held.add(value.__name__)
-        name = value.__name__ if isinstance(value, ModuleType) else getattr(value, "__module__", "")
-        if isinstance(name, str) and not name.startswith("cloudpickle"):
-            self.imports.add_module(name)
-            self.named[name] = None
-        return reduced
-
-
-@dataclass
-class _WithImports:
-    """It is unpickled as the program, once these modules have been imported too."""
-
-    program: Program
-    modules: list[str]
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return operator.getitem, ((self.program, *map(sys.modules.get, self.modules)), 0)
-
-
-class _Sender(_Pickler):
-    """Makes the pickle that travels. The digests of a program's versions do without this."""
-
-    def __init__(self, program: object, inputs: dict[str, Path], homes: module_values.Homes):
-        super().__init__(file := io.BytesIO(), inputs)
-        self.copied: dict[int, type] = {}  # The classes that go in whole, by their ids.
-        self._homes, self._cells = homes, dict[int, CellType]()
-        try:
-            self.dump(program)
-        except Exception as error:
-            problem = f"the program holds something that cannot travel: {error}"
-            raise ProgramError(problem) from error
-        self.content = file.getvalue()
-
-    def reducer_override(self, value: Any) -> Any:
-        if id(value) in self._homes:
-            return getattr, self._homes[id(value)]
-        reduced = super().reducer_override(value)
-        if reduced is NotImplemented or len(reduced) < 3:
-            return reduced
-        if isinstance(value, type):
-            self.copied[id(value)] = value
-        return script_copies.mended(value, reduced, self._cells)
-
-
-def _pack(
-    output: IO[bytes],
+def contents_of(
     program: Program,
-    entry: Path,
-    content: bytes,
-    imports: Imports,
+    first: Entry,
     inputs: dict[str, Path],
     fixed: set[Path],
     prepared: Mapping[str, tuple[Input, OpenFile | None]],
-    read: variables.Reads,
-    about: _Object,
-) -> None:
+    unmentioned: Collection[str] = (),
+) -> Contents:
+    entry, imports = first.path, first.imports
     if both := inputs.keys() & prepared.keys():
         raise ProgramError(f"{both.pop()} cannot be both an input_file and a prepared_input")
     places = {
@@ -311,7 +225,7 @@ def _pack(
             f"a program and its input files have at most {BUNDLE_BYTES_MAX:,} bytes, not {size:,}"
         )
     digests = {name: digest_of(path) for name, path in sorted(files.items())}
-    other_files = _other_files(about.digest or content, digests)
+    meaning = msgspec.msgpack.encode([first.digest, first.library_settings])
     manifest = Manifest(
         format=BUNDLE_FORMAT,
         entry=inside(entry),
@@ -321,7 +235,11 @@ def _pack(
         modules=sorted(set(imports.files) - {entry.name}),
         inputs={
             name: _describe(
-                path, inside(places[name]), digests, path not in fixed, name in about.unmentioned
+                path,
+                inside(places[name]),
+                digests,
+                path.resolve() not in fixed,
+                name in unmentioned,
             )
             for name, path in sorted(inputs.items())
         }
@@ -336,28 +254,12 @@ def _pack(
         module_folders={top: inside(at) for top, at in sorted(homes.items()) if at != entry.parent},
         keep_last=bool(program.keep_last),
         readout={str(name): str(unit) for name, unit in program.readout.items()},
-        variables=variables.digests(read, other_files),
-        other_files=other_files,
-        meaning=about.meaning,
-        library_settings=about.library_settings,
+        other_files=other_files(first.digest or first.content, digests),
+        meaning=xxhash.xxh3_128_hexdigest(meaning) if first.digest else "",
+        library_settings=first.library_settings,
     )
     files |= {each.path: Path(file) for each, file in prepared.values() if file}
-    done, total = 0, sum(path.stat().st_size for path in files.values())
-    input_paths = set(inputs.values())
-    with zipfile.ZipFile(output, "w") as archive:  # A bare ZipInfo has a fixed date.
-        archive.writestr(zipfile.ZipInfo(MANIFEST_NAME), msgspec.json.encode(manifest))
-        if (topology := topology_of(program)) != Topology():
-            archive.writestr(zipfile.ZipInfo(TOPOLOGY_NAME), msgspec.json.encode(topology))
-        archive.writestr(zipfile.ZipInfo(manifest.entry), content)
-        for name, path in sorted(files.items()):
-            entry_info = zipfile.ZipInfo(name)
-            entry_info.file_size = path.stat().st_size  # Says whether it needs ZIP64.
-            if path in input_paths and path.stat().st_mode & stat.S_IXUSR:
-                entry_info.external_attr = stat.S_IRWXU << 16
-            with path.open("rb") as source, archive.open(entry_info, "w") as target:
-                while chunk := source.read(1 << 20):
-                    parallel.show_progress("Packing the program's files", done / total)
-                    done += target.write(chunk)
+    return Contents(manifest, topology_of(program), first.content, files)
 
 
 def _describe(

@@ -2,6 +2,7 @@
 
 import ast
 import dis
+import functools
 import importlib.machinery
 import importlib.metadata
 import importlib.util
@@ -11,7 +12,7 @@ import sysconfig
 from collections.abc import Iterator, Mapping
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
-from types import CodeType
+from types import CodeType, ModuleType
 
 from lockstep.model.pickling import SCRIPT
 
@@ -20,16 +21,15 @@ APP_PACKAGES = ("lammps", "numba", "numpy")
 
 _SUFFIXES = (".py", *importlib.machinery.EXTENSION_SUFFIXES)
 _IMPORTERS = ("import_module", "__import__")
-_NEVER_ON_A_NODE = ("__name__ == '__main__'", "TYPE_CHECKING", "typing.TYPE_CHECKING")
+MAIN_GUARD = "__name__ == '__main__'"
+_NEVER_ON_A_NODE = (MAIN_GUARD, "TYPE_CHECKING", "typing.TYPE_CHECKING")
 
 
 class Imports:
     """Follows import statements without running them, so those inside functions count too."""
 
-    def __init__(self, whole_packages: bool = True) -> None:
+    def __init__(self) -> None:
         self.files: dict[str, Path] = {}  # By path below a folder of `sys.path`.
-        self.codes: list[CodeType] = []  # With those of inner functions.
-        self._whole_packages = whole_packages
         self._installed: set[str] = set()
         self.seen: set[str] = set()  # The own modules that have been named.
         libraries = [sysconfig.get_path("stdlib"), site.getusersitepackages()]
@@ -48,8 +48,7 @@ class Imports:
             self.add_code(code, ".".join(Path(name).parent.parts))
 
     def add_code(self, code: CodeType, package: str) -> None:
-        self.codes += _with_inner(code)
-        for name, certain in _imported_by(code, package):
+        for name, certain in imported_by(code, package):
             self.add_module(name, required=certain)
 
     def add_module(self, name: str, required: bool = True) -> None:
@@ -69,7 +68,7 @@ class Imports:
             if place.is_file():
                 self.add_file(base + place.name[place.name.index(".") :], place)
             elif (place / "__init__.py").is_file():
-                for path in sorted(place.glob("**/*" if self._whole_packages else "__init__.py")):
+                for path in sorted(place.glob("**/*")):
                     inside = path.relative_to(place)
                     if path.name.endswith(_SUFFIXES) and all(map(_is_name, inside.parts)):
                         self.add_file(f"{base}/{inside}", path)
@@ -82,10 +81,6 @@ class Imports:
             for name in unknown:
                 versions |= {owner: installed_version(owner) for owner in owners.get(name, [])}
         return {name: version for name, version in sorted(versions.items()) if version}
-
-    def computes_names(self) -> bool:
-        """Whether some code may import a module that it does not name."""
-        return any(name in code.co_names for code in self.codes for name in _IMPORTERS)
 
     def is_own(self, place: Path) -> bool:
         real = place.resolve()
@@ -118,6 +113,36 @@ def import_from(folders: Mapping[str, Path | str]) -> None:
     _travelled.folders = folders
     if _travelled not in sys.meta_path:
         sys.meta_path.insert(0, _travelled)
+
+
+def own_modules(script: str = "") -> dict[str, ModuleType]:
+    """The user's Python modules, in the order in which their imports have ended.
+
+    The script is among them if it is given a name.
+    """
+    is_own, found = functools.cache(Imports().is_own), {}
+    for name, module in sys.modules.copy().items():
+        file = str(vars(module).get("__file__")) if isinstance(module, ModuleType) else ""
+        is_foreign = name.partition(".")[0] in ("lockstep", *APP_PACKAGES)
+        if file.lower().endswith(".py") and not is_foreign and is_own(Path(file).parent):
+            found[script if name in SCRIPT else name] = module
+    return {name: module for name, module in found.items() if name}
+
+
+def script_name() -> str:
+    """The name by which the script can be imported, or nothing."""
+    script = sys.modules["__main__"]
+    path = Path(getattr(script, "__file__", ""))
+    name = script.__spec__.name if script.__spec__ else path.stem
+    is_found = name not in ("", *SCRIPT) and path.resolve() in map(Path.resolve, _places(name))
+    return name if is_found and Imports().is_own(path) else ""
+
+
+@functools.cache
+def is_program_file(path: Path) -> bool:
+    """Whether the module of its name is this file, and not one that the program imports too."""
+    (imports := Imports()).add_file(path.name, path)
+    return path.resolve() in map(Path.resolve, _places(path.stem)) and path.stem not in imports.seen
 
 
 def top_of(file: str) -> str:
@@ -154,14 +179,14 @@ def _places(name: str) -> list[Path]:
     return [Path(spec.origin)] if spec.origin and spec.has_location else []
 
 
-def _with_inner(code: CodeType) -> Iterator[CodeType]:
+def with_inner(code: CodeType) -> Iterator[CodeType]:
     yield code
     for inner in code.co_consts:
         if isinstance(inner, CodeType):
-            yield from _with_inner(inner)
+            yield from with_inner(inner)
 
 
-def _imported_by(code: CodeType, package: str) -> Iterator[tuple[str, bool]]:
+def imported_by(code: CodeType, package: str) -> Iterator[tuple[str, bool]]:
     """Names of modules, and whether each is certain to be one."""
     if any(name in code.co_names for name in _IMPORTERS):
         for text in code.co_consts:
@@ -183,7 +208,7 @@ def _imported_by(code: CodeType, package: str) -> Iterator[tuple[str, bool]]:
             yield from ((f"{name}.{member}", False) for member in members.argval or ())
     for inner in code.co_consts:
         if isinstance(inner, CodeType):
-            yield from _imported_by(inner, package)
+            yield from imported_by(inner, package)
 
 
 class _Prune(ast.NodeTransformer):

@@ -8,10 +8,6 @@ import sys
 from collections.abc import Callable, Container, Mapping
 from typing import Any, NamedTuple
 
-JAX_OPTION = "jax_enable_x64"
-BY_IMPORT = "by import"  # In place of True, where one of the program's modules turns it on.
-# Or a list of the modules that were imported before the script did so.
-
 
 class _Setting(NamedTuple):
     read: Callable[[Any], Any]
@@ -44,7 +40,7 @@ _SETTINGS = {
     ),
     "jax": _Setting(
         lambda jax: bool(jax.config.jax_enable_x64),
-        lambda jax, value: jax.config.update(JAX_OPTION, bool(value)),
+        lambda jax, value: jax.config.update("jax_enable_x64", bool(value)),
         False,
     ),
     "mpmath": _Setting(
@@ -78,7 +74,7 @@ def variables(settings: Mapping[str, Any]) -> dict[str, str]:
 
 
 def begin(settings: Mapping[str, Any]) -> None:
-    """As the program loads, before its pickle is read."""
+    """Before the pickle is read. JAX's may list the modules that were imported before it."""
     if isinstance(earlier := settings.get("jax"), list):
         for name in earlier:
             importlib.import_module(name)

@@ -1,29 +1,36 @@
 """Finds the program in a Python file, a run file, a script or a pickle, and notes what it reads."""
 
 import filecmp
+import functools
 import importlib
 import importlib.util
 import os
 import re
 import sys
-from collections.abc import Iterator, Mapping
+import tempfile
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
-from types import ModuleType
+from types import FunctionType, ModuleType
+from typing import Any
 
 from lockstep.bundle import library_settings, reloading
 from lockstep.bundle.imports import Imports
 from lockstep.bundle.manifest import Input, Manifest, digest_of
-from lockstep.bundle.own_classes import MODULE_NAME as MODULE_NAME
-from lockstep.bundle.own_classes import load_program
+from lockstep.bundle.stored import MODULE_NAME as MODULE_NAME
+from lockstep.bundle.stored import load_program
 from lockstep.errors import ProgramError
 from lockstep.model import builder, context
-from lockstep.model.numbering import registering
 from lockstep.model.program import Program
 from lockstep.model.settings import read_toml
 from lockstep.scratch import OpenFile
 
+USE_A_FACTORY = (
+    "Make the program and its settings within a function, and submit that factory, "
+    "as in lockstep.run(build, rate=5, out=...)"
+)
+PICKLE_NAME = "program.pickle"
 APPS = ("synthetic", "md", "lammps")
 _LAMMPS_COMMAND = re.compile(rb"(?m)^[ \t]*(run|minimize|include|jump|units|pair_style)[ \t]")
 
@@ -36,7 +43,7 @@ class _Origin:
     earlier: Manifest | None = None
     prepared: dict[str, tuple[Input, OpenFile | None]] = field(default_factory=dict)
     has_travelled: bool = False
-    repeats_script: bool = False  # Then inputs have the paths that the script was given.
+    functions: list[FunctionType] = field(default_factory=list)  # A script's, from its pickle.
     named_in: Path = field(default_factory=Path)  # Not `folder` if the program's file is a link.
 
 
@@ -69,7 +76,9 @@ def input_file(
             if module != found:
                 inside = module.is_relative_to(folder)
                 _input_file(str(module.relative_to(folder) if inside else module), may_change)
-    if under_way and not (origin.has_travelled or origin.repeats_script):
+    if not under_way:
+        return script_inputs[os.fspath(path)]
+    if not origin.has_travelled:
         place = place_of_input(origin.folder, os.fspath(path), found)
         return found if place.name == found.name else place  # Nodes know only a link's own name.
     return found
@@ -88,12 +97,22 @@ def _input_file(name: str, may_change: bool) -> Path:
             "call it at the top of the program, and keep the path that it returns"
         )
     found = find(Path.cwd(), name)
-    if (earlier := script_inputs.get(name, found)) != found:
+    own_name = place_of_input(Path.cwd(), name, found).name
+    path = found if own_name == found.name else Path(_pinned(own_name, found).name, own_name)
+    if (earlier := script_inputs.get(name, path)) != path:
         script_inputs[str(earlier)] = earlier  # An earlier program may still refer to it.
-    script_inputs[name] = found
+    script_inputs[name] = path
     if not may_change:
         script_fixed.add(found)
     return found
+
+
+@functools.cache
+def _pinned(name: str, target: Path) -> tempfile.TemporaryDirectory[str]:
+    """A folder with a copy of a link: it has the name that nodes know, and keeps its target."""
+    folder = tempfile.TemporaryDirectory(prefix="lockstep-input-")
+    Path(folder.name, name).symlink_to(target)
+    return folder
 
 
 def _as_submitted(name: str, found: Path) -> Path:
@@ -137,7 +156,7 @@ def expanded(name: str | os.PathLike[str]) -> Path:
 def place_of_input(folder: Path, name: str, path: Path) -> Path:
     """Where its name puts an input, unless a `..` behind a link leads elsewhere."""
     place = Path(os.path.normpath(folder / expanded(name)))
-    return path if ".." in Path(name).parts and place.resolve() != path else place
+    return path if ".." in Path(name).parts and place.resolve() != path.resolve() else place
 
 
 def find(folder: Path, name: str) -> Path:
@@ -165,14 +184,17 @@ def fixed_inputs() -> set[Path]:
 
 
 def load(
-    path: Path, inputs: Mapping[str, Path] | None = None, earlier: Manifest | None = None
+    path: Path,
+    inputs: Mapping[str, Path] | None = None,
+    earlier: Manifest | None = None,
+    make: Callable[[], Program] | None = None,
 ) -> Program:
     """Runs user code. On a node, `inputs` says where the travelling copies of input files are.
 
-    There and on a resume, `earlier` is what the run was submitted with.
+    There and on a resume, `earlier` is what the run was submitted with. `make` stands for the file.
     """
     global origin
-    if not path.is_file():
+    if not (make or path.is_file()):
         raise ProgramError(f"{path} does not exist")
     origin = _Origin(place_of(path).parent, dict(inputs or {}), earlier=earlier)
     origin.has_travelled, origin.named_in = inputs is not None, path.parent.resolve()
@@ -180,8 +202,8 @@ def load(
         reloading.begin(path, origin.folder)
     elif str(origin.folder) not in sys.path:
         sys.path.insert(0, str(origin.folder))
-    with _loading(), registering():
-        program = _load(path)
+    with in_progress():
+        program = make() if make else _load(path)
     if program.description and inputs is None:
         print(program.description, file=sys.stderr, flush=True)
     return program
@@ -202,14 +224,27 @@ def _load(path: Path) -> Program:
         case ".pickle":
             if origin.has_travelled and origin.earlier:
                 library_settings.begin(origin.earlier.library_settings)
-            return load_program(path.read_bytes())
+            return built(unpickled(path.read_bytes()))
     if _LAMMPS_COMMAND.search(path.read_bytes()):
-        return _built("lammps", {"input": path.name})
+        return _of_app("lammps", {"input": path.name})
     raise ProgramError(f"{path} is neither a .py program nor a .toml run file nor a LAMMPS script")
 
 
+def unpickled(data: bytes) -> Any:
+    """A `Program` object, or a factory with its arguments."""
+    sent, origin.functions = load_program(data)
+    return sent
+
+
+def built(sent: Any) -> Program:
+    program = sent() if callable(sent) else sent
+    if not isinstance(program, Program):
+        raise ProgramError(f"a factory must return a lockstep.Program, not {program!r}")
+    return program
+
+
 @contextmanager
-def _loading() -> Iterator[None]:
+def in_progress() -> Iterator[None]:
     global under_way
     under_way = True
     try:
@@ -240,9 +275,9 @@ def _from_run_file(path: Path) -> Program:
     if app not in APPS:
         found = ", above its first [table]" if app is None else f", not {app!r}"
         raise ProgramError(f"{path} must set app to one of {', '.join(APPS)}{found}")
-    return _built(app, settings)
+    return _of_app(app, settings)
 
 
-def _built(app: str, settings: Mapping[str, object]) -> Program:
+def _of_app(app: str, settings: Mapping[str, object]) -> Program:
     program: Program = importlib.import_module(f"lockstep.apps.{app}").build(settings)
     return program

@@ -32,11 +32,11 @@ Reads = dict[str, set[str | None]]
 
 
 @contextmanager
-def noting_reads(copy_in: str = "") -> Iterator[Reads]:
+def noting_reads(copy: str = "", original: str = "") -> Iterator[Reads]:
     """Gives those that the user's own code looks up by name meanwhile, and has not set itself.
 
     One that is unset counts too, unless the code has no default for it and its name is a place's.
-    `copy_in` is what the paths of the user's files begin with, if a copy of them runs.
+    The code may run in the folder `copy`, which stands for `original`.
     """
     read: Reads = {}
     defaulted: set[str] = set()
@@ -59,7 +59,7 @@ def noting_reads(copy_in: str = "") -> Iterator[Reads]:
             defaulted.add(name)
             is_first, found = name not in read, plain.setdefault(self, name, value)
             # An earlier import may have left it.
-            if is_first and name in read and found in (value, value.replace(copy_in, "")):
+            if is_first and name in read and found in (value, value.replace(copy, original)):
                 read[name] = {None, found}
                 assigned.add(name)
             return found

@@ -68,10 +68,13 @@ def require_same_run(
 def _is_same(out: Path, version: Version, packed: Packed) -> bool:
     if packed.is_same_program(version.bundle, version.manifest):
         return True
-    if packed.from_file or version.manifest is None or version.manifest.other_files:
+    before, now = version.manifest, packed.manifest
+    if packed.from_file or before is None or before.library_settings != now.library_settings:
         return False
-    # Before 0.4.0, only the pickle itself says what a `Program` object was. The nodes keep it.
-    from lockstep.bundle.bundle import other_files_of  # It imports NumPy.
+    if before.other_files and before.lockstep == now.lockstep:
+        return False
+    # Releases digest a `Program` object differently, but the nodes keep its pickle.
+    from lockstep.bundle.objects import other_files_of  # It imports NumPy.
 
     for bundle in (out / folder.HIDDEN).glob(f"*/nodes/*/runs/*/bundles/{version.bundle}.zip"):
         with suppress(Exception):  # A pickle that no longer loads is another program.

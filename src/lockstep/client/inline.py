@@ -13,23 +13,25 @@ from msgspec import structs
 
 from lockstep.board import Job, WorkerHandle
 from lockstep.board import pack as pack_graph
-from lockstep.bundle import loading, reloading
+from lockstep.bundle import loading, reloading, sealing
+from lockstep.bundle.factory import Factory
 from lockstep.client import seeded
-from lockstep.client.packing import run_name
+from lockstep.client.packing import Source, factory_of, run_name, with_arguments
 from lockstep.errors import Ended, LockstepError, ProgramError
-from lockstep.model import context, numbering
+from lockstep.model import context, symbols, tracebacks
 from lockstep.model.pairing import check_pairing
 from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
 from lockstep.node.core.scheduling.partition_graph import Flow, Part, waits_on
 from lockstep.node.cpus import memory_bytes
 from lockstep.output import snapshots
-from lockstep.output.folder import INLINE_RUN, Provenance, values_of
+from lockstep.output.folder import INLINE_RUN, SUMMARY, Provenance, values_of
+from lockstep.output.meter import SUMMARY_FORMAT
 from lockstep.output.output import Output
 from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side
 from lockstep.protocol.knots import held_in_knots
-from lockstep.protocol.record import Key, Kind
+from lockstep.protocol.record import Key, Kind, Phase
 from lockstep.protocol.result import Result, hash_of, pack, unpack
 from lockstep.worker import execute
 from lockstep.worker.values import Heap
@@ -39,16 +41,22 @@ Pieces = dict[int, dict[str, Blob]]
 _turns: dict[int, threading.RLock] = {}  # By process, since a fork may copy one that is held.
 
 
-def run_inline(program: Program | str | os.PathLike[str]) -> Iterator[dict[str, Any]]:
+def run_inline(program: Source, **arguments: Any) -> Iterator[dict[str, Any]]:
     """Yields each step's published values, with a file's bytes in place of its path.
 
     Breakpoints work, and a task's exception reaches the caller. Nothing is saved.
-    A file runs in a child process with a worker's hash seed. A `Program` runs in this one.
+    A file, or a factory with its `arguments`, runs in a child process with a worker's hash seed.
+    A `Program` runs in this one.
     """
-    if isinstance(program, Program) or not seeded.is_needed():
-        results = _in_turn(inline_results(program))
+    if callable(source := with_arguments(program, arguments, run_inline)):
+        source, in_child = factory_of(source), sys.gettrace() is None
     else:
-        results = seeded.results(inline_results, Path(program))
+        in_child = not isinstance(source, Program) and seeded.is_needed()
+        source = Path(source) if in_child else source
+    if in_child:
+        results = seeded.results(inline_results, source)
+    else:
+        results = _in_turn(inline_results(source))
     with contextlib.closing(results):
         yield from map(values_of, results)
 
@@ -66,7 +74,7 @@ def _in_turn(results: Generator[Result, None, None]) -> Generator[Result, None, 
 
 def write_inline(path: Path, out: Path) -> Iterator[Result]:
     """Also puts the results in an output folder, which cannot be resumed."""
-    with Output(out) as output:
+    with Output(out) as output, contextlib.ExitStack() as stack:
         if output.last:
             raise LockstepError(f"{out} holds results already: choose another output folder")
         if output.provenance and output.provenance.run != INLINE_RUN:
@@ -86,8 +94,9 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
                 identity=identity,
             )
         )
+        stack.enter_context(_noting_failure(output))
         program.check()
-        runner = _Runner(program)
+        runner = _Runner(program, is_loaded=True)
 
         def keep(result: Result) -> None:
             with snapshots.writing(out, result.step) as writer:
@@ -106,24 +115,44 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
             output.claim(structs.replace(output.provenance, steps=output.next_step))
 
 
-def inline_results(program: Program | str | os.PathLike[str]) -> Generator[Result, None, None]:
+@contextlib.contextmanager
+def _noting_failure(output: Output) -> Iterator[None]:
+    """An inline run has no figures, so it gets a summary only to tell of its error."""
+    (output.path / SUMMARY).unlink(missing_ok=True)
+    try:
+        yield
+    except (Exception, SystemExit) as error:
+        summary = {"format": SUMMARY_FORMAT, "run": INLINE_RUN, "steps": output.next_step}
+        summary |= {"phase": Phase.FAILED, "error": tracebacks.describe(error)}
+        with contextlib.suppress(LockstepError, OSError):  # The folder itself may be the error.
+            output.write_json(SUMMARY, summary)
+        raise
+
+
+def inline_results(
+    source: Program | Factory | str | os.PathLike[str],
+) -> Generator[Result, None, None]:
     """The same results that a cluster would publish."""
-    if isinstance(program, Program):
-        program.check()
-        yield from _Runner(program).results()
+    if isinstance(source, Program):
+        source.check()
+        yield from _Runner(source, is_loaded=False).results()
         return
-    results = inline_results(loading.load(Path(program)))
-    path, origin = Path(program).resolve(), loading.origin
+    path = Path(loading.PICKLE_NAME if isinstance(source, Factory) else source)
+    program = source.load() if isinstance(source, Factory) else loading.load(path)
+    program.check()
+    results = _Runner(program, is_loaded=True).results()
+    path, origin = path.resolve(), loading.origin
     with contextlib.closing(results):
         for result in results:
-            with reloading.set_aside(path, origin.folder), numbering.set_aside():
+            with reloading.set_aside(path, origin.folder):
                 yield result  # The caller may run another file before it asks for the next.
             loading.origin = origin
 
 
 class _Runner(context.Context):
-    def __init__(self, program: Program) -> None:
-        self._program = program
+    def __init__(self, program: Program, is_loaded: bool) -> None:
+        """A program that `is_loaded` as on a node also names its code as there."""
+        self._program, self._is_loaded, self._symbols = program, is_loaded, symbols.Table()
         self._board = shared_board(1)
         self._board.limit(memory_bytes())
         self._seat = WorkerHandle(self._board.seat(0))
@@ -133,11 +162,13 @@ class _Runner(context.Context):
         self._pieces: Pieces = {}
         self.empty = self._heap.empty  # type: ignore[method-assign]
 
-    def results(self) -> Iterator[Result]:
+    def results(self) -> Generator[Result, None, None]:
         nothing: Pieces = {partition: {} for partition in range(self._program.partitions)}
         # One thread, as in a worker: the digits of a threaded sum depend on the count.
         with threadpoolctl.threadpool_limits(1):
             self._program.warm_up()
+            if self._is_loaded:
+                self._symbols = sealing.table_of(self._program)
             pieces, carries = self._step(Side.SIMULATION, START, nothing, {}), nothing
         libraries = threadpoolctl.ThreadpoolController()
         for step in range(self._program.steps):
@@ -160,6 +191,13 @@ class _Runner(context.Context):
             writer.add(manifest, (self._heap.read(each) for each in raw if each.nbytes))
 
     def _step(self, side: Side, step: int, pieces: Pieces, carries: Pieces) -> Pieces:
+        outer, symbols.table = symbols.table, self._symbols
+        try:
+            return self._compute(side, step, pieces, carries)
+        finally:
+            symbols.table = outer
+
+    def _compute(self, side: Side, step: int, pieces: Pieces, carries: Pieces) -> Pieces:
         flow = Flow(self._board, side, step, "", len(pieces), lambda partition: "")
         graphs = {
             partition: execute.unfold_piece(self._heap, self._program, side, step, partition, piece)

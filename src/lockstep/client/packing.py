@@ -1,11 +1,13 @@
 """Packs a program for submission.
 
-A file is loaded in a child process. So its imports cannot clash with those of the caller or of
-another program, a corrected module is read afresh, and the caller can start a cluster meanwhile.
+A file or factory is loaded in a child process. So its imports cannot clash with those of the caller
+or of another program, a corrected module is read afresh, and a cluster can start meanwhile.
 """
 
 import functools
+import inspect
 import os
+import pickle
 import shutil
 import subprocess
 import sys
@@ -36,9 +38,10 @@ from lockstep.scratch import OpenFile
 from lockstep.words import few
 
 if TYPE_CHECKING:
+    from lockstep.bundle.factory import Factory
     from lockstep.model.program import Program
 
-Source: TypeAlias = "Program | str | os.PathLike[str]"
+Source: TypeAlias = "Program | Callable[..., Program] | str | os.PathLike[str]"
 
 NAMELESS = "program"
 _REFUSED = 65
@@ -97,7 +100,7 @@ class Packed:
             return bundle == self.digest.hex()
         ours = self.manifest
         if manifest.lockstep == ours.lockstep and manifest.other_files:
-            return manifest == ours
+            return msgspec.structs.replace(manifest, packages=ours.packages) == ours
         if _prepared(manifest) != _prepared(ours):
             return False
         if manifest.other_files:
@@ -137,9 +140,43 @@ def _prepared(manifest: Manifest) -> dict[str, str]:
     return {name: each.xxh3_128 for name, each in manifest.inputs.items() if each.prepared}
 
 
-def _name_of(program: "Program") -> str:
-    """That of the file which defines its simulation. A notebook has none."""
-    module = sys.modules.get(getattr(program.simulate, "__module__", ""))
+def with_arguments(source: Any, arguments: Mapping[str, Any], call: Callable[..., Any]) -> Any:
+    """Gives a factory the keywords that `call` has not taken for itself."""
+    if not callable(source):
+        if arguments:
+            unknown = few(sorted(arguments))
+            raise TypeError(f"{call.__name__}() has no option {unknown}, and is given no factory")
+        return source
+    try:
+        free = inspect.signature(source).parameters.keys() - getattr(source, "keywords", {})
+        options = [*inspect.signature(call).parameters][1:-1]
+        if both := sorted(free.intersection(options)):
+            raise TypeError(f"{both[0]} is also an option, so bind it with functools.partial")
+        inspect.signature(source).bind(**arguments)
+    except (TypeError, ValueError) as error:
+        raise ProgramError(f"{call.__name__}() cannot call the factory: {error}") from None
+    return functools.partial(source, **arguments)
+
+
+def factory_of(source: Callable[..., "Program"]) -> "Factory":
+    from lockstep.bundle.factory import Factory  # It imports NumPy.
+
+    _require_not_loading()
+    call = functools.partial(source)
+    return Factory(call, _name_of(call.func))
+
+
+def _require_not_loading() -> None:
+    if getattr(sys.modules.get("lockstep.bundle.loading"), "under_way", False):
+        raise ProgramError(
+            "every node loads the program's file, so it must not start a run by itself: "
+            'put that call under `if __name__ == "__main__":`'
+        )
+
+
+def _name_of(function: object) -> str:
+    """That of the file which defines it. A notebook has none."""
+    module = sys.modules.get(getattr(function, "__module__", ""))
     file = getattr(module, "__file__", None)
     return run_name(Path(file)) if file else NAMELESS
 
@@ -177,29 +214,28 @@ def packing(
     if isinstance(source, Packed):
         yield lambda: source
         return
-    if getattr(sys.modules.get("lockstep.bundle.loading"), "under_way", False):
-        raise ProgramError(
-            "every node loads the program's file, so it must not start a run by itself: "
-            'put that call under `if __name__ == "__main__":`'
-        )
-    if not isinstance(source, str | os.PathLike):
-        from lockstep.bundle import bundle  # They import NumPy.
+    _require_not_loading()
+    path: Path | Factory
+    if isinstance(source, str | os.PathLike):
+        if not (path := Path(source)).is_file():
+            raise ProgramError(f"{path} {'is not a file' if path.exists() else 'does not exist'}")
+        packed = Packed(run_name(path), OpenFile())
+    elif callable(source):
+        packed = Packed((path := factory_of(source)).name, OpenFile())
+    else:
+        from lockstep.bundle import objects  # They import NumPy.
         from lockstep.model import program  # They import NumPy.
 
         if not isinstance(source, program.Program):
-            raise ProgramError(f"a program is a lockstep.Program or a path, not {source!r}")
-        packed = Packed(_name_of(source), OpenFile())
+            raise ProgramError(f"a program is a lockstep.Program, a factory or a path: {source!r}")
+        packed = Packed(_name_of(source.simulate), OpenFile())
         with Path(packed.file).open("wb") as output:
-            bundle.pack_program(source, output)
+            objects.pack(source, output)
         yield lambda: packed
         return
-    path = Path(source)
-    if not path.is_file():
-        raise ProgramError(f"{path} {'is not a file' if path.exists() else 'does not exist'}")
     command = [sys.executable, "-P", "-m", __name__, str(path)]
-    packed = Packed(run_name(path), OpenFile())
     with tempfile.TemporaryFile() as given, Path(packed.file).open("wb") as output:
-        given.write(msgspec.json.encode(earlier))
+        pickle.dump((path, earlier), given)
         given.seek(0)
         child = subprocess.Popen(command, stdin=given, stdout=output)
     with child:
@@ -217,14 +253,17 @@ def packing(
             child.kill()
 
 
-def _child(path: Path) -> int:
+def _child() -> int:
     with os.fdopen(os.dup(1), "wb") as output:
         os.dup2(2, 1)  # What the program prints must not mix with the bundle.
         from lockstep.bundle.bundle import pack_file
 
-        earlier = msgspec.json.decode(sys.stdin.buffer.read(), type=Manifest | None)
+        source, earlier = pickle.load(sys.stdin.buffer)
         try:
-            pack_file(path, output, earlier)
+            if isinstance(source, Path):
+                pack_file(source, output, earlier)
+            else:
+                source.pack(output, earlier)
         except LockstepError as error:
             output.truncate(output.seek(0))
             output.write(str(error).encode(errors="replace"))
@@ -234,6 +273,6 @@ def _child(path: Path) -> int:
 
 if __name__ == "__main__":
     try:
-        sys.exit(_child(Path(sys.argv[1])))
+        sys.exit(_child())
     except KeyboardInterrupt:
         sys.exit(1)

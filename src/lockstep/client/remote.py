@@ -22,7 +22,7 @@ from lockstep.client.collect import Collector, Incomplete, Observer
 from lockstep.client.feed import TICK_S, Feed, Unconfirmed
 from lockstep.client.leader import Leader, Unreachable, warn_of_wait
 from lockstep.client.logs import read_log, save_logs
-from lockstep.client.packing import Packed, Source, differences, pack
+from lockstep.client.packing import Packed, Source, differences, pack, with_arguments
 from lockstep.errors import LockstepError, whole_number
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import folder
@@ -77,11 +77,14 @@ class Cluster:
         nodes_max: int = 0,
         checkpoint: Place | None = None,
         accept_changed_inputs: bool = False,
+        **arguments: Any,
     ) -> "Run":
         """Returns once the run is queued. It then needs no client.
 
         With a `checkpoint` folder it goes on from there, by default with the program saved in it.
+        Other keywords go to `program`, if that is a factory.
         """
+        program = with_arguments(program, arguments, self.submit)
         try:
             nodes_min, nodes_max = operator.index(nodes_min), operator.index(nodes_max)
         except TypeError:

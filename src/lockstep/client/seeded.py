@@ -1,4 +1,4 @@
-"""Runs a program's file inline, in a child process with the environment of a worker.
+"""Runs a file or a factory inline, in a child process with the environment of a worker.
 
 A process cannot change the seed of its hashes, nor the threads with which it has loaded a file.
 """
@@ -9,7 +9,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Generator, Iterable
 from multiprocessing.connection import Connection, Pipe
-from pathlib import Path
+from typing import Any
 
 from lockstep.errors import ProgramError
 from lockstep.protocol.environment import OF_TASKS
@@ -23,7 +23,7 @@ def is_needed() -> bool:
 
 
 def results(
-    compute: Callable[[Path], Iterable[Result]], path: Path
+    compute: Callable[[Any], Iterable[Result]], source: object
 ) -> Generator[Result, None, None]:
     """The child computes a step only when asked, and shares the terminal for `breakpoint()`."""
     ours, theirs = Pipe()
@@ -33,12 +33,12 @@ def results(
         child = subprocess.Popen(command, env=environment, pass_fds=[theirs.fileno()])
     with child, ours:
         try:
-            ours.send((compute, path))
+            ours.send((compute, source))
             while isinstance(answer := ours.recv(), Result):
                 yield answer
                 ours.send(None)
         except (EOFError, ConnectionError):
-            raise ProgramError(f"{path} ended its process, with status {child.wait()}") from None
+            raise ProgramError(f"{source} ended its process, with status {child.wait()}") from None
         except BaseException:
             child.kill()
             raise
@@ -59,8 +59,8 @@ def _serve(caller: Connection) -> None:
     from lockstep.model import tracebacks
 
     try:
-        compute, path = caller.recv()
-        for result in compute(path):
+        compute, source = caller.recv()
+        for result in compute(source):
             caller.send(result)
             caller.recv()
     except Exception as error:

@@ -5,6 +5,6 @@ In reading order:
     What a researcher writes  program, task, step, gang, context, settings, parallel
     From a step to a graph    unfold, builder, loop, look_ahead, urgency, pairing, topology
     From a graph to a result  tally, publishing
-    Naming code               pickling, numbering, places, class_copies, fingerprint
+    Naming code               symbols, pickling, class_copies
     Errors                    tracebacks
 """

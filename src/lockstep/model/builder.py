@@ -1,12 +1,13 @@
 """Records the calls of one unfolding as a graph of numbered slots."""
 
+import pickle
 from collections.abc import Callable, Iterable, Sequence, Set
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import xxhash
 
 from lockstep.errors import ProgramError
-from lockstep.model import class_copies, pickling, urgency
+from lockstep.model import pickling, urgency
 from lockstep.protocol.graph import Export, Graph, Imports, Task, View
 
 ELSEWHERE = -1
@@ -140,7 +141,7 @@ def open_call(call: bytes, inputs: Sequence[Any], turn: Any) -> Any:
     """The function, arguments and output count of a call, with values in place of blocks."""
     _input[:], _input.turn = inputs, turn
     try:
-        return class_copies.loads(call)
+        return pickle.loads(call)
     finally:
         _input.clear()
 

@@ -1,78 +1,71 @@
-"""Reads pickles that hold classes whole, as they do any class that cannot be imported by its name.
+"""Pickles a class whole: a script's for the nodes, and a saved object's for its readers."""
 
-cloudpickle knows such a class by a random id, and writes the copy over a class that has that id.
-Here, a class that is this process's own stays as it is, and its id may begin with a lasting name.
-"""
-
-import functools
-import io
-import pickle
-import weakref
-from collections.abc import Collection, Iterable, Mapping, Sequence
+import abc
+import enum
+import types
 from typing import Any
 
-from cloudpickle import cloudpickle
+from lockstep.errors import ProgramError
 
-from lockstep.protocol.moved_modules import present_name
+made: dict[bytes, type] = {}
+"""The copies that have a key, which all pickles with that key share."""
 
-of_program: dict[str, type] = {}
-"""On a node, the classes that loading the program has made, by names that every load agrees on."""
-
-_BEGIN, _SEPARATOR = "_make_skeleton", "@"
-_OPTIONS = "__dataclass_params__"
-_copies = weakref.WeakSet[type]()
+IN_PYTHON = 1 << 9  # The flag of a class that was made at run time.
+_SLOTS = (types.MemberDescriptorType, types.GetSetDescriptorType)
+_OF_ENUMS = ("_generate_next_value_", "_member_names_", "_member_map_", "_value2member_map_")
 
 
-def ids_among(values: Iterable[object]) -> dict[type, str]:
-    ids = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
-    return {each: ids[each] for each in values if isinstance(each, type) and each in ids}
+def attributes(kind: type) -> dict[str, Any]:
+    """Without those that Python derives as it makes the class."""
+    derived = {"__slotnames__", "_abc_impl", *_OF_ENUMS, *members(kind)}
+    own = {k: v for k, v in vars(kind).items() if k not in derived and type(v) not in _SLOTS}
+    if isinstance(kind, abc.ABCMeta):
+        own["_abc_impl"] = {each() for each in vars(abc)["_get_dump"](kind)[0]}
+    return own
 
 
-def without_drafts(classes: Collection[type]) -> list[type]:
-    """`dataclass(slots=True)` makes a second class, whose methods may keep the first alive."""
-    slotted = (vars(each) for each in classes if "__slots__" in vars(each))
-    finished = {id(each[_OPTIONS]) for each in slotted if _OPTIONS in each}
-    return [
-        each
-        for each in classes
-        if "__slots__" in vars(each) or id(vars(each).get(_OPTIONS)) not in finished
-    ]
+def members(kind: Any) -> dict[str, tuple[Any, dict[str, Any]]]:
+    """Of an enum, aliases included: each one's value, and what the user has set on it."""
+    return {
+        name: (each.value, {k: v for k, v in vars(each).items() if not k[0] == "_" == k[-1]})
+        for name, each in (kind.__members__.items() if issubclass(kind, enum.Enum) else ())
+    }
 
 
-def identify(kind: type, name: str, elsewhere: str) -> None:
-    """Pickles now give it its `name` in `of_program`, and an id for readers without the program."""
-    cloudpickle._lookup_class_or_track(f"{name}{_SEPARATOR}{elsewhere}", kind)
+def reduce(kind: type, key: bytes = b"") -> tuple[Any, ...]:
+    """It begins with its plain attributes, since the others may refer back to it."""
+    if type(kind) is not type and not type(kind).__flags__ & IN_PYTHON:
+        raise ProgramError(f"compiled code has built the class {kind.__name__}")
+    own, enums = attributes(kind), members(kind)
+    body = {name: value for name, (value, _) in enums.items()}
+    if not issubclass(kind, enum.Enum):
+        body = {name: each for name, each in own.items() if type(each) in (bool, int, float, str)}
+    body |= {"__slots__": own["__slots__"]} if own.get("__slots__") else {}
+    body |= {"__module__": kind.__module__, "__qualname__": kind.__qualname__}
+    head = type(kind), kind.__name__, own.get("__orig_bases__", kind.__bases__), body, key
+    state = (own, None), {name: each for name, (_, each) in enums.items()}
+    return begin_class, head, state, None, None, fill_class
 
 
-def loads(data: bytes) -> Any:
-    return Unpickler(data).load() if _BEGIN.encode() in data else pickle.loads(data)
+def begin_class(metaclass: type, name: str, bases: Any, body: dict[str, Any], key: bytes) -> type:
+    """Stored pickles name this function and the next."""
+
+    def define(space: dict[str, Any]) -> None:
+        for each in body:  # An enum's namespace must see each assignment.
+            space[each] = body[each]
+
+    if key in made:
+        return made[key]
+    kind = types.new_class(name, bases, {"metaclass": metaclass}, define)
+    return made.setdefault(key, kind) if key else kind
 
 
-class Unpickler(pickle.Unpickler):
-    def __init__(
-        self, data: Any, buffers: Sequence[memoryview] = (), present: Mapping[int, type] = {}
-    ) -> None:
-        """`present` takes the place of some of `copies`, the classes that `data` holds whole."""
-        super().__init__(io.BytesIO(data), buffers=buffers)
-        self.copies: list[type] = []
-        self._present = present
-
-    def find_class(self, module: str, name: str) -> Any:
-        found = super().find_class(present_name(module), name)
-        if module.startswith("cloudpickle") and name.startswith(_BEGIN):
-            return functools.partial(_begin, found, self.copies, self._present)
-        if module.startswith("cloudpickle") and name == "_class_setstate":
-            return lambda kind, state: kind not in _copies or found(kind, state)
-        return found
-
-
-def _begin(make: Any, copies: list[type], present: Mapping[int, type], *parts: Any) -> type:
-    *skeleton, whole_id, extra = parts
-    name, _, elsewhere = whole_id.rpartition(_SEPARATOR)
-    known = present.get(len(copies), of_program.get(name))
-    if known is None:
-        known = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(elsewhere)
-    if known is None:
-        _copies.add(known := make(*skeleton, elsewhere, extra))
-    copies.append(known)
-    return known
+def fill_class(kind: Any, state: Any) -> None:
+    (own, _), of_members = state
+    for name, value in own.items():
+        if name != "_abc_impl":
+            setattr(kind, name, value)
+    for registered in own.get("_abc_impl", ()):
+        abc.ABCMeta.register(kind, registered)
+    for name, each in of_members.items():
+        vars(kind[name]).update(each)

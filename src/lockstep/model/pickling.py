@@ -1,5 +1,6 @@
-"""cloudpickle, except that functions keep their file's name, which a traceback needs."""
+"""Pickles code: by its import name, through the symbol table, or else by value."""
 
+import copyreg
 import functools
 import importlib
 import io
@@ -11,15 +12,18 @@ from typing import Any
 
 import cloudpickle
 
+from lockstep.model import class_copies, symbols
+
 SCRIPT = ("__main__", "__mp_main__")
 """A script's module, also in a process that `multiprocessing` has spawned."""
 
 _PLAIN = b"!"
 _CACHED = type(functools.cache(id))  # It pickles by its name, even where that leads nowhere.
-_OWN, *_OTHERS = cloudpickle.Pickler.dispatch_table.maps
+_OWN = dict(cloudpickle.Pickler.dispatch_table)
 
 
 def _reduce_code(code: CodeType) -> tuple[Any, ...]:
+    """Keeps its file's name, which a traceback needs."""
     return _make_code, (*_OWN[CodeType](code), code.co_filename)
 
 
@@ -27,7 +31,7 @@ def _make_code(make: Callable[..., CodeType], arguments: tuple[Any, ...], file: 
     return make(*arguments).replace(co_filename=file)
 
 
-_REDUCERS = ChainMap(_OWN | {CodeType: _reduce_code}, *_OTHERS)
+_REDUCERS: Any = ChainMap(_OWN | {CodeType: _reduce_code}, copyreg.dispatch_table)
 
 
 def _cached(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
@@ -35,19 +39,43 @@ def _cached(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
     return functools.lru_cache(**parameters)(function)
 
 
-def has_name(value: Any) -> bool:
-    """Whether another process can import it."""
+def is_variable(value: Any) -> bool:
+    """Whether its module has it under its own name."""
     found = sys.modules.get(value.__module__)
     for part in getattr(value, "__qualname__", "").split("."):
         found = getattr(found, part, None)
-    return found is value and value.__module__ not in SCRIPT
+    return found is value
+
+
+def has_name(value: Any) -> bool:
+    """Whether another process can import it."""
+    return value.__module__ not in SCRIPT and is_variable(value)
+
+
+def is_unnamed(value: Any) -> bool:
+    """Whether it is a class that no import finds."""
+    if not (issubclass(type(value), type) and value.__flags__ & class_copies.IN_PYTHON):
+        return False
+    if value.__module__ in ("numpy.rec", "numpy.char"):  # NumPy imports these late.
+        importlib.import_module(value.__module__)
+    return not has_name(value)
+
+
+def by_symbol(value: Any) -> tuple[Any, ...] | None:
+    """How a class or a script's function goes through the symbol table, if it does."""
+    if type(value) is FunctionType and symbols.table.is_sealed:
+        return (symbols.find, (name,)) if (name := symbols.table.name_of(value)) else None
+    return symbols.reduce_class(value) if is_unnamed(value) else None
 
 
 class NamingPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def key_of(self, kind: type) -> bytes:
+        return b""
+
     def reducer_override(self, value: Any) -> Any:
-        # NumPy imports some classes' modules late, and cloudpickle would copy such a class whole.
-        if isinstance(value, type) and str(value.__module__).startswith("numpy."):
-            importlib.import_module(value.__module__)
+        if issubclass(type(value), type) and value.__flags__ & class_copies.IN_PYTHON:
+            is_copied = is_unnamed(value)
+            return class_copies.reduce(value, self.key_of(value)) if is_copied else NotImplemented
         is_special = issubclass(type(value), ModuleType) and type(value) is not ModuleType
         if is_special and sys.modules.get(name := value.__name__) is value:  # As mpmath is.
             return importlib.import_module, (name,)
@@ -70,7 +98,7 @@ class _CallPickler(Pickler):
             # A task that cannot be found by its name is made anew from its function.
             self.is_plain &= isinstance(reduced, str) or reduced[0] is not type(value)
             return reduced
-        reduced = super().reducer_override(value)
+        reduced = by_symbol(value) or super().reducer_override(value)
         self.is_plain &= reduced is NotImplemented and type(value) is FunctionType
         return reduced
 

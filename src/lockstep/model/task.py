@@ -2,14 +2,27 @@
 
 import functools
 import operator
-import sys
-from collections.abc import Callable, Iterable
-from typing import Any, overload
+import weakref
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from typing import Any, ClassVar, overload
 
 from lockstep.errors import ProgramError
-from lockstep.model import builder, numbering
+from lockstep.model import builder, pickling, symbols
 from lockstep.model.builder import Block
-from lockstep.model.pickling import SCRIPT
+
+_scope = ContextVar("scope", default="")
+
+
+@contextmanager
+def naming(name: str) -> Iterator[None]:
+    """Names the tasks that are made within it, where one line of code makes several."""
+    token = _scope.set(f"{_scope.get()}:{name}")
+    try:
+        yield
+    finally:
+        _scope.reset(token)
 
 
 class Task:
@@ -20,13 +33,18 @@ class Task:
     The arrays that it receives are read-only.
     """
 
+    alive: ClassVar["weakref.WeakSet[Task]"] = weakref.WeakSet()  # But for those that steps make.
+
     def __init__(self, function: Callable[..., Any], outputs: int = 1, wide: bool = False) -> None:
         functools.update_wrapper(self, function, updated=())
         self.function = function
         self.name: str = getattr(function, "__name__", type(function).__name__)
         self.outputs = outputs
         self.wide = bool(wide)
-        self._key = numbering.register(self)
+        line = getattr(getattr(function, "__code__", None), "co_firstlineno", 0)
+        self.label = f"{self.name}:{line}:{outputs}:{self.wide}{_scope.get()}"
+        if builder.active is None:
+            Task.alive.add(self)
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         if builder.active is None:
@@ -57,13 +75,10 @@ class Task:
         return declare
 
     def __reduce__(self) -> str | tuple[Any, ...]:
-        name = getattr(self, "__qualname__", "")
-        importable = getattr(sys.modules.get(self.__module__), name, None) is self
-        in_call = builder.active is not None
-        if importable and (in_call or self.__module__ not in SCRIPT):
-            return name
-        if in_call and self._key is not None:
-            return numbering.reduce(self._key)
+        if pickling.has_name(self):
+            return str(vars(self)["__qualname__"])
+        if builder.active and self in Task.alive and (name := symbols.table.name_of(self)):
+            return symbols.find, (name,)
         return Task, (self.function, self.outputs, self.wide)
 
 

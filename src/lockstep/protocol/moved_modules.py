@@ -34,11 +34,7 @@ _MOVES = {
         "aside data_link file_errors folder histories inert linked_files meter movie output "
         "snapshots spending table timeline verify versions"
     ),
-    ("model", "bundle"): (
-        "assignments bundle dry_run fresh_import imports library_settings listing loading "
-        "manifest module_digests module_values opened own_classes prepared program_classes "
-        "script_copies variables"
-    ),
+    ("model", "bundle"): "bundle imports listing loading manifest opened prepared",
 }
 _NOW = {
     f"lockstep.{old}.{name}": f"lockstep.{new}.{name}"

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import NDArray
 
-from lockstep.bundle import own_classes
+from lockstep.bundle import stored
 from lockstep.errors import ProgramError
 from lockstep.model import pickling
 from lockstep.protocol.arena import aligned
@@ -66,12 +66,12 @@ def read(form: bytes, rows: int, data: Any) -> Any:
         index, count, whole = form[1:].split(b" ", 2)
         return _split(read(whole, -1, data), int(index), int(count))
     if form.isalnum():  # One part, as of a number.
-        return own_classes.loads(data)
+        return stored.loads(data)
     at, parts, view = 0, [], memoryview(data)
     for size in map(int, form[1:].split()):
         parts.append(view[at : at + size])
         at += aligned(size)
-    return own_classes.loads(parts[0], parts[1:])
+    return stored.loads(parts[0], parts[1:])
 
 
 def _split(whole: Any, index: int, count: int) -> NDArray[Any]:
@@ -84,7 +84,7 @@ class _Pickler(pickling.NamingPickler):
     def reducer_override(self, value: Any) -> tuple[Callable[..., Any], tuple[Any, ...]] | Any:
         numeric = isinstance(value, np.ndarray | np.generic)
         if not numeric or padding.unused_bytes(value.dtype) is None:
-            return own_classes.reduce(value) or super().reducer_override(value)
+            return stored.reduce(value) or super().reducer_override(value)
         copy = np.array(value, order="A", subok=True)
         padding.clear(np.asarray(copy))
         if isinstance(value, np.generic):

@@ -14,10 +14,9 @@ import traceback
 from pathlib import Path
 
 from lockstep import linux
-from lockstep.bundle import bundle, program_classes
-from lockstep.bundle.own_classes import MODULE_NAME
+from lockstep.bundle import bundle, sealing, stored
 from lockstep.errors import LockstepError
-from lockstep.model import numbering
+from lockstep.model import symbols
 from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
@@ -56,10 +55,10 @@ def _load(folder: Path) -> Program:
     os.chdir(bundle.entry_of(folder).parent)  # Users open a file beside it by its bare name.
     sys.dont_write_bytecode = True  # No check covers it, and it would run in place of the source.
     program = bundle.load(folder)
-    numbering.settle(folder, MODULE_NAME)
     with bundle.users_errors():
         program.warm_up()
-    program_classes.settle(folder)
+    symbols.table = sealing.table_of(program, folder.resolve())
+    stored.file = bundle.entry_of(folder)
     return program
 
 

@@ -32,6 +32,7 @@ class Workshop:
     def __init__(self, arrays: Container[str]) -> None:
         self.arrays = arrays
         self.files: dict[str, dict[str, Any]] = {}
+        self.tasks: dict[str, tuple[Any, ...]] = {}  # By a function's reference.
 
     def find(self, file: str, name: str) -> Any:
         if file not in self.files:
@@ -58,12 +59,10 @@ class UserFunction:
                     f"{reference} has the parameter {name!r}; "
                     f"it can ask for {', '.join(PER_ATOM + CONSTANTS)}"
                 )
-        function = _with_exact_numpy(function)
-        self._run = lockstep.task(function)
-        self._run_on_all = lockstep.task(_on_all_atoms(function))
-        around = functools.partial(_task_around, function=function, reference=reference)
-        self._paint = around(surroundings.per_atom), around(surroundings.per_atom_alone)
-        self._add = around(surroundings.share_of_total), around(surroundings.total_alone)
+        if reference not in workshop.tasks:
+            with lockstep.naming(reference):
+                workshop.tasks[reference] = _tasks(_with_exact_numpy(function), reference)
+        self._run, self._run_on_all, self._paint, self._add = workshop.tasks[reference]
 
     def declare_per_atom(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
         """Its result for one partition's atoms."""
@@ -93,6 +92,13 @@ class UserFunction:
         return arrays, {name: values[name] for name in CONSTANTS if name in self.parameters}
 
 
+def _tasks(function: Callable[..., Any], reference: str) -> tuple[Any, ...]:
+    around = functools.partial(_task_around, function=function, reference=reference)
+    paint = around(surroundings.per_atom), around(surroundings.per_atom_alone)
+    add = around(surroundings.share_of_total), around(surroundings.total_alone)
+    return lockstep.task(function), lockstep.task(_on_all_atoms(function)), paint, add
+
+
 def _with_exact_numpy(function: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(function)
     def run(**arguments: Any) -> Any:
@@ -107,7 +113,8 @@ def _task_around(how: Callable[..., Any], function: Callable[..., Any], referenc
     def run(*arguments: Any) -> Any:
         return how(function, reference, *arguments)
 
-    return lockstep.task(run)
+    with lockstep.naming(how.__name__):
+        return lockstep.task(run)
 
 
 def _on_all_atoms(function: Callable[..., Any]) -> Callable[..., Any]:

@@ -174,7 +174,8 @@ def _stagings(
         reports = settings.pressure_tensor or not all(system.periodic) or bool(stage.groups)
         reports |= stage.number > 1 or settings.steps is None
         earlier, known = stagings[-1] if stagings else None, stage.groups
-        stagings.append(Staging(stage, division, potential, settings.seed, reports, earlier))
+        with lockstep.naming(f"stage {stage.number}"):
+            stagings.append(Staging(stage, division, potential, settings.seed, reports, earlier))
     return stagings
 
 

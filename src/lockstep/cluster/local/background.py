@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from lockstep.client.collect import Progress
-from lockstep.client.packing import Packed, Source, pack
+from lockstep.client.packing import Packed, Source, pack, with_arguments
 from lockstep.cluster.local.run import Options, run_local
 from lockstep.errors import LockstepError, whole_number
 from lockstep.output import folder
@@ -33,8 +33,12 @@ def run(
     ledger: str | None = None,
     trace: bool = False,
     accept_changed_inputs: bool = False,
+    **arguments: Any,
 ) -> "LocalRun":
-    """Does what `lockstep run` does, and returns as soon as the run is under way."""
+    """Does what `lockstep run` does, and returns as soon as the run is under way.
+
+    Other keywords go to `program`, if that is a factory.
+    """
     options = Options(
         nodes=None if nodes is None else whole_number("nodes", nodes),
         cores=None if cores is None else whole_number("cores", cores),
@@ -46,7 +50,7 @@ def run(
         trace=trace,
         accept_changed_inputs=accept_changed_inputs,
     )
-    return LocalRun(program, Path(out).absolute(), options)
+    return LocalRun(with_arguments(program, arguments, run), Path(out).absolute(), options)
 
 
 class LocalRun:

@@ -1,25 +1,33 @@
-"""Tells `Program` objects apart by their code and the values that it refers to.
+"""Tells programs, tasks and classes apart by their code and the values that it refers to.
 
 A pickle cannot: it differs with the order of sets, the random ids of classes, the names of a
 notebook's temporary files, and which equal values happen to be one object.
 """
 
+import contextlib
+import dis
+import io
 import pickle
+import threading
 from collections.abc import Iterable
+from pathlib import PurePath
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, TypeVar
 
 import numpy as np
 import xxhash
 
-from lockstep.model.pickling import Pickler
+from lockstep.bundle.imports import with_inner
+from lockstep.model import class_copies
+from lockstep.model.pickling import Pickler, has_name, is_unnamed
 
 _CODE_PARTS = (
     *("co_argcount", "co_posonlyargcount", "co_kwonlyargcount", "co_code", "co_consts"),
     *("co_names", "co_varnames", "co_freevars", "co_exceptiontable", "co_name"),
 )
+_LOCKS = type(threading.Lock()), type(threading.RLock())
 _NUMBA_TYPES = ("sigs", "locals")
-_CLASS_NOTES = {"__doc__", "__firstlineno__", "__slotnames__", "_abc_impl"}
+_CLASS_NOTES = {"__doc__", "__firstlineno__", "__module__", "__annotations__"}
 
 
 Known = dict[int, tuple[object, bytes]]
@@ -28,17 +36,13 @@ Known = dict[int, tuple[object, bytes]]
 _WORTH_KNOWING = 100  # Values within one.
 
 
-def fingerprint(
-    value: object, pickler: Pickler, known: Known | None = None, folder: str = ""
-) -> bytes:
-    """`pickler` says what travels by name. Calls that share `known` walk large values once.
-
-    A path within `folder` counts by its place there.
-    """
-    return Walk(pickler, {} if known is None else known, folder).digest(value)
+def fingerprint(value: object, pickler: Pickler | None = None) -> bytes:
+    return Walk(pickler or Pickler(io.BytesIO()), {}, "").digest(value)
 
 
 class Walk:
+    """Walks that share `known` read large values once. A path counts by its place in `folder`."""
+
     def __init__(self, pickler: Pickler, known: Known, folder: str) -> None:
         self._pickler, self._known, self._folder = pickler, known, folder
         self._seen: Known = {}
@@ -63,7 +67,8 @@ class Walk:
             digests = [self.digest(part) for part in self.parts(value)]
             if kind in (set, frozenset):
                 digests.sort()
-            self._seen[id(value)] = value, xxhash.xxh3_128_digest(b"".join(digests) + _tag(kind))
+            tag = self._tag(kind)
+            self._seen[id(value)] = value, xxhash.xxh3_128_digest(b"".join(digests) + tag)
             if self._cycles == cycles:
                 self._cyclic.remove(id(value))
                 if self._values - values > _WORTH_KNOWING or kind is np.ndarray:
@@ -88,23 +93,36 @@ class Walk:
             return []
         if isinstance(value, TypeVar):
             return [value.__name__]
-        reduced = self._pickler.reducer_override(value)
-        if isinstance(value, type | FunctionType):
-            if reduced is NotImplemented or len(reduced) < 3:
-                return [value.__module__, value.__qualname__]
-            members, slots = reduced[2]
-            if isinstance(value, type):
-                skeleton = reduced[1][:-2]  # With an enum's members, and without the random id.
-                return [skeleton, _by_name(members, _CLASS_NOTES)]
-            cells = [each.cell_contents for each in value.__closure__ or () if _is_set(each)]
+        if isinstance(value, _LOCKS):
+            return []
+        if isinstance(value, type | FunctionType) and not self._is_opened(value):
+            return [value.__module__, value.__qualname__]
+        if isinstance(value, type):
+            own = _by_name(class_copies.attributes(value), _CLASS_NOTES)
+            return [value.__name__, kind, value.__bases__, own, class_copies.members(value)]
+        if kind is FunctionType:
             defaults = value.__defaults__, value.__kwdefaults__
-            return [value.__code__, defaults, cells, _by_name(slots["__globals__"]), members]
-        if reduced is NotImplemented:
+            return [value.__code__, defaults, closure_of(value), self._globals(value), vars(value)]
+        if (reduced := self._pickler.reducer_override(value)) is NotImplemented:
+            if isinstance(value, PurePath):
+                return [str(value)]
             reduce = self._pickler.dispatch_table.get(kind)
             reduced = reduce(value) if reduce else value.__reduce_ex__(5)
         if isinstance(reduced, str):
             return self._named(value, reduced)
         return [*reduced[:3], *(list(items or ()) for items in reduced[3:5])]
+
+    def _tag(self, kind: type) -> bytes:
+        return kind.__name__.encode()
+
+    def _is_opened(self, value: Any) -> bool:
+        """Whether a class or function counts by what it holds, and not by its name."""
+        return is_unnamed(value) if isinstance(value, type) else not has_name(value)
+
+    def _globals(self, function: FunctionType) -> list[Any]:
+        steps = (s for code in with_inner(function.__code__) for s in dis.get_instructions(code))
+        names = {each.argval for each in steps if each.opname in ("LOAD_GLOBAL", "LOAD_NAME")}
+        return _by_name(function.__globals__, function.__globals__.keys() - names)
 
     def _named(self, value: Any, name: str) -> list[Any]:
         return [name, name and getattr(value, "__module__", None)]
@@ -116,31 +134,18 @@ class Walk:
         return [name, *(_by_name(each, notes) for each in copied)]
 
 
-class FirstWalk(Walk):
-    """Gives the digests that stored manifests have in `other_files`."""
-
-    def _named(self, value: Any, name: str) -> list[Any]:
-        return [name]
-
-    def _of_module(self, module: ModuleType) -> list[Any]:
-        return [module.__name__]
-
-
 def _is_unseeded(generator: Any) -> bool:
     """`np.random.seed` drops the entropy that the generator began with."""
     return generator._bit_generator.seed_seq is not None
-
-
-def _tag(kind: type) -> bytes:
-    return kind.__name__.encode()
 
 
 def _by_name(values: dict[str, Any], without: Iterable[str] = ()) -> list[tuple[str, Any]]:
     return [(name, values[name]) for name in sorted(values.keys() - without)]
 
 
-def _is_set(cell: Any) -> bool:
-    try:
-        return cell.cell_contents is not cell
-    except ValueError:
-        return False
+def closure_of(function: FunctionType) -> dict[str, Any]:
+    found = {}
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        with contextlib.suppress(ValueError):  # It is not set yet.
+            found[name] = cell.cell_contents
+    return found

@@ -7,16 +7,16 @@ import sys
 import pytest
 
 import lockstep
-from lockstep.model import builder, numbering, pickling
+from lockstep.bundle import sealing
+from lockstep.model import builder, pickling, symbols
 
 SCRIPT = """
 import pickle, sys
 from pathlib import Path
-from lockstep.bundle import loading
-from lockstep.model import builder, numbering, pickling
+from lockstep.bundle import loading, sealing
+from lockstep.model import builder, pickling, symbols
 
-loading.load(Path("p.py"))
-numbering.settle(Path.cwd(), loading.MODULE_NAME)
+symbols.table = sealing.table_of(loading.load(Path("p.py")), Path.cwd())
 task = sys.modules["lockstep_program"].pick("2")
 if not Path("../call").exists():
     task(1)
@@ -47,6 +47,13 @@ def path(n): return holding(n, [Path("p.py").resolve(), str(Path("p.py").resolve
 def noisy(n): return holding(n, os.getpid())
 def hidden(n): return around(hide(n))
 
+def named(n):
+    with lockstep.naming(n): return hidden(n)
+
+def within(order):
+    tasks = {{n: hidden(n) for n in order}}
+    return lambda n: tasks[n]
+
 def cached(n):
     cache = {{}}
     return lockstep.task(lambda x: cache.setdefault(x, int(n) * x))
@@ -75,42 +82,35 @@ def answer(folder, kept, node, order):
             command, cwd=folder / here, env=seeded, capture_output=True, text=True, process_group=0
         )
         assert made != "235" or here != "a" or done.stdout == "20\n", done.stderr
-    return "refused" if "no task <lambda> here" in done.stderr else int(done.stdout)
+    return "refused" if "with lockstep.naming" in done.stderr else int(done.stdout)
 
 
 @pytest.mark.parametrize(
     "kept",
     [
-        *(IN_A_LIST.format(each) for each in ("plain", "lock", "path", "cached")),
-        *(BY_NAME.format(each) for each in ("plain", "noisy", "hidden")),
+        *(IN_A_LIST.format(each) for each in ("plain", "lock", "path", "cached", "named")),
+        *(BY_NAME.format(each) for each in ("plain", "noisy", "hidden", "handle")),
+        GIVEN_A_BOX.format("ORDER", "n"),
+        "pick = within(ORDER)",
+        "class Stage: pass\nALL = {}\nfor n in ORDER:\n"
+        "    ALL[n] = A = Stage(); A.task, A.all = hidden(n), ALL\npick = lambda n: ALL[n].task",
     ],
 )
 def test_another_node_finds_the_same_closure(tmp_path, kept):
     assert answer(tmp_path, kept, "b", "523") == 20
 
 
-@pytest.mark.parametrize("kept", [IN_A_LIST.format("hidden"), IN_A_LIST.format("noisy")])
-def test_a_closure_that_cannot_be_compared_runs_only_where_it_was_called(tmp_path, kept):
-    assert answer(tmp_path, kept, "b", "523") == "refused"
-
-
-@pytest.mark.parametrize("order", ["235", "352"])
 @pytest.mark.parametrize(
     "kept",
     [
-        IN_A_LIST.format("hidden"),
+        *(IN_A_LIST.format(each) for each in ("hidden", "noisy", "handle")),
+        IN_A_LIST.format("hidden") + "\nfirst = TASKS[0]",
         BY_NUMBER.format("noisy"),
-        GIVEN_A_BOX.format("ORDER", "n"),
-        GIVEN_A_BOX.format("map(int, ORDER)", "int(n)"),
+        GIVEN_A_BOX.format("range(3)", "sys.argv[1].index(n)") + "\ndel ORDER",
     ],
 )
-def test_a_worker_that_loads_for_itself_runs_the_same_closure(tmp_path, kept, order):
-    assert answer(tmp_path, kept, "a", order) == 20
-
-
-@pytest.mark.parametrize("node", "ab")
-def test_a_handle_that_means_another_thing_in_each_load_misleads_nobody(tmp_path, node):
-    assert answer(tmp_path, BY_NAME.format("handle"), node, "523") == "refused"
+def test_a_worker_that_loads_for_itself_takes_no_closure_by_its_order(tmp_path, kept):
+    assert answer(tmp_path, kept, "a", "523") == "refused"
 
 
 def test_no_other_value_of_the_program_hinders_the_search_for_its_tasks(tmp_path):
@@ -140,23 +140,9 @@ def test_what_many_tasks_hold_is_walked_once(monkeypatch):
     for kind in Stage, Table:  # So that they go by their names.
         kind.__qualname__ = kind.__name__
         monkeypatch.setitem(globals(), kind.__name__, kind)
-    with numbering.registering():
-        table = Table()
-        tasks = [Stage(number, table).task for number in range(8)]
+    table = Table()
+    tasks = [Stage(number, table).task for number in range(8)]
+    monkeypatch.setattr(symbols, "table", sealing.table_of(None))
     monkeypatch.setattr(builder, "active", object())
     calls = [pickling.dumps(each, builder.references) for each in tasks]
     assert [builder.open_call(each, [], 0) for each in calls] == tasks and len(walks) == 1
-
-
-@pytest.mark.parametrize(("order", "expected"), [("523", "refused"), ("235", 20), ("253", 20)])
-def test_a_worker_that_loads_for_itself_runs_no_other_closure_from_a_list(
-    tmp_path, order, expected
-):
-    kept = GIVEN_A_BOX.format("range(3)", "ORDER.index(n)")
-    assert answer(tmp_path, kept, "a", order) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only their order tells them apart")
-def test_nor_does_it_if_no_list_has_their_names(tmp_path):
-    kept = GIVEN_A_BOX.format("range(3)", "sys.argv[1].index(n)") + "\ndel ORDER"
-    assert answer(tmp_path, kept, "a", "523") in (20, "refused")

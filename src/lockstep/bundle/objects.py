@@ -1,0 +1,142 @@
+"""Packs a `Program` object, if a fresh process that loads it as a node does has the same state.
+
+No value of a module travels: a difference may as well describe this process, as a flag that a
+library is set up does, and would then be wrong on a node.
+"""
+
+import gc
+import importlib
+import operator
+import os
+import pickle
+import pickletools
+import shutil
+import subprocess
+import sys
+import tempfile
+import zipfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import IO, Any
+
+import msgspec
+import xxhash
+
+from lockstep import linux
+from lockstep.bundle import bundle, library_settings, loading, sending, stored, variables
+from lockstep.bundle.manifest import EARLIER_NAME, MANIFEST_NAME, TOPOLOGY_NAME, read_manifest
+from lockstep.bundle.reach import UNREADABLE, Reach, State
+from lockstep.errors import LockstepError, ProgramError
+from lockstep.model.pickling import SCRIPT
+from lockstep.model.program import Program
+from lockstep.words import few
+
+_CHILD = (
+    "import sys, pickle; sys.path[:], given = pickle.load(sys.stdin.buffer); "
+    f"import {__name__} as this; this._child(*pickle.loads(given))"
+)
+
+
+def pack(program: Program, output: IO[bytes]) -> None:
+    program.check()
+    gc.collect()  # A notebook's earlier versions of a class may linger.
+    inputs = {name: path for name, path in loading.script_inputs.items() if path.is_file()}
+    sender = sending.Sender(program, inputs)
+    state = State.of(sender.imports.files, inputs.values())
+    state.digests = dict.fromkeys(sender.variables, UNREADABLE)
+    state.digests = (reach := Reach(program, state)).digests
+    for kind in sender.copied:  # The module's own class would be a second one.
+        if kind.__module__ not in SCRIPT and id(kind) in reach.holders:
+            state.digests[reach.holders[id(kind)]] = UNREADABLE
+    # The script may have added to a registry, with its imports or with its own subclasses.
+    first = [*map(sys.modules.get, state.modules), *reach.subclasses]
+    ways = [(program, settings := library_settings.changed()), (_After(first, program), settings)]
+    for count in range(len(state.modules) if "jax" in settings else 0):
+        ways.append((ways[1][0], settings | {"jax": [*state.modules][: count + 1]}))
+    problems = []
+    for sent, settings in ways:
+        sender = sender if sent is program else sending.Sender(sent, inputs)
+        contents = _contents(program, sent, sender, inputs | sender.mentioned, settings)
+        problem, read = _try(contents, state) if state.modules or sender.copied else ("", {})
+        if not problem:
+            return contents.write(output, read)
+        problems.append(problem)
+    raise ProgramError(f"{min(problems, key=len)}\n{loading.USE_A_FACTORY}")
+
+
+def other_files_of(path: Path) -> str:
+    """What `Manifest.other_files` would be today, for the bundle of an earlier release."""
+    with zipfile.ZipFile(path) as archive:
+        content = archive.read(entry := read_manifest(archive.read(MANIFEST_NAME)).entry)
+        names = sorted({*archive.namelist()} - {MANIFEST_NAME, TOPOLOGY_NAME, EARLIER_NAME, entry})
+        digests = {name: xxhash.xxh3_128_hexdigest(archive.read(name)) for name in names}
+    program, _ = stored.load_program(content)
+    return bundle.other_files(sending.digest(program, loading.script_inputs, content), digests)
+
+
+@dataclass
+class _After:
+    """It is unpickled as the program, once these modules and classes have been."""
+
+    first: list[Any]
+    program: Program
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return operator.getitem, ((*self.first, self.program), -1)
+
+
+def _contents(
+    program: Program, sent: object, sender: sending.Sender, inputs: dict[str, Path], settings: Any
+) -> bundle.Contents:
+    path, digest = Path.cwd() / loading.PICKLE_NAME, sending.digest(sent, inputs, sender.content)
+    entry = bundle.Entry(path, sender.content, sender.imports, digest, settings)
+    texts = {each for _, each, _ in pickletools.genops(sender.content) if isinstance(each, str)}
+    return bundle.contents_of(program, entry, inputs, loading.script_fixed, {}, {*inputs} - texts)
+
+
+def _try(contents: bundle.Contents, state: State) -> tuple[str, variables.Reads]:
+    """What is wrong in a child process, if anything, and the environment variables that it read."""
+    with tempfile.TemporaryDirectory() as scratch:
+        folder, manifest = Path(scratch).resolve(), contents.manifest
+        for name in manifest.entry, *contents.files:
+            (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / MANIFEST_NAME).write_bytes(msgspec.json.encode(manifest))
+        (folder / manifest.entry).write_bytes(contents.entry)
+        for name, path in contents.files.items():  # Inputs may be large.
+            is_input = os.path.realpath(path) in state.inputs
+            (os.symlink if is_input else shutil.copyfile)(path, folder / name)
+        search = [os.path.join(Path.cwd(), each) for each in sys.path]  # noqa: PTH118
+        given = pickle.dumps([state, Path.cwd(), answer := folder / "answer"])
+        child = subprocess.run(
+            [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD],
+            input=pickle.dumps([search, given]),
+            cwd=(folder / manifest.entry).parent,
+            env=os.environ | {"PYTHONHASHSEED": "0", "TMPDIR": scratch},
+            capture_output=True,
+            check=False,
+        )
+        said = child.stderr.decode(errors="replace")[-2000:]
+        ended: Any = f"loading the program ended a fresh process:\n{said}", {}
+        problem, read = pickle.loads(answer.read_bytes()) if answer.exists() else ended
+        return problem, read
+
+
+def _child(state: State, home: Path, answer: Path) -> None:
+    if linux.can_confine_writes():  # An import must not write the user's files a second time.
+        linux.confine_writes(answer.parent, "/dev", "/proc")
+    try:
+        with bundle.users_errors(), variables.noting_reads(str(Path.cwd()), str(home)) as read:
+            program = bundle.load(answer.parent)
+            with loading.in_progress():  # Those that only a task imports.
+                for name in filter({at[0] for at in state.digests}.__contains__, state.modules):
+                    importlib.import_module(name)
+        here = Reach(program, state).digests
+        other = (at for at, digest in state.digests.items() if not digest or digest != here.get(at))
+        problem = few(names, 20) if (names := sorted(map(".".join, other))) else ""
+        problem += problem and (
+            " changed since the import, or cannot be compared with a fresh one, "
+            "but the nodes import your modules from their files."
+        )
+    except LockstepError as error:
+        problem = str(error)
+    answer.write_bytes(pickle.dumps((problem, read)))

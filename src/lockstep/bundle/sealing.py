@@ -1,0 +1,94 @@
+"""Seals a loaded program's symbol table, with names on which all loads agree.
+
+A task or class goes by its own name. Namesakes go by the names under which the program keeps
+them, or else by all that they hold. The order in which they were made is never asked.
+"""
+
+import contextlib
+import gc
+import io
+import sys
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+from lockstep.bundle import loading
+from lockstep.bundle.fingerprint import Known, Walk
+from lockstep.bundle.imports import own_modules
+from lockstep.bundle.places import Place, Places
+from lockstep.bundle.stored import FUNCTION, MODULE_NAME, live_classes
+from lockstep.model import pickling, symbols
+from lockstep.model.program import Program
+from lockstep.model.task import Task
+
+
+def table_of(program: Program, bundle: Path | None = None) -> symbols.Table:
+    """After `warm_up`, and before any task can fill a cache."""
+    gc.collect()  # Whether a dropped class or task still lingers differs between loads.
+    own, functions, table = own_modules(), loading.origin.functions, symbols.Table()
+    script = {name: each for f in functions for name, each in f.__globals__.items()}
+    roots = {name: vars(each) for name, each in own.items()} | {"": program}
+    roots[MODULE_NAME] = variables = script | getattr(own.get(MODULE_NAME), "__dict__", {})
+
+    def is_users(kind: type) -> bool:
+        module = kind.__module__  # `make_dataclass` says `types`.
+        return module in own or module in ("types", *pickling.SCRIPT) or module not in sys.modules
+
+    def label(value: Any) -> str:
+        if isinstance(value, Task):
+            return value.label
+        return str(value.__name__ if is_users(value) else f"{value.__module__}.{value.__name__}")
+
+    classes, places, known = live_classes(), None, Known()
+    tasks = (each for each in Task.alive if not pickling.has_name(each))
+    for name, group in _grouped([*filter(pickling.is_unnamed, classes), *tasks], label).items():
+        names = {name: group[0]} if len(group) == 1 else {}
+        if not names and (isinstance(group[0], Task) or is_users(group[0])):
+            places = places or Places(roots)
+            marked = _by_place(group, places) or _by_contents(group, known, str(bundle or ""))
+            names = {f"{name}:{mark}": each for mark, each in marked.items()}
+        for lasting, each in names.items():
+            table.add(each, lasting)
+        for each in group:
+            table.name_of(each)  # The others get local names.
+    for name, each in _unique(functions, lambda each: each.__code__.co_qualname).items():
+        if name.isidentifier():
+            table.add(each, FUNCTION + name)
+    table.moved = _unique(filter(is_users, classes), label) | variables
+    table.is_sealed = True
+    return table
+
+
+def _by_place(group: list[Any], places: Places) -> dict[str, Any]:
+    """All or none, since a variable with only one of them may be what a loop has left behind."""
+    patterns = defaultdict[Place, dict[int, list[str]]](dict)
+    for each in group:
+        for place in places.of(each):
+            alike = [(*place[:at], "*", *place[at + 1 :]) for at in range(len(place))]
+            for pattern in (*alike, ()):
+                patterns[pattern].setdefault(id(each), []).append(".".join(place))
+    if not (whole := [each for each in patterns if len(patterns[each]) == len(group)]):
+        return {}
+    found = patterns[min(whole, key=lambda each: (not each, len(each), each))]
+    return _unique(group, lambda each: " ".join(sorted(found[id(each)])))
+
+
+def _by_contents(group: list[Any], known: Known, folder: str) -> dict[str, Any]:
+    def digest(value: Any) -> str:
+        with contextlib.suppress(Exception):  # A part cannot be read, such as a C pointer.
+            return Walk(pickling.Pickler(io.BytesIO()), known, folder).digest(value).hex()
+        return ""
+
+    return _unique(group, digest)
+
+
+def _grouped(values: Iterable[Any], key: Callable[[Any], str]) -> dict[str, list[Any]]:
+    groups = defaultdict(list)
+    for each in values:
+        groups[key(each)].append(each)
+    return groups
+
+
+def _unique(values: Iterable[Any], key: Callable[[Any], str]) -> dict[str, Any]:
+    return {name: one for name, (one, *more) in _grouped(values, key).items() if name and not more}

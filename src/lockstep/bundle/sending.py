@@ -1,0 +1,90 @@
+"""Pickles what a script submits: its own definitions by value, and its modules' by their names."""
+
+import io
+import sys
+from pathlib import Path
+from types import CellType, FunctionType, ModuleType
+from typing import Any
+
+import cloudpickle
+
+from lockstep.bundle import loading, places
+from lockstep.bundle.fingerprint import fingerprint
+from lockstep.bundle.imports import Imports, own_modules
+from lockstep.errors import ProgramError
+from lockstep.model import pickling
+
+
+def digest(value: object, inputs: dict[str, Path], content: bytes) -> bytes:
+    """Tells versions of a program apart. `content` is its pickle."""
+    try:
+        return fingerprint(value, _InputPickler(io.BytesIO(), inputs))
+    except RecursionError:
+        return fingerprint(content)
+
+
+class _InputPickler(pickling.Pickler):
+    """Points input files at their copies."""
+
+    def __init__(self, file: io.BytesIO, inputs: dict[str, Path]) -> None:
+        super().__init__(file)
+        self.mentioned: dict[str, Path] = {}
+        targets = {path.resolve(): str(path.resolve()) for path in inputs.values()}  # Of links.
+        self._names = targets | {path: name for name, path in inputs.items()}
+
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, Path) and value in self._names:
+            self.mentioned[self._names[value]] = value
+            return loading.input_file, (self._names[value],)
+        return super().reducer_override(value)
+
+
+class Sender(_InputPickler):
+    def __init__(self, value: object, inputs: dict[str, Path], script: str = "") -> None:
+        """With `script`, the receiver imports the script by that name."""
+        super().__init__(file := io.BytesIO(), inputs)
+        self.imports = Imports()
+        self.copied: list[type] = []  # The classes that go in whole.
+        self.variables: list[tuple[str, str]] = []  # Through which it names other classes.
+        self._script, self._cells = script, dict[int, CellType]()
+        cloudpickle.register_pickle_by_value(sys.modules["__main__"])  # It may have another name.
+        try:
+            self.dump(value)
+        except Exception as error:
+            problem = f"the program holds something that cannot travel: {error}"
+            raise ProgramError(f"{problem}. {loading.USE_A_FACTORY}") from error
+        self.content = file.getvalue()
+
+    def reducer_override(self, value: Any) -> Any:
+        name = value.__name__ if isinstance(value, ModuleType) else getattr(value, "__module__", "")
+        if self._script and name in pickling.SCRIPT and pickling.is_variable(value):
+            self.imports.add_module(self._script)
+            return places.follow, ((self._script, *value.__qualname__.split(".")),)
+        if pickling.is_unnamed(value):
+            if home := self._home_of(value):
+                self.imports.add_module(home[0])
+                self.variables.append((home[0], home[1]))
+                return places.follow, (home,)
+            self.copied.append(value)
+        reduced = super().reducer_override(value)
+        if isinstance(value, FunctionType) and reduced is not NotImplemented:
+            self.imports.add_code(value.__code__, value.__globals__.get("__package__") or "")
+            cells = [self._cells.setdefault(id(c), CellType()) for c in value.__closure__ or ()]
+            return _with_cells, (*reduced[:2], tuple(cells)), *reduced[2:]
+        if isinstance(name, str) and not name.startswith("cloudpickle"):
+            self.imports.add_module(name)
+        return reduced
+
+    def _home_of(self, kind: type) -> places.Place | None:
+        """A node makes a module's classes as it imports it, so a copy would be a second one."""
+        if kind.__module__ in pickling.SCRIPT and not self._script:
+            return None
+        roots = {name: vars(each) for name, each in own_modules(self._script).items()}
+        found = places.Places(roots).of(kind)
+        return min(found, key=lambda at: (at[0] != kind.__module__, len(at), at), default=None)
+
+
+def _with_cells(make: Any, arguments: Any, cells: tuple[CellType, ...]) -> FunctionType:
+    """Lets closures share their variables again. Stored bundles name this function."""
+    made = make(*arguments)
+    return FunctionType(made.__code__, made.__globals__, made.__name__, None, cells)
