@@ -91,14 +91,23 @@ def read_more(lammps: Any) -> dict[str, NDArray[Any]]:
 def ask_for_energies(lammps: Any, timestep: int) -> None:
     """LAMMPS tallies energies and stresses only on timesteps for which it was told to."""
     if lammps.extract_setting("box_exist"):
-        if not lammps.has_id("compute", _ENERGY_COMPUTE):
-            lammps.command(f"compute {_ENERGY_COMPUTE} all pe/atom")
+        if (is_wanted := _can_tally(lammps)) != lammps.has_id("compute", _ENERGY_COMPUTE):
+            define = f"compute {_ENERGY_COMPUTE} all pe/atom"
+            lammps.command(define if is_wanted else f"uncompute {_ENERGY_COMPUTE}")
         lammps.addstep_compute_all(timestep)
+
+
+def _can_tally(lammps: Any) -> bool:
+    """The first call of smd/tlsph makes no array of energies, and a hybrid crashes on that."""
+    pair, atom = map(lammps.extract_global, ("pair_style", "atom_style"))
+    return not (pair.startswith("hybrid") and atom == "smd")
 
 
 def read_energies(lammps: Any) -> NDArray[np.float64]:
     """NaN where LAMMPS has tallied none, as on the timestep at which `fix halt` fires."""
     module, count = library.load(), lammps.extract_setting("nlocal")
+    if not lammps.has_id("compute", _ENERGY_COMPUTE):
+        return np.full(count, np.nan)
     try:
         kind = (module.LMP_STYLE_ATOM, module.LMP_TYPE_VECTOR)
         return np.array(lammps.numpy.extract_compute(_ENERGY_COMPUTE, *kind)[:count])
