@@ -7,9 +7,14 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
-from lockstep.apps.md.forces.pair_style.library import load, remove_mpi_segments, shared_folder
+from lockstep.apps.md.forces.pair_style.library import (
+    INSTALL,
+    load,
+    remove_mpi_segments,
+    shared_folder,
+)
 
-__all__ = ["end_threads", "instance", "load", "remove_mpi_segments", "shared_folder"]
+__all__ = ["INSTALL", "end_threads", "instance", "load", "remove_mpi_segments", "shared_folder"]
 
 _OMP_PAUSE_SOFT = 1
 

@@ -84,8 +84,21 @@ _CALLED = {
     "lammps_extract_global": "extract_global",
     "lammps_eval": "evaluate",
 }
+_OMP_INIT = "_ZN9LAMMPS_NS6FixOMP4initEv"
 _CALLED_OF_OMP = {"_ZN9LAMMPS_NS6FixOMP9pre_forceEi": "omp_clear"}
 _CONSTRUCT_STREAMS = "_ZNSt8ios_base4InitC1Ev"
+
+
+def require_symbols(lammps: ctypes.CDLL) -> None:
+    """A method whose name or arguments have changed in another release has another symbol."""
+    symbols = [*(f"_ZN9LAMMPS_NS{method}" for method in _METHODS), *_CALLED]
+    if lammps.lammps_config_has_package(b"OPENMP"):
+        symbols += [_OMP_INIT, *_CALLED_OF_OMP]
+    if missing := [each for each in symbols if not hasattr(lammps, each)]:
+        raise ProgramError(
+            f"this release of LAMMPS has changed or dropped {', '.join(missing)}, which Lockstep "
+            f"needs to pause a run. Use LAMMPS 22 Jul 2025: {library.INSTALL}"
+        )
 
 
 class Part(ctypes.Structure):
@@ -194,13 +207,14 @@ class Hooked:
             copy.redirect(name, address_of(callback))
 
     def _wrap_methods(self) -> None:
+        require_symbols(self._original)
         for method, hook in _METHODS.items():
             if not self._wrap(self._lammps, f"_ZN9LAMMPS_NS{method}", hook):
                 raise ProgramError(
                     f"{self.path} cannot be paused within a run: build it without "
-                    '-Bsymbolic and link-time optimisation, or pip install "lammps[mpi]>=2025.7.22"'
+                    f"-Bsymbolic and link-time optimisation, or {library.INSTALL}"
                 )
-        has_omp = self._wrap(self._lammps, "_ZN9LAMMPS_NS6FixOMP4initEv", "omp_init")
+        has_omp = self._wrap(self._lammps, _OMP_INIT, "omp_init")
         for symbol, name in (_CALLED | (_CALLED_OF_OMP if has_omp else {})).items():
             function = self._lammps.function(self._original[symbol])
             c_void_p.in_dll(self.native, f"real_{name}").value = address_of(function)

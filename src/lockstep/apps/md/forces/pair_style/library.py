@@ -10,6 +10,9 @@ from typing import Any
 
 from lockstep import ProgramError
 
+INSTALL = 'pip install "lammps[mpi]==2025.7.22.*"'
+"""Lockstep uses LAMMPS's internals, so it names the release against which those are tested."""
+
 _ENVIRONMENT = {
     # Each instance is one MPI rank, which needs no network and no signal handlers of its own.
     "MPIR_CVAR_CH4_NETMOD": "ucx",
@@ -30,9 +33,7 @@ def load() -> Any:
     try:
         import lammps
     except ImportError:
-        raise ProgramError(
-            'this run needs LAMMPS 22 Jul 2025 or later: pip install "lammps[mpi]>=2025.7.22"'
-        ) from None
+        raise ProgramError(f"this run needs LAMMPS 22 Jul 2025: {INSTALL}") from None
     if not hasattr(lammps.lammps, "addstep_compute_all"):
         raise ProgramError(
             f"LAMMPS {lammps.__version__} is too old; 22 Jul 2025 or later is needed"
