@@ -132,7 +132,7 @@ STAYING = [  # A script, and the line that keeps it on one node.
     (f'{NVE}; fix 2 all temp/berendsen 1 1 1{RUN}; print "$(f_2)"', "print"),
     (f'{BULK}; fix 1 all nvt temp 1 1 1{RUN}; variable e equal ecouple; print "$e"', "print"),
     (f"{NVE}; fix 2 all temp/berendsen 1 1 1{RUN}; write_restart r", "write_restart"),
-    (f"{NVE}; fix 2 all langevin 1 1 1 1; dump d all custom 5 d id fx{RUN}", "dump d"),
+    (f"{NVE}; fix 2 all langevin 1 1 1 1; dump d all custom 5 d id fx{RUN}", "fix 2"),
     (f"{NVE}; {ORDER}; variable a atom elapsed; dump d all custom 5 d c_c v_a{RUN}", "dump d"),
     (f"{NVE}; fix 2 all property/atom i_g; dump d all custom 5 d i_g{RUN}", "dump d"),
     (f"atom_style molecular; {NVE}; set group top mol 2{RUN}", "run 10"),

@@ -2,19 +2,32 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import lockstep
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.timestep.simulation import Piece
 
+FAILURE = "failure"
+"""A block of every partition: None, or the fields of the `Failure` that has ended the step."""
+
 _VALUES = "values at pauses"
+
+
+class Failure(NamedTuple):
+    timestep: int
+    """The pause, or the step's end, by which it had happened."""
+    message: str
+    has_atoms: bool
+    """Whether the simulation got as far as that timestep."""
 
 
 class Observer(ABC):
     analyses = True
     """Whether the run also has the usual frames and measurements."""
+    survives = True
+    """Whether a blow-up is the observer's to report. Pieces then have the block of `accidents`."""
     arrays: Collection[str] = ()
     """The values for each atom that it can save for the analysis."""
     counts_dense = False
@@ -33,6 +46,12 @@ class Observer(ABC):
         self, step: lockstep.Step, system: System, stage: Stage, timestep: int, piece: Piece
     ) -> Any:
         """The values of `thermo`, and its own."""
+
+    @abstractmethod
+    def failure(
+        self, step: lockstep.SimulationStep, system: System, seen: Mapping[int, Piece], last: Piece
+    ) -> Any:
+        """The block `FAILURE`."""
 
     @abstractmethod
     def per_atom(self, step: lockstep.Step, system: System, stage: Stage, piece: Piece) -> Piece:
@@ -57,6 +76,7 @@ class Observer(ABC):
         groups: tuple[str, ...],
         pieces: Mapping[int, Piece],
         values: Any,
+        failure: Failure | None,
     ) -> None:
         """By timestep, for the pauses and the step's end. `values` is a block on partition 0."""
 
@@ -72,7 +92,8 @@ class Observer(ABC):
 
     def declare(
         self, step: lockstep.AnalysisStep, system: System, stage: Stage, piece: Piece
-    ) -> None:
+    ) -> bool:
+        """Returns whether the step is to be analysed as usual."""
         pieces = {
             timestep: {name: piece[f"{name} at {timestep}"] for name in names}
             for timestep, names in self.pauses(step.number).items()
@@ -80,7 +101,10 @@ class Observer(ABC):
         last = stage.timestep(step.number)
         values = self.measure(step, system, stage, last, piece)
         together = _with(piece.get(_VALUES, {}), last, values)
-        self.publish(step, system, stage.groups, pieces | {last: piece}, together)
+        fields = piece[FAILURE].value if FAILURE in piece else None
+        failure = Failure(*fields) if fields else None
+        self.publish(step, system, stage.groups, pieces | {last: piece}, together, failure)
+        return self.analyses and not failure
 
 
 @lockstep.task

@@ -27,8 +27,8 @@ from lockstep.apps.md.domains.decomposition import choose_grid, divide
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.forces.pair_style.commands import note_folders
 from lockstep.apps.md.integrate import groups, thermo
-from lockstep.apps.md.observer import Observer
-from lockstep.apps.md.timestep import layout
+from lockstep.apps.md.observer import FAILURE, Observer
+from lockstep.apps.md.timestep import accidents, layout
 from lockstep.apps.md.timestep.staging import Staging
 from lockstep.apps.md.timestep.start import Start
 
@@ -89,15 +89,21 @@ def assemble(
         choice.potential.tally_stresses()
     choice.potential.counts_dense = bool(observer and observer.counts_dense)
     stagings = _stagings(settings, system, source, choice.potential, schedule)
+    for staging in stagings if observer and observer.survives else ():
+        staging.simulation.survive_blow_ups()
 
     def clock(stage: Stage, step: int) -> tuple[int, float]:
         timestep = stage.timestep(step)
         return observer.clock(step) if observer else (timestep, stage.time(timestep))
 
     @lockstep.task
-    def dated(number: int, found: Any) -> Any:
+    def dated(number: int, found: Any, accident: accidents.Accident | None) -> Any:
         stage = schedule[stages.place_of(schedule, number)]
-        return kept.dated(header, system, *clock(stage, number), found)
+        timestep, time = clock(stage, number)
+        if accident and accident.reached is not None:
+            undone = stage.timestep(number) - accident.reached
+            timestep, time = timestep - undone, time - undone * stage.dt
+        return kept.dated(header, system, timestep, time, found)
 
     def simulate(step: lockstep.SimulationStep) -> None:
         staging = stagings[step.when(lambda number: stages.place_of(schedule, number))]
@@ -107,21 +113,21 @@ def assemble(
         if observer:
             observer.save(step, system, staging.stage, seen)
             piece |= observer.per_atom(step, system, staging.stage, piece)
+            piece[FAILURE] = observer.failure(step, system, seen, piece)
+        accident = piece.pop(accidents.BLOCK, None)
         if snapshot.STARTS in step.names and (settings.keep_every or step.when(lambda n: n == 0)):
             piece[snapshot.STARTS] = step.previous(snapshot.STARTS)
         for name, block in piece.items():
             step.save(name, block)
         if step.partition == 0:
-            step.save(kept.HEADER, dated(step.counter, piece.get(snapshot.BOX)))
+            step.save(kept.HEADER, dated(step.counter, piece.get(snapshot.BOX), accident))
 
     def analyse(step: lockstep.AnalysisStep) -> None:
         stage = schedule[stages.place_of(schedule, step.number)]
         timestep, piece = stage.timestep(step.number), {n: step.snapshot(n) for n in step.names}
-        if observer:
-            observer.declare(step, system, stage, piece)
-        else:
+        if not observer:
             step.publish_all(thermo.declare(step, system, stage, timestep, piece))
-        if analyses:
+        if not observer or observer.declare(step, system, stage, piece):
             found, (shown, time) = box.saved(step, system), clock(stage, step.number)
             time += found.ahead
             analysis.declare_in(step, found.enclosing(system), system.periodic, shown, time)

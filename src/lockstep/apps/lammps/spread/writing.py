@@ -10,10 +10,9 @@ from typing import Any
 import numpy as np
 
 import lockstep
-from lockstep import ProgramError
 from lockstep.apps.atoms import box, snapshot
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.lammps import image, outputs
+from lockstep.apps.lammps import failures, image, outputs
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.spread import (
     atom_files,
@@ -43,7 +42,8 @@ from lockstep.apps.lammps.spread.plan import (
 )
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate import thermo
-from lockstep.apps.md.observer import Observer
+from lockstep.apps.md.observer import Failure, Observer
+from lockstep.apps.md.timestep import accidents
 from lockstep.apps.md.timestep.simulation import STATE
 
 WRITTEN = "written by the set-up"
@@ -89,6 +89,7 @@ class Writer(Observer):
             }
         self._hand_over = lockstep.task(self.hand_over)
         self._changed = lockstep.task(self.changed)
+        self._first_failure = lockstep.task(self.first_failure)
 
     def change(self, step: lockstep.SimulationStep, system: System, stage: Stage) -> dict[str, Any]:
         number = step.when(lambda each: self._place(each)[0])
@@ -176,14 +177,36 @@ class Writer(Observer):
         number, run, _, _ = self._place(step.number)
         of_md = thermo.declare(step, system, stage, timestep, piece)
         values = self._values(number, timestep, of_md, system.origin, system.lengths)
-        if run.stray is not None and "f" in system.boundary:
-            values = _unless_lost(values, piece[snapshot.BOX], system, run.line, run.stray)
         if self.counts_dense:
             values = _with_dense(values, step.reduce(np.add, piece[snapshot.DENSE]))
         if not run.reductions:
             return values
         given = _constants(system, stage.groups)
         return per_atom.declare_reduced(step, run.reductions, piece, values, given)
+
+    def failure(
+        self, step: lockstep.SimulationStep, system: System, seen: Mapping[int, Any], last: Any
+    ) -> Any:
+        signs = [
+            (at, piece.get(snapshot.BOX), piece.get(accidents.BLOCK))
+            for at, piece in (*seen.items(), (None, last))
+        ]
+        return step.allreduce(_earlier, self._first_failure(step.counter, system, signs))
+
+    def first_failure(self, step: int, system: System, signs: list[Any]) -> tuple[Any, ...] | None:
+        """`signs` has the box and the accident of each pause, and then those of the step's end."""
+        number, run, _, end = self._place(step)
+        shift = run.first - self._counted[number]
+        for counted, block, accident in signs:
+            at = end if counted is None else counted + shift
+            if accident:  # Its message has md's own count.
+                what = re.sub(r" at timestep \d+", "", accident.message)
+            else:
+                what = _loss(system, block, run.stray and run.stray * (at > run.first))
+            if what:
+                message = f"{run.line}: by timestep {at}, {what}"
+                return tuple(Failure(at - shift, message, has_atoms=not accident))
+        return None
 
     def pauses(self, step: int) -> dict[int, set[str]]:
         number, run, begin, end = self._place(step)
@@ -235,6 +258,7 @@ class Writer(Observer):
         groups: tuple[str, ...],
         pieces: Mapping[int, dict[str, Any]],
         values: Any,
+        failure: Failure | None,
     ) -> None:
         number, run, _, _ = self._place(step.number)
         given, entries = _constants(system, groups), []
@@ -243,13 +267,20 @@ class Writer(Observer):
             due: list[Any] = [*run.due(run.first + counted - self._counted[number])]
             if step.number >= self.steps:
                 due = [self.late[step.number - self.steps]]
+            if failure and counted >= failure.timestep:
+                if counted > failure.timestep or not failure.has_atoms:
+                    break
+                # LAMMPS, too, writes its dumps before it counts the atoms.
+                due = [each for each in due if isinstance(each, Frame) and each not in run.after]
             held = None
             if run.rebuilds and any(isinstance(each, Handover) for each in due):
                 held = self._held_at(step, system, counted, piece)
             entries.append((now, [*self._declare_files(step, due, piece, now, given, held)]))
         written: Any = step.snapshot(WRITTEN) if WRITTEN in step.names else []
         names = (_ENDS, _AVERAGES, _WARNED)
-        result, *carried = self._compose(number, written, entries, *map(step.carried, names))
+        result, *carried = self._compose(
+            number, written, entries, failure, *map(step.carried, names)
+        )
         step.publish_all(result)
         for name, block in zip(names, carried, strict=True):
             step.carry(name, block)
@@ -318,6 +349,7 @@ class Writer(Observer):
         number: int,
         written: list[Piece],
         entries: list[tuple[Values, list[Piece | list[Piece] | Text | Dense | Average | Kept]]],
+        failure: Failure | None,
         ends: dict[int, Values] | None,
         sums: averages.Sums | None,
         warned: int | None,
@@ -344,10 +376,25 @@ class Writer(Observer):
                         pieces, warned = [*pieces, Piece(each.file, each.text, True)], number
                 elif each:
                     pieces += each if isinstance(each, list) else [each]
+        if failure:
+            return self._of_failure(number, failure, pieces), known, sums, warned
         columns = {name: formulas.evaluate(each, last, known) for name, each in run.columns.items()}
         files, _ = outputs.take(pieces, lockstep.RESULT_BYTES_MAX, self._plan.paths)
         clock = {name: last[name] for name in ("timestep", "time", "atoms")}
         return clock | columns | files, known, sums, warned
+
+    def _of_failure(self, number: int, failure: Failure, pieces: list[Piece]) -> dict[str, Any]:
+        """What a failed step publishes. Its log ends with the error, as LAMMPS's would."""
+        run, message = self._plan.runs[number], failure.message
+        if run.heading is not None and isinstance(log := run.periodic[run.heading].output, Text):
+            pieces = [*pieces, Piece(log.file, f"ERROR: {message}\n".encode(), True)]
+        files, _ = outputs.take(pieces, lockstep.RESULT_BYTES_MAX, self._plan.paths)
+        return {
+            "timestep": run.first + failure.timestep - self._counted[number],
+            failures.FAILED: message,
+            failures.RUN_FAILED: failures.sum_up([message], 1),
+            **failures.marked(files),
+        }
 
     def _place(self, step: int) -> tuple[int, Run, int, int]:
         """Its run, and the timesteps between which it lies. A further step lies at the end."""
@@ -418,17 +465,21 @@ def _constants(system: System, groups: tuple[str, ...]) -> Constants:
     return Constants(system.masses, system.units, system.boundary, groups, system.clearance)
 
 
-@lockstep.task
-def _unless_lost(values: Values, block: Any, system: System, line: str, stray: float) -> Values:
-    found, stray = box.Box.read(block, system), stray if values["elapsed"] else 0.0
+def _loss(system: System, block: Any, stray: float | None) -> str:
+    """Says so if an atom is further beyond an `f` face than LAMMPS lets it `stray`."""
+    found = box.Box.read(block, system)
     for at in (at for at, face in enumerate(system.boundary) if face == "f"):
         low, high = system.origin[at], system.origin[at] + system.lengths[at]
-        if found.low[at] < low - stray or found.high[at] > high + stray:
-            raise ProgramError(
-                f"{line}: by timestep {values['timestep']}, an atom has left the box through an "
-                f"`f` face along {'xyz'[at]}. LAMMPS stops there too, with `Lost atoms`"
+        if stray is not None and (found.low[at] < low - stray or found.high[at] > high + stray):
+            return (
+                f"an atom has left the box through an `f` face along {'xyz'[at]}. "
+                "LAMMPS stops there too, with `Lost atoms`"
             )
-    return values
+    return ""
+
+
+def _earlier(one: Any, other: Any) -> Any:
+    return min(filter(None, (one, other)), default=None)
 
 
 @lockstep.task

@@ -17,14 +17,17 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import lockstep
+from lockstep.apps.atoms.snapshot import TENSOR
+from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.domains import charts
 from lockstep.apps.md.domains.charts import FRAME, SKIN
 from lockstep.apps.md.domains.domains import Division
 from lockstep.apps.md.forces import Potential
-from lockstep.apps.md.integrate.integrator import Integrator
-from lockstep.apps.md.timestep import anchors, halo
-from lockstep.apps.md.timestep.layout import FORCE, ID
+from lockstep.apps.md.integrate.integrator import BlowUp, Integrator
+from lockstep.apps.md.timestep import accidents, anchors, halo
+from lockstep.apps.md.timestep.accidents import Accident
+from lockstep.apps.md.timestep.layout import ENERGY, FORCE, ID
 from lockstep.apps.md.timestep.neighbour_lists import Lists
 from lockstep.apps.md.timestep.timestep import NO_SUMS, State, Timestep
 
@@ -41,6 +44,7 @@ class Outcome(NamedTuple):
     virials: Any
     """`State.sums` of its own domains."""
     shared: Any
+    accident: Any = None
 
 
 class SecondTry:
@@ -57,6 +61,7 @@ class SecondTry:
         self._timestep, self._unpack = timestep, unpack
         self._force_max, self._again = force_max, lockstep.task(self.again)
         self._receive = lockstep.task(outputs=3)(self.receive)
+        self._go_back = lockstep.task(outputs=2)(self.go_back)
 
     def declare(
         self,
@@ -74,12 +79,38 @@ class SecondTry:
         """
         atoms, totals, has_failed = self._receive(messages)
         outcome = Outcome(atoms, totals, [each.sums for each in states], states[0].shared)
-        if span[1] <= 1 and not self._integrator.changes_box and self._force_max == math.inf:
-            return outcome  # No list is used twice.
-        pieces = step.gather(_if_any(step.allsum([has_failed]), before))
-        own = _scatter(step, key, self._again(pieces, division, *span))
+        own = accident = None
+        # Otherwise no list is used twice.
+        if span[1] > 1 or self._integrator.changes_box or self._force_max < math.inf:
+            failures = step.allsum([has_failed])
+        else:
+            failures = None
+        if self._timestep.survives:
+            accident = accidents.earliest([each.renewed for each in states])
+            accident = step.allreduce(accidents.earlier, accident)
+        elif failures is None:
+            return outcome
+        if failures is not None:
+            pieces = step.gather(_if_any(failures, before, accident))
+            own = _scatter(step, key, self._again(pieces, division, *span))
+        if accident is not None:
+            own, accident = self._go_back(own, accident, before, span[0])
         atoms, totals, virial, shared = _choose(own, *outcome)
-        return Outcome(atoms, totals, [virial], shared)
+        return Outcome(atoms, totals, [virial], shared, accident)
+
+    def go_back(
+        self, again: list[Outcome] | None, accident: Accident | None, before: Any, first: int
+    ) -> tuple[list[Outcome] | None, Accident | None]:
+        """After an accident in either try, the outcome is the atoms as they were before."""
+        if not (accident := again[0].accident if again else accident):
+            return again, None
+        blocks, shared = before
+        atoms = self._unpack(blocks)
+        totals = np.zeros((len(atoms), self._potential.tally_width + self._potential.counts_dense))
+        totals[:, :FORCE], totals[:, ENERGY] = blocks[-1], np.nan
+        virial = np.zeros((exact_sums.LIMBS, len(TENSOR)))
+        accident = accident._replace(reached=first) if accident.reached is None else accident
+        return [Outcome(atoms, totals, [virial], shared)], accident
 
     def receive(self, messages: list[Any]) -> tuple[Any, Any, float]:
         """A cell's atoms and their totals, and 1 if they need a second try."""
@@ -93,9 +124,19 @@ class SecondTry:
     def again(
         self, pieces: list[Any], division: Division, first: int, count: int
     ) -> list[Outcome] | None:
-        """For each partition."""
+        """The outcome of a second try for each partition, if one is needed."""
         if pieces[0] is None:
             return None
+        try:
+            return self._repeat(pieces, division, first, count)
+        except BlowUp as error:
+            return [Outcome(None, None, None, None, self._timestep.survive(error, first))] * len(
+                pieces
+            )
+
+    def _repeat(
+        self, pieces: list[Any], division: Division, first: int, count: int
+    ) -> list[Outcome]:
         span = f"timesteps {first} to {first + count}"
         print(f"One core computes {span} again, with new lists.", file=sys.stderr)
         atoms = np.concatenate([self._unpack(blocks) for blocks, _ in pieces])
@@ -146,13 +187,13 @@ class SecondTry:
 
 
 @lockstep.task
-def _if_any(failures: float, value: Any) -> Any:
-    return value if failures else None
+def _if_any(failures: float, value: Any, accident: Accident | None) -> Any:
+    return value if failures and not accident else None
 
 
 @lockstep.task(outputs=4)
 def _choose(again: list[Outcome] | None, *first: Any) -> tuple[Any, ...]:
-    atoms, totals, virials, shared = again[0] if again else first
+    atoms, totals, virials, shared, _ = again[0] if again else first
     return atoms, totals, None if virials[0] is None else sum(virials), shared
 
 

@@ -18,8 +18,8 @@ from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.domains import charts
 from lockstep.apps.md.domains.domains import Division, Links
 from lockstep.apps.md.forces import Potential
-from lockstep.apps.md.integrate.integrator import Integrator
-from lockstep.apps.md.timestep import anchors, halo, layout, neighbour_lists
+from lockstep.apps.md.integrate.integrator import BlowUp, Integrator
+from lockstep.apps.md.timestep import accidents, anchors, halo, layout, neighbour_lists
 from lockstep.apps.md.timestep.layout import (
     ANCHOR,
     ATOM,
@@ -57,6 +57,10 @@ class Simulation:
         self._collect = lockstep.task(self.collect)
         self._second_try = SecondTry(potential, integrator, timestep, _atoms_of, force_max)
 
+    def survive_blow_ups(self) -> None:
+        """From now on, each piece has the block of `accidents`."""
+        self._timestep.survives = True
+
     def warm_up(self) -> None:
         parts = (self._timestep, self._potential, self._integrator)
         for part in (anchors, charts, grouping, halo, neighbour_lists, *parts):
@@ -75,7 +79,7 @@ class Simulation:
         ]
         deal = self._deal.options(outputs=1 + len(links.nearby))
         variables = piece.get(snapshot.VARIABLES)
-        shared, *dealt = deal(links.cell, blocks, first, variables)
+        shared, *dealt = deal(links.cell, blocks, first, variables, piece.get(accidents.BLOCK))
         fresh = [State(shared=shared if snapshot.VARIABLES in piece else None)] * len(links.domains)
         state = self._declare_timestep(post, fresh, post.to_domains(dealt), first, 0, count <= 1)
 
@@ -127,8 +131,9 @@ class Simulation:
         more = [name for name in (snapshot.GROUPS, snapshot.VARIABLES) if name in before]
         more += [snapshot.VIRIALS] * (self._potential.tally_width > TALLY)
         more += [snapshot.DENSE] * self._potential.counts_dense
+        more += [accidents.BLOCK] * self._timestep.survives
         collect = self._collect.options(outputs=len(_PIECE) + len(more))
-        blocks = collect(last.atoms, last.totals, sums, timestep, last.shared, more)
+        blocks = collect(last.atoms, last.totals, sums, timestep, last.shared, last.accident, more)
         return piece | dict(zip((*_PIECE, *more), blocks, strict=True))
 
     def _declare_timestep(
@@ -164,11 +169,18 @@ class Simulation:
         combine = self._integrator.combine
         return step.allreduce(combine, _fold(combine, own)) if combine else step.allsum(own)
 
-    def deal(self, where: bytes, piece: list[Any], timestep: int, shared: Any) -> list[Any]:
+    def deal(
+        self, where: bytes, piece: list[Any], timestep: int, shared: Any, accident: Any
+    ) -> list[Any]:
         """What is `shared`, and the messages. Makes the first move, if the piece has forces."""
         atoms, forces, chart = _atoms_of(piece), piece[-1], charts.read(where)
-        if forces is not None:
-            shared = self._integrator.start(atoms, forces, timestep, shared)
+        try:
+            if forces is not None and not accident:
+                shared = self._integrator.start(atoms, forces, timestep, shared)
+        except BlowUp as error:
+            accident = self._timestep.survive(error, timestep)
+        if accident:
+            return [shared, *[accident] * (len(chart) - charts.PARTNERS)]
         anchors.drop(atoms, chart)
         leaving = charts.routes(atoms, ANCHOR, chart, overlapping=True)
         return [shared, *halo.send(atoms, halo.NO_PARTS, halo.NO_ROUTES, leaving)]
@@ -185,14 +197,18 @@ class Simulation:
         sums: Any,
         timestep: int | None,
         shared: Any,
+        accident: Any,
         more: list[str],
     ) -> tuple[Any, ...]:
         """The piece. Its atoms are in the order of their ids, so few of its blocks change."""
-        atoms = atoms.copy()
+        arrived, atoms = atoms, atoms.copy()
         if timestep is None:
             shared = self._integrator.set_up(shared, sums)
-        else:
-            shared = self._integrator.finish(atoms, totals, timestep, shared, sums)
+        elif not accident:
+            try:
+                shared = self._integrator.finish(atoms, totals, timestep, shared, sums)
+            except BlowUp as error:
+                atoms, accident = arrived, self._timestep.survive(error, timestep)
         everyone = np.arange(len(atoms), dtype=np.int32)
         [kinetic] = exact_sums.total(self._integrator.kinetic(atoms, everyone))
         return (
@@ -208,6 +224,7 @@ class Simulation:
             *([shared] if snapshot.VARIABLES in more else []),
             *([totals[:, TALLY:FULL_TALLY]] if snapshot.VIRIALS in more else []),
             *([totals[:, -1].sum(keepdims=True)] if snapshot.DENSE in more else []),
+            *([accident] if accidents.BLOCK in more else []),
         )
 
 

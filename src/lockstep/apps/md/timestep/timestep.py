@@ -29,8 +29,9 @@ from lockstep.apps.kernels.kernel import (
 from lockstep.apps.md.domains import charts
 from lockstep.apps.md.domains.charts import FRAME, LENGTHS, PARTNERS, PLACE, SKIN, Routes
 from lockstep.apps.md.forces import Potential
-from lockstep.apps.md.integrate.integrator import Integrator
-from lockstep.apps.md.timestep import anchors, halo
+from lockstep.apps.md.integrate.integrator import BlowUp, Integrator
+from lockstep.apps.md.timestep import accidents, anchors, halo
+from lockstep.apps.md.timestep.accidents import Accident
 from lockstep.apps.md.timestep.layout import ANCHOR, ATOM, FORCE, ID
 from lockstep.apps.md.timestep.neighbour_lists import Lists
 from lockstep.apps.md.timestep.rows import copy
@@ -45,7 +46,10 @@ class State(NamedTuple):
     """Its copies of all that it holds, in the order of their ids."""
     lists: Any = None
     renewed: Any = None
-    """From `anchors.renew`. Unless it is None, the lists are stale after this timestep."""
+    """From `anchors.renew`. Unless it is None, the lists are stale after this timestep.
+
+    A domain that has given up keeps its `Accident` here, if it has had one.
+    """
     shared: Any = None
     """See `Integrator`."""
     points: Any = None
@@ -57,6 +61,9 @@ class State(NamedTuple):
 
 
 class Timestep:
+    survives = False
+    """Whether a blow-up becomes an `Accident`, and is not raised."""
+
     def __init__(self, potential: Potential, integrator: Integrator, reports: bool) -> None:
         self._potential, self._integrator, self._reports = potential, integrator, reports
 
@@ -90,11 +97,13 @@ class Timestep:
         """
         before, block, renewed, shared, _, _, parts = given
         chart, integrator, timestep = charts.read(where), self._integrator, first + turn
+        if before is None and (accident := accidents.among(messages)):
+            return self._give_up(chart, cells, np.empty((0, ATOM)), shared, accident)
         if before is None:
             atoms, lists = _shared_copy(halo.arrivals(halo.joined(messages))), None
             swerves = np.empty(0)
         elif parts is None or self._hears_of_failure(messages):
-            return self._give_up(chart, cells, before, shared)
+            return self._give_up(chart, cells, before, shared, accidents.among([renewed]))
         else:
             lists, sums = Lists.read(block), None
             if integrator.measures:
@@ -104,7 +113,10 @@ class Timestep:
                 merged, forces = _gather(chart, before, lists, renewed, parts, messages)
                 atoms = _shared_copy(before) if merged is None else merged
             lists = lists if merged is None else None
-            swerves, shared = integrator.advance(atoms, forces, timestep, shared, sums)
+            try:
+                swerves, shared = integrator.advance(atoms, forces, timestep, shared, sums)
+            except BlowUp as error:
+                return self._give_up(chart, cells, atoms, shared, self.survive(error, timestep))
         skin = chart[FRAME, SKIN] - integrator.skin_lost(shared)
         if anchors.has_strayed(atoms, skin):
             return self._give_up(chart, cells, atoms, shared)
@@ -137,6 +149,11 @@ class Timestep:
         sums = totals if sums is None else np.hstack([sums, totals])
         return self.evaluate(chart, cells, done, atoms, lists, renewed, shared, points, sums)
 
+    def survive(self, error: BlowUp, timestep: int) -> Accident:
+        if not self.survives:
+            raise error
+        return Accident(timestep, str(error))
+
     def load(self) -> None:
         load_all(_merge, exact_sums.virial)
 
@@ -146,9 +163,9 @@ class Timestep:
         return _any_is_none(*messages)
 
     def _give_up(
-        self, chart: Reals, cells: bytes | None, atoms: Reals, shared: Any
+        self, chart: Reals, cells: bytes | None, atoms: Reals, shared: Any, accident: Any = None
     ) -> tuple[Any, ...]:
-        return *State(atoms[:0], shared=shared), *self._no_messages(chart, cells, 0)
+        return *State(atoms[:0], None, accident, shared), *self._no_messages(chart, cells, 0)
 
     def _no_messages(self, chart: Reals, cells: bytes | None, done: int) -> list[None]:
         if cells is not None and done == self._potential.rounds:

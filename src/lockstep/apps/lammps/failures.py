@@ -1,0 +1,64 @@
+"""What becomes of a script's error: it ends that replica, and its step is still published.
+
+Such a step says so in its values and in the names of its files. The run fails once no replica has
+anything left to publish.
+"""
+
+import errno
+import os
+import re
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import lockstep
+
+FAILED = "failed"
+"""A value of a step: the error that has ended the script."""
+QUIT = "quit"
+"""Likewise: the status with which the script has given up."""
+RUN_FAILED = "run_failed"
+"""The runtime fails a run with this value of a result, once it has published that."""
+
+_NAMED_MAX = 8
+_SHORTAGES = (errno.ENOMEM, errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, errno.EROFS)
+_OF_THE_MACHINE = re.compile(
+    r"(Failed|Unable) to (re)?allocate|bad_alloc|[Oo]ut of memory|I/O error|Error (while )?writing|"
+    + "|".join(map(os.strerror, _SHORTAGES))
+)
+
+
+class InDoubt(lockstep.ProgramError):
+    """An error for which the script may not be to blame."""
+
+
+def is_of_the_script(error: lockstep.ProgramError) -> bool:
+    """If not, another try may succeed. So nothing is published, and a resume repeats the step."""
+    return not (isinstance(error, InDoubt) or _OF_THE_MACHINE.search(str(error)))
+
+
+def marked(values: Mapping[str, Any]) -> dict[str, Any]:
+    """Names the files among them as those of a failed step: `NAME-000012.failed.SUFFIX`."""
+    return {
+        name: lockstep.File(each.data, f".{FAILED}{each.suffix}")
+        if isinstance(each, lockstep.File)
+        else each
+        for name, each in values.items()
+    }
+
+
+def describe(script: str, values: Mapping[str, Any], which: str) -> str | None:
+    """Why a replica has failed, by the values of its step. `which` tells it from the others."""
+    if status := values.get(QUIT):
+        return f"{script} has quit with status {status}{which}"
+    if error := values.get(FAILED):
+        return f"{script} has failed{which}: {error}"
+    return None
+
+
+def sum_up(failures: Sequence[str], replicas: int) -> str:
+    """The run's error, from what `describe` says of its replicas."""
+    if replicas == 1:
+        return f"{failures[0]}: see its log in files/"
+    head = f"{len(failures)} of {replicas} replicas failed: see their logs in files/"
+    more = ["results.jsonl names the others"] * (len(failures) > _NAMED_MAX)
+    return "\n".join([head, *failures[:_NAMED_MAX], *more])

@@ -1,0 +1,96 @@
+"""A script's error ends only its replica, and the failed step still delivers what it wrote."""
+
+import json
+import re
+from unittest import mock
+
+import pytest
+
+import lockstep
+from benchmarks.lammps import differential
+from lockstep.apps.lammps.image import hooks
+from lockstep.apps.lammps.spread import translator
+from tests.apps.lammps import comparing
+from tests.apps.lammps.test_lammps_on_one_node import CLUSTER
+
+pytest.importorskip("lammps")
+
+GAS = (
+    "boundary p p f; lattice sc 0.03; region box block 0 {0} 0 {0} -0.5 {0}.5; create_box 1 box; "
+    "create_atoms 1 box; mass 1 1; pair_style lj/cut 2.5; pair_coeff * * 1 1; group one id 1; "
+    "thermo 2; dump d one custom 2 one.dump id z"
+)
+ESCAPE = "velocity one set 0 0 -23 units box"  # It is lost at timestep 16.
+CRASH = "run 10; velocity one set 0 0 93 units box; run 40"  # Into an atom, at timestep 16.
+
+
+@pytest.fixture
+def any_size():
+    with mock.patch.object(translator, "ATOMS_MIN", 0):
+        yield
+
+
+def until_failure(program, words):
+    results = []
+    with pytest.raises(lockstep.LockstepError, match=words):
+        results += lockstep.run_inline(program)
+    assert [bool(each.get("failed")) for each in results] == [False, True]
+    files = differential.joined(results).files
+    frames = [*map(int, re.findall(rb"TIMESTEP\n(\d+)", files["one.dump"]))]
+    lines = sorted({*map(int, re.findall(rb"(?m)^ +(\d+) +[-\d]", files["log.lammps"]))})
+    assert b"\nERROR" in files["log.lammps"]
+    return frames, lines
+
+
+@pytest.mark.parametrize("keys", [{}])
+@pytest.mark.parametrize("timesteps", [50])
+def test_the_frames_and_lines_before_a_lost_atom_are_published(keys, timesteps, tmp_path, any_size):
+    script = f"{GAS.format(5)}; {ESCAPE}; fix 1 all nve; run {timesteps}; print no file after.txt"
+    program = comparing.load(tmp_path, script, **keys)
+    assert ("md does its timesteps" in program.description) == (not keys)
+    frames, lines = until_failure(program, "Lost atoms")
+    assert (frames, lines) == ([*range(0, 17, 2)], [*range(0, 15, 2)])
+
+
+@pytest.mark.parametrize("fix", ["nve", "nvt temp 0.1 0.1 99; velocity all create 0.01 1"])
+@pytest.mark.parametrize("thermo", [1, 2])
+def test_the_frames_and_lines_before_md_blows_up_are_published(fix, thermo, tmp_path, any_size):
+    script = f"{GAS.format(5)}; thermo {thermo}; fix 1 all {fix}; {CRASH}"
+    frames, lines = until_failure(comparing.load(tmp_path, script), "blew up: atom")
+    assert frames[-1] >= 14 and frames == [*range(0, frames[-1] + 1, 2)]
+    assert lines[-1] >= 14 and lines == [*range(0, lines[-1] + 1, thermo)]
+
+
+def test_a_spread_run_marks_its_failed_step_and_stays_failed(tmp_path):
+    comparing.load(tmp_path, f"{GAS.format(13)}; fix 1 all nve; {CRASH}")
+    out = tmp_path / "out"
+    for _ in range(2):
+        with pytest.raises(lockstep.RunFailed, match="blew up"):
+            lockstep.run(tmp_path / "run.toml", out=out, **CLUSTER).wait()
+    parts = sorted(each.name for each in out.glob("files/one.dump-*"))
+    assert parts == ["one.dump-000000.dump", "one.dump-000001.failed.dump"]
+    [stopped] = out.glob("snapshots/*")
+    header = json.loads(bytes(lockstep.read_snapshot(stopped).piece(0)["header"]))
+    assert 14 <= header["timestep"] < 20
+
+
+def test_the_energies_that_lockstep_asks_for_do_not_crash_a_hybrid_of_smd(tmp_path):
+    script = (
+        "units si; boundary f f f; atom_style smd; atom_modify map array; comm_modify vel yes; "
+        "newton off; lattice sc 1; region box block -9 9 -9 9 -9 9; create_box 1 box; "
+        "region r block 0 3 0 3 0 3; create_atoms 1 region r; group tlsph type 1; "
+        "set group all volume 1 mass 1 diameter 4 smd/contact/radius 0.5; neighbor 1 bin; "
+        "pair_style hybrid/overlay smd/tlsph smd/hertz 1; pair_coeff 1 1 smd/hertz 0.2; "
+        "pair_coeff 1 1 smd/tlsph *COMMON 1 1 0.3 0.06 0 10 1 *STRENGTH_LINEAR *EOS_LINEAR *END; "
+        "velocity all set 1 0 0; fix 1 all smd/integrate_tlsph; run 0; run 20"
+    )
+    program = comparing.load(tmp_path, script, allow=["pair_style smd/hertz"])
+    found = differential.joined([*lockstep.run_inline(program)])
+    assert differential.differences(differential.unbroken(tmp_path / "in.test"), found) == []
+
+
+@pytest.mark.parametrize("symbol", ["6Verlet3runEi", "6Thermo7computeEi", "6FixOMP4initEv"])
+def test_a_changed_method_is_blamed_on_the_release_of_lammps(symbol):
+    delattr(other := mock.Mock(), f"_ZN9LAMMPS_NS{symbol}")
+    with pytest.raises(lockstep.ProgramError, match=f"release of LAMMPS has changed .*{symbol}"):
+        hooks.require_symbols(other)
