@@ -11,6 +11,7 @@ from collections import Counter
 from lockstep.protocol.record import Phase
 from tests.promises import history
 from tests.simulation.faults import FAULTS
+from tests.simulation.ordering import give_orders
 from tests.simulation.resting import rest
 from tests.simulation.scenario import heal, play, shuffle
 from tests.simulation.storage import store
@@ -72,6 +73,13 @@ def main():
         action="store_const",
         const=shuffle,
         help="move partitions in every step",
+    )
+    parser.add_argument(
+        "--ordering",
+        dest="play",
+        action="store_const",
+        const=give_orders,
+        help="judge users' orders among restores of the ledger",
     )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--history", help="with one seed: the file to save its history in")

@@ -15,9 +15,10 @@ class Story(World):
 
     def __init__(self, nodes=4, costs_s=(0.1, 0.4), policy="static:1", seed=0, **options):
         super().__init__(seed, cores=[2] * nodes)
+        nodes_min = options.pop("nodes_min", nodes)
         options = {"partitions": nodes, "steps": 30, "deterministic": False} | options
         program = Program(cost_s=lambda side, step, partition: costs_s[side], **options)
-        self.submit(RUN, program, policy, nodes_min=nodes)
+        self.submit(RUN, program, policy, nodes_min=nodes_min)
 
     @property
     def record(self):

@@ -1,6 +1,7 @@
 """A step is left out only if the answers prove it unsaved. Time proves nothing."""
 
 import pytest
+from msgspec import msgpack
 
 from lockstep.controller.core.membership.admin import SETTINGS_KEY
 from lockstep.controller.core.placement.planner import Planner
@@ -94,7 +95,9 @@ def test_a_drain_gives_a_silent_node_up_only_if_it_says_so(keeps):
     story = fast(nodes=5)
     silent, partner = story.holders()
     story.spawn(story.request(first := client.Drain(silent.name)))
-    story.run_until(lambda: SETTINGS_KEY in story.ledger.keys, every_s=0.0001)
+    story.run_until(
+        lambda: msgpack.decode(story.ledger.keys[SETTINGS_KEY])["drains"], every_s=0.0001
+    )
     story.run_until(lambda: keeps or silent.name not in story.record.keepers, every_s=0.001)
     story.ledger.outages += keeps
     ahead_of_the_ledger(story)

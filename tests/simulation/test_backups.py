@@ -347,10 +347,11 @@ def test_a_needless_stop_is_not_repeated_after_a_resume():
     story.owners[RUN].holds = 1
     order(story, client.Pause(RUN), Phase.PAUSED)
     story.begin(faults.kill_leader, 1)
+    revision = story.record.revision
     for _ in range(40):
         story.spawn(story.request(client.Pause(RUN)), 6)
     story.wait(10)
-    assert len(story.record.stops) == 2
+    assert story.record.revision == revision + 1
     backup = dict(story.ledger.keys)
     order(story, client.Resume(RUN), Phase.RUNNING)
     restore(story.reach(12), backup)

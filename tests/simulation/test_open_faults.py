@@ -14,21 +14,6 @@ from tests.simulation.world import World
 open_fault = functools.partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
 
-@open_fault(reason="inside the cluster, a restore of everything looks like a power cut")
-def test_results_are_not_replaced_when_ledger_and_keepers_go_back_together():
-    story = Story(nodes=2, costs_s=(0.02, 0.02), steps=999).reach(3)
-    story.begin(faults.kill_controllers, 2)
-    story.wait(1.5)
-    backup, images = dict(story.ledger.keys), [host.disk.image() for host in story.hosts]
-    story.reach(20)
-    story.begin(faults.kill_controllers, 2)
-    story.begin(faults.restore_ledger, 0.5, backup)
-    for host, image in zip(story.hosts, images, strict=True):
-        story.begin(faults.old_disk, 1, host, image)
-    story.wait(15)
-    assert story.audit.failures[RUN]
-
-
 def is_drained(story, host):
     ask(story, host)
     story.wait(30)
@@ -64,24 +49,3 @@ def test_a_run_on_two_machines_goes_on_with_a_drained_third_when_one_dies_with_t
     before = story.audit.published[RUN]
     story.clock.run_for(30)
     assert story.audit.published[RUN] > before + 4
-
-
-@open_fault(reason="orders are sorted by epoch, and a restored ledger's epochs go back")
-def test_a_drain_after_a_restore_outlasts_an_older_order_that_a_silent_node_brings_back():
-    story = Story(nodes=5, steps=1000, policy="auto").reach(3)
-    witness, others, name = story.hosts[0], story.hosts[1:], story.hosts[4].name
-    backup = dict(story.ledger.keys)
-    for host in others:
-        story.begin(faults.lose_power, 45, host)
-    for _ in range(3):
-        story.begin(faults.kill_leader, 1)
-        story.wait(10)
-    ask(story, story.hosts[4], draining=False)
-    story.wait(5)
-    story.begin(faults.lose_power, 40, witness)
-    story.begin(faults.restore_ledger, 1, backup)
-    story.wait(25)
-    ask(story, story.hosts[4])
-    story.run_until(lambda: story.leader.core.leader.membership.draining == {name})
-    story.wait(40)
-    assert story.leader.core.leader.membership.draining == {name}

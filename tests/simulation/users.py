@@ -2,6 +2,7 @@
 
 import io
 import itertools
+import math
 import zipfile
 from collections import Counter
 
@@ -52,9 +53,10 @@ class Client(Process):
         self._link = None
         self._replies = []
 
-    def ask(self, request):
-        """Tries one controller after another, until a leader replies."""
-        while True:
+    def ask(self, request, patience_s=math.inf):
+        """Tries one controller after another, until a leader replies. None if none did in time."""
+        until = self.now + patience_s
+        while self.now < until:
             if self._link is None or self._link.closed:
                 self._replies, address = [], (next(self._controllers), PORT)
                 dial = self._world.network.dial
@@ -68,6 +70,7 @@ class Client(Process):
                 return reply
             self._link.close()
             yield 0.05
+        return None
 
     def upload(self, status, copies=()):
         """Gives the keepers the program, and each manifest and bytes. True if all have them."""

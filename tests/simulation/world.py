@@ -1,6 +1,7 @@
 """A whole simulated cluster, in one process and from one seed."""
 
 import itertools
+import math
 
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import RunSpec
@@ -101,9 +102,9 @@ class World:
         owner = self.owners[run] = Owner(self, run, spec)
         self.readers[run] = [Reader(self, name, owner) for name in ("ann", "bob")]
 
-    def request(self, request):
+    def request(self, request, patience_s=math.inf):
         """For scripts: `reply = yield from world.request(...)`."""
-        return Client(self, "operator").ask(request)
+        return Client(self, "operator").ask(request, patience_s)
 
     def spawn(self, script, delay_s=0.0):
         kernel = self.network.kernel

@@ -246,10 +246,11 @@ class Run:
             spec = packed.spec(**{name: getattr(spec, name) for name in kept})
             spec = structs.replace(spec, name=old.name)
         # Packing takes time, in which someone else may have stopped or resumed the run.
-        orders = self._leader.ask(ask.Inspect(self.id, to_change=True)).record.orders
+        found = self._leader.ask(ask.Inspect(self.id, to_change=True)).record
         # Whatever the record shows, since a later one may have another program or policy.
         halted = self._leader.ask(ask.Cancel(self.id, to_change=True)).record
-        if halted.phase is not Phase.CANCELLED or halted.orders == orders:
+        was_stopped = found.phase.stopped and halted.obeyed.resumed == found.obeyed.resumed
+        if halted.phase is not Phase.CANCELLED or was_stopped:
             return self.restart(packed, spec)
         try:
             return self.restart(packed, spec)

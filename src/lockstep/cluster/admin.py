@@ -1,6 +1,7 @@
 """What an operator does to a running cluster: give and revoke access, and drain nodes."""
 
 import contextlib
+import logging
 import re
 import time
 from collections.abc import Callable, Collection
@@ -24,6 +25,9 @@ from lockstep.protocol.client import (
     Suspend,
     Unlist,
 )
+from lockstep.words import few
+
+log = logging.getLogger(__name__)
 
 ACCESS_FILE = "access.pem"
 
@@ -94,13 +98,15 @@ def revoke_user(state: Path, name: str) -> None:
         raise LockstepError(f"{name} is the operator, without whom nobody could revoke anyone")
     revocations.note_wish(authority, name)
     authority.revoke([each.serial for each in current])
+    leader = Leader(access.find(state / ACCESS_FILE))
     try:
-        leader = Leader(access.find(state / ACCESS_FILE))
-        revocations.exchange(authority, leader, leader.survey().revoked)
+        known = leader.survey().revoked
     except Unreachable as trouble:
         raise LockstepError(
             f"{name} is revoked only at the next `cluster start` or `user revoke`, as {trouble}"
         ) from None
+    revocations.exchange(authority, leader, known)
+    revocations.confirm(authority, leader)  # An earlier try may have reached only the leader.
 
 
 def list_users(state: Path) -> list[User]:
@@ -135,13 +141,16 @@ def drain(
     leader = Leader(operator)
     known = _status_of(leader, node)
     present = known is not None and known.state != "silent"
-    leader.call(request := Drain(node, draining))
+    request = Drain(node, draining)
     if draining and known and known.at_risk:
+        with contextlib.suppress(Unreachable):  # A quorum may need this very node.
+            Leader(operator, _LEADER_S).call(request)
         raise LockstepError(
             f"{node} is silent, so nothing can be moved off it. Start it, or if it is gone for "
             f"good, run `lockstep drain --give-up {node}`. "
             f"That puts {'; '.join(known.at_risk)} at risk."
         )
+    leader.call(request)
     told, tell_at = "", time.monotonic() + _TELL_EVERY_S
     while draining and wait and present:
         nodes = {each.member.name: each for each in leader.survey().nodes}
@@ -164,7 +173,9 @@ def give_up(operator: Access, node: str) -> list[str]:
     known = _status_of(leader, node)
     if known is not None and known.state != "silent":
         raise LockstepError(f"{node} is {known.state}, not silent: drain it without --give-up")
-    leader.call(Drain(node, give_up=True))
+    status = leader.call(Drain(node, give_up=True))
+    if isinstance(status, ClusterStatus) and (absent := status.absent_voters):
+        log.warning("That is confirmed only once enough of %s are back or given up.", few(absent))
     return known.at_risk if known else []
 
 

@@ -26,8 +26,14 @@ def is_pending(authority: Authority, name: str) -> bool:
 def exchange(authority: Authority, leader: Leader, known: Collection[str]) -> None:
     """`known` is the leader's list. Either side may have been restored from a backup."""
     _learn(authority, known)
-    for serial in sorted(authority.revoked().difference(known)):
-        leader.call(Revoke(serial))
+    if authority.revoked().difference(known):
+        confirm(authority, leader)
+
+
+def confirm(authority: Authority, leader: Leader) -> None:
+    """Returns once a quorum of the nodes has the folder's list."""
+    first, *others = sorted(authority.revoked())
+    leader.call(Revoke(first, others))
 
 
 def exchange_with_disks(authority: Authority, node_data: Collection[Path]) -> None:

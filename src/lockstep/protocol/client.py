@@ -112,6 +112,7 @@ class Revoke(Message, frozen=True):
     """For an administrator."""
 
     serial: str
+    others: list[str] = []  # More serials.
 
 
 Administration = Drain | Suspend | Unlist | Revoke
@@ -180,6 +181,7 @@ class ClusterStatus(Message, frozen=True):
     nodes: list[NodeStatus]
     runs: list[RunStatus]  # Oldest first, without deleted ones.
     revoked: list[str]
+    absent_voters: list[str] = []  # No order can be confirmed for lack of these nodes.
 
 
 class Refused(Message, frozen=True):

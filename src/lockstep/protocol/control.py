@@ -7,10 +7,10 @@ from enum import IntEnum
 from msgspec import Struct
 
 from lockstep.protocol.deletions import Deletions
-from lockstep.protocol.drains import Drains
 from lockstep.protocol.graph import Side, add_digests
 from lockstep.protocol.knots import Waits
 from lockstep.protocol.layout import pack_indices
+from lockstep.protocol.orders import OrderRegister
 from lockstep.protocol.record import Copy, Key, Kind, Mark, Member, RunRecord, Term
 from lockstep.protocol.result import Kept, Receipt
 from lockstep.protocol.uses import Spent
@@ -45,9 +45,8 @@ class Hello(Message, frozen=True):
     memory_bytes: int
     disk_bytes: int  # Free.
     marks: dict[str, Mark]  # Of every record on its disk.
-    revoked: list[str] = []  # So that a lost ledger lets nobody back in.
+    orders: OrderRegister = OrderRegister()  # So that a lost ledger undoes no order.
     deletions: Deletions = Deletions()  # And revives no run.
-    drains: Drains = {}
     rack: str = ""  # Empty unless the cluster names its racks.
 
 
@@ -273,6 +272,13 @@ class Reached(Message, frozen=True):
     peer: str
 
 
+class KeptOrders(Message, frozen=True):
+    """Answers `KeepOrders`, once they are on disk."""
+
+    epoch: int
+    revision: int
+
+
 FromNode = (
     Present
     | Hello
@@ -285,6 +291,7 @@ FromNode = (
     | Broken
     | Duplicated
     | Reached
+    | KeptOrders
 )
 
 
@@ -362,11 +369,16 @@ class Probe(Command, frozen=True):
 
 
 class Revoked(Command, frozen=True):
+    """For a node of another release, which gets no `KeepOrders`."""
+
     serials: list[str]
 
 
-class Drained(Command, frozen=True):
-    drains: Drains
+class KeepOrders(Command, frozen=True):
+    """What the node's register of orders lacks of the ledger's."""
+
+    revision: int
+    news: OrderRegister
 
 
 class Forget(Command, frozen=True):
@@ -386,6 +398,6 @@ ToNode = (
     | Inspect
     | Probe
     | Revoked
-    | Drained
+    | KeepOrders
     | Forget
 )

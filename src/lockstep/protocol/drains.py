@@ -12,17 +12,12 @@ class Service(IntEnum):
 
 
 class Decision(Struct, frozen=True, array_like=True, order=True):
-    """A later one has a higher epoch, or the same epoch and a higher revision of the settings."""
+    """A later one has a higher epoch, or the same epoch and a higher count."""
 
     epoch: int
-    revision: int
+    count: int
     service: Service
 
 
 Drains = dict[str, Decision]
 """By node."""
-
-
-def merge(ours: Drains, theirs: Drains) -> Drains:
-    """The later decision about each node."""
-    return ours | {name: max(each, ours.get(name, each)) for name, each in theirs.items()}

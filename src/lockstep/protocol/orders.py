@@ -10,7 +10,7 @@ from typing import TypeVar
 from msgspec import Struct, structs
 
 from lockstep.protocol.deletions import Deletions, Serial
-from lockstep.protocol.drains import Drains, Service
+from lockstep.protocol.drains import Drains
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -56,9 +56,6 @@ class OrderRegister(Struct, frozen=True):
     drains: Drains = {}
     revoked: frozenset[str] = frozenset()
     voters: Voters = Voters()
-    # Nodes that were given up while no quorum could say which version is next, by name and a
-    # random id. Each only falls, and is `IN_SERVICE` once `drains` has taken it over.
-    provisional: dict[tuple[str, str], Service] = {}
 
     def __or__(self, other: "OrderRegister") -> "OrderRegister":
         return OrderRegister(
@@ -66,7 +63,6 @@ class OrderRegister(Struct, frozen=True):
             _merged(self.drains, other.drains, max),
             self.revoked | other.revoked,
             max(self.voters, other.voters),
-            _merged(self.provisional, other.provisional, min),
         )
 
     def since(self, old: "OrderRegister") -> "OrderRegister":
@@ -76,18 +72,11 @@ class OrderRegister(Struct, frozen=True):
             _changed(self.drains, old.drains),
             self.revoked - old.revoked,
             self.voters,
-            _changed(self.provisional, old.provisional),
         )
 
     def without(self, deleted: Deletions) -> "OrderRegister":
         runs = {serial: each for serial, each in self.runs.items() if serial not in deleted}
         return self if len(runs) == len(self.runs) else structs.replace(self, runs=runs)
-
-    def out_of_service(self) -> dict[str, Service]:
-        services = {name: each.service for name, each in self.drains.items()}
-        for (name, _), service in self.provisional.items():
-            services[name] = max(service, services.get(name, service))
-        return {name: each for name, each in services.items() if each is not Service.IN_SERVICE}
 
 
 def _changed(new: dict[K, V], old: dict[K, V]) -> dict[K, V]:

@@ -255,8 +255,9 @@ class Mark(NamedTuple):
     saved: int
     attempt: int
     progress: int  # Within that attempt.
+    resumed: int  # No generation that a restored ledger begins outranks a later program.
     generation: int
-    revision: int
+    revision: int = 0  # So that the hello of 0.7.0, with one number less, is read and refused.
 
 
 class RunRecord(Struct, frozen=True, kw_only=True):
@@ -270,8 +271,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     error: str = ""
     revision: int = 0
     obeyed: RunOrders = RunOrders()  # The register may have later ones, if this is a backup.
-    orders: int = 0  # From users. No generation that a restored ledger begins outranks one.
-    stops: tuple[int, ...] = ()  # A random number for each of the last orders to stop or go on.
+    orders: int = 0  # How many it had from users before format 7.
     generation: int = 0  # Every recovery raises it.
     attempt: int = 0  # The last generation that got to run.
     confirmed_in: int = 0  # The last epoch whose leader knew this to be the latest record, or -1.
@@ -313,6 +313,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
             max(self.saved, self.supersedes),
             self.attempt,
             self.published + self.saved + self.saving + self.orders,
+            self.obeyed.resumed,
             self.generation,
             self.revision,
         )

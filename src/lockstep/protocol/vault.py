@@ -8,10 +8,10 @@ from enum import StrEnum
 from msgspec import Struct
 
 from lockstep.protocol.arena import Source
-from lockstep.protocol.control import Disk, Fatal
+from lockstep.protocol.control import Disk, Fatal, KeptOrders
 from lockstep.protocol.deletions import Deletions
-from lockstep.protocol.drains import Drains
 from lockstep.protocol.graph import Blob
+from lockstep.protocol.orders import OrderRegister
 from lockstep.protocol.record import Copy, Key, Member, RunRecord, Term
 from lockstep.protocol.result import Kept
 
@@ -119,15 +119,16 @@ class KeepDeletions(Message):
     deletions: Deletions
 
 
-class KeepDrains(Message):
+class KeepOrders(Message):
     """Done once they are on disk."""
 
-    drains: Drains
+    orders: OrderRegister
+    receipt: KeptOrders  # For the agent to send then.
 
 
 Request = (
     KeepTerm
-    | KeepDrains
+    | KeepOrders
     | KeepRecord
     | KeepDeletions
     | Write
@@ -200,7 +201,7 @@ class Opened(Message):
     disk: Disk
     revoked: list[str] = []
     deletions: Deletions = Deletions()  # None of `records` is among them.
-    drains: Drains = {}
+    orders: OrderRegister = OrderRegister()
 
 
 class Arrived(Message):

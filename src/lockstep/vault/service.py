@@ -15,6 +15,7 @@ from lockstep.protocol.arena import aligned
 from lockstep.protocol.bulk import Damaged, Manifest, describe
 from lockstep.protocol.control import Disk, Fatal
 from lockstep.protocol.graph import Blob
+from lockstep.protocol.orders import OrderRegister
 from lockstep.protocol.record import Copy, Term
 from lockstep.protocol.vault import Cause, Done, Failed, Reply
 from lockstep.vault import rules
@@ -94,9 +95,11 @@ class Service:
         kept = filter(None, (run.kept for run in disk.runs()))
         records = [record for record in kept if record.serial not in disk.deletions]
         state = self._state()
-        term, drains = disk.term.load() or Term(), disk.drains.load() or {}
+        term = disk.term.load() or Term()
+        orders = disk.orders.load() or OrderRegister(drains=disk.drains.load() or {})
+        self._revoked.update(orders.revoked)
         opened = messages.Opened(self._server.port, term, records, state, sorted(self._revoked))
-        self._shell.tell(structs.replace(opened, drains=drains, deletions=disk.deletions))
+        self._shell.tell(structs.replace(opened, orders=orders, deletions=disk.deletions))
         threads.spawn(self._server.serve)
         threads.spawn(self._watch, state)
         threads.spawn(_tidy_in_turn, disk.runs())
@@ -137,8 +140,8 @@ class Service:
             case messages.KeepDeletions(deletions):
                 save = functools.partial(self._disk.keep_deletions, deletions)
                 self._registering.put((lambda: self._register(save), respond))
-            case messages.KeepDrains(drains):
-                save = functools.partial(self._disk.drains.save, drains, twice=True)
+            case messages.KeepOrders(orders):
+                save = functools.partial(self._disk.orders.save, orders, twice=True)
                 self._registering.put((lambda: self._register(save), respond))
             case messages.Revoke(serials):
                 # A union, since a ledger that was lost comes back with an empty list.

@@ -6,7 +6,7 @@ from lockstep.controller.core.api.requests import ClientApi, User
 from lockstep.controller.core.api.tombstones import DELETIONS_KEY, Tombstones
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import Close, LinkId
-from lockstep.controller.core.membership.admin import SETTINGS_KEY, Settings
+from lockstep.controller.core.membership.admin import SETTINGS_KEY, Registrar
 from lockstep.controller.core.membership.known_nodes import CENSUS_KEY, KnownNodes
 from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.runs.registry import RunRegistry
@@ -27,13 +27,13 @@ class Leader:
     ) -> None:
         self.context = context
         self.membership = Membership(context, version, present_at, now)
-        self._settings = Settings(context, self.membership, ledger.get(SETTINGS_KEY))
         self._census = KnownNodes(context, self.membership, ledger.get(CENSUS_KEY))
+        self.registrar = Registrar(context, self.membership, self._census, ledger.get(SETTINGS_KEY))
         self.registry = RunRegistry(context, self.membership, self._census, now)
         self._tombstones = Tombstones(
             context, self.membership, self.registry, ledger.get(DELETIONS_KEY)
         )
-        parts = (self.membership, self.registry, self._settings, self._census, self._tombstones)
+        parts = (self.membership, self.registry, self.registrar, self._census, self._tombstones)
         self.desk = ClientApi(name, context, *parts, users)
         self.registry.on_phase = self.desk.on_phase
         for key, value in sorted(ledger.items()):
@@ -65,6 +65,8 @@ class Leader:
             case control.Recalled(record=record) if not self._tombstones.covers(record):
                 self._census.recall(record.plan.members)
                 self.registry.recall(node.member.name, record, now)
+            case control.KeptOrders():
+                self.registrar.on_kept(node.member.name, message)
             case control.Reached(peer=peer):
                 self.membership.reached(node, peer)
 
@@ -74,17 +76,18 @@ class Leader:
 
     def tick(self, now: float) -> None:
         self.membership.tick(now)
-        self._settings.tick(now)
+        self.registrar.tick(now)
         self._census.tick(now)
         self._tombstones.tick(now)
         self.registry.tick(now)
         self.desk.tick(now)
 
     def settle(self, now: float) -> None:
-        self._settings.settle(now)
         self.membership.settle()
         self._tombstones.settle()
+        self.registry.follow(self.registrar.runs)
         self.registry.settle(now)
+        self.registrar.settle(self._tombstones.known, now)
 
     def validate(self) -> None:
         self.membership.validate()
@@ -95,7 +98,7 @@ class Leader:
         if not self.membership.join(link, hello, now):
             self.context.out.append(Close(link))
             return
-        self._settings.greet(hello)
+        self.registrar.greet(hello)
         if self.membership.refusal(name):
             return
         self._tombstones.greet(hello)

@@ -28,10 +28,11 @@ from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.ready_queue import OwnTask, ReadyQueue, WorkerLease
 from lockstep.node.core.scheduling.speed import IDLE_PROBE_S, Speedometer
 from lockstep.node.core.scheduling.turns import Turns
-from lockstep.protocol import control, drains, lineage, vault
+from lockstep.protocol import control, lineage, vault
 from lockstep.protocol.control import REPORT_EVERY_S, Counters, Gauge, Meter
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.graph import Side
+from lockstep.protocol.orders import OrderRegister
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Member, Phase, RunRecord
 from lockstep.protocol.uses import Amounts, Spent, Use
@@ -51,7 +52,7 @@ class Node:
         self._hardware = hardware
         self._disk = opened.disk
         self._revoked = set(opened.revoked)
-        self._drains = opened.drains
+        self._orders = opened.orders
         self._deletions = opened.deletions
         self._leaving: set[str] = set()  # Deleted runs, until their last task has ended.
         self._out: list[Effect] = []
@@ -239,6 +240,8 @@ class Node:
                 self.runs[name].on_checked(failure, reply)
             case vault.Check():
                 self._disk_watch.checked(now)
+            case vault.KeepOrders(receipt=receipt) if isinstance(reply, vault.Done):
+                self._tell_leader(receipt)
             case vault.KeepTerm(term=term):
                 if isinstance(reply, vault.Done) and self.follower.kept(term):
                     self._greet(now)
@@ -294,9 +297,9 @@ class Node:
             name: run.record.mark for name, run in self.runs.items() if name not in self._leaving
         }
         sizes = (len(hardware.cpus), hardware.memory_bytes, self._disk.free_bytes)
-        hello = control.Hello(self.me, hardware.version, *sizes, marks, sorted(self._revoked))
-        hello = structs.replace(hello, rack=hardware.rack)
-        self._tell_leader(structs.replace(hello, drains=self._drains, deletions=self._deletions))
+        hello = control.Hello(self.me, hardware.version, *sizes, marks, rack=hardware.rack)
+        orders = self._orders | OrderRegister(revoked=frozenset(self._revoked))
+        self._tell_leader(structs.replace(hello, orders=orders, deletions=self._deletions))
         for run in self._live:
             run.repeat_news(now)
         self._report_at = 0.0
@@ -326,13 +329,18 @@ class Node:
                 self._out.append(ProbePeer(peer))
             case control.Forget():
                 self._forget(self._deletions | command.deletions, now)
-            case control.Drained():
-                if (merged := drains.merge(self._drains, command.drains)) != self._drains:
-                    self._drains = merged
-                    self._out.append(AskVault(vault.KeepDrains(merged)))
+            case control.KeepOrders(epoch=epoch, revision=revision, news=news):
+                self._revoke(sorted(news.revoked))
+                self._orders = (self._orders | news).without(self._deletions)
+                keep = vault.KeepOrders(self._orders, control.KeptOrders(epoch, revision))
+                self._out.append(AskVault(self._retries.renew(keep)))
             case control.Revoked(serials=serials):
-                self._revoked.update(serials)
-                self._out.append(AskVault(vault.Revoke(serials)))
+                self._revoke(serials)
+
+    def _revoke(self, serials: list[str]) -> None:
+        if serials:
+            self._revoked.update(serials)
+            self._out.append(AskVault(vault.Revoke(serials)))
 
     def _forget(self, deletions: Deletions, now: float) -> None:
         if deletions == self._deletions:

@@ -10,6 +10,7 @@ from lockstep.file_system import REPLACE, FileSystem
 from lockstep.protocol.bulk import RUN_ID
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.drains import Drains
+from lockstep.protocol.orders import OrderRegister
 from lockstep.protocol.record import Term
 from lockstep.vault import rules
 from lockstep.vault.store.run import Run
@@ -35,7 +36,8 @@ class DataFolder:
         self.space = Space(fs, root)
         self.term: Register[Term] = Register(fs, root / "term", Term)
         self.revoked: Register[frozenset[str]] = Register(fs, root / "revoked", frozenset[str])
-        self.drains: Register[Drains] = Register(fs, root / "drains", Drains)
+        self.orders: Register[OrderRegister] = Register(fs, root / "orders", OrderRegister)
+        self.drains: Register[Drains] = Register(fs, root / "drains", Drains)  # Before 0.8.0.
         self._deleted: Register[Deletions] = Register(fs, root / "deletions", Deletions)
         self.deletions = self._deleted.load() or Deletions()  # On disk.
         self.forgotten = 0  # Runs, since the service last freed their memory.

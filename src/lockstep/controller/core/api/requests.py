@@ -3,7 +3,7 @@
 import functools
 import itertools
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 from msgspec import structs
@@ -12,17 +12,17 @@ from lockstep.controller.core.api import statuses
 from lockstep.controller.core.api.tombstones import Tombstones
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import Close, LinkId, Tell
-from lockstep.controller.core.membership.admin import Settings
+from lockstep.controller.core.membership.admin import Registrar
 from lockstep.controller.core.membership.known_nodes import KnownNodes
 from lockstep.controller.core.membership.nodes import Membership, machines
-from lockstep.controller.core.recovery import freshness
-from lockstep.controller.core.recovery.freshness import Freshness
-from lockstep.controller.core.runs import edits
+from lockstep.controller.core.runs import edits, orders
 from lockstep.controller.core.runs.coordinator import Coordinator, Edit
 from lockstep.controller.core.runs.registry import RunRegistry
 from lockstep.protocol import client, serials
 from lockstep.protocol.client import Delete, NotNow, Refused, RunStatus
+from lockstep.protocol.orders import SUBMITTED, OrderRegister
 from lockstep.protocol.record import Phase, RunRecord
+from lockstep.words import few
 
 _STATUS_EVERY_S = 0.2
 _HARMLESS = client.Survey | client.Inspect | client.Watch | client.Revoke | client.Suspend
@@ -48,7 +48,7 @@ class ClientApi:
         context: LeaderContext,
         membership: Membership,
         registry: RunRegistry,
-        settings: Settings,
+        registrar: Registrar,
         census: KnownNodes,
         tombstones: Tombstones,
         users: Mapping[LinkId, User],
@@ -57,7 +57,7 @@ class ClientApi:
         self._context = context
         self._membership = membership
         self._registry = registry
-        self._settings = settings
+        self._registrar = registrar
         self._census = census
         self._tombstones = tombstones
         self._users = users
@@ -88,8 +88,8 @@ class ClientApi:
             unsure = seen or run is not None or self._membership.warming_up(now)
             reason = f"there is no run {request.run!r}: `lockstep list` shows their ids"
             self._reply(link, NotNow(reason) if unsure else Refused(reason))
-        elif isinstance(request, client.Inspect) and request.to_change and self._may_be_old(run):
-            self._reply(link, NotNow(_not_yet(run), leads=True))
+        elif _needs_latest(request, run.record) and (why := self._not_yet(run, request)):
+            self._reply(link, NotNow(why, leads=True))
         elif isinstance(request, client.Inspect):
             status = self._status(run, now)
             self._reply(link, structs.replace(status, record=run.record, unsettled=run.unsettled))
@@ -98,12 +98,12 @@ class ClientApi:
             self._update(link, watcher, self._status(run, now))
         elif user.name != run.record.user and not user.admin:
             self._reply(link, Refused(f"run {request.run} belongs to {run.record.user}"))
-        elif _needs_latest(request, run.record) and self._may_be_old(run):
-            self._reply(link, NotNow(_not_yet(run), leads=True))
         elif isinstance(request, client.Prepare | client.Submit) and not self._can_keep(
             run.record, now
         ):
             self._reply(link, NotNow("the nodes that keep the run's results are not up yet"))
+        elif isinstance(request, orders.Order) and not _ends_upload(request, run.record):
+            self._order(link, run, request)
         else:
             self._edit(link, run, functools.partial(self._change, run, request))
 
@@ -134,15 +134,54 @@ class ClientApi:
         watcher.seen_step = published
         self._reply(link, structs.replace(status, steps=steps) if steps else status)
 
-    def _edit(self, link: LinkId, run: Coordinator, edit: Edit) -> None:
+    def _edit(
+        self, link: LinkId, run: Coordinator, edit: Edit, then: Callable[[], None] | None = None
+    ) -> None:
+        """`then` takes the place of the reply, if the edit is committed."""
+
         def done(refusal: str, now: float) -> None:
             self._survey = None
-            waits = isinstance(refusal, edits.NotYet)
-            declined = NotNow(str(refusal), leads=True) if waits else Refused(refusal)
-            self._reply(link, declined if refusal else self._status(run, now))
+            if isinstance(refusal, edits.NotYet):
+                self._reply(link, NotNow(str(refusal), leads=True))
+            elif refusal:
+                self._reply(link, Refused(refusal))
+            elif then:
+                then()
+            else:
+                self._reply(link, self._status(run, now))
 
         run.edit(edit, done)
         self._registry.touch(run)
+
+    def _order(self, link: LinkId, run: Coordinator, order: orders.Order) -> None:
+        """The record takes it first, so that the run's nodes have a new spec before the voters."""
+        registrar, unheard = self._registrar, self._registrar.unheard()
+
+        def edit(committed: RunRecord) -> RunRecord | str:
+            record = orders.obey(run.orders, committed)
+            lacks_program = isinstance(order, client.Resume) and order.topology is None
+            if lacks_program and orders.lacks_change(run.orders, record):
+                return orders.LOST_CHANGE
+            if isinstance(steered := edits.steer(order, record), str):
+                return steered
+            known = run.orders | record.obeyed
+            again = orders.entered(order, known.latest, steered.spec)
+            is_repeat = steered == record and known | again == known
+            # To stop a run loses nothing, so that need not wait for a version.
+            if not (unheard or (is_repeat and registrar.is_own(known.latest))):
+                new = orders.entered(order, registrar.next_version(), steered.spec)
+                steered = structs.replace(steered, obeyed=record.obeyed | new)
+            return committed if steered == committed else steered
+
+        def enter() -> None:
+            registrar.enter(OrderRegister(runs={run.record.serial: run.record.obeyed}))
+            registrar.confirm(confirmed, _must_know(order, run.record))
+
+        def confirmed(absent: list[str], now: float) -> None:
+            absent = unheard or absent or self._would_miss(run.record, order)
+            self._reply(link, _unconfirmed(absent) if absent else self._status(run, now))
+
+        self._edit(link, run, edit, enter)
 
     def _submit(self, link: LinkId, user: User, request: client.Submit, now: float) -> None:
         if not re.fullmatch(r"[a-z0-9-]{1,64}", request.run):
@@ -181,26 +220,14 @@ class ClientApi:
                 return f"run {record.id} exists already"
             case client.Submit() | client.Prepare() if record.phase != Phase.DELETED:
                 return record if record.phase.active else self._with_live_keepers(run, record)
-            case client.Resume(first=True) if record.phase is Phase.CANCELLED:
+            case client.Resume() if record.phase is Phase.CANCELLED:
                 return f"run {record.id} was cancelled while it was submitted"
-            case client.Resume(first=True) if record.phase not in (Phase.UPLOADING, Phase.DELETED):
+            case client.Resume() if record.phase not in (Phase.UPLOADING, Phase.DELETED):
                 return record  # The reply to the same request was lost.
-        steered, term = edits.steer(request, record), self._context.term
-        if isinstance(steered, str) or freshness.of(record, term) is Freshness.CONFIRMED:
-            return steered
-        # The ledger may be a backup, and a node's later record may yet replace this one.
-        changes = request.to_change if isinstance(request, client.Cancel) else False
-        changes |= steered.spec != record.spec
-        if changes and self._may_be_old(run):
-            return edits.NotYet(_not_yet(run))
-        if isinstance(request, client.Resume):
-            counts = record.phase is not Phase.UPLOADING and not steered.phase.stopped
-        else:
-            counts = isinstance(request, client.Pause | client.Cancel) and record.phase.stopped
-        return edits.with_order_noted(steered, term) if counts else steered
-
-    def _may_be_old(self, run: Coordinator) -> bool:
-        return bool(freshness.may_have_published(run.record, self._context.term, self._membership))
+            case client.Resume():
+                first = orders.entered(request, SUBMITTED, request.spec or record.spec)
+                record = structs.replace(record, obeyed=record.obeyed | first)
+        return edits.steer(request, record)
 
     def _administer(
         self, link: LinkId, user: User, request: client.Administration, now: float
@@ -215,9 +242,20 @@ class ClientApi:
                 self._registry.touch(run)
             self._administered(link, now)
         elif isinstance(request, client.Unlist):
+            self._registrar.forget(request.nodes)
             self._census.forget(request.nodes, functools.partial(self._administered, link))
+        elif isinstance(request, client.Revoke):
+            revoked = frozenset((request.serial, *request.others))
+            self._registrar.enter(OrderRegister(revoked=revoked))
+            self._registrar.confirm(functools.partial(self._confirmed, link))
+        elif request.give_up and request.draining:  # It may be one of several that a quorum needs.
+            self._registrar.drain(request)
+            self._registrar.confirm(lambda absent, now: self._administered(link, now))
+        elif not request.draining and (absent := self._registrar.absent()):
+            self._reply(link, NotNow(f"no drain can be undone yet, {_lacking(absent)}", leads=True))
         else:
-            self._settings.change(request, functools.partial(self._administered, link))
+            self._registrar.drain(request)
+            self._registrar.confirm(functools.partial(self._confirmed, link))
 
     def _is_known(self, node: str) -> bool:
         plans = (run.record.plan for run in self._registry.runs.values())
@@ -225,15 +263,30 @@ class ClientApi:
         named = named or node in self._census.nodes()
         return named or any(node in plan.member or node in plan.away for plan in plans)
 
-    def _administered(self, link: LinkId, now: float) -> None:
+    def _confirmed(self, link: LinkId, absent: list[str], now: float) -> None:
         self._survey = None
-        self._reply(link, self._cluster_status(now))
+        self._reply(link, _unconfirmed(absent) if absent else self._cluster_status(now))
         self._context.out.extend(
             Close(each) for each in self._watchers if self._is_revoked(self._users[each])
         )
 
+    def _administered(self, link: LinkId, now: float) -> None:
+        self._confirmed(link, [], now)
+
+    def _not_yet(self, run: Coordinator, request: client.Request) -> str:
+        head = f"run {run.record.id} cannot be changed yet"
+        if run.may_be_old():
+            return f"{head}, since {run.incomplete}"
+        absent = self._registrar.absent() or self._would_miss(run.record, request)
+        return f"{head}, {_lacking(absent)}" if absent else ""
+
+    def _would_miss(self, record: RunRecord, request: client.Request) -> list[str]:
+        """No run waits for the register's quorum, so its own nodes must know of a new spec."""
+        unaware = self._registrar.unaware(_must_know(request, record))
+        return sorted(unaware) if orders.could_go_on(record, unaware) else []
+
     def _is_revoked(self, user: User) -> bool:
-        return serials.is_revoked(user.name, user.serial, self._settings.revoked)
+        return serials.is_revoked(user.name, user.serial, self._registrar.revoked)
 
     def _status(self, run: Coordinator, now: float) -> RunStatus:
         return statuses.of_run(run, self._membership, now)
@@ -259,7 +312,8 @@ class ClientApi:
                 self._context.term.epoch,
                 statuses.of_nodes(self._census.nodes(), self._membership, runs),
                 [self._status(run, now) for run in runs],
-                list(self._settings.revoked),
+                sorted(self._registrar.revoked),
+                self._registrar.absent(),
             )
             self._survey = (now, status)
         return self._survey[1]
@@ -267,9 +321,30 @@ class ClientApi:
 
 def _needs_latest(request: client.Request, record: RunRecord) -> bool:
     """By now the run may be running, or have another program than a backup would go on with."""
-    resumes = isinstance(request, client.Resume) and not request.first
-    return (resumes or isinstance(request, Delete)) and record.phase is not Phase.DELETED
+    if record.phase is Phase.DELETED or _ends_upload(request, record):
+        return False
+    return _changes_spec(request) or isinstance(request, client.Resume | Delete)
 
 
-def _not_yet(run: Coordinator) -> str:
-    return f"run {run.record.id} cannot be changed yet, since {run.incomplete}"
+def _changes_spec(request: client.Request) -> bool:
+    if isinstance(request, client.Inspect | client.Cancel):
+        return request.to_change
+    return isinstance(request, client.Resume) and request.spec is not None
+
+
+def _must_know(request: client.Request, record: RunRecord) -> frozenset[str]:
+    return orders.voters(record) if _changes_spec(request) else frozenset()
+
+
+def _ends_upload(request: client.Request, record: RunRecord) -> bool:
+    return isinstance(request, client.Resume) and (request.first or record.phase is Phase.UPLOADING)
+
+
+def _unconfirmed(absent: list[str]) -> NotNow:
+    why = f"it has taken effect, but may not last, {_lacking(absent)}"
+    return NotNow(why, leads=True)
+
+
+def _lacking(absent: list[str]) -> str:
+    remedy = "start them, or `lockstep drain --give-up` those that are gone for good"
+    return f"since too few machines can confirm an order without {few(absent)}: {remedy}"

@@ -9,6 +9,7 @@ from lockstep.controller.core.membership.known_nodes import Known
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.recovery.round import failed_of_a_loss
 from lockstep.controller.core.repair import retention, shortage, stopped_runs
+from lockstep.controller.core.runs import orders
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.protocol.client import NodeStatus, RunStatus
 from lockstep.protocol.record import Member, Plan
@@ -22,12 +23,13 @@ def of_run(run: Coordinator, membership: Membership, now: float) -> RunStatus:
     simulated = min((meter.simulated if meter else -1 for meter in meters), default=-1)
     totals = accounts.totals(now) if active else record.totals
     stores = dict.fromkeys((*record.keepers, *record.archives))
+    is_held = orders.lacks_change(run.orders, record)
     return RunStatus(
         structs.replace(record, plan=Plan(), totals=totals),
         max(simulated, record.saved),
         len(record.plan.crew) * active,
         accounts.cores() if active else (0, 0),
-        summary.reason(run, membership, now),
+        (run.incomplete if is_held else "") or summary.reason(run, membership, now),
         [up[name].member for name in stores if name in up],
         unsettled=run.unsettled,
         incomplete=run.incomplete,

@@ -39,7 +39,7 @@ class Tombstones:
     ) -> None:
         self._stored = msgspec.msgpack.decode(stored, type=_Stored) if stored else _Stored()
         check_format(self._stored.format, DELETIONS_FORMAT, "the ledger's set of deleted runs")
-        self._known = self._stored.deletions  # With those that only nodes remember.
+        self.known = self._stored.deletions  # With those that only nodes remember.
         self._epoch = context.term.epoch
         self._membership = membership
         self._registry = registry
@@ -47,22 +47,22 @@ class Tombstones:
         self._swept: Deletions | None = None
 
     def covers(self, record: RunRecord) -> bool:
-        return record.serial in self._known
+        return record.serial in self.known
 
     def is_recent(self, run: str) -> bool:
         return run in self._stored.recent
 
     def greet(self, hello: Hello) -> None:
-        self._known |= hello.deletions
-        if self._known != hello.deletions:
-            self._membership.tell(hello.member.name, Forget(self._epoch, self._known))
+        self.known |= hello.deletions
+        if self.known != hello.deletions:
+            self._membership.tell(hello.member.name, Forget(self._epoch, self.known))
 
     def tick(self, now: float) -> None:
         self._entry.tick(now)
 
     def settle(self) -> None:
-        if self._swept != self._known:
-            self._swept = self._known
+        if self._swept != self.known:
+            self._swept = self.known
             for run in self._registry.runs.values():  # A restored ledger brings deleted runs back.
                 if self.covers(run.record) and run.record.phase is not Phase.DELETED:
                     run.edit(_delete)
@@ -73,15 +73,15 @@ class Tombstones:
                 self._registry.erase(run)
             else:
                 fresh.append(run.record)
-        if (fresh or self._known != self._stored.deletions) and not self._entry.busy:
-            deletions = self._known | Deletions.of(record.serial for record in fresh)
+        if (fresh or self.known != self._stored.deletions) and not self._entry.busy:
+            deletions = self.known | Deletions.of(record.serial for record in fresh)
             recent = (*self._stored.recent, *(record.id for record in fresh))[-_RECENT_MAX:]
             stored = _Stored(revision=self._stored.revision + 1, deletions=deletions, recent=recent)
             self._entry.write(stored, functools.partial(self._landed, stored))
 
     def _landed(self, stored: _Stored, now: float) -> None:
         self._stored = stored
-        self._known |= stored.deletions
+        self.known |= stored.deletions
         for name in self._membership.nodes:
             self._membership.tell(name, Forget(self._epoch, stored.deletions))
 

@@ -1,125 +1,280 @@
-"""What administrators have decided for the whole cluster, kept in one ledger key.
+"""Keeps the register of orders in the ledger and on every node, so that no older order wins.
 
-Every node keeps a copy too, from which a ledger that was lost or restored gets it back.
+Any ledger may be a backup, so a leader first reads the register from a quorum's hellos. A node
+says hello only once the leader's epoch is on its disk, and refuses one that is not the highest.
+That epoch is therefore above that of every earlier order, and it begins each new version.
 """
 
-from collections import deque
-from collections.abc import Callable
+import itertools
+from collections.abc import Callable, Iterable, Mapping, Set
 
 import msgspec
 from msgspec import Struct, structs
 
 from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
+from lockstep.controller.core.membership import quorum
+from lockstep.controller.core.membership.known_nodes import KnownNodes
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.errors import LockstepError
-from lockstep.protocol import drains
-from lockstep.protocol.client import Drain, Revoke
-from lockstep.protocol.control import Drained, Hello, Revoked
-from lockstep.protocol.drains import Decision, Drains, Service
+from lockstep.protocol import orders
+from lockstep.protocol.client import Drain
+from lockstep.protocol.control import Hello, KeepOrders, KeptOrders, Revoked
+from lockstep.protocol.deletions import Deletions, Serial
+from lockstep.protocol.drains import Decision, Service
+from lockstep.protocol.orders import OrderRegister, RunOrders, Voters
 
 SETTINGS_KEY = "settings"
-SETTINGS_FORMAT = 2
+SETTINGS_FORMAT = 3
+_CHOOSE_EVERY_S = 1.0
+
+Confirmed = Callable[[list[str], float], None]
+"""Called with no names once a quorum has the register, or with the absent voters that it needs."""
+
+_Provisional = dict[str, tuple[Service, Decision | None]]
+"""By node: a drain that has no version yet, and the decision that it is to replace."""
 
 
-class _Stored(Struct, frozen=True):
+class _Head(Struct, frozen=True):
+    """What the ledger's key has beside the register's own fields."""
+
     format: int = SETTINGS_FORMAT
     revision: int = 0
-    revoked: tuple[str, ...] = ()
-    drains: Drains = {}
+    forgotten: frozenset[str] = frozenset()  # Voters that an operator has struck off the cluster.
+    provisional: _Provisional = {}
     draining: tuple[str, ...] = ()  # Only in format 1.
 
 
-_Edit = Callable[[_Stored], _Stored]
-
-
-class Settings:
+class Registrar:
     def __init__(
-        self, context: LeaderContext, membership: Membership, stored: bytes | None
+        self,
+        context: LeaderContext,
+        membership: Membership,
+        census: KnownNodes,
+        stored: bytes | None,
     ) -> None:
-        self._stored = _decode(stored) if stored else _Stored()
-        self._epoch = context.term.epoch
+        self._head, self._stored = _decode(stored) if stored else (_Head(), OrderRegister())
+        self._known = self._stored  # With what is not in the ledger yet.
+        self._forgotten = self._head.forgotten
+        self._provisional = dict(self._head.provisional)
+        self._own: set[str] = set()  # Those of `_provisional` that this leader was asked for.
+        self._is_due = False  # For a write.
+        self._term = context.term
         self._membership = membership
+        self._census = census
         self._entry = Entry(context, SETTINGS_KEY, stored)
-        self._edits: deque[tuple[_Edit, Callable[[float], None]]] = deque()
+        self._counts = itertools.count(1)
+        self._remembering: set[str] = set()  # The nodes whose hello had a whole register.
+        self._read_in: int | None = None  # The first revision that has all that a quorum knew.
+        self._kept: dict[str, int] = {}  # By node: the revision on its disk.
+        self._waiting: list[tuple[int, Set[str], Confirmed]] = []  # The revision comes first.
+        self._choose_at = 0.0
         self._apply_drains()
 
     @property
-    def revoked(self) -> tuple[str, ...]:
-        return self._stored.revoked
+    def revoked(self) -> frozenset[str]:
+        return self._known.revoked
 
-    def change(self, request: Drain | Revoke, done: Callable[[float], None]) -> None:
-        if isinstance(request, Revoke):
-            self._edits.append((lambda stored: _merged(stored, [request.serial], {}), done))
-            return
+    @property
+    def runs(self) -> Mapping[Serial, RunOrders]:
+        """It is replaced when it changes."""
+        return self._known.runs
+
+    def unheard(self) -> list[str]:
+        """The silent voters that may know an order that this leader does not."""
+        if self._read_in is not None:
+            return []
+        nodes, refusal = self._membership.nodes, self._membership.refusal
+        answered = {name for name in nodes if not refusal(name)}
+        remembering = self._remembering if self._known.voters.sets else answered
+        return quorum.unheard(self._voters(), remembering, answered | self._gone())
+
+    def absent(self) -> list[str]:
+        """The voters for lack of whom no order can be confirmed now."""
+        voters = self._voters()
+        able = set(filter(self._is_able, itertools.chain(*voters)))
+        return self.unheard() or quorum.unstored(voters, able, self._gone())
+
+    def unaware(self, nodes: Set[str]) -> set[str]:
+        """Those that would miss an order now, and may return."""
+        return set(itertools.filterfalse(self._is_able, nodes - self._gone()))
+
+    def next_version(self) -> int:
+        assert not self.unheard()
+        return orders.version(self._term.epoch, next(self._counts))
+
+    def is_own(self, version: int) -> bool:
+        """If so, no node can have a later order, not even one that was never confirmed."""
+        return version > orders.version(self._term.epoch, 0)
+
+    def enter(self, news: OrderRegister) -> None:
+        if (known := self._known | news) != self._known:
+            self._known, self._is_due = known, True
+
+    def drain(self, request: Drain) -> None:
         gone = request.give_up and not self._membership.is_linked(request.node)
         drained = Service.GIVEN_UP if gone else Service.DRAINING
-        self._decide(request.node, drained if request.draining else Service.IN_SERVICE, done)
+        if request.draining and self.unheard():  # To give voters up may be the way to a quorum.
+            self._own.add(request.node)
+            self._propose(request.node, drained)
+        else:
+            self._decide(request.node, drained if request.draining else Service.IN_SERVICE)
+
+    def forget(self, nodes: Iterable[str]) -> None:
+        self._forgotten, self._is_due = self._forgotten.union(nodes), True
+
+    def confirm(self, done: Confirmed, also: Set[str] = frozenset()) -> None:
+        """For all that has been entered so far. It `also` waits for these, while they are able."""
+        self._waiting.append((self._next_revision(), also, done))
 
     def greet(self, hello: Hello) -> None:
         """Takes back what a node remembers and the ledger has lost, and tells it the rest."""
-        self._brief(hello.member.name, _Stored())
-        if self._membership.refusal(hello.member.name):
-            return
-        self._edits.append((lambda stored: _merged(stored, hello.revoked, hello.drains), _ignore))
+        name = hello.member.name
+        self._kept.pop(name, None)  # It may have another disk.
+        if not self._membership.refusal(name):
+            self.enter(hello.orders)
+            if hello.orders.voters.sets:
+                self._remembering.add(name)
+        self._brief([name], self._stored.since(hello.orders))
+
+    def on_kept(self, node: str, kept: KeptOrders) -> None:
+        if kept.epoch == self._term.epoch:
+            self._kept[node] = max(kept.revision, self._kept.get(node, 0))
 
     def tick(self, now: float) -> None:
         self._entry.tick(now)
-        if not self._edits and not self._entry.busy:
-            for name in filter(self._membership.is_linked, sorted(self._membership.given_up)):
-                self._decide(name, Service.DRAINING, _ignore)  # It was not gone after all.
+        if self._is_due or self._entry.busy:
+            return
+        for name in filter(self._membership.is_linked, sorted(self._membership.given_up)):
+            if self._read_in is not None:
+                self._decide(name, Service.DRAINING)  # It was not gone after all.
+            elif name in self._provisional:
+                self._propose(name, Service.DRAINING)
+        if self._read_in is not None and now >= self._choose_at:
+            self._choose_at = now + _CHOOSE_EVERY_S
+            self._change_voters(now)
 
-    def settle(self, now: float) -> None:
-        while self._edits and not self._entry.busy:
-            edit, done = self._edits.popleft()
-            if (stored := edit(self._stored)) == self._stored:
-                done(now)
+    def settle(self, deleted: Deletions, now: float) -> None:
+        if self._read_in is None and self._membership.up and not self.unheard():
+            self._end_reading()
+        if self._is_due and not self._entry.busy:
+            self._known = self._known.without(deleted)
+            self._commit()
+        waiting, self._waiting = self._waiting, []
+        for revision, also, done in waiting:
+            behind = (name for name in also if self._kept.get(name, 0) < revision)
+            landed = revision <= self._head.revision and not any(map(self._is_able, behind))
+            if landed and self._is_confirmed(revision):
+                done([], now)
+            elif landed and (absent := self.absent()):
+                done(absent, now)
             else:
-                self._commit(structs.replace(stored, revision=stored.revision + 1), done)
+                self._waiting.append((revision, also, done))
 
-    def _decide(self, node: str, service: Service, done: Callable[[float], None]) -> None:
-        def edit(stored: _Stored) -> _Stored:
-            decision = Decision(self._epoch, stored.revision + 1, service)
-            return structs.replace(stored, drains=stored.drains | {node: decision})
+    def _voters(self) -> tuple[tuple[str, ...], ...]:
+        """A new cluster has yet to choose them, and so has one that was just upgraded."""
+        if self._known.voters.sets:
+            return self._known.voters.sets
+        machine_of = self._machines()
+        return (quorum.spread(sorted(machine_of), machine_of),)
 
-        self._edits.append((edit, done))
+    def _machines(self) -> dict[str, str]:
+        return {name: each.machine for name, each in self._census.nodes().items()}
 
-    def _commit(self, stored: _Stored, done: Callable[[float], None]) -> None:
+    def _is_able(self, name: str) -> bool:
+        membership = self._membership
+        listens = membership.is_linked(name) and not membership.refusal(name)
+        return listens and not membership.nodes[name].report.disk_failing
+
+    def _gone(self) -> set[str]:
+        struck = self._membership.given_up | self._forgotten
+        return {name for name in struck if not self._membership.is_linked(name)}
+
+    def _next_revision(self) -> int:
+        """The first that has all that is known now."""
+        return self._head.revision + self._entry.busy + self._is_due
+
+    def _is_confirmed(self, revision: int) -> bool:
+        if self._read_in is None:
+            return False
+        voters, needed = self._voters(), max(revision, self._read_in)
+        stored = {name for name in itertools.chain(*voters) if self._kept.get(name, 0) >= needed}
+        return not quorum.unstored(voters, stored, self._gone())
+
+    def _end_reading(self) -> None:
+        self._is_due = True
+        self._read_in = self._next_revision()
+        provisional, self._provisional = self._standing(), {}
+        for node, (service, _) in provisional.items():
+            self._decide(node, service)
+
+    def _propose(self, node: str, service: Service) -> None:
+        self._provisional[node] = (service, self._known.drains.get(node))
+        self._is_due |= self._entry.busy or self._provisional != self._head.provisional
+
+    def _standing(self) -> _Provisional:
+        """An earlier leader's drain yields to a decision that it did not know: it may be older."""
+        return {
+            node: (service, self._known.drains.get(node))
+            for node, (service, replaces) in self._provisional.items()
+            if node in self._own or replaces == self._known.drains.get(node)
+        }
+
+    def _decide(self, node: str, service: Service) -> None:
+        assert not self.unheard()
+        self._provisional.pop(node, None)
+        count, last = next(self._counts), self._known.drains.get(node)
+        if last is None or (last.epoch, last.service) != (self._term.epoch, service):
+            self.enter(OrderRegister(drains={node: Decision(self._term.epoch, count, service)}))
+
+    def _change_voters(self, now: float) -> None:
+        """Both sets vote until both know of it, or a later leader could ask only the old one."""
+        sets, membership = self._known.voters.sets, self._membership
+        if len(sets) > 1:
+            wanted = sets[1:] if self._is_confirmed(self._head.revision) else sets
+        else:
+            [old] = self._voters()
+            new = quorum.choose(membership, self._machines(), old)
+            stays = {*new} == {*old} or len(new) < 2 or membership.is_gathering(now)
+            wanted = (old,) if stays else (old, new)
+        if wanted != sets and len(wanted[0]) > 1:
+            self.enter(OrderRegister(voters=Voters(self.next_version(), wanted)))
+
+    def _commit(self) -> None:
+        self._forgotten &= self._gone() & {*itertools.chain(*self._voters())}
+        self._provisional = self._standing()
+        head = _Head(SETTINGS_FORMAT, self._head.revision + 1, self._forgotten, self._standing())
+        stored, self._is_due = self._known, False
+
         def landed(now: float) -> None:
-            old, self._stored = self._stored, stored
-            if stored.drains != old.drains:
-                self._apply_drains()
-            for name in self._membership.nodes:
-                self._brief(name, old)
-            done(now)
+            old, self._head, self._stored = self._stored, head, stored
+            self._apply_drains()
+            self._brief(self._membership.nodes, stored.since(old))
 
-        self._entry.write(stored, landed)
+        self._entry.write(structs.asdict(head) | structs.asdict(stored), landed)
 
     def _apply_drains(self) -> None:
         services = {name: each.service for name, each in self._stored.drains.items()}
-        self._membership.drain(
-            (name for name, each in services.items() if each is not Service.IN_SERVICE),
-            (name for name, each in services.items() if each is Service.GIVEN_UP),
-        )
+        services |= {name: service for name, (service, _) in self._head.provisional.items()}
+        draining = {name for name, each in services.items() if each is not Service.IN_SERVICE}
+        given_up = {name for name, each in services.items() if each is Service.GIVEN_UP}
+        if draining != self._membership.draining or given_up != self._membership.given_up:
+            self._membership.drain(draining, given_up)
 
-    def _brief(self, node: str, known: _Stored) -> None:
-        if self.revoked != known.revoked:
-            self._membership.tell(node, Revoked(self._epoch, list(self.revoked)))
-        if self._stored.drains != known.drains:
-            self._membership.tell(node, Drained(self._epoch, self._stored.drains))
-
-
-def _decode(value: bytes) -> _Stored:
-    stored = msgspec.msgpack.decode(value, type=_Stored)
-    if not 1 <= stored.format <= SETTINGS_FORMAT:
-        raise LockstepError(f"the ledger's settings have format {stored.format}: upgrade Lockstep")
-    older = dict.fromkeys(stored.draining, Decision(0, 0, Service.DRAINING))
-    return _Stored(revision=stored.revision, revoked=stored.revoked, drains=older | stored.drains)
+    def _brief(self, nodes: Iterable[str], news: OrderRegister) -> None:
+        epoch, revision = self._term.epoch, self._head.revision
+        if self._read_in is None or revision < self._read_in:
+            # An emptied node votes again once it knows the voters, and must have caught up by then.
+            news = structs.replace(news, voters=Voters())
+        command = KeepOrders(epoch, revision, news)
+        for name in nodes:
+            self._membership.tell(name, command)
+            if news.revoked and self._membership.refusal(name):
+                self._membership.tell(name, Revoked(epoch, sorted(self._stored.revoked)))
 
 
-def _merged(stored: _Stored, revoked: list[str], others: Drains) -> _Stored:
-    serials = tuple(sorted({*stored.revoked, *revoked}))
-    return structs.replace(stored, revoked=serials, drains=drains.merge(stored.drains, others))
-
-
-def _ignore(now: float) -> None:
-    pass
+def _decode(value: bytes) -> tuple[_Head, OrderRegister]:
+    head = msgspec.msgpack.decode(value, type=_Head)
+    if not 1 <= head.format <= SETTINGS_FORMAT:
+        raise LockstepError(f"the ledger's settings have format {head.format}: upgrade Lockstep")
+    older = OrderRegister(drains=dict.fromkeys(head.draining, Decision(0, 0, Service.DRAINING)))
+    return head, older | msgspec.msgpack.decode(value, type=OrderRegister)

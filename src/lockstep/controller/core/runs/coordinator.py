@@ -24,7 +24,7 @@ from lockstep.controller.core.recovery.round import InventoryRound, describe
 from lockstep.controller.core.recovery.suspension import Suspension
 from lockstep.controller.core.repair import retention
 from lockstep.controller.core.repair.stopped_runs import Repairer
-from lockstep.controller.core.runs import crews, edits, invariants
+from lockstep.controller.core.runs import crews, edits, invariants, orders
 from lockstep.controller.core.runs.broadcast import Broadcaster
 from lockstep.controller.core.runs.failures import Failures
 from lockstep.controller.core.runs.setbacks import Setbacks
@@ -34,6 +34,7 @@ from lockstep.controller.core.sharing import queue
 from lockstep.protocol import control, lineage
 from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
 from lockstep.protocol.graph import Side
+from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
 from lockstep.words import few
 
@@ -67,6 +68,7 @@ class Coordinator:
         """`stored` is the ledger's value, or None for a record that it does not have yet."""
         self.record = record if stored else structs.replace(record, confirmed_in=context.term.epoch)
         self.exists = stored is not None
+        self.orders = RunOrders()  # As the register has them.
         self.crew: Sequence[str] = record.plan.crew  # What the queue wants it to be.
         self.rationed = ""  # Why the queue gives it less than it could use.
         self.waiting = ""  # Why a recovery cannot end yet.
@@ -123,6 +125,10 @@ class Coordinator:
         if not record.at_rest and freshness.of(record, self._context.term) is Freshness.STALE:
             return "the ledger was lost, and the run's latest results are still being looked for"
         return ""
+
+    def may_be_old(self) -> bool:
+        """Whether a node may yet bring a later record."""
+        return bool(freshness.may_have_published(self.record, self._context.term, self._membership))
 
     def at_risk(self, node: str) -> str:
         """The steps that it may cost to give up on a silent node."""
@@ -220,7 +226,6 @@ class Coordinator:
             if isinstance(outcome, str) or (outcome is self.record and self.exists):
                 done(outcome if isinstance(outcome, str) else "", now)
             else:
-                outcome = edits.with_stop_noted(self.record, outcome, self._context.term)
                 self._commit(outcome, now, functools.partial(done, ""))
         if self.exists and not self._entry.busy and not self.suspension.holds(self.record, now):
             record = self._next(now)
@@ -249,7 +254,7 @@ class Coordinator:
         self.accounts = Accounts(record.totals, self._context.unix_offset_s, record.open_core_s)
         if record.phase.active:
             record = search.with_restarts(theirs, self._recovering(record))
-        return edits.with_last_stop(ours, record)
+        return orders.obey(self.orders, record)
 
     def _new_generation(self, now: float) -> _Generation:
         return _Generation(InventoryRound(self._membership, self._context.term, now))
@@ -279,6 +284,13 @@ class Coordinator:
                 membership.blame_link(node, peer, now)
 
     def _next(self, now: float) -> RunRecord:
+        if (obeying := orders.obey(self.orders, self.record)) is not self.record:
+            return obeying
+        if orders.lacks_change(self.orders, self.record):
+            if self.may_be_old() or self._membership.is_gathering(now):
+                return self.record
+            if (failed := orders.without_change(self.record)) is not self.record:
+                return failed
         match self.record.phase:
             case Phase.QUEUED:
                 return self._admit(self.record, now)

@@ -1,7 +1,6 @@
 """The changes to a run's record that users and nodes ask for. A string says why one is refused."""
 
 import math
-import zlib
 
 from msgspec import structs
 
@@ -17,13 +16,10 @@ from lockstep.protocol.record import (
     RunRecord,
     RunSpec,
     SavedStep,
-    Term,
 )
 
 _STEPS_MAX = 1 << 47  # A vault takes no copy of a step much beyond that.
 _IDENTITY_CHARS_MAX = 16_384
-_STOPS_MAX = 32
-_IN_DOUBT = 1 << 32  # In the number of an order: the record that took it may have been a backup.
 _HOLDS_MAX = 4  # A client that is killed leaves its hold behind.
 
 
@@ -73,13 +69,6 @@ def check(spec: RunSpec, origin: client.Origin | None = None) -> str:
 
 def steer(request: client.Request, record: RunRecord) -> RunRecord | str:
     """Resumes, pauses, cancels or deletes."""
-    steered = _steer(request, record)
-    if isinstance(steered, str) or steered is record or isinstance(request, client.Hold):
-        return steered
-    return structs.replace(steered, orders=record.orders + 1)
-
-
-def _steer(request: client.Request, record: RunRecord) -> RunRecord | str:
     phase = record.phase
     if phase is Phase.DELETED:
         return record if isinstance(request, client.Delete) else f"run {record.id} was deleted"
@@ -109,55 +98,6 @@ def _steer(request: client.Request, record: RunRecord) -> RunRecord | str:
         case client.Delete():
             return record.tombstone()
     return record
-
-
-def with_stop_noted(old: RunRecord, record: RunRecord, term: Term) -> RunRecord:
-    """Gives an order to stop, which `record` is the first to obey, a number of its own."""
-    if record.orders == old.orders or record.revision != old.revision or not _stop_of(record):
-        return record
-    number = zlib.crc32(f"{term.holder} {record.revision}".encode())
-    return _with_stop(record, number | _IN_DOUBT * (old.confirmed_in != term.epoch))
-
-
-def with_order_noted(record: RunRecord, term: Term) -> RunRecord:
-    """For a record that may be a backup: there, even an order that changes nothing counts."""
-    number = zlib.crc32(f"{term.holder} after {record.orders}".encode()) | _IN_DOUBT
-    return record if number in record.stops else _with_stop(record, number)
-
-
-def with_last_stop(ours: RunRecord, theirs: RunRecord) -> RunRecord:
-    """Repeats on a node's later record a stop or resume that a restored ledger has confirmed."""
-    if not ours.stops or ours.stops[-1] in theirs.stops:
-        return theirs
-    order = _last_order(ours, theirs)
-    steered = steer(order, theirs) if order else theirs
-    return theirs if isinstance(steered, str) else _with_stop(steered, ours.stops[-1])
-
-
-def _last_order(ours: RunRecord, theirs: RunRecord) -> client.Request | None:
-    may_be_older = len(theirs.stops) == _STOPS_MAX and not {*ours.stops} & {*theirs.stops}
-    if may_be_older and not ours.stops[-1] & _IN_DOUBT:  # So it is from before the backup.
-        return None
-    if ours.phase in (Phase.FINISHED, Phase.FAILED):
-        return client.Pause(ours.id)
-    if stop := _stop_of(ours):
-        return stop
-    # To resume a run that has failed can give up results, which takes a user who has seen why.
-    is_held = theirs.phase in (Phase.PAUSED, Phase.CANCELLED) and not theirs.error
-    is_open = ours.phase.active or ours.phase is Phase.QUEUED
-    is_meant = is_open and theirs.spec == ours.spec and not may_be_older
-    return client.Resume(ours.id) if is_meant and is_held else None
-
-
-def _with_stop(record: RunRecord, number: int) -> RunRecord:
-    return structs.replace(record, stops=(*record.stops, number)[-_STOPS_MAX:])
-
-
-def _stop_of(record: RunRecord) -> client.Cancel | client.Pause | None:
-    if record.phase is Phase.CANCELLED:
-        return client.Cancel(record.id)
-    pausing = record.phase.active and record.stop_after is not None
-    return client.Pause(record.id) if pausing or record.phase is Phase.PAUSED else None
 
 
 def fail(fatal: Fatal, record: RunRecord) -> RunRecord:

@@ -2,7 +2,7 @@
 
 import functools
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.membership.known_nodes import KnownNodes
@@ -11,6 +11,7 @@ from lockstep.controller.core.repair import shortage
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.controller.core.sharing import queue, rota
 from lockstep.protocol.deletions import Serial
+from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.record import Phase, RunRecord
 from lockstep.words import few
 
@@ -30,6 +31,7 @@ class RunRegistry:
         self._context = context
         self._membership = membership
         self._census = census
+        self._orders: Mapping[Serial, RunOrders] = {}
         self._touched: dict[str, Coordinator] = {}
         self._allocated: tuple[int, bool] | None = None
         self._stopped_at = self._allocate_at = now
@@ -43,9 +45,19 @@ class RunRegistry:
             self._context, self._membership, record, stored, now
         )
         run.on_commit = functools.partial(self._on_commit, run)
+        run.orders = self._orders.get(record.serial, run.orders)
         if stored:
             self._file(run)
         return run
+
+    def follow(self, orders: Mapping[Serial, RunOrders]) -> None:
+        """Gives each run its entry in the register of orders."""
+        if orders is not self._orders:
+            self._orders = orders
+            for run in self.runs.values():
+                if (entry := orders.get(run.record.serial, run.orders)) != run.orders:
+                    run.orders = entry
+                    self.touch(run)
 
     def submission_time(self, now: float) -> float:
         """It orders the queue, so it never goes back with this leader's clock."""

@@ -6,7 +6,8 @@ from lockstep.protocol import vault
 from lockstep.protocol.vault import Cause, Failed, Reply, Request
 
 _RETRY_S = 0.5
-_ESSENTIAL = (vault.KeepTerm, vault.KeepDeletions, vault.KeepRecord, vault.Survey, vault.Unpack)
+_Renewed = vault.KeepTerm | vault.KeepDeletions | vault.KeepOrders
+_ESSENTIAL = _Renewed | vault.KeepRecord | vault.Survey | vault.Unpack
 
 
 def run_of(request: Request) -> str:
@@ -36,7 +37,7 @@ class Retries:
     def failing(self) -> bool:
         return bool(self._failed)
 
-    def renew(self, request: vault.KeepTerm | vault.KeepDeletions) -> Request:
+    def renew(self, request: _Renewed) -> Request:
         """From now on a retry of its kind writes this value, and never an older one over it."""
         self._newest[type(request)] = request
         return request

@@ -1,0 +1,146 @@
+"""Orders among restores of the ledger, while any set of machines is off: no older one may win."""
+
+import math
+import traceback
+from collections import defaultdict
+
+from msgspec import structs
+
+from lockstep.protocol import client
+from lockstep.protocol.layout import Topology
+from lockstep.protocol.record import Phase
+from tests.promises.checkers import violations
+from tests.simulation import faults
+from tests.simulation.disk import Disk
+from tests.simulation.faults.disks import replace_disk
+from tests.simulation.resting import cluster_status
+from tests.simulation.stories import RUN, Story
+
+_PATIENCE_S = 6.0
+_STEPS = 100_000
+
+
+def give_orders(seed, nodes=None, faults=None):
+    """Returns the world as it ended, and what was wrong."""
+    count = nodes or 2 + seed % 6
+    program = {"partitions": 1 + seed // 6 % count, "steps": _STEPS, "deterministic": True}
+    world = Story(count, (0.5, 0.5), seed=seed, **program)
+    try:
+        return world, _Operator(world).play()
+    except Exception:
+        return world, [traceback.format_exc(limit=-4)]
+
+
+def call(world, request, patience_s=_PATIENCE_S):
+    """The reply, or None if there was none but to wait."""
+    replies = []
+
+    def script():
+        replies.append((yield from world.request(request, patience_s)))
+
+    world.audit.searches.clear()
+    world.spawn(script())
+    world.run_until(lambda: replies, limit_s=math.inf, every_s=0.05)
+    return replies[0]
+
+
+class _Operator:
+    def __init__(self, world):
+        self._world = world
+        self._backups = [{}]
+        self._spare_disks = int(len(world.hosts) > 2)
+        # By subject: its last confirmed state, and those that were asked for in vain since.
+        self._allowed = defaultdict(lambda: {False}, steps={_STEPS})
+
+    def play(self):
+        world, random = self._world.reach(1), self._world.random
+        world.owners[RUN].holds = 1
+        orders = [self._stop, self._resume, self._change, self._drain, self._drain, self._revoke]
+        mishaps = [self._switch, self._switch, self._restore, self._fail_over, self._empty_disk]
+        problems = []
+        for _ in range(random.randint(6, 14)):
+            self._backups.append(dict(world.ledger.keys))
+            attempt = world.record.attempt
+            for mishap in random.sample(mishaps, random.randint(0, 3)):
+                mishap()
+            world.wait(random.choice([0, 0.1, 4, 8]))
+            if world.record.phase is Phase.RUNNING and world.record.attempt > attempt:
+                problems += self._judge({"steps": world.record.spec.steps})
+            random.choice(orders)()
+        self._switch(world.hosts)
+        world.wait(30)
+        return problems + self._judge(self._states()) + violations(world.history)
+
+    def _states(self):
+        status = cluster_status(self._world)
+        [record] = (run.record for run in status.runs)
+        assert record.phase is not Phase.FAILED, record.error
+        states = dict.fromkeys(self._allowed, False) | dict.fromkeys(status.revoked, True)
+        states |= {each.member.name: each.state.startswith("drain") for each in status.nodes}
+        return states | {"stopped": record.phase.stopped, "steps": record.spec.steps}
+
+    def _judge(self, states):
+        return [
+            f"at {self._world.clock.now:.1f} s, {subject} is {state}, not {self._allowed[subject]}"
+            for subject, state in states.items()
+            if state not in self._allowed[subject]
+        ]
+
+    def _order(self, request, **states):
+        reply = call(self._world, request)
+        self._world.log(f"ORDER {type(request).__name__} {states}: {type(reply).__name__}")
+        confirmed = isinstance(reply, client.RunStatus | client.ClusterStatus)
+        for subject, state in states.items():
+            self._allowed[subject] = {state} | (set() if confirmed else self._allowed[subject])
+        return reply if confirmed else None
+
+    def _stop(self):
+        self._order(self._world.random.choice([client.Pause, client.Cancel])(RUN), stopped=True)
+
+    def _resume(self):
+        status = self._order(client.Resume(RUN), stopped=False)
+        if status and status.record.stop_after is not None:  # It came before a pause had ended.
+            self._allowed["stopped"].add(True)
+
+    def _change(self):
+        steps = _STEPS + len(self._backups)
+        spec = structs.replace(self._world.record.spec, steps=steps, nodes_min=1)
+        if self._order(client.Cancel(RUN, to_change=True), stopped=True):
+            self._order(client.Resume(RUN, spec, Topology()), stopped=False, steps=steps)
+
+    def _drain(self):
+        name = self._world.random.choice(self._world.hosts[-2:]).name
+        draining = True not in self._allowed[name]
+        self._order(client.Drain(name, draining), **{name: draining})
+
+    def _revoke(self):
+        serial = f"{len(self._backups):02X}"
+        self._order(client.Revoke(serial), **{serial: True})
+
+    def _switch(self, on=None):
+        world = self._world
+        on = on or world.random.sample(world.hosts, world.random.randint(1, len(world.hosts)))
+        world.log(f"ON {sorted(host.name for host in on)}")
+        world.audit.searches.clear()
+        for host in world.hosts:
+            if host.agent and host not in on:
+                host.stop()
+                host.mount(host.disk.image())
+            elif host in on and not host.agent:
+                host.restart()
+
+    def _restore(self):
+        self._world.begin(faults.kill_controllers, 0.2)
+        self._world.begin(faults.restore_ledger, 0.1, self._world.random.choice(self._backups))
+        self._world.wait(0.3)
+
+    def _fail_over(self):
+        self._world.begin(faults.kill_leader, 0.2)
+        self._world.wait(0.3)
+
+    def _empty_disk(self):
+        off = [host for host in self._world.hosts if host.agent is None]
+        if off and self._spare_disks:
+            self._spare_disks -= 1
+            self._world.log(f"EMPTIED {off[0].name}")
+            replace_disk(self._world, off[0], Disk())
