@@ -11,6 +11,7 @@ from lockstep import ProgramError
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.snapshot import Vector
 from lockstep.apps.lammps import library
+from lockstep.apps.lammps.image import ranks
 
 BLOCKS = (
     *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS),
@@ -42,13 +43,13 @@ def read_kinds(lammps: Any) -> Kinds:
 
 
 def obstacle_to_analysis(lammps: Any) -> str | None:
-    if not lammps.extract_setting("box_exist") or not lammps.extract_setting("nlocal"):
+    if not lammps.extract_setting("box_exist") or not lammps.get_natoms():
         return "there are no atoms"
     if lammps.extract_setting("dimension") != 3:
         return "the system has two dimensions"
     if any(lammps.extract_box()[2:5]):
         return "the box is tilted"
-    if not read(lammps, "id").all():
+    if not have_ids(lammps):
         return "the atoms have no ids"
     return None
 
@@ -76,7 +77,19 @@ def read_masses(lammps: Any) -> tuple[float, ...]:
 def read(lammps: Any, name: str) -> NDArray[Any]:
     """A copy of a per-atom array, without the ghosts that LAMMPS appends."""
     count = lammps.extract_setting("nlocal")
-    return np.array(lammps.numpy.extract_atom(name)[:count]) if count else np.empty(0)
+    if count:
+        return np.array(lammps.numpy.extract_atom(name)[:count])
+    return np.empty((0, 3)) if name in ("x", "v", "f") else np.empty(0, np.int32)
+
+
+def read_all(lammps: Any, name: str) -> NDArray[Any]:
+    """Rank 0 gets the atoms of all ranks, and the others get none."""
+    own = read(lammps, name)
+    return np.concatenate([own[:0], *ranks.gather(own)])
+
+
+def have_ids(lammps: Any) -> bool:
+    return not ranks.anywhere(not read(lammps, "id").all())
 
 
 def read_more(lammps: Any) -> dict[str, NDArray[Any]]:
@@ -141,7 +154,7 @@ def read_atoms(lammps: Any, box: Box) -> list[NDArray[Any]]:
     ids, types, positions, velocities, packed = (
         read(lammps, name) for name in ("id", "type", "x", "v", "image")
     )
-    if not np.isfinite(positions).all():
+    if ranks.anywhere(not np.isfinite(positions).all()):
         raise ProgramError("the simulation has blown up: some positions are not finite")
     images = unpack_images(packed, lammps.extract_setting("IMGBITS"))
     strayed = np.floor((positions - box.origin) / box.lengths) * box.periodic

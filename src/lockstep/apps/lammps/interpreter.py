@@ -15,7 +15,7 @@ from msgspec import Struct, field
 from lockstep import LockstepError, ProgramError
 from lockstep.apps.lammps import atoms, commands
 from lockstep.apps.lammps.columns import Columns
-from lockstep.apps.lammps.image import Instance, Span, ascii_name
+from lockstep.apps.lammps.image import Instance, Span, ascii_name, ranks
 from lockstep.apps.lammps.script import (
     Line,
     is_label,
@@ -206,7 +206,7 @@ class Interpreter:
         path = self.instance.files.find(name)
         if path is None:
             raise ProgramError(f"the file {name} does not exist")
-        return read_lines(Path(path), name)
+        return ranks.broadcast(read_lines(Path(path), name))  # Rank 0 may have written it.
 
     def _passable(self, word: str) -> str:
         """LAMMPS garbles all but ASCII."""
@@ -326,6 +326,8 @@ def blamed_on(line: Line, when: str = "") -> Iterator[None]:
     except UnicodeDecodeError as error:  # Its message quotes what LAMMPS has garbled.
         message = _gist(error.object.decode(errors="replace"))
         raise ProgramError(f"{line}: {when}{message}; LAMMPS garbles all but ASCII") from None
+    except ranks.Aborted as error:
+        raise ranks.Aborted(f"{line}: {when}{_gist(str(error))}") from None
     except Exception as error:
         if not is_from_lammps(error) and not isinstance(error, LockstepError):
             raise

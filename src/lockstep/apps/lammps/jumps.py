@@ -29,10 +29,10 @@ class Placed(NamedTuple):
 
     @classmethod
     def read(cls, lammps: Any) -> "Placed | None":
-        if not lammps.get_natoms() or not atoms.read(lammps, "id").all():
+        if not lammps.get_natoms() or not atoms.have_ids(lammps):
             return None
         ids, masks, positions, packed = (
-            atoms.read(lammps, name) for name in ("id", "mask", "x", "image")
+            atoms.read_all(lammps, name) for name in ("id", "mask", "x", "image")
         )
         images = atoms.unpack_images(packed, lammps.extract_setting("IMGBITS"))
         low, high, *tilts, periodic, _ = lammps.extract_box()

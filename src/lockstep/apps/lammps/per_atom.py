@@ -92,13 +92,18 @@ def _extract(instance: Instance, kind: str, name: str, span: Span | None) -> NDA
     lammps.clearstep_compute()  # Or a formula takes the values of the last dump's timestep.
     with instance.as_if_running(span):
         if kind == "v":
-            found = lammps.numpy.extract_variable(name, "all", module.LMP_VAR_ATOM)
+            found, columns = lammps.numpy.extract_variable(name, "all", module.LMP_VAR_ATOM), 0
         else:
             extract = lammps.numpy.extract_compute if kind == "c" else lammps.numpy.extract_fix
-            is_array = extract(name, module.LMP_STYLE_ATOM, module.LMP_SIZE_COLS)
-            shape = module.LMP_TYPE_ARRAY if is_array else module.LMP_TYPE_VECTOR
+            columns = extract(name, module.LMP_STYLE_ATOM, module.LMP_SIZE_COLS)
+            shape = module.LMP_TYPE_ARRAY if columns else module.LMP_TYPE_VECTOR
             found = extract(name, module.LMP_STYLE_ATOM, shape)
-    values = np.array(found[: lammps.extract_setting("nlocal")], np.float64)
+    count = lammps.extract_setting("nlocal")
+    values = (
+        np.array(found[:count], np.float64)
+        if count
+        else np.empty((0, columns)[: 1 + (columns > 1)])
+    )
     if kind == "f":  # Only a formula checks that it is due. `ave/atom` holds a bare sum meanwhile.
         lammps.command(f"variable {_PROBE} atom f_{name}{'[1]' * (values.ndim > 1)}")
         _extract(instance, "v", _PROBE, span)

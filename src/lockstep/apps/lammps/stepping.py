@@ -1,16 +1,15 @@
-"""One step of one replica: a wide task that loads LAMMPS's memory, runs it, and saves it again."""
+"""One step of one replica, in a task that loads LAMMPS's memory, or in a rank that keeps it."""
 
 import contextlib
-import copy
+import functools
 import math
 import os
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 import lockstep
 from lockstep import ProgramError
@@ -28,7 +27,7 @@ from lockstep.apps.lammps import (
     upgrade,
     whole_state,
 )
-from lockstep.apps.lammps.image import Image, Instance, Piece, Span
+from lockstep.apps.lammps.image import Image, Instance, Piece, Span, ranks
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run
 from lockstep.apps.lammps.jumps import Jumps
 from lockstep.apps.lammps.rehearsal import Survey
@@ -38,7 +37,9 @@ FORMAT = 6
 _ONLY_ADDED_FIELDS = ((2, 6), (3, 6), (4, 6), (5, 6))
 STATE = ("pages", "state", "backlog")
 SEEN = (*atoms.BLOCKS, "per_atom", whole_state.BLOCK)
-BLOCKS = (*STATE, "outputs", STARTS, "renumbered", "report", *SEEN, "jumps")
+_LOOKED_AT = ("renumbered", "report", *SEEN, "jumps")
+BLOCKS = (*STATE, "outputs", STARTS, *_LOOKED_AT)
+PIECES = "pieces"
 
 QUIT = "quit"
 """A value of the report: the status with which the script has given up."""
@@ -101,6 +102,7 @@ class _Live(Interpreter):
     wanted: tuple[str, ...] = ()
     starts: Any = None  # Where the atoms were when the first run began, if it has just done so.
     cuts_minimize = remembers = False
+    may_be_kept = True  # This step's snapshot. So may the one with which a run ends.
     features: Collection[str] = ()
     halted_run: Run | None = None  # If `fix halt` has ended one in this step.
     _latest: Run | None = None
@@ -179,7 +181,8 @@ class _Live(Interpreter):
         lammps, timestep = self.lammps, self.instance.timestep
         values = {"timestep": timestep, "atoms": lammps.get_natoms(), **self.thermo()}
         values["threads"] = self.instance.threads
-        whole = whole_state.read(self.instance, self.features)
+        is_wanted = self.may_be_kept or self.cursor.run is None or self.has_halted
+        whole = whole_state.read(self.instance, self.features) if is_wanted else None
         if obstacle := atoms.obstacle_to_analysis(lammps):
             report = Report(None, timestep, values | {"not_analysed": obstacle})
             self.seen = _without_atoms(report, self.renumbered, self.jumps, whole)
@@ -209,33 +212,111 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
             saved, before = before, {**before, **_replay(instance, replica, step, before)}
             remarks = replay.judge(replica.script, saved, before, replica.replay_may_differ)
         live, ahead = _resume(instance, replica, step, before)
+        stepper = Stepper(instance, replica, live.cursor, ahead, stays=False)
+        blocks = stepper.take(step, before.get("report"), wants_state=True)
+    blocks["report"].values.update(remarks)
+    pieces = [*before.get("backlog", ()), *blocks[PIECES]]
+    blocks["backlog"], blocks["outputs"] = publish(replica, step, pieces)
+    return [blocks.get(name) for name in BLOCKS]
+
+
+class Stepper:
+    """Takes an instance through steps. Unless that `stays`, it is thrown away after the first."""
+
+    def __init__(
+        self,
+        instance: Instance,
+        replica: Replica,
+        cursor: Cursor,
+        ahead: list[float] | None,
+        stays: bool,
+    ) -> None:
+        self._instance, self._replica, self._stays = instance, replica, stays
+        self._cursor, self._ahead = cursor, ahead
+
+    @classmethod
+    def staying(cls, instance: Instance, replica: Replica, saved: Mapping[str, Any]) -> "Stepper":
+        """From the blocks `pages` and `state`, or without any from the script's start."""
+        live, ahead = _resume(instance, replica, 0, saved)
+        return cls(instance, replica, live.cursor, ahead, stays=True)
+
+    @property
+    def has_ended(self) -> bool:
+        return self._cursor.run is None and not any(self._cursor.pending)
+
+    def take(self, step: int, last: Report | None, wants_state: bool) -> dict[str, Any]:
+        """Its blocks, with `PIECES` in place of those that publish files."""
+        instance, replica = self._instance, self._replica
+        live = _live(instance, self._cursor, replica)
         live.follows_atoms, live.wanted = not live.cursor.is_preparing, replica.per_atom
-        live.starts = live.renumbered = live.jumps = None
-        live.seen = _without_atoms((before.get("report") or Report(None, 0, {})).idle())
-        _run_one_step(live, replica, ahead)
+        live.may_be_kept = wants_state
+        live.seen = _without_atoms((last or Report(None, 0, {})).idle())
+        _run_one_step(live, replica, self._ahead)
         is_last = step >= replica.last_step
         while is_last and not replica.may_stop_early and live.advance():
             _run_one_step(live, replica, None)  # Its length depends on its results.
-        starts = live.starts
-        pieces = [*before.get("backlog", ()), *instance.files.take_pieces()]
-        is_between_runs, seen = live.cursor.run is None, live.seen
-        if live.halted_run:
-            _look_at_halt(live, replica)
-        state: list[Any] = [None, None]
-        if not is_between_runs or any(live.cursor.pending):
+        starts, seen, pieces = live.starts, live.seen, instance.files.take_pieces()
+        if self._stays:
+            _drop_published(live, replica)
+        _look_at_halt(live, replica)
+        self._cursor, self._ahead = live.cursor, None
+        bookmark = _Bookmark(live, replica)
+        if not self.has_ended:
             may_end = replica.survey.may_be_shorter or step + 1 >= replica.survey.steps
-            may_end &= is_between_runs or live.has_halted
-            state = _save(live, replica)
-            if may_end and not is_between_runs:  # Saving has taken it further.
-                instance.load(Image(state[0], (kept := _decoded(state[1])).contents))
-                live.cursor = kept.cursor
+            may_end &= live.cursor.run is None or live.has_halted
+            self._ahead = _look_ahead(live, replica, bookmark, checks_often=not self._stays)
+            if may_end:
+                bookmark.leave()
             if may_end and _finishes(live, replica, is_last):  # As after `write_data`.
-                seen, starts, state = live.seen, live.starts, [None, None]
+                seen, starts = live.seen, live.starts
                 pieces += instance.files.take_pieces()
-    seen[1].values.update(remarks | ({QUIT: live.status} if live.status else {}))
-    if starts is not None and seen[0] is not None:
-        starts, seen[0] = renumbering.renumber_starts(starts, seen[0]), None
-    return [*state, *publish(replica, step, pieces), starts, *seen]
+                bookmark = _Bookmark(live, replica)
+            elif self._stays:
+                bookmark.go_back()
+        self._cursor = bookmark.cursor()
+        blocks = {PIECES: pieces, STARTS: starts, **dict(zip(_LOOKED_AT, seen, strict=True))}
+        if wants_state and (self._stays or not self.has_ended):
+            blocks |= bookmark.blocks(self._ahead)
+        blocks["report"].values.update({QUIT: live.status} if live.status else {})
+        if starts is not None and (pairs := blocks["renumbered"]) is not None:
+            starts = renumbering.renumber_starts(starts, ranks.broadcast(pairs))
+            blocks |= {STARTS: starts, "renumbered": None}
+        return blocks
+
+    def state(self) -> dict[str, Any]:
+        """The blocks `pages` and `state`, between two steps."""
+        live = _live(self._instance, self._cursor, self._replica)
+        return _Bookmark(live, self._replica).blocks(self._ahead)
+
+
+class _Bookmark:
+    """The instance as it is now. That is copied only if it is saved, or left for a while."""
+
+    def __init__(self, live: _Live, replica: Replica) -> None:
+        self._live, self._replica, self._is_away = live, replica, False
+
+    @functools.cached_property
+    def _saved(self) -> tuple[Image, bytes]:
+        live = self._live
+        return live.instance.save(_read_later(live, self._replica)), msgpack.encode(live.cursor)
+
+    def cursor(self) -> Cursor:
+        return msgpack.decode(self._saved[1], type=Cursor) if self._is_away else self._live.cursor
+
+    def leave(self) -> None:
+        """What the instance does from here on is thrown away by `go_back`."""
+        self.go_back()
+        self._is_away = bool(self._saved)
+
+    def go_back(self) -> None:
+        if self._is_away:
+            self._live.instance.load(self._saved[0])
+            self._live.cursor, self._is_away = self.cursor(), False
+
+    def blocks(self, ahead: list[float] | None) -> dict[str, Any]:
+        pages, contents = self._saved[0]
+        state = _State(FORMAT, contents, cursor=self.cursor(), ahead=ahead)
+        return {"pages": pages, "state": msgpack.encode(state)}
 
 
 def _finishes(live: _Live, replica: Replica, is_last: bool) -> bool:
@@ -270,12 +351,12 @@ def _iterations(live: _Live, replica: Replica) -> int:
 
 
 def _decoded(state: bytes) -> _State:
-    return msgspec.msgpack.decode(state, type=_State)
+    return msgpack.decode(state, type=_State)
 
 
 def can_load(state: bytes) -> bool:
     """Whether a step can go on from this block `state`, and need not replay the script."""
-    head = msgspec.msgpack.decode(state, type=_Head)
+    head = msgpack.decode(state, type=_Head)
     if head.format > FORMAT:
         raise ProgramError(f"the snapshot has format {head.format}: upgrade Lockstep")
     is_known = head.format == FORMAT or (head.format, FORMAT) in _ONLY_ADDED_FIELDS
@@ -326,8 +407,7 @@ def _from_start(
     for step in replay.steps(replica.script, done, steps) if steps else ():
         _run_one_step(live, replica, None)
         files.take_pieces()
-        # Or a whole trajectory would fill the disk.
-        files.load(files.save(_read_later(live, replica)))
+        _drop_published(live, replica)
         if progress and step + 1 < steps and progress.is_due():
             progress.save(step + 1, instance.save(_read_later(live, replica)), live.cursor)
     return live
@@ -340,8 +420,9 @@ def _replay(
     progress = replay.Progress(FORMAT, saved["pages"], saved["state"])
     live = _from_start(instance, replica, steps, progress)
     progress.remove()
-    blocks = dict(zip(STATE, _save(live, replica), strict=False))
-    return blocks | dict(zip(BLOCKS[-len(live.seen) :], live.seen, strict=True))
+    bookmark = _Bookmark(live, replica)
+    blocks = bookmark.blocks(_look_ahead(live, replica, bookmark, checks_often=True))
+    return blocks | dict(zip(_LOOKED_AT, live.seen, strict=True))
 
 
 def _start(instance: Instance, replica: Replica) -> _Live:
@@ -393,7 +474,7 @@ def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> N
 def _check_ahead(live: _Live, run: Run, ahead: list[float]) -> None:
     live.run(_AHEAD)
     # Other threads round otherwise, and in a crystal at rest all motion is rounding.
-    if not np.allclose(_fingerprint(live), ahead, rtol=1e-7, atol=1e-14 * ahead[1]):
+    if ranks.anywhere(not np.allclose(_fingerprint(live), ahead, rtol=1e-7, atol=1e-14 * ahead[1])):
         raise ProgramError(
             f"{run.line}: the saved LAMMPS does not go on as the one that saved it did. "
             "A style of this script keeps state outside LAMMPS: run it in plain LAMMPS"
@@ -413,39 +494,35 @@ def _without_atoms(
     ]
 
 
-def _save(live: _Live, replica: Replica) -> list[Any]:
-    """The blocks `pages` and `state`. What the instance does after saving is thrown away."""
-    instance, run, ahead = live.instance, live.cursor.run, None
-    saved, now = instance.save(_read_later(live, replica)), instance.timestep
-    cursor = copy.copy(live.cursor)
-    if run and now > run.first:
-        has_thermo = live.lammps.last_thermo_step == now
-        is_due = (now - run.first - 1) % max(_CHECK_EVERY, replica.timesteps_per_step)
-        if (
-            is_due < replica.timesteps_per_step
-            and not run.minimize
-            and min(run.last - now, replica.timesteps_per_step) >= _AHEAD
-        ):
-            with contextlib.suppress(ProgramError):  # The next step will report it.
-                live.run(_AHEAD)
-                ahead = _fingerprint(live)
-            if not has_thermo:
-                instance.load(saved)
-        if not has_thermo and not live.has_halted:
+def _look_ahead(
+    live: _Live, replica: Replica, bookmark: _Bookmark, checks_often: bool
+) -> list[float] | None:
+    """Completes the report's columns. Returns a fingerprint, if the next step is to check one."""
+    run, now, ahead = live.cursor.run, live.instance.timestep, None
+    if not run or now <= run.first:
+        return None
+    has_thermo, length = live.lammps.last_thermo_step == now, replica.timesteps_per_step
+    period = max(_CHECK_EVERY, length) if checks_often else math.inf
+    is_due = (now - run.first - 1) % period < length
+    if is_due and not run.minimize and min(run.last - now, length) >= _AHEAD:
+        bookmark.leave()
+        with contextlib.suppress(ProgramError):  # The next step will report it.
+            live.run(_AHEAD)
+            ahead = _fingerprint(live)
+    if not has_thermo:
+        bookmark.leave()
+        if not live.has_halted:
             _compute_columns(live, run)
-    state = _State(FORMAT, saved.contents, cursor=cursor, ahead=ahead)
-    return [saved.pages, msgspec.msgpack.encode(state)]
+    return ahead
 
 
 def _look_at_halt(live: _Live, replica: Replica) -> None:
     """LAMMPS prints no line where `fix halt` fires, so a copy of it computes that timestep's."""
-    instance, cursor, run = live.instance, copy.copy(live.cursor), live.halted_run
-    if run and live.lammps.last_thermo_step != instance.timestep:
-        saved = instance.save(_read_later(live, replica))
-        instance.command("timer timeout off")
+    if (run := live.halted_run) and live.lammps.last_thermo_step != live.instance.timestep:
+        (bookmark := _Bookmark(live, replica)).leave()
+        live.instance.command("timer timeout off")
         _compute_columns(live, run)
-        instance.load(saved)
-        live.cursor = cursor
+        bookmark.go_back()
 
 
 def _compute_columns(live: _Live, run: Run) -> None:
@@ -459,7 +536,17 @@ def _compute_columns(live: _Live, run: Run) -> None:
 
 
 def _read_later(live: _Live, replica: Replica) -> Callable[[list[str]], set[str]]:
-    return replica.survey.names.read(live.cursor.lines_left()).choose
+    def choose(written: list[str]) -> set[str]:
+        if not written:  # As on most ranks.
+            return set()
+        return replica.survey.names.read(live.cursor.lines_left()).choose(written)
+
+    return choose
+
+
+def _drop_published(live: _Live, replica: Replica) -> None:
+    """Leaves of the files what an image holds. A whole trajectory would fill the disk."""
+    live.instance.files.load(live.instance.files.save(_read_later(live, replica)))
 
 
 def _fingerprint(live: _Live) -> list[float]:

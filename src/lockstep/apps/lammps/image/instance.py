@@ -149,7 +149,8 @@ class Instance:
     def save(self, read_later: ReadLater = lambda _: ()) -> Image:
         heap = self._heap()
         numbers = _pages_in_use(heap)
-        pages = lockstep.empty((len(numbers), heap.shape[1]), np.int64)
+        empty: Any = np.empty if self._hooked.handles else lockstep.empty  # A rank's is copied.
+        pages = empty((len(numbers), heap.shape[1]), np.int64)
         heap.take(numbers, axis=0, out=pages, mode="clip")
         variables = []
         for each in self._hooked.saved:

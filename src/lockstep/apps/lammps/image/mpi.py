@@ -16,7 +16,8 @@ _CONSTANTS = {  # Open MPI's symbol for each, and MPICH's number.
     "ompi_mpi_comm_null": 0x04000000,
     "ompi_request_null": 0x2C000000,
     "ompi_mpi_byte": 0x4C00010D,
-    "ompi_mpi_op_bor": 0x58000008,
+    "ompi_mpi_int64_t": 0x4C00083A,
+    "ompi_mpi_op_sum": 0x58000003,
 }
 
 
@@ -32,7 +33,7 @@ class Mpi:
             self.handle, values = ctypes.c_uint, [*_CONSTANTS.values()]
         else:
             raise ProgramError("this LAMMPS has neither Open MPI nor an MPI that is like MPICH")
-        self.world, self.no_communicator, self.no_request, self.byte, self.bitwise_or = values
+        self.world, self.no_communicator, self.no_request, self.byte, self.int64, self.sum = values
 
     def call(self, name: str, *arguments: Any) -> None:
         """Takes numbers, arrays and ctypes's pointers. MPI ends the process at an error."""

@@ -33,7 +33,7 @@ _joined: _Joined | None = None
 def join(mpi: Mpi, world: int) -> None:
     global _joined
     number, size = (mpi.get(name, world, kind=ctypes.c_int) for name in ("Comm_rank", "Comm_size"))
-    _joined = _Joined(mpi, mpi.get("Comm_dup", world), number, size) if size > 1 else None
+    _joined = _Joined(mpi, mpi.get("Comm_dup", world), number, size)
 
 
 def number() -> int:
@@ -46,15 +46,21 @@ def count() -> int:
 
 def own_error(message: str) -> BaseException:
     """For what other ranks may not have met."""
-    return Aborted(message) if _joined else ProgramError(message)
+    return Aborted(message) if count() > 1 else ProgramError(message)
+
+
+def total(own: int, of_gang: bool = False) -> int:
+    """The sum over these ranks, or over those of all replicas in the gang."""
+    if not _joined:
+        return own
+    mpi, numbers = _joined.mpi, np.array([own, 0], np.int64)
+    among = mpi.world if of_gang else _joined.world
+    mpi.call("Allreduce", numbers, numbers[1:], 1, mpi.int64, mpi.sum, among)
+    return int(numbers[1])
 
 
 def anywhere(is_so: bool) -> bool:
-    if not _joined:
-        return is_so
-    mpi, flags = _joined.mpi, np.array([is_so, False])
-    mpi.call("Allreduce", flags, flags[1:], 1, mpi.byte, mpi.bitwise_or, _joined.world)
-    return bool(flags[1])
+    return total(is_so) > 0
 
 
 def broadcast(value: Value) -> Value:
