@@ -16,6 +16,7 @@ from lockstep import LockstepError
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats.kept import HEADER, Header
 from lockstep.apps.lammps import atoms, children, whole_state
+from lockstep.apps.lammps.gang import pieces
 from lockstep.apps.lammps.stepping import Report
 from lockstep.apps.md import exporting
 
@@ -37,10 +38,11 @@ class _AsOfMd:
 
 def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
     """With several replicas, the file's name says which."""
-    named = re.search(r"replica(\d+)", name) if stored.partitions > 1 else None
-    if stored.partitions > 1 and not named:
+    replicas = pieces.replicas_in(stored)
+    named = re.search(r"replica(\d+)", name) if replicas > 1 else None
+    if replicas > 1 and not named:
         raise LockstepError(f"this run has replicas: say which in the name, as in replica0.{name}")
-    piece = stored.piece(int(named[1]) if named else 0)
+    piece = pieces.of_replica(stored, int(named[1]) if named else 0)
     is_data = exporting.is_data_file(name)
     if is_data and (whole := piece.get(whole_state.BLOCK)):
         return _written_by_lammps(whole, name)

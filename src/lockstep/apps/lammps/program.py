@@ -32,6 +32,7 @@ from lockstep.apps.lammps import (
     stepping,
     upgrade,
 )
+from lockstep.apps.lammps.gang.program import as_gang
 from lockstep.apps.lammps.rehearsal import Request, Sample, Survey, survey_all
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
@@ -56,6 +57,7 @@ class Settings(Struct, forbid_unknown_fields=True):
     steps: Annotated[int, Meta(ge=1)] | None = None
     keep_every: Annotated[int, Meta(ge=0, le=2**40)] = 0
     threads: Annotated[int, Meta(ge=1, le=1024)] | None = None
+    ranks: Annotated[int, Meta(ge=1, le=2**16)] | None = None
     variables: dict[str, Value | Annotated[list[Value], Meta(min_length=1, max_length=1024)]] = {}
     files: list[str] = []
     allow: list[str] = []
@@ -84,6 +86,8 @@ def _job(settings: Settings, variables: list[dict[str, str]]) -> spread.Job:
         raise spread.Obstacle("each of its replicas has a node to itself")
     if settings.threads is not None:
         raise spread.Obstacle("the run file sets `threads`")
+    if settings.ranks is not None:
+        raise spread.Obstacle("the run file sets `ranks`")
     return spread.Job(
         settings.input,
         variables[0],
@@ -163,9 +167,13 @@ def _on_one_node(
 
     follows_atoms = settings.analysis.msd or "displacement" in analyses[0].needs
     wider = _MORE_REPLICAS if len(replicas) > 1 else _SPREAD
-    return lockstep.Program(
+
+    def analyse(step: lockstep.AnalysisStep, solo: Solo, replica: int) -> None:
+        _analyse(step, solo, analyses[replica], follows_atoms)
+
+    program = lockstep.Program(
         simulate=simulate,
-        analyse=lambda step: _analyse(step, analyses[step.partition], follows_atoms),
+        analyse=lambda step: analyse(step, Solo(step), step.partition),
         partitions=len(replicas),
         steps=replicas[0].steps,
         keep_every=settings.keep_every,
@@ -188,6 +196,7 @@ def _on_one_node(
         },
         snapshot_bytes=sum(each.memory_bytes + each.atoms * _BYTES_PER_ATOM for each in surveys),
     )
+    return as_gang(program, replicas, settings.ranks, analyse) if settings.ranks else program
 
 
 def _failure(report: Report, start: str, end: str) -> str | None:
@@ -218,9 +227,10 @@ def _end_unless(outlook: tuple[bool, str | None]) -> None:
         raise ProgramError(f"{failure}: see its log in files/") if failure else Ended
 
 
-def _analyse(step: lockstep.AnalysisStep, analysis: Analysis, follows_atoms: bool) -> None:
+def _analyse(
+    step: lockstep.AnalysisStep, solo: Solo, analysis: Analysis, follows_atoms: bool
+) -> None:
     report: Report = step.snapshot("report").value
-    solo = Solo(step)
     alone = cast(lockstep.AnalysisStep, solo)
     if STARTS in step.names and step.snapshot(STARTS).value is None:
         solo.hide(STARTS)
@@ -235,7 +245,7 @@ def _analyse(step: lockstep.AnalysisStep, analysis: Analysis, follows_atoms: boo
     if box := report.box:
         system = as_reported(analysis.system, box, report)
         if "per_atom" in step.names:
-            found, ids = step.snapshot("per_atom"), step.snapshot("ids")
+            found, ids = solo.snapshot("per_atom"), solo.snapshot("ids")
             names = per_atom.among(analysis.needs)
             if any(map(math.isnan, system.masses)):
                 names += (per_atom.MASSES,) * (per_atom.MASSES in analysis.needs)
@@ -243,7 +253,7 @@ def _analyse(step: lockstep.AnalysisStep, analysis: Analysis, follows_atoms: boo
         analysis.declare_in(alone, system, box.periodic, report.timestep, report.time)
     else:
         step.carry(ORIGINS, carried_origins(alone))
-    solo.publish_all(step.snapshot("outputs"))
+    solo.publish_all(solo.snapshot("outputs"))
     solo.finish()
 
 
@@ -291,7 +301,7 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
             replay_may_differ=settings.replay_may_differ,
             survey=survey,
             timesteps_per_step=settings.timesteps_per_step,
-            threads=settings.threads or _useful_threads(survey),
+            threads=1 if settings.ranks else settings.threads or _useful_threads(survey),
             has_set_threads=settings.threads is not None,
             last_step=length - 1,
             may_stop_early=settings.steps is not None,

@@ -9,6 +9,7 @@ import lockstep
 from lockstep.apps.analysis.again import read_table, render_again
 from lockstep.apps.analysis.view import Moment
 from lockstep.apps.lammps import atoms
+from lockstep.apps.lammps.gang import pieces
 from lockstep.apps.lammps.program import analysed_as, as_reported
 from lockstep.apps.lammps.rehearsal import Sample
 from lockstep.apps.lammps.stepping import Report
@@ -16,9 +17,9 @@ from lockstep.apps.lammps.stepping import Report
 
 def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, Any]:
     values: dict[str, Any] = {}
-    for replica, piece in enumerate(stored):
-        prefix = f"replica{replica}." * (stored.partitions > 1)
-        made = _render(stored.step, piece, run_file)
+    for replica in range(replicas := pieces.replicas_in(stored)):
+        prefix = f"replica{replica}." * (replicas > 1)
+        made = _render(stored.step, pieces.of_replica(stored, replica), run_file)
         values |= {prefix + name: value for name, value in made.items()}
     return values
 

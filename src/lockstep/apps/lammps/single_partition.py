@@ -25,7 +25,7 @@ class Solo:
 
     def add_to_snapshot(self, blocks: Mapping[str, Any]) -> None:
         self._added |= blocks
-        self.names += tuple(blocks)
+        self.names = tuple(dict.fromkeys((*self.names, *blocks)))
 
     def hide(self, name: str) -> None:
         self.names = tuple(each for each in self.names if each != name)
@@ -65,9 +65,14 @@ class Solo:
     def finish(self) -> None:
         self._step.publish_all(label_replicas(self._step.gather(self._published)))
 
+    def abstain(self) -> None:
+        """In place of `finish`, for a partition whose replica another one analyses."""
+        self._step.publish_all(label_replicas(self._step.gather(None)))
+
 
 @lockstep.task
-def label_replicas(replicas: list[list[Mapping[str, Any]]]) -> dict[str, Any]:
+def label_replicas(partitions: list[list[Mapping[str, Any]] | None]) -> dict[str, Any]:
+    replicas = [each for each in partitions if each is not None]
     values = {}
     for number, published in enumerate(replicas):
         prefix = f"replica{number}." if len(replicas) > 1 else ""
