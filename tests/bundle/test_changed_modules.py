@@ -2,10 +2,14 @@
 
 import contextlib
 import sqlite3
+import subprocess
+import sysconfig
 
 import pytest
 
+import lockstep
 from lockstep import linux
+from lockstep.client.packing import pack
 from tests.bundle.test_same_program_everywhere import python
 
 BOND = """
@@ -253,6 +257,23 @@ def test_a_modules_input_may_be_a_link(tmp_path, name):
     assert not refusal(tmp_path, "", params).strip()
 
 
+def test_a_setting_counts_within_a_folder_that_is_no_package(tmp_path):
+    (tmp_path / "loose").mkdir(), (tmp_path / "loose/keys.py").write_text("RATE = 1")
+    change = "import loose.keys; loose.keys.RATE = 5"
+    assert refusal(tmp_path, change, "import loose.keys").startswith("loose.keys.RATE changed")
+
+
+def test_and_within_a_compiled_module(tmp_path):
+    (tmp_path / "fast.c").write_text(
+        '#include <Python.h>\nPyModuleDef own = {PyModuleDef_HEAD_INIT, "fast"};\n'
+        "PyObject *PyInit_fast(void) { PyObject *made = PyModule_Create(&own);\n"
+        'PyModule_AddIntConstant(made, "RATE", 1); return made; }'
+    )
+    words = ["cc", "-shared", "-fPIC", "-I", sysconfig.get_path("include"), "-o", "fast.so"]
+    subprocess.run([*words, "fast.c"], cwd=tmp_path, check=True)
+    assert refusal(tmp_path, "params.fast.RATE = 5", "import fast").startswith("fast.RATE changed")
+
+
 WRITERS = """
 import ctypes, os, pathlib, sqlite3
 HERE, _c = pathlib.Path(__file__).parent, ctypes.CDLL(None)
@@ -284,3 +305,12 @@ def test_the_check_repeats_no_write_of_compiled_code(tmp_path, places):
 def test_a_module_that_cannot_be_imported_again_is_refused(tmp_path, end):
     params = f"import os\nif 'TAKEN' in os.environ: {end}\nos.environ['TAKEN'], RATE = '', 1"
     assert "factory" in refusal(tmp_path, "params.RATE = 5", params)
+
+
+def checked(step):
+    assert step.partitions == 1
+
+
+def test_a_module_whose_assertions_pytest_has_rewritten_is_not_refused():
+    program = lockstep.Program(simulate=checked, analyse=id, partitions=1, steps=1)
+    assert "tests/bundle/test_changed_modules.py" in pack(program).manifest.modules

@@ -161,6 +161,17 @@ def test_so_does_a_frozen_dataclass_with_slots(tmp_path, second, frozen):
     assert in_two_workers(tmp_path, "old", "new") == [[True, 100]]
 
 
+@pytest.mark.parametrize("way", ["script", "file"])
+def test_so_does_a_class_with_the_name_of_its_base(tmp_path, way):
+    text = (
+        "import collections, lockstep\nclass State(collections.namedtuple('State', 'x')):\n"
+        "    def rate(self): return RATE\n"
+        "make, judge = lambda: State(1), lambda saved: [type(saved) is State, saved.rate()]\n"
+    )
+    submit(tmp_path, way, text + "RATE = 1", "old"), submit(tmp_path, way, text + "RATE = 9", "new")
+    assert in_two_workers(tmp_path, "old", "new") == [[True, 9]]
+
+
 def test_a_class_with_slots_hides_no_setstate_of_a_mixin(tmp_path):
     text = (
         "import lockstep\nclass Point:\n    __slots__ = ('x',)\n"

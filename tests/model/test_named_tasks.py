@@ -113,6 +113,20 @@ def test_a_worker_that_loads_for_itself_takes_no_closure_by_its_order(tmp_path, 
     assert answer(tmp_path, kept, "a", "523") == "refused"
 
 
+@pytest.mark.parametrize(
+    "made",
+    [
+        "@lockstep.task\n    def f(x, n=n): return int(n) * x",
+        "def f(x, n=n): return int(n) * x",
+        "class f:\n        def __new__(kind, x, n=n): return int(n) * x",
+    ],
+)
+def test_the_last_one_of_a_loop_does_not_go_by_the_variable_that_it_is_left_in(tmp_path, made):
+    kept = f"ALL = {{}}\nfor n in ORDER[::-1]:\n    {made}\n    ALL[n] = f\n"
+    pick = "pick = ALL.get" if "@" in made else "pick = lambda n: lockstep.task(ALL[n])"
+    assert answer(tmp_path, kept + pick, "a", "523") == 20
+
+
 def test_no_other_value_of_the_program_hinders_the_search_for_its_tasks(tmp_path):
     odd = (
         "class Proxy: __dict__ = property(lambda _: 1 / 0)\n"

@@ -116,7 +116,7 @@ def import_from(folders: Mapping[str, Path | str]) -> None:
 
 
 def own_modules(script: str = "") -> dict[str, ModuleType]:
-    """The user's Python modules, in the order in which their imports have ended.
+    """The user's modules, in the order in which their imports have ended.
 
     The script is among them if it is given a name.
     """
@@ -124,7 +124,7 @@ def own_modules(script: str = "") -> dict[str, ModuleType]:
     for name, module in sys.modules.copy().items():
         file = str(vars(module).get("__file__")) if isinstance(module, ModuleType) else ""
         is_foreign = name.partition(".")[0] in ("lockstep", *APP_PACKAGES)
-        if file.lower().endswith(".py") and not is_foreign and is_own(Path(file).parent):
+        if file.lower().endswith(_SUFFIXES) and not is_foreign and is_own(Path(file).parent):
             found[script if name in SCRIPT else name] = module
     return {name: module for name, module in found.items() if name}
 

@@ -31,7 +31,8 @@ _STATELESS = (io.IOBase, logging.Handler)
 
 @dataclass
 class State:
-    modules: dict[str, bool]  # Whether each has its file's code, which pytest's hook changes.
+    modules: list[str]
+    hooked: set[str]  # The files whose code an import hook has changed, as pytest's does.
     inputs: set[str]  # Real paths.
     script: str = ""  # The name under which other processes import the script, if they do.
     digests: dict[Variable, bytes] = field(default_factory=dict)
@@ -41,8 +42,11 @@ class State:
         """Without digests yet. `files` are those of `Imports`."""
         names = {f.partition(".")[0].removesuffix("/__init__").replace("/", ".") for f in files}
         own = {name: each for name, each in own_modules(script).items() if name in names}
-        plain = {name: isinstance(each.__loader__, SourceFileLoader) for name, each in own.items()}
-        return cls(plain, {*map(os.path.realpath, inputs)}, script)
+        others = (
+            each for each in own.values() if not isinstance(each.__loader__, SourceFileLoader)
+        )
+        hooked = {PurePath(str(each.__file__)).name for each in others}
+        return cls([*own], hooked, {*map(os.path.realpath, inputs)}, script)
 
 
 class Reach(Walk):
@@ -87,6 +91,8 @@ class Reach(Walk):
             return self.digest(names)
         try:
             value = space.get(at[1], NotImplemented)
+            if space["__file__"].endswith(".so") and callable(value):
+                value = None  # Compiled code counts like an installed package's.
             return self.digest(value.__name__ if isinstance(value, ModuleType) else value)
         except Exception:
             return UNREADABLE
@@ -101,7 +107,8 @@ class Reach(Walk):
 
     def parts(self, value: Any) -> Iterable[Any]:
         kind = type(value)
-        if isinstance(value, _STATELESS):
+        is_rewritten = kind is CodeType and PurePath(value.co_filename).name in self._state.hooked
+        if is_rewritten or isinstance(value, _STATELESS):
             return []
         if isinstance(value, ctypes.CDLL):
             return [value._name]
@@ -143,10 +150,11 @@ class Reach(Walk):
         module = self._state.script if module in pickling.SCRIPT else module
         if module in self._own and "<" not in name:
             self._left.append((module, name.partition(".")[0]))
-        return module in self._own
+        return module in self._own and not str(self._own[module].__file__).endswith(".so")
 
     def _of_module(self, module: ModuleType) -> list[Any]:
-        self._left.append((module.__name__, _NAMES))
+        below = (name for name in self._own if f"{name}.".startswith(f"{module.__name__}."))
+        self._left += [(name, _NAMES) for name in below]
         return [module.__name__] if module.__name__ in sys.modules else super()._of_module(module)
 
     def _globals(self, function: FunctionType) -> list[Any]:
@@ -181,6 +189,6 @@ class Reach(Walk):
                     yield value
 
     def _read(self, space: dict[str, Any], name: str) -> Any:
-        if (home := self._homes.get(id(space))) and not name.endswith("__"):
+        if (home := self._homes.get(id(space))) and not (name.endswith("__") or "@" in name):
             self._left += [(home, name), (home, name if name in space else "__getattr__")]
         return space.get(name)

@@ -10,7 +10,9 @@ import io
 import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from itertools import filterfalse
 from pathlib import Path
+from types import FunctionType
 from typing import Any
 
 from lockstep.bundle import loading
@@ -36,13 +38,19 @@ def table_of(program: Program, bundle: Path | None = None) -> symbols.Table:
         return module in own or module in ("types", *pickling.SCRIPT) or module not in sys.modules
 
     def label(value: Any) -> str:
-        if isinstance(value, Task):
-            return value.label
-        return str(value.__name__ if is_users(value) else f"{value.__module__}.{value.__name__}")
+        if not isinstance(value, type):
+            return value.label if isinstance(value, Task) else f"{value.__name__}:def"
+        name = value.__name__ if is_users(value) else f"{value.__module__}.{value.__name__}"
+        below: list[type] = type.__subclasses__(value)
+        return f"{name}:base" if name in (each.__name__ for each in below) else name
 
     classes, places, known = live_classes(), None, Known()
-    tasks = (each for each in Task.alive if not pickling.has_name(each))
-    for name, group in _grouped([*filter(pickling.is_unnamed, classes), *tasks], label).items():
+    defined = [*classes, *Task.alive, *(f for f in gc.get_objects() if type(f) is FunctionType)]
+    unnamed = [*filter(pickling.is_unnamed, classes), *filterfalse(pickling.has_name, Task.alive)]
+    # A loop leaves its last definition in a variable, whose name thus only tells an order.
+    for alike in _grouped((each for each in defined if each.__module__ in own), _source).values():
+        unnamed += alike if len(alike) > 1 and any(map(pickling.has_name, alike)) else []
+    for name, group in _grouped({id(each): each for each in unnamed}.values(), label).items():
         names = {name: group[0]} if len(group) == 1 else {}
         if not names and (isinstance(group[0], Task) or is_users(group[0])):
             places = places or Places(roots)
@@ -58,6 +66,15 @@ def table_of(program: Program, bundle: Path | None = None) -> symbols.Table:
     table.moved = _unique(filter(is_users, classes), label) | variables
     table.is_sealed = True
     return table
+
+
+def _source(value: Any) -> str:
+    """The same for all that one statement has defined."""
+    if isinstance(value, type):
+        code: object = value.__bases__, "__slots__" in vars(value)
+    else:
+        code = value.label if isinstance(value, Task) else id(value.__code__)
+    return f"{value.__module__} {getattr(value, '__qualname__', '')} {code}"
 
 
 def _by_place(group: list[Any], places: Places) -> dict[str, Any]:

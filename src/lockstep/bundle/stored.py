@@ -44,7 +44,7 @@ def reduce(value: Any) -> tuple[Any, ...] | None:
         return reduced
     if table.is_local(name):
         raise ProgramError(
-            f"the program makes several classes called {value.__name__}, and nothing tells them "
+            f"the program makes several things called {value.__name__}, and nothing tells them "
             f"apart. {symbols.HOW_TO_NAME}"
         )
     return _saved, (name, _copy_of(value), value.__module__)
@@ -72,8 +72,8 @@ def _saved(name: str, whole: bytes, module: str = "__main__") -> Any:
         found = inspect.unwrap(table.moved.get(bare, id))
         if type(found) is FunctionType and found.__code__.co_qualname == bare:
             return found
-    elif isinstance(table.moved.get(name), type):
-        return table.moved[name]
+    elif isinstance(kind := table.moved.get(name), type) and kind.__name__ == name:
+        return kind
     elif _namesakes(name.partition(":")[0]):
         raise _unsure(name.partition(":")[0])
     elif not table.is_sealed:

@@ -17,6 +17,7 @@ from lockstep.model import class_copies, symbols
 SCRIPT = ("__main__", "__mp_main__")
 """A script's module, also in a process that `multiprocessing` has spawned."""
 
+_CODE = type, FunctionType
 _PLAIN = b"!"
 _CACHED = type(functools.cache(id))  # It pickles by its name, even where that leads nowhere.
 _OWN = dict(cloudpickle.Pickler.dispatch_table)
@@ -62,9 +63,9 @@ def is_unnamed(value: Any) -> bool:
 
 
 def by_symbol(value: Any) -> tuple[Any, ...] | None:
-    """How a class or a script's function goes through the symbol table, if it does."""
-    if type(value) is FunctionType and symbols.table.is_sealed:
-        return (symbols.find, (name,)) if (name := symbols.table.name_of(value)) else None
+    """How a class or function goes through the symbol table, if it does."""
+    if symbols.table.is_sealed and isinstance(value, _CODE) and symbols.table.name_of(value):
+        return symbols.find, (symbols.table.name_of(value),)
     return symbols.reduce_class(value) if is_unnamed(value) else None
 
 

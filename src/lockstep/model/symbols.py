@@ -13,7 +13,7 @@ from lockstep.errors import ProgramError
 
 HOW_TO_NAME = (
     "Keep them in one dict by name, make each task within `with lockstep.naming(...)`, "
-    "or give each class its own __name__"
+    "or give each class or function its own __name__"
 )
 
 
@@ -44,7 +44,7 @@ table = Table()
 def find(name: str) -> Any:
     if name not in table.values:  # A shipped task that fails goes back to its own node.
         raise ProgramError(
-            f"the program makes several tasks or classes called {name.partition(':')[0]}, and "
+            f"the program makes several things called {name.partition(':')[0]}, and "
             f"nothing tells which one another worker means. {HOW_TO_NAME}"
         )
     return table.values[name]

@@ -75,10 +75,10 @@ class Task:
         return declare
 
     def __reduce__(self) -> str | tuple[Any, ...]:
-        if pickling.has_name(self):
-            return str(vars(self)["__qualname__"])
         if builder.active and self in Task.alive and (name := symbols.table.name_of(self)):
             return symbols.find, (name,)
+        if pickling.has_name(self):
+            return str(vars(self)["__qualname__"])
         return Task, (self.function, self.outputs, self.wide)
 
 
