@@ -9,5 +9,5 @@
 - **Found later,** by a model tester of the clients: a changed enum member, library function, inherited attribute or property went unnoticed, and a logger, a folder spelt `./lib` and a dict that modules fill in another order were refused.
   Objects now count as they pickle, what installed modules hold counts by its name there, and members are compared one by one too. The later imports follow the script's order.
 - **Later still,** `setattr` with a constant name counts as an assignment. Taking a computed name for any that the script spells out refused a script that had set nothing, as a model tester showed, and was undone.
-- **Open.** A value that differs only in private state passes if it is replaced in yet another way, as by `vars(params).update`. The same words serve to read a module's settings, and private state may be a cache.
+- **In the end,** a value that differed only in private state still passed. [One strict comparison](../naming-code.md) replaced these rules.
 - **Test.** `tests/bundle/test_changed_modules.py`, and `test_a_module_that_has_changed_since_its_import_is_refused` and the one after it, in `tests/bundle/test_what_a_program_carries.py`.
