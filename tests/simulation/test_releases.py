@@ -35,11 +35,12 @@ def test_a_node_of_another_release_gets_no_record_until_it_has_the_leaders(monke
 
 
 def test_a_release_is_its_source_and_not_only_its_version(tmp_path):
-    made = shutil.ignore_patterns("__pycache__", "*.so", "*.c")
+    made = shutil.ignore_patterns("__pycache__", "*.so")
     copy = Path(shutil.copytree(Path(lockstep.__file__).parent, tmp_path / "copy", ignore=made))
     (copy / "._errors.py").write_bytes(b"what macOS leaves beside a file")
+    (copy / "board/native.c").write_text("what Cython makes of native.pyx")
     assert release(copy) == release()
-    for name in ("protocol/control.py", "board/native.pyx"):
+    for name in ("protocol/control.py", "board/native.pyx", "apps/lammps/image/native.c"):
         before = release(copy)
         (copy / name).write_text((copy / name).read_text() + "FIELD = 1\n")
         assert release(copy) != before
