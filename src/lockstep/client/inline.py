@@ -32,7 +32,7 @@ from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side
 from lockstep.protocol.knots import held_in_knots
 from lockstep.protocol.record import Key, Kind, Phase
-from lockstep.protocol.result import Result, hash_of, pack, unpack
+from lockstep.protocol.result import Result, failure_in, hash_of, pack, unpack
 from lockstep.worker import execute
 from lockstep.worker.values import Heap
 
@@ -181,7 +181,9 @@ class _Runner(context.Context):
                     return
                 carries = self._step(Side.ANALYSIS, step, pieces, carries)
             assert self._result is not None
-            yield unpack(self._heap.read(self._result))
+            yield (result := unpack(self._heap.read(self._result)))
+            if failure := failure_in(result.line):
+                raise ProgramError(failure)
 
     def write_pieces(self, step: int, writer: snapshots.Writer) -> None:
         """Of the step whose result came last."""

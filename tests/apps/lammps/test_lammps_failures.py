@@ -8,10 +8,11 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
+from lockstep.apps.lammps import stepping
 from lockstep.apps.lammps.image import hooks
 from lockstep.apps.lammps.spread import translator
 from tests.apps.lammps import comparing
-from tests.apps.lammps.test_lammps_on_one_node import CLUSTER
+from tests.apps.lammps.test_lammps_on_one_node import CLUSTER, command
 
 pytest.importorskip("lammps")
 
@@ -20,7 +21,9 @@ GAS = (
     "create_atoms 1 box; mass 1 1; pair_style lj/cut 2.5; pair_coeff * * 1 1; group one id 1; "
     "thermo 2; dump d one custom 2 one.dump id z"
 )
-ESCAPE = "velocity one set 0 0 -23 units box"  # It is lost at timestep 16.
+ESCAPE = "velocity one set 0 0 -23 units box"  # Lost at timestep 14. md is sure of that at 16.
+SWEPT = "velocity one set 0 0 $v units box"
+ON_TWO_NODES = ("--nodes", "2", "--cores", "1", "--virtual-cores")
 CRASH = "run 10; velocity one set 0 0 93 units box; run 40"  # Into an atom, at timestep 16.
 
 
@@ -42,14 +45,15 @@ def until_failure(program, words):
     return frames, lines
 
 
-@pytest.mark.parametrize("keys", [{}])
-@pytest.mark.parametrize("timesteps", [50])
+@pytest.mark.parametrize("keys", [{}, {"threads": 1}])
+@pytest.mark.parametrize("timesteps", [20, 50])
 def test_the_frames_and_lines_before_a_lost_atom_are_published(keys, timesteps, tmp_path, any_size):
     script = f"{GAS.format(5)}; {ESCAPE}; fix 1 all nve; run {timesteps}; print no file after.txt"
     program = comparing.load(tmp_path, script, **keys)
     assert ("md does its timesteps" in program.description) == (not keys)
     frames, lines = until_failure(program, "Lost atoms")
-    assert (frames, lines) == ([*range(0, 17, 2)], [*range(0, 15, 2)])
+    of_lammps = [*range(0, 13, 2)]
+    assert (frames, lines) == (of_lammps + [14, 16] * (not keys), of_lammps + [14] * (not keys))
 
 
 @pytest.mark.parametrize("fix", ["nve", "nvt temp 0.1 0.1 99; velocity all create 0.01 1"])
@@ -72,6 +76,45 @@ def test_a_spread_run_marks_its_failed_step_and_stays_failed(tmp_path):
     [stopped] = out.glob("snapshots/*")
     header = json.loads(bytes(lockstep.read_snapshot(stopped).piece(0)["header"]))
     assert 14 <= header["timestep"] < 20
+
+
+def test_the_other_replicas_finish_and_the_run_then_names_those_that_failed(tmp_path):
+    comparing.load(tmp_path, f"variable v index 0; {GAS.format(3)}; {SWEPT}; fix 1 all nve; run 40")
+    path, out = tmp_path / "run.toml", tmp_path / "out"
+    path.write_text(f"variables.v = [-99, 0, -23]\n{path.read_text()}")
+    words = r"(?s)2 replicas have failed.*replica 0, v = -99.*Lost atoms.*replica 2, v = -23"
+    with pytest.raises(lockstep.RunFailed, match=words):
+        lockstep.run(path, out=out, **CLUSTER).wait()
+    lines = [*map(json.loads, (out / "results.jsonl").read_text().splitlines())]
+    assert [each["failed_replicas"] for each in lines] == [1, 2, 2, 2]
+    assert [lines[-1][f"replica{at}.timestep"] for at in range(3)] == [4, 40, 14]
+    assert "Lost atoms" in lines[-1]["replica2.failed"] and "replica2.Temp" not in lines[1]
+    assert lines[1]["replica2.one.dump"].endswith(".failed.dump")
+    command("export", out, last_seen := tmp_path / "replica2.dump")
+    assert "ITEM: TIMESTEP\n10\n" in last_seen.read_text()
+
+
+def test_an_error_after_the_last_run_loses_none_of_its_files(tmp_path):
+    script = f"{GAS.format(3)}; fix 1 all nve; run 20; print $(1/(ke>1))"
+    frames, lines = until_failure(comparing.load(tmp_path, script), "Divide by 0")
+    assert frames == lines == [*range(0, 21, 2)]
+
+
+@pytest.mark.parametrize("words", ["Failed to allocate 8 bytes", "No space left on device"])
+def test_an_error_of_the_machine_ends_no_replica_for_good(words, tmp_path):
+    program = comparing.load(tmp_path, f"{GAS.format(3)}; fix 1 all nve; run 20")
+    error = lockstep.ProgramError(f"ERROR on proc 0: {words}")
+    with (
+        mock.patch.object(stepping, "_run_one_step", side_effect=error),
+        pytest.raises(lockstep.ProgramError, match=words),
+    ):
+        next(lockstep.run_inline(program))
+
+
+def test_a_finished_script_that_needs_no_lammps_on_nodes_is_the_same_again(tmp_path):
+    comparing.load(tmp_path, f"{GAS.format(13)}; fix 1 all nve; run 10")
+    for _ in range(2):
+        command("run", tmp_path / "run.toml", "--out", tmp_path / "out", *ON_TWO_NODES)
 
 
 def test_the_energies_that_lockstep_asks_for_do_not_crash_a_hybrid_of_smd(tmp_path):

@@ -146,8 +146,8 @@ def test_other_replicas_finish_before_a_run_fails_for_one_that_quit(tmp_path):
 
 
 def test_a_script_that_gives_up_in_the_last_of_its_steps_fails_too(tmp_path):
-    for steps, words, published in [(2, "set steps = 3, and resume", 1), (3, "see its log", 2)]:
+    for steps in (2, 3):
         comparing.load(tmp_path, f"{LIQUID}; run 20; quit 3", steps=steps)
-        with pytest.raises(lockstep.RunFailed, match=f"status 3.*{words}"):
+        with pytest.raises(lockstep.RunFailed, match=r"status 3.*see its log"):
             lockstep.run(tmp_path / "run.toml", out=tmp_path / "out", **CLUSTER).wait()
-        assert len((tmp_path / "out/results.jsonl").read_text().splitlines()) == published
+        assert len((tmp_path / "out/results.jsonl").read_text().splitlines()) == 2

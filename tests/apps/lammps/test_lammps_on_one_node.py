@@ -341,11 +341,29 @@ def test_a_step_holds_one_spare_copy_of_lammps_at_a_time(tmp_path, monkeypatch):
     assert max(held) == 1
 
 
-@pytest.mark.parametrize("restart", ["0", "3 a.*.restart"])
-def test_an_added_atom_counts_anew_although_it_has_the_id_of_one_that_has_gone(restart, tmp_path):
+def more_groups(count):
+    return "".join(f"group g{at} id {at + 1}; " for at in range(count))
+
+
+def test_msd_is_refused_where_no_group_is_left_to_tell_added_atoms(tmp_path):
+    script = f"{LIQUID}; {more_groups(31)}fix d all deposit 1 1 6 7 region box near 0.7; run 10"
+    with pytest.raises(lockstep.ProgramError, match=r"\(run 10\): msd .* 32 groups"):
+        comparing.load(tmp_path, script)
+    (path := tmp_path / "run.toml").write_text(
+        f"{(tmp_path / 'run.toml').read_text()}\nmsd = false"
+    )
+    assert [each["timestep"] for each in lockstep.run_inline(path)] == [10]
+
+
+@pytest.mark.parametrize(
+    ("restart", "groups"), [("0", 0), ("3 a.*.restart", 0), ("3 a.*.restart", 29)]
+)
+def test_an_added_atom_counts_anew_although_it_has_the_id_of_one_that_has_gone(
+    restart, groups, tmp_path
+):
     script = (
         f"{LIQUID}; change_box all z delta 0 4; region top block 0 4 0 4 5.5 6.5; "
-        "group ions empty; fix e ions evaporate 6 5 top 1; "
+        f"{more_groups(groups)}group ions empty; fix e ions evaporate 6 5 top 1; "
         "fix d ions deposit 99 1 6 7 region top near 1 {}; "
         f"restart {restart}; run 10; dump b all atom 5 t.bin; run 20"
     )

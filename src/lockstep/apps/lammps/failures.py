@@ -5,6 +5,7 @@ anything left to publish.
 """
 
 import errno
+import functools
 import os
 import re
 from collections.abc import Mapping, Sequence
@@ -18,6 +19,10 @@ QUIT = "quit"
 """Likewise: the status with which the script has given up."""
 RUN_FAILED = "run_failed"
 """The runtime fails a run with this value of a result, once it has published that."""
+COUNT = "failed_replicas"
+
+Outlook = tuple[bool, list[str]]
+"""Of some replicas: whether any may have more to publish, and why those failed that have."""
 
 _NAMED_MAX = 8
 _SHORTAGES = (errno.ENOMEM, errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, errno.EROFS)
@@ -46,6 +51,9 @@ def marked(values: Mapping[str, Any]) -> dict[str, Any]:
     }
 
 
+mark = lockstep.task(marked)
+
+
 def describe(script: str, values: Mapping[str, Any], which: str) -> str | None:
     """Why a replica has failed, by the values of its step. `which` tells it from the others."""
     if status := values.get(QUIT):
@@ -55,10 +63,27 @@ def describe(script: str, values: Mapping[str, Any], which: str) -> str | None:
     return None
 
 
-def sum_up(failures: Sequence[str], replicas: int) -> str:
+@lockstep.task
+def outlook(backlog: Sequence[Any], failure: str) -> Outlook:
+    """That of a replica that has failed, and may still have files to publish."""
+    return bool(backlog), [failure]
+
+
+def together(one: Outlook, other: Outlook) -> Outlook:
+    return one[0] or other[0], one[1] + other[1]
+
+
+def verdict(outlooks: Sequence[Outlook]) -> dict[str, Any]:
+    """What a result says of the failures of all replicas."""
+    goes_on, failed = functools.reduce(together, outlooks)
+    values: dict[str, Any] = {COUNT: len(failed)} if failed and len(outlooks) > 1 else {}
+    return values | ({RUN_FAILED: sum_up(failed)} if failed and not goes_on else {})
+
+
+def sum_up(failed: Sequence[str]) -> str:
     """The run's error, from what `describe` says of its replicas."""
-    if replicas == 1:
-        return f"{failures[0]}: see its log in files/"
-    head = f"{len(failures)} of {replicas} replicas failed: see their logs in files/"
-    more = ["results.jsonl names the others"] * (len(failures) > _NAMED_MAX)
-    return "\n".join([head, *failures[:_NAMED_MAX], *more])
+    if len(failed) == 1:
+        return f"{failed[0]}: see its log in files/"
+    head = f"{len(failed)} replicas have failed: see their logs in files/"
+    more = ["results.jsonl names the others"] * (len(failed) > _NAMED_MAX)
+    return "\n".join([head, *failed[:_NAMED_MAX], *more])

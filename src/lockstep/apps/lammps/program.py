@@ -22,8 +22,10 @@ from lockstep.apps.atoms.snapshot import STARTS, VIRIALS, System
 from lockstep.apps.lammps import (
     atoms,
     columns,
+    failures,
     inputs,
     jumps,
+    newcomers,
     outputs,
     per_atom,
     renumbering,
@@ -117,7 +119,13 @@ def _on_one_node(
         )
     analyses = [_analysis_of(survey, settings, len(surveys)) for survey in surveys]
     wanted = per_atom.among(analyses[0].needs)
-    replicas = [msgspec.structs.replace(each, per_atom=wanted) for each in replicas]
+    follows = settings.analysis.msd or "displacement" in analyses[0].needs
+    for each in surveys if follows else ():
+        if each.has_all_groups_at and newcomers.may_come(each.features):
+            raise ProgramError(f"{each.has_all_groups_at}: {newcomers.NO_ROOM}")
+    replicas = [
+        msgspec.structs.replace(e, per_atom=wanted, follows_atoms=follows) for e in replicas
+    ]
 
     # Paths differ from node to node, so a task finds them in its own copy of the program.
     def run_lammps(replica: int, step: int, before: dict[str, Any]) -> list[Any]:
@@ -133,14 +141,13 @@ def _on_one_node(
         return stepping.publish(replicas[replica], step, backlog)
 
     def simulate(step: lockstep.SimulationStep) -> None:
-        names = (*stepping.STATE, "report", *upgrade.BLOCKS)
+        names = (*stepping.STATE, *stepping.SEEN, "report", *upgrade.BLOCKS)
         before = {name: step.previous(name) for name in names if name in step.names}
         has_ended = "state" in before and before["state"].value is None
         has_work = not has_ended or bool(before["backlog"].value)
-        which = f" in replica {step.partition}" * (len(replicas) > 1)
-        quits = f"{replicas[0].script} has quit with status ", which
-        failure = _failure(before["report"].value, *quits) if has_ended else None
-        has_begun = _end_unless(step.reduce(_either, (has_work, failure)))
+        ending = before["report"].value if has_ended else Report(None, 0, {})
+        failure = stepping.failure_of(replicas, step.partition, ending)
+        _end_unless(step.reduce(failures.together, (has_work, [failure] if failure else [])))
         if has_ended:
             last: Report = before["report"].value
             files = publish_files(step.partition, step.number, before["backlog"])
@@ -159,17 +166,13 @@ def _on_one_node(
             survey = surveys[step.partition]
             # To render again.
             blocks["sample"] = [msgspec.to_builtins(survey.sample), survey.sampled_atoms]
-        if step.number == replicas[0].steps - 1:  # No later step could report a `quit`.
-            outlook = _outlook(blocks["state"], blocks["report"], quits)
-            _fail_if_over(step.reduce(_either, outlook), step.number + 2, has_begun)
         for name, block in blocks.items():
             step.save(name, block)
 
-    follows_atoms = settings.analysis.msd or "displacement" in analyses[0].needs
     wider = _MORE_REPLICAS if len(replicas) > 1 else _SPREAD
 
     def analyse(step: lockstep.AnalysisStep, solo: Solo, replica: int) -> None:
-        _analyse(step, solo, analyses[replica], follows_atoms)
+        _analyse(step, solo, analyses[replica], replicas, replica)
 
     program = lockstep.Program(
         simulate=simulate,
@@ -183,7 +186,8 @@ def _on_one_node(
         readout={
             "replica0." * (len(replicas) > 1) + name: unit
             for name, unit in columns.readout(analyses[0].system.units).items()
-        },
+        }
+        | ({failures.COUNT: ""} if len(replicas) > 1 else {}),
         warm_up=analyses[0].warm_up,
         identity={
             "lammps format": "1",  # Of the run. Each snapshot names its own.
@@ -199,38 +203,29 @@ def _on_one_node(
     return as_gang(program, replicas, settings.ranks, analyse) if settings.ranks else program
 
 
-def _failure(report: Report, start: str, end: str) -> str | None:
-    return f"{start}{status}{end}" if (status := report.values.get(stepping.QUIT)) else None
-
-
 @lockstep.task
-def _outlook(state: Any, report: Report, words: tuple[str, str]) -> tuple[bool, str | None]:
-    return state is not None, _failure(report, *words)
-
-
-@lockstep.task
-def _fail_if_over(outlook: tuple[bool, str | None], steps: int, _: None) -> None:
-    """The last argument makes it wait for `_end_unless`, whose error says more."""
-    goes_on, failure = outlook
-    if failure and not goes_on:
-        raise ProgramError(f"{failure}. To publish the last step, set steps = {steps}, and resume")
-
-
-def _either(one: tuple[bool, Any], other: tuple[bool, Any]) -> tuple[bool, Any]:
-    return one[0] or other[0], one[1] or other[1]
-
-
-@lockstep.task
-def _end_unless(outlook: tuple[bool, str | None]) -> None:
-    has_work, failure = outlook
+def _end_unless(outlook: failures.Outlook) -> None:
+    has_work, failed = outlook
     if not has_work:
-        raise ProgramError(f"{failure}: see its log in files/") if failure else Ended
+        raise ProgramError(failures.sum_up(failed)) if failed else Ended
 
 
 def _analyse(
-    step: lockstep.AnalysisStep, solo: Solo, analysis: Analysis, follows_atoms: bool
+    step: lockstep.AnalysisStep,
+    solo: Solo,
+    analysis: Analysis,
+    replicas: list[Replica],
+    number: int,
 ) -> None:
     report: Report = step.snapshot("report").value
+    files, follows_atoms = solo.snapshot("outputs"), replicas[number].follows_atoms
+    if failures.FAILED in report.values:  # Its atoms are of an earlier timestep.
+        report, files = report.idle(), failures.mark(files)
+    failure = stepping.failure_of(replicas, number, report)
+    is_last = step.number == replicas[number].steps - 1
+    solo.outlook = not is_last, []
+    if failure:
+        solo.outlook = failures.outlook(solo.snapshot("backlog"), failure)
     alone = cast(lockstep.AnalysisStep, solo)
     if STARTS in step.names and step.snapshot(STARTS).value is None:
         solo.hide(STARTS)
@@ -253,7 +248,7 @@ def _analyse(
         analysis.declare_in(alone, system, box.periodic, report.timestep, report.time)
     else:
         step.carry(ORIGINS, carried_origins(alone))
-    solo.publish_all(solo.snapshot("outputs"))
+    solo.publish_all(files)
     solo.finish()
 
 

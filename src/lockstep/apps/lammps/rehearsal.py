@@ -13,7 +13,16 @@ from msgspec import Struct, field
 
 from lockstep import ProgramError
 from lockstep.apps.analysis.measures.shells import find_gap
-from lockstep.apps.lammps import atoms, children, commands, image, interpreter, outputs, per_atom
+from lockstep.apps.lammps import (
+    atoms,
+    children,
+    commands,
+    image,
+    interpreter,
+    newcomers,
+    outputs,
+    per_atom,
+)
 from lockstep.apps.lammps.file_names import FileNames
 from lockstep.apps.lammps.inputs import Inputs
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
@@ -92,6 +101,7 @@ class Survey(Struct):
     features: dict[str, Line] = {}  # With the line that first uses each.
     keywords: dict[str, Line] = {}  # Likewise.
     names_omp: bool = False
+    has_all_groups_at: Line | None = None  # The first run that leaves none of LAMMPS's free.
     remembers: bool = False  # A compute keeps something of its first evaluation.
     defined: set[str] = set()  # Computes, fixes and variables, as `c_ID`, `f_ID` and `v_name`.
 
@@ -299,6 +309,8 @@ class _Rehearsal(Interpreter):
         self._note_sample(is_analysed=not obstacle)
         if lammps.get_natoms() > survey.atoms:
             survey.atoms, survey.memory_bytes = lammps.get_natoms(), self.instance.image_bytes()
+        if not newcomers.free_bits(lammps):
+            survey.has_all_groups_at = survey.has_all_groups_at or self._line
         survey.defined |= per_atom.defined_in(lammps)
 
     def _note_sample(self, is_analysed: bool) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any
 
 import lockstep
+from lockstep.apps.lammps import failures
 
 
 class Solo:
@@ -19,6 +20,7 @@ class Solo:
         self._carried: dict[str, Any] = {}
         self._added: dict[str, Any] = {}
         self.carry = step.carry
+        self.outlook: Any = True, []  # A `failures.Outlook`, or a block of one.
 
     def snapshot(self, name: str) -> Any:
         return self._added[name] if name in self._added else self._step.snapshot(name)
@@ -63,7 +65,7 @@ class Solo:
         self._published.append(block)
 
     def finish(self) -> None:
-        self._step.publish_all(label_replicas(self._step.gather(self._published)))
+        self._step.publish_all(label_replicas(self._step.gather((self._published, self.outlook))))
 
     def abstain(self) -> None:
         """In place of `finish`, for a partition whose replica another one analyses."""
@@ -71,10 +73,12 @@ class Solo:
 
 
 @lockstep.task
-def label_replicas(partitions: list[list[Mapping[str, Any]] | None]) -> dict[str, Any]:
+def label_replicas(
+    partitions: list[tuple[list[Mapping[str, Any]], failures.Outlook] | None],
+) -> dict[str, Any]:
     replicas = [each for each in partitions if each is not None]
-    values = {}
-    for number, published in enumerate(replicas):
+    values = failures.verdict([outlook for _, outlook in replicas])
+    for number, (published, _) in enumerate(replicas):
         prefix = f"replica{number}." if len(replicas) > 1 else ""
         for name, value in (entry for each in published for entry in each.items()):
             if prefix + name in values:

@@ -4,18 +4,19 @@ import contextlib
 import functools
 import math
 import os
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from msgspec import Struct, msgpack
+from msgspec import Struct, msgpack, structs
 
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.atoms.snapshot import STARTS
 from lockstep.apps.lammps import (
     atoms,
+    failures,
     image,
     interpreter,
     jumps,
@@ -27,6 +28,7 @@ from lockstep.apps.lammps import (
     upgrade,
     whole_state,
 )
+from lockstep.apps.lammps.failures import FAILED, QUIT
 from lockstep.apps.lammps.image import Image, Instance, Piece, Span, ranks
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run
 from lockstep.apps.lammps.jumps import Jumps
@@ -41,10 +43,8 @@ _LOOKED_AT = ("renumbered", "report", *SEEN, "jumps")
 BLOCKS = (*STATE, "outputs", STARTS, *_LOOKED_AT)
 PIECES = "pieces"
 
-QUIT = "quit"
-"""A value of the report: the status with which the script has given up."""
-
 _MINIMISING = "minimising"
+_LASTING = ("timestep", QUIT, FAILED)
 _THREADS_GROWTH = 4
 _PAUSING = ("cg", "sd", "quickmin", "fire")  # Other minimisers keep state on the stack.
 _WITH_FURTHER_FREEDOMS = ("electron", "wavepacket")
@@ -69,6 +69,7 @@ class Replica(Struct, frozen=True):
     output_bytes: int
     minimised_per_step: int | None  # Atoms times iterations, if minimisations are cut.
     per_atom: tuple[str, ...] = ()  # The script's own values that the analysis uses.
+    follows_atoms: bool = False  # The analysis does.
 
 
 class Report(Struct, frozen=True):
@@ -80,8 +81,8 @@ class Report(Struct, frozen=True):
 
     def idle(self) -> "Report":
         """For a later step in which the script computes nothing, and so has no thermo line."""
-        status = {QUIT: self.values[QUIT]} if QUIT in self.values else {}
-        return Report(None, self.timestep, {"timestep": self.timestep, **status})
+        kept = {name: each for name, each in self.values.items() if name in _LASTING}
+        return Report(None, self.timestep, {"timestep": self.timestep} | kept)
 
 
 class _Head(Struct):
@@ -204,7 +205,7 @@ class _Live(Interpreter):
 
 
 def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[Any]:
-    """The blocks in `BLOCKS`, from those in `STATE` and the last report."""
+    """The blocks in `BLOCKS`, from those in `STATE` and `SEEN` and the last report."""
     with image.session(replica.files, lockstep.cores()) as instance:
         remarks: dict[str, Any] = {}
         # The node that declared the task has judged by its own build, which may not be this one's.
@@ -213,7 +214,7 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
             remarks = replay.judge(replica.script, saved, before, replica.replay_may_differ)
         live, ahead = _resume(instance, replica, step, before)
         stepper = Stepper(instance, replica, live.cursor, ahead, stays=False)
-        blocks = stepper.take(step, before.get("report"), wants_state=True)
+        blocks = stepper.take(step, before, wants_state=True)
     blocks["report"].values.update(remarks)
     pieces = [*before.get("backlog", ()), *blocks[PIECES]]
     blocks["backlog"], blocks["outputs"] = publish(replica, step, pieces)
@@ -244,18 +245,43 @@ class Stepper:
     def has_ended(self) -> bool:
         return self._cursor.run is None and not any(self._cursor.pending)
 
-    def take(self, step: int, last: Report | None, wants_state: bool) -> dict[str, Any]:
-        """Its blocks, with `PIECES` in place of those that publish files."""
-        instance, replica = self._instance, self._replica
-        live = _live(instance, self._cursor, replica)
-        live.follows_atoms, live.wanted = not live.cursor.is_preparing, replica.per_atom
+    def take(self, step: int, before: Mapping[str, Any], wants_state: bool) -> dict[str, Any]:
+        """Its blocks, with `PIECES` in place of those that publish files.
+
+        An error of the script ends it. The step then has the last atoms that were seen.
+        """
+        live = _live(self._instance, self._cursor, self._replica)
+        live.follows_atoms, live.wanted = not live.cursor.is_preparing, self._replica.per_atom
         live.may_be_kept = wants_state
-        live.seen = _without_atoms((last or Report(None, 0, {})).idle())
+        last: Report = before.get("report") or Report(None, 0, {})
+        live.seen = unseen = _without_atoms(last.idle())
+        pieces: list[Piece] = []
+        try:
+            return self._take(live, step, pieces, wants_state)
+        except ProgramError as error:
+            if not failures.is_of_the_script(error):
+                raise
+            ending = {"timestep": self._instance.timestep, FAILED: str(error)}
+        live.quit()
+        self._cursor, self._ahead, live.cursor.run = live.cursor, None, None
+        blocks = dict(zip(_LOOKED_AT, live.seen, strict=True))
+        if live.seen is unseen:
+            blocks |= {name: before[name] for name in SEEN if name in before} | {"report": last}
+        report = blocks["report"]
+        blocks["report"] = structs.replace(report, values=report.values | ending)
+        blocks[PIECES] = pieces + self._instance.files.take_pieces()
+        return blocks | (self.state() if wants_state and self._stays else {})
+
+    def _take(
+        self, live: _Live, step: int, pieces: list[Piece], wants_state: bool
+    ) -> dict[str, Any]:
+        instance, replica = self._instance, self._replica
         _run_one_step(live, replica, self._ahead)
         is_last = step >= replica.last_step
         while is_last and not replica.may_stop_early and live.advance():
             _run_one_step(live, replica, None)  # Its length depends on its results.
-        starts, seen, pieces = live.starts, live.seen, instance.files.take_pieces()
+        starts, seen = live.starts, live.seen
+        pieces += instance.files.take_pieces()
         if self._stays:
             _drop_published(live, replica)
         _look_at_halt(live, replica)
@@ -363,6 +389,16 @@ def can_load(state: bytes) -> bool:
     return is_known and image.fits(head.contents)
 
 
+def failure_of(replicas: Sequence[Replica], number: int, report: Report) -> str | None:
+    """Why the replica with that number has failed, if it has."""
+    if not report.values.keys() & {QUIT, FAILED}:
+        return None
+    own = replicas[number].variables.items()
+    varied = (f"{k} = {v}" for k, v in own if any(each.variables[k] != v for each in replicas))
+    which = f" in replica {number}" + "".join(f", {each}" for each in varied)
+    return failures.describe(replicas[0].script, report.values, which * (len(replicas) > 1))
+
+
 def publish(replica: Replica, step: int, pieces: list[Piece]) -> list[Any]:
     """The blocks `backlog` and `outputs`."""
     values, backlog = outputs.take(pieces, replica.output_bytes, replica.survey.paths)
@@ -456,7 +492,7 @@ def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> N
             live.cursor.is_preparing, live.jumps = False, None
             # Starts replace an earlier system's origins. Without any, those must be dropped.
             live.renumbered = np.empty((2, 0), np.int64) if live.starts is None else None
-        with newcomers.watched(live.instance, live.features) as watch:
+        with newcomers.watched(live.instance, live.features, replica.follows_atoms) as watch:
             if ahead:
                 _check_ahead(live, run, ahead)
                 ahead = None
@@ -475,7 +511,7 @@ def _check_ahead(live: _Live, run: Run, ahead: list[float]) -> None:
     live.run(_AHEAD)
     # Other threads round otherwise, and in a crystal at rest all motion is rounding.
     if ranks.anywhere(not np.allclose(_fingerprint(live), ahead, rtol=1e-7, atol=1e-14 * ahead[1])):
-        raise ProgramError(
+        raise failures.InDoubt(
             f"{run.line}: the saved LAMMPS does not go on as the one that saved it did. "
             "A style of this script keeps state outside LAMMPS: run it in plain LAMMPS"
         )

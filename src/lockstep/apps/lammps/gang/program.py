@@ -41,7 +41,9 @@ def as_gang(
         found, files = ([step.receive(key, m) for m in members] for key in ("piece", "files"))
         backlog, outputs = publish_files(number, step.number, step.carried("backlog"), files)
         step.carry("backlog", backlog)
-        solo.add_to_snapshot({name: join(found, name) for name in names} | {"outputs": outputs})
+        solo.add_to_snapshot(
+            {name: join(found, name) for name in names} | {"outputs": outputs, "backlog": backlog}
+        )
         return analyse_replica(step, solo, number)
 
     return dataclasses.replace(

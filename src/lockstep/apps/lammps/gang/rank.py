@@ -10,7 +10,7 @@ import numpy as np
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import image, stepping
+from lockstep.apps.lammps import failures, image, stepping
 from lockstep.apps.lammps.gang import pieces
 from lockstep.apps.lammps.image import ranks
 from lockstep.apps.lammps.stepping import PIECES, Replica, Report, Stepper
@@ -33,31 +33,30 @@ def main(rank: lockstep.Rank, replicas: Sequence[Replica]) -> None:
     image.join(members)
     try:
         with image.session(replica.files, 1) as instance:
-            _take_steps(rank, instance, replica, f" in replica {number}" * (len(replicas) > 1))
+            _take_steps(rank, instance, replicas, number)
     except ranks.Aborted as error:
         raise ProgramError(str(error)) from None
 
 
 def _take_steps(
-    rank: lockstep.Rank, instance: image.Instance, replica: Replica, which: str
+    rank: lockstep.Rank, instance: image.Instance, replicas: Sequence[Replica], number: int
 ) -> None:
+    replica = replicas[number]
     stepper = Stepper.staying(instance, replica, rank.restored)
     owed: int = rank.restored.get(_OWED, 0)
     blocks = {name: copy.deepcopy(rank.restored[name]) for name in _LAST if name in rank.restored}
     for step in rank.steps():
         has_work = not stepper.has_ended or owed > 0
         if not ranks.total(has_work, of_gang=True) and not step.is_replay:
-            _fail_after_quit(blocks, replica, f"{which}: see its log in files/")
+            if failure := stepping.failure_of(replicas, number, blocks["report"]):
+                raise ProgramError(failures.sum_up([failure]))
             return
         if stepper.has_ended:
             blocks = _after_the_end(blocks, has_work)
             blocks |= stepper.state() if step.wants_state else {}
         else:
-            blocks = stepper.take(step.number, blocks.get("report"), step.wants_state)
+            blocks = stepper.take(step.number, blocks, step.wants_state)
             step.save("thermo", repr(blocks["report"].values))
-        if step.number == replica.steps - 1 and not ranks.total(not stepper.has_ended, True):
-            advice = f". To publish the last step, set steps = {step.number + 2}, and resume"
-            _fail_after_quit(blocks, replica, which + advice)
         written = ranks.total(sum(len(each.data) for each in blocks[PIECES]))
         owed = max(0, owed + int(written * _MARGIN) - replica.output_bytes)
         survey = replica.survey
@@ -83,8 +82,3 @@ def _after_the_end(before: dict[str, Any], has_work: bool) -> dict[str, Any]:
     report = Report(None, last.timestep, last.values) if has_work else last.idle()
     kept = {name: before[name] for name in _LAST if name in before}
     return {"last report": last} | kept | {"report": report, PIECES: []}
-
-
-def _fail_after_quit(blocks: dict[str, Any], replica: Replica, rest: str) -> None:
-    if status := blocks["report"].values.get(stepping.QUIT):
-        raise ProgramError(f"{replica.script} has quit with status {status}{rest}")

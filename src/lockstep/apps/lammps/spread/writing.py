@@ -270,7 +270,7 @@ class Writer(Observer):
             if failure and counted >= failure.timestep:
                 if counted > failure.timestep or not failure.has_atoms:
                     break
-                # LAMMPS, too, writes its dumps before it counts the atoms.
+                # Only the dumps go on to this timestep, since they show which atom has left.
                 due = [each for each in due if isinstance(each, Frame) and each not in run.after]
             held = None
             if run.rebuilds and any(isinstance(each, Handover) for each in due):
@@ -392,7 +392,7 @@ class Writer(Observer):
         return {
             "timestep": run.first + failure.timestep - self._counted[number],
             failures.FAILED: message,
-            failures.RUN_FAILED: failures.sum_up([message], 1),
+            failures.RUN_FAILED: failures.sum_up([message]),
             **failures.marked(files),
         }
 
