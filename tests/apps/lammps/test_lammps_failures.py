@@ -2,6 +2,7 @@
 
 import json
 import re
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -117,17 +118,32 @@ def test_a_finished_script_that_needs_no_lammps_on_nodes_is_the_same_again(tmp_p
         command("run", tmp_path / "run.toml", "--out", tmp_path / "out", *ON_TWO_NODES)
 
 
+SMD = (
+    "units si; boundary f f f; atom_style smd; atom_modify map array; comm_modify vel yes; "
+    "newton off; lattice sc 1; region box block -9 9 -9 9 -9 9; create_box 1 box; "
+    "region r block 0 3 0 3 0 3; create_atoms 1 region r; group tlsph type 1; "
+    "set group all volume 1 mass 1 diameter 4 smd/contact/radius 0.5; neighbor 1 bin; "
+    "pair_style hybrid/overlay smd/tlsph smd/hertz 1; pair_coeff 1 1 smd/hertz 0.2; "
+    "pair_coeff 1 1 smd/tlsph *COMMON 1 1 0.3 0.06 0 10 1 *STRENGTH_LINEAR *EOS_LINEAR *END; "
+    "velocity all set 1 0 0; fix 1 all smd/integrate_tlsph"
+)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The crash kills the worker.")
+def test_a_segmentation_fault_ends_only_its_replica(tmp_path):
+    crash = f"clear; {SMD}; compute e all pe/atom; run 0"
+    script = f"{GAS.format(3)}; {SWEPT}; fix 1 all nve; run 10; "
+    script += f'if "$(xcm(one,z)) == 0" then "jump SELF sound"; {crash}; label sound; run 20'
+    comparing.load(tmp_path, f"variable v index 0; {script}", allow=["pair_style smd/hertz"])
+    path, out = tmp_path / "run.toml", tmp_path / "out"
+    path.write_text(f"variables.v = [0, 1]\n{path.read_text()}")
+    with pytest.raises(lockstep.RunFailed):
+        lockstep.run(path, out=out, **CLUSTER).wait()
+    assert b'"replica0.timestep":30' in b"".join(map(Path.read_bytes, out.glob("results.jsonl")))
+
+
 def test_the_energies_that_lockstep_asks_for_do_not_crash_a_hybrid_of_smd(tmp_path):
-    script = (
-        "units si; boundary f f f; atom_style smd; atom_modify map array; comm_modify vel yes; "
-        "newton off; lattice sc 1; region box block -9 9 -9 9 -9 9; create_box 1 box; "
-        "region r block 0 3 0 3 0 3; create_atoms 1 region r; group tlsph type 1; "
-        "set group all volume 1 mass 1 diameter 4 smd/contact/radius 0.5; neighbor 1 bin; "
-        "pair_style hybrid/overlay smd/tlsph smd/hertz 1; pair_coeff 1 1 smd/hertz 0.2; "
-        "pair_coeff 1 1 smd/tlsph *COMMON 1 1 0.3 0.06 0 10 1 *STRENGTH_LINEAR *EOS_LINEAR *END; "
-        "velocity all set 1 0 0; fix 1 all smd/integrate_tlsph; run 0; run 20"
-    )
-    program = comparing.load(tmp_path, script, allow=["pair_style smd/hertz"])
+    program = comparing.load(tmp_path, f"{SMD}; run 0; run 20", allow=["pair_style smd/hertz"])
     found = differential.joined([*lockstep.run_inline(program)])
     assert differential.differences(differential.unbroken(tmp_path / "in.test"), found) == []
 
