@@ -40,9 +40,7 @@ class Outcome(NamedTuple):
 def unbroken(script: Path, seconds: float = 300) -> Outcome:
     """Raises `TimeoutError`, or `RuntimeError` with LAMMPS's message."""
     with tempfile.TemporaryDirectory() as scratch:
-        folder = Path(shutil.copytree(script.parent, Path(scratch, "run")))
-        for path in folder.rglob("*"):
-            os.utime(path, (0, 0))
+        folder = copy_of(script.parent, Path(scratch))
         ours, theirs = multiprocessing.Pipe()
         fork = multiprocessing.get_context("fork")
         child = fork.Process(target=_run_plain, args=(folder / script.name, theirs))
@@ -60,10 +58,22 @@ def unbroken(script: Path, seconds: float = 300) -> Outcome:
             child.join()
         if isinstance(thermo, str):
             raise RuntimeError(thermo)
-        written = [path for path in folder.rglob("*") if path.is_file() and path.stat().st_mtime]
-        names = outputs.published_names(sorted(str(each.relative_to(folder)) for each in written))
-        files = {name: (folder / path).read_bytes() for path, (name, _) in names.items()}
-        return Outcome(thermo, {name: data for name, data in files.items() if data})
+        return Outcome(thermo, written_in(folder))
+
+
+def copy_of(inputs: Path, scratch: Path) -> Path:
+    """Its files are as old as can be, so that `written_in` can tell the new ones."""
+    folder = Path(shutil.copytree(inputs, scratch / "run"))
+    for path in folder.rglob("*"):
+        os.utime(path, (0, 0))
+    return folder
+
+
+def written_in(folder: Path) -> dict[str, bytes]:
+    written = [path for path in folder.rglob("*") if path.is_file() and path.stat().st_mtime]
+    names = outputs.published_names(sorted(str(each.relative_to(folder)) for each in written))
+    files = {name: (folder / path).read_bytes() for path, (name, _) in names.items()}
+    return {name: data for name, data in files.items() if data}
 
 
 def _run_plain(script: Path, answer: Any) -> None:
