@@ -148,6 +148,8 @@ def joined(results: list[dict[str, Any]]) -> Outcome:
         for name, value in result.items():
             if isinstance(value, bytes) and name != "frame":
                 files[name] = files.get(name, b"") * (name in result[outputs.CONTINUED]) + value
+                head = bytes.fromhex(result.get(outputs.HEADS, {}).get(name, ""))
+                files[name] = head + files[name][len(head) :]
     return Outcome(results[-1], {name: data for name, data in files.items() if data})
 
 

@@ -71,6 +71,8 @@ def finish(out: Path) -> Aside | None:
     first = provenance.first_step
     # The summary goes before the lines that it counts, and those before the files that they name.
     _move([out / folder.SUMMARY, out / folder.TIMELINE], draft)
+    (out / folder.JOINED).unlink(missing_ok=True)
+    _move([out / folder.WHOLE], draft)
     for name in (folder.RESULTS, folder.SEALS):
         _cut(out / name, first)
     for name in folder.FILE_FOLDERS:

@@ -29,11 +29,13 @@ TIMELINE = "timeline.png"
 PROVENANCE = "run.json"
 GAPS = "gaps.json"
 SNAPSHOTS = "snapshots"
+WHOLE = "whole"
 FILE_FOLDERS = ("frames", "files", SNAPSHOTS)
 
 HIDDEN = ".lockstep"
 DRAFTS = f"{HIDDEN}/drafts"
 SEALS = f"{HIDDEN}/seals.jsonl"
+JOINED = f"{HIDDEN}/joined.json"  # How far whole/ has come. Without it, that is made again.
 TIMINGS = f"{HIDDEN}/timings.jsonl"
 LOGS = f"{HIDDEN}/logs"
 CLUSTER = f"{HIDDEN}/cluster"

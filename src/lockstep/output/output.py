@@ -25,6 +25,7 @@ from lockstep.output import aside, data_link, folder, linked_files
 from lockstep.output.aside import Aside
 from lockstep.output.folder import NamedGap, Provenance, Seal
 from lockstep.output.table import Table
+from lockstep.output.whole_files import WholeFiles
 from lockstep.protocol.result import Result
 
 log = logging.getLogger(__name__)
@@ -43,6 +44,7 @@ _OURS_HIDDEN = (
     *(
         folder.DATA_TURN,
         folder.FORKED,
+        folder.JOINED,
         folder.ACCESS_PATH,
         aside.DRAFT,
         f"{folder.HIDDEN}/{folder.VALUES}",
@@ -86,6 +88,8 @@ class Output:
                 raise InUse(f"another Lockstep process is writing to {path}") from None
             raise
         self.table = Table(path)
+        self._whole = WholeFiles(path)
+        self._whole.catch_up()
 
     def __enter__(self) -> Self:
         return self
@@ -148,6 +152,7 @@ class Output:
         self.last, self._after_gap = seals[-1], None
         self.require_in_place()
         self.table.extend(lines)
+        self._whole.catch_up()
 
     def skip(self, gap: NamedGap) -> None:
         """Goes past the next steps."""
@@ -190,6 +195,7 @@ class Output:
                 durable.replace_file(self.path / name, _merged(draft, self.path / name))
             self._find_cursor()
             self.table.rebuild()
+            self._whole.catch_up(again=True)
         for draft in drafts:
             draft.unlink()
 
@@ -205,6 +211,7 @@ class Output:
         self._find_cursor()
         self.name_gaps(self.gaps_before(step))
         self.table = Table(self.path)
+        self._whole.catch_up(again=True)
         versions = tuple(each for each in self.provenance.versions if each.from_step < step)
         if versions:
             self.claim(msgspec.structs.replace(self.provenance, versions=versions))
@@ -305,7 +312,7 @@ class Output:
     def _refuse_others_files(self) -> None:
         if self.path.exists() and not self.path.is_dir():
             raise LockstepError(f"{self.path} is not a folder")
-        for path in (self.path / name for name in (*_OURS, *folder.FILE_FOLDERS)):
+        for path in (self.path / name for name in (*_OURS, *folder.FILE_FOLDERS, folder.WHOLE)):
             is_file = path.is_file() and path.stat().st_size
             if is_file or (path.is_dir() and linked_files.has_files(path)):
                 raise LockstepError(

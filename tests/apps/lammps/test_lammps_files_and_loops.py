@@ -53,6 +53,16 @@ FILES = {
     "pair_write 1 2 99 r 0.7 2.2 t.table B; "
     f"{UNSEEN}; pair_style table linear 99; pair_coeff * * t.table A; {END}",
     "a folder": 'shell mkdir out; run 25; if "$(is_file(out))" then "velocity all scale 3"; run 5',
+    "a dump that counts its frames": "dump 1 all dcd 4 a.dcd; run 25; undump 1; run 5",
+    "other folders": "shell mkdir a; write_restart a/s; run 15; shell cd a; include ../hot.in; "
+    "dump 1 all atom 5 b.dump; run 15; shell cd ../more; include stage2.in; shell cd ../a; "
+    f"clear; read_restart s; shell cd ..; {AGAIN}; write_data c.data",
+    "deleted and copied": "shell rm notes.txt; print a append notes.txt; run 15; "
+    "shell cp notes.txt n.txt; shell cp hot.in h.in; shell rm -f notes.txt hot.in; run 15; "
+    "print $(is_file(hot.in)) append notes.txt; shell mv h.in g.in; include g.in; "
+    "print new append h.in; shell sync; run 5",
+    "a style that no test has listed": "pair_style nm/cut/split 2; "
+    "pair_coeff * * 1 1.1 12 6; run 25",
     "restarts by a variable": "variable s equal stride(10,100,10); restart v_s s.*; run 35; "
     "clear; read_restart s.*; fix move all nve; run 55 upto",
     "write_dump": "run 15; write_dump all custom/gz a.gz id x modify compression_level 3",

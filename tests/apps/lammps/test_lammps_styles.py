@@ -73,7 +73,6 @@ def test_the_lists_hold_what_these_scripts_use_and_no_more(tmp_path):
 
     assert commands.listed("threaded") == features(THREADED)
     assert commands.listed("keywords") == features(THREADED, "keywords")
-    assert commands.listed("serial") == features(SERIAL) - commands.listed("threaded")
 
 
 @pytest.mark.parametrize(

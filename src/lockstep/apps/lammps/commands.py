@@ -1,4 +1,4 @@
-"""Decides which commands may run: those that have been compared with an unbroken LAMMPS."""
+"""Decides which commands may run: those whose effects a snapshot can hold."""
 
 import functools
 import re
@@ -8,6 +8,7 @@ from importlib import resources
 from typing import Any
 
 from lockstep import ProgramError
+from lockstep.apps.lammps import shell
 
 _STYLE_PLACES = {
     **dict.fromkeys(("fix", "compute", "dump"), 3),
@@ -15,6 +16,8 @@ _STYLE_PLACES = {
     **dict.fromkeys(("atom_style", "min_style", "run_style", "kspace_style", "pair_style"), 1),
     **{f"{kind}_style": 1 for kind in ("bond", "angle", "dihedral", "improper")},
 }
+_BUILT_IN = ("bond_write", "box", "reset_atom_ids", "reset_ids", "reset_mol_ids")
+"""Further commands that LAMMPS does not list as styles."""
 _CATEGORIES = {"min_style": "minimize", "run_style": "integrate"}
 _VARIANT = re.compile(r"/(omp|opt|gz)$")
 _SEEN_BY_OMP = (
@@ -43,7 +46,10 @@ _NEVER = {
         f"{_OUTSIDE}. Do that before or after the run",
     ),
     **dict.fromkeys(
-        ("python", "plugin", "variable python", "fix external", "fix colvars"),
+        (
+            *("python", "variable python", "pair_style python", "fix python/invoke"),
+            *("fix python/move", "plugin", "fix external", "fix colvars"),
+        ),
         "it keeps state outside LAMMPS, where a snapshot cannot save it. Run it in plain LAMMPS",
     ),
 }
@@ -51,7 +57,6 @@ _REFUSED = {
     **_NEVER,
     **dict.fromkeys(("variable timer", "fix tune/kspace"), f"{_CLOCK}. Remove it"),
     "variable getenv": f"{_OUTSIDE}. Set the value under [variables] in the run file",
-    "dump dcd": "each frame rewrites the start of its file. Use `dump xtc` or `dump custom`",
 }
 _TIMINGS = re.compile(r"\b(cpu|tpcpu|spcpu|cpuuse|cpuremain|timeremain)\b")
 _NOT_A_KEYWORD = re.compile(r"\bis_\w+\([^)]*\)|\$\{\w+\}|\b(count|mass|charge|.cm|ke)\(\w+")
@@ -64,11 +69,11 @@ _CLOCK_WORDS = {
 
 @functools.cache
 def listed(*names: str) -> frozenset[str]:
-    """Tables of tested.toml, or all its commands and styles, as `features_of` names them."""
+    """What some tables of tested.toml hold, as `features_of` names them."""
     tables = tomllib.loads(resources.files(__package__).joinpath("tested.toml").read_text())
     return frozenset(
         f"{command} {style}".removeprefix("commands ")
-        for name in names or tables.keys() - {"keywords"}
+        for name in names
         for command, styles in tables[name].items()
         for style in styles.split()
     )
@@ -78,7 +83,7 @@ def features_of(words: list[str], lammps: Any) -> list[str]:
     """A command's name, or its name with each style that it chooses, such as `fix nve`."""
     name, place = words[0], _STYLE_PLACES.get(words[0])
     if name == "write_dump" and len(words) > 2:
-        return [name, *([] if words[2] == "dcd" else [f"dump {_VARIANT.sub('', words[2])}"])]
+        return [name, f"dump {_VARIANT.sub('', words[2])}"]
     if place is None:
         return [name]
     styles = words[place : place + 1]
@@ -110,6 +115,8 @@ def keywords_of(words: list[str], lammps: Any) -> list[str]:
 
 def check(words: list[str], lammps: Any, allowed: Collection[str]) -> None:
     """`allowed` are features that the run file has taken on trust."""
+    if words[0] == "shell" and shell.is_harmless(words[1:]):
+        return
     for feature in features_of(words, lammps):
         if feature in allowed and feature not in _NEVER:
             continue
@@ -119,15 +126,11 @@ def check(words: list[str], lammps: Any, allowed: Collection[str]) -> None:
         arguments = words[3:] if words[0] in _STYLE_PLACES else words
         if pattern and (found := pattern.search(_NOT_A_KEYWORD.sub("", " ".join(arguments)))):
             raise ProgramError(f"`{found[1]}` is not supported: {_CLOCK}. Remove it")
-        if feature in listed() or "$" in feature:
+        if feature in listed("threaded") or feature in _BUILT_IN or "$" in feature:
             continue
         name, _, style = feature.partition(" ")
-        if style and not _exists(name, style, lammps):
+        if not _exists(name if style else "command", style or name, lammps):
             raise ProgramError(f"this LAMMPS has no `{feature}`: check its spelling and package")
-        raise ProgramError(
-            f"`{feature}` is not among the commands and styles that have been compared with an "
-            f'unbroken LAMMPS. Check its spelling, or run it on trust with allow = ["{feature}"]'
-        )
 
 
 def _exists(command: str, style: str, lammps: Any) -> bool:

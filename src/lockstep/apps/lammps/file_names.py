@@ -25,6 +25,7 @@ for _ in range(8):
 _IMMEDIATE = re.compile(rf"\$\({_NESTED}\)")
 _VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\w)")
 _IS_FILE = re.compile(r"\bis_file\(([^)]+)\)")
+_ENTERS = re.compile(r"\bshell\s+cd\b")
 _WRITERS = re.compile(r"write_\w+|dump(_modify)?|restart|log")
 _WITHOUT_FILES = ("if", "print", "variable", "label", "run", "shell", "thermo_style")
 
@@ -137,7 +138,10 @@ class FileNames(Struct):
     def _patterns(self, words: Iterable[str]) -> Patterns:
         texts = {text for word in set(words) for text in self._spellings(word, ())}
         texts.update([part for text in texts for part in text.split()])
-        return Patterns(plain_name(text) for text in texts if PurePath(text).name.strip(_ANY))
+        texts = {text for text in texts if PurePath(text).name.strip(_ANY)}
+        if any(_ENTERS.search(line.text) for line in self._all()):  # A name may be in any folder.
+            texts |= {f"{at}{PurePath(text).name}" for text in texts for at in ("", f"{_ANY}/")}
+        return Patterns(map(plain_name, texts))
 
     def _spellings(self, word: str, outer: Collection[str]) -> list[str]:
         parts = _VARIABLE.split(_IMMEDIATE.sub(_NUMBER, word))
@@ -166,6 +170,8 @@ def _read_by(words: list[str]) -> list[str]:
             return ["tmp.lammps.variable"]
         case ["read_dump", name, *_]:
             return [name.replace("%", _PART)]
+        case ["shell", "mv" | "cp", *names]:  # The second, since it may be a folder.
+            return names
         case ["variable", _, "file" | "atomfile", name]:
             return [name]
         case [command, *_] if command in _WITHOUT_FILES or _WRITERS.fullmatch(command):

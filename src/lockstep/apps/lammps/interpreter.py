@@ -13,7 +13,7 @@ from typing import Any
 from msgspec import Struct, field
 
 from lockstep import LockstepError, ProgramError
-from lockstep.apps.lammps import atoms, commands
+from lockstep.apps.lammps import atoms, commands, shell
 from lockstep.apps.lammps.columns import Columns
 from lockstep.apps.lammps.image import Instance, Span, ascii_name, ranks
 from lockstep.apps.lammps.script import (
@@ -171,8 +171,8 @@ class Interpreter:
             case ["next", *variables]:
                 self.execute(words)
                 cursor.skip_jump |= not all(self.lammps.has_id("variable", v) for v in variables)
-            case ["shell", "mkdir", *folders]:
-                self.instance.files.make_folders(folders)
+            case ["shell", *rest]:
+                shell.perform(rest, self.instance.files)
             case _ if not _is_ignored(plain):
                 self.execute(words)
 
@@ -311,7 +311,7 @@ def _words_of(run: Run, options: dict[str, str]) -> list[str]:
 def _is_ignored(words: list[str]) -> bool:
     """By LAMMPS. Threads are the runtime's to choose."""
     match words:
-        case [] | ["label", _] | ["shell", "mkdir", *_] | ["package", "omp", *_]:
+        case [] | ["label", _] | ["package", "omp", *_]:
             return True
         case ["suffix", "omp" | "opt" | "on" | "off"]:
             return True

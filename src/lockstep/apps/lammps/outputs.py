@@ -8,7 +8,8 @@ import lockstep
 from lockstep.apps.lammps.file_names import FileNames
 from lockstep.apps.lammps.image import Piece, local_name
 
-CONTINUED = "continued"
+CONTINUED, HEADS, WHOLE_FILES = "continued", "heads", "whole_files"
+"""The values by which an output folder joins the parts of each file."""
 
 
 def bytes_per_step(replicas: int) -> int:
@@ -29,7 +30,7 @@ def take(backlog: list[Piece], size: int, others: list[str]) -> tuple[dict[str, 
     queue: dict[str, Piece] = {}
     for piece in backlog:
         if piece.continues and (earlier := queue.get(piece.name)):
-            piece = Piece(piece.name, earlier.data + piece.data, earlier.continues)
+            piece = _joined(earlier, piece)
         queue[piece.name] = piece
     names = published_names(sorted({*queue, *others}))
     values: dict[str, Any] = {CONTINUED: []}
@@ -39,11 +40,22 @@ def take(backlog: list[Piece], size: int, others: list[str]) -> tuple[dict[str, 
             name, suffix = names[piece.name]
             values[name] = lockstep.File(piece.data[:size], suffix)
             values[CONTINUED] += [name] * piece.continues
+            values.setdefault(WHOLE_FILES, {})[name] = piece.name
+            if piece.head:
+                values.setdefault(HEADS, {})[name] = piece.head.hex()
         if len(piece.data) > size:
-            waiting.append(Piece(piece.name, piece.data[size:], piece.continues or size > 0))
+            continues = piece.continues or size > 0
+            waiting.append(Piece(piece.name, piece.data[size:], continues, piece.head))
         size = max(0, size - len(piece.data))
     values[CONTINUED].sort()
+    for key in values.keys() & {HEADS, WHOLE_FILES}:
+        values[key] = dict(sorted(values[key].items()))
     return dict(sorted(values.items())), waiting
+
+
+def _joined(earlier: Piece, later: Piece) -> Piece:
+    head = later.head + earlier.head[len(later.head) :]
+    return Piece(earlier.name, earlier.data + later.data, earlier.continues, head)
 
 
 def published_names(paths: list[str]) -> dict[str, tuple[str, str]]:

@@ -39,6 +39,7 @@ class Piece(Struct):
     name: str
     data: bytes
     continues: bool  # It follows the file's earlier pieces. Otherwise it replaces them.
+    head: bytes = b""  # It replaces the start of those, as when `dump dcd` counts its frames.
 
 
 class Stream(Struct):
@@ -57,6 +58,8 @@ class SavedFiles(Struct):
     contents: dict[str, tuple[bytes, int]]  # The start of a file, and its length.
     spellings: dict[str, str] = {}
     folders: list[str] = []
+    entered: str = ""
+    forgotten: list[str] = []
 
 
 def ascii_name(name: str) -> str:
@@ -79,6 +82,9 @@ class Files:
         self._streams: dict[int, Stream] = {}
         self._originals: dict[int, int] = {}
         self._taken: dict[str, int] = {}  # Of files that go on: the bytes that are in pieces.
+        self._heads: dict[str, bytes] = {}  # How those pieces begin.
+        self._entered = ""  # The folder at which the script's names start.
+        self._forgotten: set[str] = set()  # Deleted files, even if published or among the inputs.
         self._told: list[str] = []  # The names that the other ranks know of.
         self._elsewhere: set[str] = set()  # Those that they have told.
         self._has_news = False
@@ -91,13 +97,14 @@ class Files:
         address = next((each for each in free if each not in self._streams), 0)
         if not address:
             return 0
-        name = _true_name(name)
+        name = self._full(name)
         local = local_name(name)
         self._has_news |= not mode.startswith("r")
         if local != name and not mode.startswith("r"):
             self._spellings[local] = name
-        if mode.startswith("w"):
+        if mode.startswith("w") or (mode.startswith("a") and local in self._forgotten):
             self._taken.pop(local, None)
+            self._forgotten.discard(local)
         elif mode.startswith("a") and not os.path.lexists(local):
             self._taken[local] = 0
             if plain_name(name) in set(self._inputs):  # The script reads it too.
@@ -120,7 +127,7 @@ class Files:
 
     def remove(self, name: str) -> int:
         """What has been published stays, and so does an input file."""
-        local = local_name(_true_name(name))
+        local = local_name(self._full(name))
         self._taken.pop(local, None)
         self._spellings.pop(local, None)
         Path(local).unlink(missing_ok=True)
@@ -128,7 +135,7 @@ class Files:
         return 0
 
     def rename(self, old: str, new: str) -> int:
-        old, new = (local_name(_true_name(name)) for name in (old, new))
+        old, new = (local_name(self._full(name)) for name in (old, new))
         Path(old).rename(new)
         self._has_news = True
         self._taken = {name: size for name, size in self._taken.items() if name not in (old, new)}
@@ -136,7 +143,33 @@ class Files:
 
     def make_folders(self, names: list[str]) -> None:
         for name in names:
-            Path(local_name(name)).mkdir(parents=True, exist_ok=True)
+            Path(local_name(self._full(name))).mkdir(parents=True, exist_ok=True)
+
+    def enter(self, folder: str) -> None:
+        self._entered = self._full(folder)
+
+    def forget(self, name: str) -> None:
+        """Like `remove`, but the script does not find an input of that name either."""
+        local = local_name(self._full(name))
+        if any(local_name(each.name) == local for each in self._streams.values()):
+            raise ranks.own_error(
+                f"{name} is still open. Close it first, as with `undump` or `log`"
+            )
+        self.remove(name)
+        self._forgotten.add(local)
+
+    def copy(self, old: str, new: str) -> bool:
+        """Returns whether there was anything to do."""
+        source, local = self.find(old), local_name(name := self._full(new))
+        if source is None or (own := local_name(self._full(old))) == local:
+            return False
+        self.forget(new)
+        self._forgotten.remove(local)
+        if Path(own).exists() or not (ranks.number() or own in self._elsewhere):
+            Path(local).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copyfile(source, local)
+            self._spellings[local] = name
+        return True
 
     def open_folder(self, name: str) -> int:
         """For `opendir`. A folder holds the inputs and what the script has written."""
@@ -151,11 +184,11 @@ class Files:
 
     def names_in(self, folder: str) -> list[str]:
         paths = map(PurePath, [*map(local_name, self._inputs), *self.names(), *self._elsewhere])
-        local = PurePath(local_name(_true_name(folder)))
+        local = PurePath(local_name(self._full(folder)))
         return sorted({path.name for path in paths if path.parent == local})
 
     def is_folder(self, name: str) -> bool:
-        return Path(local_name(name)).is_dir() or bool(self.names_in(name))
+        return Path(local_name(self._full(name))).is_dir() or bool(self.names_in(name))
 
     def close(self, address: int) -> int:
         stream, handle = self._streams.pop(address, None), ctypes.c_void_p(address)
@@ -178,13 +211,22 @@ class Files:
 
     def find(self, name: str) -> Path | None:
         """What the script has written under a name, or else its input file."""
+        return self._find(self._full(name))
+
+    def _full(self, name: str) -> str:
+        """From the script's own folder on."""
+        if not self._entered or name.startswith(f"{LAB}/"):
+            return _true_name(name)
+        return os.path.normpath(PurePath(self._entered, _true_name(name)))
+
+    def _find(self, name: str) -> Path | None:
         if name.startswith(_SYSTEM) or PurePath(name).is_relative_to(self._potentials):
             return Path(name)
         if name in _DEVICES or os.path.lexists(local_name(name)):
             return Path(name if name in _DEVICES else local_name(name))
         if local_name(name) in self._elsewhere:
             return Path(os.devnull)
-        return self._inputs.get(plain_name(name))
+        return None if local_name(name) in self._forgotten else self._inputs.get(plain_name(name))
 
     def share_names(self) -> None:
         """All ranks call it together, and learn which files the others have."""
@@ -206,10 +248,12 @@ class Files:
         pieces = []
         for name in self.names():
             with Path(name).open("rb") as file:
+                before, self._heads[name] = self._heads.get(name, b""), file.read(_HEAD_BYTES)
+                head = _changed_start(before, self._heads[name]) if name in self._taken else b""
                 file.seek(self._taken.get(name, 0))
                 # An empty file may replace one that was published before.
-                if (data := file.read()) or name not in self._taken:
-                    pieces.append(Piece(name, data, name in self._taken))
+                if (data := file.read()) or head or name not in self._taken:
+                    pieces.append(Piece(name, data, name in self._taken, head))
                 self._taken[name] = file.tell()
         return pieces
 
@@ -232,13 +276,18 @@ class Files:
         }
         spellings = {name: each for name, each in self._spellings.items() if name in contents}
         folders = read_later(sorted(str(path) for path in Path().rglob("*") if path.is_dir()))
-        return SavedFiles(streams, contents, spellings, sorted(folders))
+        return SavedFiles(
+            streams, contents, spellings, sorted(folders), self._entered, sorted(self._forgotten)
+        )
 
     def load(self, saved: SavedFiles) -> None:
         self.close_all()
         for path in sorted(Path().rglob("*"), reverse=True):
             (path.rmdir if path.is_dir() else path.unlink)()
+        self._entered = ""
         self.make_folders(saved.folders)
+        self._entered, self._forgotten = saved.entered, {*saved.forgotten}
+        self._heads = {name: start[:_HEAD_BYTES] for name, (start, _) in saved.contents.items()}
         self._spellings = dict(saved.spellings)
         self._taken = {name: length for name, (_, length) in saved.contents.items()}
         for name, (start, length) in saved.contents.items():
@@ -303,7 +352,7 @@ class Files:
     def _open_at(self, address: int, stream: Stream, mode: str) -> int:
         path: Path | None = Path(stream.name)
         if not stream.writes:
-            path = self.find(stream.name)
+            path = self._find(stream.name)
         elif stream.name not in _DEVICES:
             path = Path(local_name(stream.name))
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -321,6 +370,14 @@ class Files:
         ctypes.memmove(address, original, STREAM_BYTES)
         self._streams[address], self._originals[address] = stream, original
         return address
+
+
+def _changed_start(before: bytes, now: bytes) -> bytes:
+    """Up to the last byte that differs."""
+    if now.startswith(before):
+        return b""
+    pairs = enumerate(zip(before, now, strict=False), 1)
+    return now[: max((end for end, (old, new) in pairs if old != new), default=0)]
 
 
 def _true_name(name: str) -> str:

@@ -99,7 +99,9 @@ class Translator(Interpreter):
         try:
             if self._commands > _COMMANDS_MAX or self.defined.set_ups > _SET_UPS_MAX:
                 raise Unfit("the script loops too often")
-            if re.match(r"(suffix|package|quit\s+\S)\b|run\b.*\bevery\b", line.text):
+            if re.match(
+                r"(suffix|package|quit\s+\S)\b|shell\b(?!\s+mkdir)|run\b.*\bevery\b", line.text
+            ):
                 raise Unfit("md has no equivalent of this command")
             if not (self.runs and self._gap.takes_results(line)):
                 super().interpret(line)

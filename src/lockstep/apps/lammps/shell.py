@@ -1,0 +1,40 @@
+"""Does the `shell` commands that touch only the script's own files. No program is started."""
+
+import re
+from pathlib import PurePath
+
+from lockstep.apps.lammps.image.files import Files
+
+_ONLY_SHOWING = ("echo", "date", "pwd", "ls", "hostname", "sleep", "sync")
+_OF_A_REAL_SHELL = re.compile(r"[<>|;&`]|\$\(")
+
+
+def is_harmless(words: list[str]) -> bool:
+    """`words` follow `shell`."""
+    if any(map(_OF_A_REAL_SHELL.search, words)):
+        return False
+    match plain := _without_options(words):
+        case ["cd", _] | ["mv" | "cp", _, _] | ["mkdir" | "rm", *_]:
+            return not any(re.search(r"^-|[*?~]", name) for name in plain)
+    return bool(words) and words[0] in _ONLY_SHOWING
+
+
+def perform(words: list[str], files: Files) -> None:
+    """As in LAMMPS, a missing file is no error."""
+    match _without_options(words):
+        case ["mkdir", *names]:
+            files.make_folders(names)
+        case ["cd", name]:
+            files.enter(name)
+        case ["rm", *names]:
+            for name in names:
+                files.forget(name)
+        case ["mv" | "cp" as verb, old, new]:
+            new = f"{new}/{PurePath(old).name}" if files.is_folder(new) else new
+            if files.copy(old, new) and verb == "mv":
+                files.forget(old)
+    files.share_names()
+
+
+def _without_options(words: list[str]) -> list[str]:
+    return [word for word in words if word not in ("-f", "-p")]

@@ -1,0 +1,63 @@
+"""An output folder joins the parts of a file, whatever has happened to the joined one."""
+
+import json
+
+import pytest
+
+from lockstep.output import folder
+from lockstep.output.output import Output
+from lockstep.protocol import result
+
+PROVENANCE = folder.Provenance(run="a", name="a", partitions=1, steps=9, identity={})
+
+
+def append(out, data, continues=True, path="sub/a.txt", head=""):
+    with Output(out) as output:
+        output.claim(PROVENANCE)
+        step = output.next_step
+        line = {"step": step, "r.a": (file := f"files/r.a-{step:06}.txt")}
+        line |= {"r.continued": ["a"] * continues, "r.whole_files": {"a": path}}
+        line = json.dumps(line | {"r.heads": {"a": head}}).encode()
+        made = result.Result(step, b"", output.chain or b"", line, {file: data})
+        output.append([(made, result.hash_of(result.pack(made)))])
+    return out / "whole/r" / path
+
+
+def test_parts_follow_replace_and_rewrite_the_start(tmp_path):
+    append(tmp_path, b"old")
+    append(tmp_path, b"1:one", continues=False)
+    assert append(tmp_path, b"two", head=b"2".hex()).read_bytes() == b"2:onetwo"
+    assert append(tmp_path, b"three", head=b"3".hex()).read_bytes() == b"3:onetwothree"
+
+
+@pytest.mark.parametrize("left", [None, b"on", b"onetwothr"])
+def test_a_file_that_a_crash_or_a_user_has_changed_is_joined_again(left, tmp_path):
+    append(tmp_path, b"one")
+    whole = append(tmp_path, b"two")
+    whole.write_bytes(left) if left else whole.unlink()
+    assert append(tmp_path, b"three").read_bytes() == b"onetwothree"
+
+
+def test_deleted_parts_never_cost_the_whole_file(tmp_path, caplog):
+    append(tmp_path, b"one")
+    append(tmp_path, b"two")
+    (tmp_path / "files/r.a-000000.txt").unlink()
+    append(tmp_path, b"three")
+    (tmp_path / folder.JOINED).unlink()
+    assert append(tmp_path, b"four").read_bytes() == b"onetwothree"
+    assert "lacks the latest parts" in caplog.text
+
+
+def test_steps_that_are_computed_again_leave_it(tmp_path):
+    for data in (b"one", b"two", b"three"):
+        append(tmp_path, data)
+    with Output(tmp_path) as output:
+        moved = output.move_aside(1)
+    assert append(tmp_path, b"2").read_bytes() == b"one2"
+    assert (moved.path / "whole/r/sub/a.txt").read_bytes() == b"onetwothree"
+
+
+def test_no_path_leads_out_of_the_folder(tmp_path):
+    for path in ("../../../a.txt", str(tmp_path / "a.txt")):
+        append(tmp_path / "out", b"one", path=path)
+    assert not (tmp_path / "a.txt").exists()
