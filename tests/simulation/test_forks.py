@@ -283,3 +283,32 @@ def test_a_node_that_a_first_start_waits_for_is_asked_when_it_returns_drained_an
     story.wait(15)
     assert f"{away.name} may know a later state" in story.reason
     story.finish()
+
+
+@pytest.mark.parametrize("ours", ["up", "off", "emptied"])
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_a_run_stops_when_its_old_keepers_bring_a_longer_history(has_finished, ours):
+    """The shorter one's nodes cannot say so if they are away, but the ledger knows it too."""
+    story = Story(steps=20 if has_finished else 80, costs_s=(0.4, 0.1)).reach(3)
+    keepers = [story.holders(0)[0], story.holders(3)[0]]
+    others, backup = [h for h in story.hosts if h not in keepers], dict(story.ledger.keys)
+    for host in others:
+        story.begin(faults.lose_power, 40, host)
+    assert {*story.reach(19).record.keepers} == {host.name for host in keepers}
+    story.wait(0.5)
+    for host in keepers:
+        host.stop()
+    story.begin(faults.kill_controllers, 2)
+    story.begin(faults.restore_ledger, 1, backup)
+    story.wait(50)
+    run = lambda: story.leader.core.leader.registry.runs[RUN]  # noqa: E731
+    for host in keepers:
+        story.spawn(story.request(client.Drain(host.name, give_up=True)))
+    story.run_until(lambda: run().record.published == 9)
+    for host in () if ours == "up" else others:
+        story.begin(*((faults.lose_power, 99) if ours == "off" else (faults.empty_disk, 1)), host)
+    for host in keepers:
+        host.restart()
+    story.wait(20)
+    assert run().record.published >= 19
+    assert run().record.error.startswith("the run has two histories")

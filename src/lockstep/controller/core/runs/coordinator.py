@@ -248,12 +248,13 @@ class Coordinator:
                 if lineage.contradictions(ours, theirs)
                 else ours
             )
-        # If ours is of another history, the nodes that took it will refuse this one, and say so.
         self._context.out.append(Note(f"run {ours.id} is rebuilt from a node's record"))
         record, self.mender = split_brain.recalled(theirs, ours), None
         self.accounts = Accounts(record.totals, self._context.unix_offset_s, record.open_core_s)
         if record.phase.active:
             record = search.with_restarts(theirs, self._recovering(record))
+        if lineage.contradictions(theirs, ours):  # The nodes that could say so may be gone.
+            record = split_brain.stop(ours.keepers[0], ours, record)
         return orders.obey(self.orders, record)
 
     def _new_generation(self, now: float) -> _Generation:
