@@ -2,20 +2,22 @@
 
 import itertools
 
+import pytest
+
 from lockstep.controller.core.consensus.election import LEASE_S, MARGIN_S, VACANT_KEY, Election
 from lockstep.controller.core.effects import Read, Swap
 from tests.simulation import faults
 from tests.simulation.stories import Story
 
 
-def campaigns_at(blind_s):
+def campaigns_at(blind_s, tick_s=0.05):
     """When it first tries to lead. Every read shows the same lease, but some fail."""
     out, tokens = [], map(str, itertools.count())
     Election("first", tokens.__next__, out).tick(0)
     out.pop().then({VACANT_KEY: b"1"}, 0)
     keys = {key: value for key, value in out.pop().put.items() if value}
     standby = Election("standby", tokens.__next__, out)
-    for now in (tick / 20 for tick in range(400)):
+    for now in (tick * tick_s for tick in range(400)):
         standby.tick(now)
         while out:
             effect = out.pop()
@@ -32,6 +34,12 @@ def test_a_lease_that_a_backup_may_have_put_back_is_waited_for_again():
 
 def test_an_election_within_the_ledger_does_not_delay_a_failover():
     assert campaigns_at(blind_s=1.5) < LEASE_S + MARGIN_S + 0.3
+
+
+@pytest.mark.parametrize("tick_s", [0.3, 0.6, 1.5])
+def test_a_standby_whose_every_tick_is_late_takes_over_all_the_same(tick_s):
+    """As on crowded CPUs. Each may be a jump of its clock, so it counts only for the margin."""
+    assert round(campaigns_at(0, tick_s) / tick_s) in (11, 12)
 
 
 def test_a_controller_of_another_release_leaves_the_lead_to_the_others():

@@ -133,10 +133,14 @@ class Election:
             self._out.append(Swap({TERM_KEY: _encode(term)}, put, _ignore))
 
     def _mind_gaps(self, now: float) -> None:
-        """Time that this process did not see pass may be a jump of its clock, so it is no wait."""
+        """Time that this process did not see pass may be a jump of its clock, so it is no wait.
+
+        The margin counts all the same, or on crowded CPUs no standby would ever take over.
+        """
         gap_s, self._awake_at = now - self._awake_at, now
         if gap_s > _GAP_S:
-            self._seen = {key: (value, at + gap_s) for key, (value, at) in self._seen.items()}
+            lost_s = gap_s - MARGIN_S
+            self._seen = {key: (value, at + lost_s) for key, (value, at) in self._seen.items()}
 
     def _beat(self, released: bool = False) -> bytes:
         return _encode(_Beat(self._me, next(self._counts), self.reach, released))
