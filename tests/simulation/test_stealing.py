@@ -4,10 +4,14 @@ import pytest
 
 from benchmarks.balance import trial
 from benchmarks.balance.family import Spot, Workload
+from lockstep.node.core.scheduling.ready_queue import StolenTask
 from lockstep.node.core.stealing.shipping import Shipping
 from lockstep.protocol.graph import Side
+from tests.promises.checkers import saved_snapshots
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN
+from tests.simulation.verdict import judge
+from tests.simulation.workers import Pool
 from tests.simulation.world import World
 
 BLOCK_BYTES = 200_000_000
@@ -120,3 +124,28 @@ def test_large_inputs_are_kept_only_while_a_shipped_task_reads_them(shipments):
     world.run_until(lambda: shipments[-1].forget, every_s=0.0002)
     assert not any(each._received for each in ends)
     finish(world, program)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_crowded_node_begins_no_task_of_a_step_that_is_saved(seed, monkeypatch):
+    """Its guests grow overdue in its queue, and their owner runs them itself."""
+    world, begun, begin = World(seed, [2, 2, 2], controllers=1), [], Pool._begin
+
+    def cost_s(side, step, partition):
+        return 1.0 if partition == 0 and side is Side.SIMULATION else 0.01
+
+    def note(pool, worker, effect, message):
+        item = pool._agent.node.table.row(RUN, effect.rows[0]).item
+        side, step = worker.seat.where()[:2] if worker.seat else (effect.side, item.step)
+        begun.append((world.clock.now, side, step))
+        if isinstance(item, StolenTask) and step % 4 == 3:
+            worker.stalled_until = world.clock.now + 4
+        begin(pool, worker, effect, message)
+
+    monkeypatch.setattr(Pool, "_begin", note)
+    world.submit(RUN, Program(3, 12, cost_s, 50, deterministic=False), "auto:no-move", nodes_min=3)
+    assert judge(world) == [] and world.audit.records[RUN].totals.tasks_shipped
+    saved_at = {each.step: each.saved_at for each in saved_snapshots(world.history)}
+    assert not [
+        step for at, side, step in begun if side == Side.SIMULATION and at > saved_at.get(step, at)
+    ]

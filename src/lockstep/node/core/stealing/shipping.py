@@ -10,7 +10,6 @@ import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import cast
 
 from lockstep.node.core.scheduling.costs import SHIP_BYTE_S
 from lockstep.node.core.scheduling.ready_queue import (
@@ -127,6 +126,8 @@ class Shipping:
         for kept in (self._sent, self._received):
             for node in [node for node, (step, _) in kept.items() if step <= record.published]:
                 del kept[node]
+        self._turn_guests_away(Side.SIMULATION, record.saved)  # Their owners took them back.
+        self._turn_guests_away(Side.ANALYSIS, record.published)
         if plan.serial == self._serial:
             return
         self._serial = plan.serial
@@ -136,7 +137,7 @@ class Shipping:
             peers -= set(plan.layouts[0].nodes)
         self._steals, self._works = self._here in plan.crew, self._here in plan.workers
         self._owns = self._here in plan.layouts[0].partitions_of
-        self._turn_guests_away()
+        self._refuse_if_left()
         # Telling all again also reaches a peer that has restarted.
         self._peers, self._untold, self._told = peers, dict.fromkeys(sorted(peers), 0.0), {}
         known = {*self._paces, *self._asked, *(away.thief for away in self.away.values())}
@@ -264,7 +265,7 @@ class Shipping:
                 guest.lane.push(guest)
             else:  # A link has broken, or this node heard first that their step is published.
                 self.give_back(guest, [], None)
-        self._turn_guests_away()
+        self._refuse_if_left()
 
     def let_go(self) -> bool:
         """Drops the inputs that were kept for later shipments. Returns whether there were any."""
@@ -319,11 +320,18 @@ class Shipping:
     def _simulation_first(self) -> bool:
         return self._lanes[Side.SIMULATION].loan >= 0
 
-    def _turn_guests_away(self) -> None:
-        """A node that has left the run has no program, and would keep them until it returns."""
-        for lane in () if self._works else self._lanes:
-            while lane.heap and isinstance(lane.heap[0][2], StolenTask):  # They come first.
-                self.give_back(cast(StolenTask, lane.pop()), [], None)
+    def _refuse_if_left(self) -> None:
+        """A node that has left the run has no program, and would keep guests until it returns."""
+        for side in () if self._works else Side:
+            self._turn_guests_away(side, math.inf)
+
+    def _turn_guests_away(self, side: Side, last_step: float) -> None:
+        lane = self._lanes[side]  # Guests come first, in the order of their steps.
+        while lane.heap and isinstance(guest := lane.heap[0][2], StolenTask):
+            if guest.step > last_step:
+                return
+            lane.pop()
+            self.give_back(guest, [], None)
 
     def _take_back(self, number: int) -> None:
         away = self.away.pop(number)
