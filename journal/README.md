@@ -1,0 +1,107 @@
+# The design journal
+
+Each file is one decision, with the options that were tried, their numbers, and what failed. It describes the code of its time.
+The notes on single faults are in [bugs/](bugs/README.md).
+
+## Clients and the output folder
+
+- [Fetching a run that has lost results](fetch-with-gaps.md)
+- [The client and its output folder](output-folder.md)
+- [What a resume may change, and results that are gone](resuming-and-gaps.md)
+- [Status that does not lie](status.md)
+
+## Files of atoms
+
+- [Exporting a script's whole state](exporting-whole-states.md)
+- [Which element each type is](md-elements.md)
+- [Large files, in and out](md-large-files.md)
+
+## LAMMPS scripts
+
+- [Carrying LAMMPS from one step to the next](lammps-restarts.md)
+- [Running a LAMMPS script across nodes](spreading-scripts.md)
+
+## Molecular dynamics
+
+- [MD follows the density](md-following-density.md)
+- [Many-body potentials, and LAMMPS's pair styles as tasks](md-many-body.md)
+- [Neighbour lists in MD](md-neighbour-lists.md)
+- [One task and one hop for each timestep](md-one-hop.md)
+- [How MD divides its work](md-partitions.md)
+- [Pressure, surfaces and groups in `md`](md-physics.md)
+- [The same bytes on every processor](md-same-bytes.md)
+- [Scenes that show changing costs](md-scenes.md)
+- [Kernels of our own for LAMMPS's commonest styles](md-vectorised-styles.md)
+- [What a timestep costs the runtime](timestep-overhead.md)
+
+## Placement and moving cores
+
+- [Who wins a contested core](contested-core.md)
+- [The control law](control-law.md)
+- [Where the cores' time goes](idle-time.md)
+- [The lab's size, on separate machines](lab-scale.md)
+- [Placement: compact regions, and moves within one step](placement.md)
+- [Rates: one model for moving and stealing](rates.md)
+- [Scale: the bottlenecks, in the order in which we met them](scale.md)
+- [Shipping against moving](shipping-and-moving.md)
+
+## Programs and their inputs
+
+- [Naming code, and the state of a script](naming-code.md)
+- [Programs that start threads while they load](threads-and-forks.md)
+
+## Saving, recovery and sick nodes
+
+- [What second copies cost](bulk-transfers.md)
+- [What a drain waits for](draining.md)
+- [Where results and kept snapshots stay](lasting-copies.md)
+- [Links on the cores that are free](links-on-idle-cores.md)
+- [How a node keeps copies](node-disk.md)
+- [One path for every recovery](recovery.md)
+- [One loop restores copies](restoring-copies.md)
+- [Only a witness proves that something never happened](witnesses.md)
+
+## Sharing a cluster
+
+- [Sharing nodes among runs](sharing.md)
+
+## Slurm jobs
+
+- [Batch jobs that can be killed at any moment](batch-jobs.md)
+
+## Starting, stopping and upgrading
+
+- [Upgrades of LAMMPS, of Lockstep, and of a cluster's addresses](upgrades.md)
+
+## Tasks, blocks and memory
+
+- [What a task costs, and who hands it out](dispatch.md)
+- [Taking halos and lending off the agent](halo-path.md)
+- [More runnable threads than cores](library-threads.md)
+- [Waiting for memory](memory-back-pressure.md)
+- [A node's core: events, writers and stories](node-core.md)
+- [The programming model](programming-model.md)
+- [Replaying loops on the board](replay.md)
+- [Making blocks write-once, and keeping runs apart](write-once.md)
+
+## Tests and measurements
+
+- [The baseline](baseline.md)
+- [What the corrections cost](cost-of-corrections.md)
+- [Where the older figures came from](earlier-measurements.md)
+- [Faults on real processes: how to judge from outside, and what that found](fault-tests.md)
+- [What we took from OCR-Vx, DLB and TINS](prior-art.md)
+- [The real vault in the simulation](simulated-vault.md)
+- [Testing the promises in a seeded simulation](simulation.md)
+
+## The ledger and users' orders
+
+- [Forgetting deleted runs](deleted-runs.md)
+- [What Lockstep assumes of etcd's membership](etcd-membership.md)
+- [The ledger: a paused lock holder, a frozen member, and a disk that forgot](ledger.md)
+
+## The toolkit and the analysis
+
+- [Surroundings for a researcher's own functions](md-surroundings.md)
+- [Ray tracing across partitions](ray-tracing.md)
+- [Seeing inside a crystal](seeing-inside.md)

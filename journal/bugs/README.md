@@ -1,0 +1,451 @@
+# Bugs, by mechanism
+
+Each note says how a fault showed, its cause, its fix and its test. The groups are model-labelled, from the notes' names.
+
+## Clients and the output folder
+
+- [`--allow-gaps` did not get past frozen homes](allow-gaps-stuck-behind-frozen-homes.md)
+- [After a restore of the cluster, `checkpoint` reported a step of the abandoned history](checkpoint-after-restore-writes-nothing.md)
+- [A checkpoint got the program of a resume that came meanwhile](checkpoint-gets-another-bundle.md)
+- [`checkpoint` confirmed a damaged folder](checkpoint-says-wrote-over-damage.md)
+- [`checkpoint` skipped the results](checkpoint-skips-results.md)
+- [A checkpoint and a batch job succeeded without a kept snapshot](checkpoint-succeeds-without-kept-snapshots.md)
+- [A client's upload never got a new session key](client-keeps-session-key.md)
+- [A copy of an output folder overwrote the original's frames](copied-folder-overwrites-linked-frames.md)
+- [Copies of a folder shared the nodes' data](copied-folder-shares-data.md)
+- [Ctrl-C while the timeline was drawn gave a traceback](ctrl-c-in-the-timeline.md)
+- [Ctrl-C during the set-up left a process that never ended](ctrl-c-leaves-process.md)
+- [One damaged line hid half of the results](damaged-line.md)
+- [An existing state folder stayed readable](existing-state-folder-stays-readable.md)
+- [A command could fail without a message](exit-without-message.md)
+- [A run from a checkpoint took another run's folder](fetch-adopts-other-runs-folder.md)
+- [`fetch` gave up on a slow download](fetch-gives-up-on-a-slow-download.md)
+- [`fetch` said finished with steps missing](fetch-says-finished-but-lacks-steps.md)
+- [A folder's page stayed on a run that was gone](folder-stuck-on-old-run.md)
+- [An iteration ended early without an error](follower-ends-early-after-resume.md)
+- [A follower missed kept snapshots](follower-misses-kept-snapshots.md)
+- [Followers gave up without a leader](followers-give-up-without-leader.md)
+- [A process pool kept an output folder locked](forked-pool-keeps-folder-locked.md)
+- [`frames/` could not be a link to another disk](frames-on-another-disk.md)
+- [A gap withheld the last snapshot](gap-withholds-last-snapshot.md)
+- [`logs`, `trace` and `costs` ignored a folder's access file](logs-ignore-the-folders-access-file.md)
+- [`logs` was empty for a local run](logs-of-local-run-are-empty.md)
+- [`logs`, `trace` and `costs` left a silent node out, and did not say so](logs-omit-silent-nodes.md)
+- [A long file name made a run impossible to fetch](long-file-name-cannot-be-fetched.md)
+- [A long request looked like an outage](long-request-looks-like-no-leader.md)
+- [One malformed submission crashed every leader in turn](malformed-submit-crashes-every-leader.md)
+- [`movie` took hidden files for frames](movie-counts-hidden-files.md)
+- [`movie` lost 16-bit and transparent frames](movie-loses-16-bit-and-alpha.md)
+- [A new run kept the old run's snapshot](new-run-keeps-old-snapshot.md)
+- [`checkpoint --no-pause` lost its step](no-pause-checkpoint-loses-its-step.md)
+- [Odd file names gave tracebacks](odd-file-names-give-tracebacks.md)
+- [The follower of a moved folder wrote into another](old-follower-overwrites-new-folder.md)
+- [The Python client raised `OSError`](python-client-raises-oserror.md)
+- [A `submit` that was refused for its folder left a run going](refused-submit-leaves-a-run.md)
+- [A resume changed steps that were already saved](resume-changes-steps-already-saved.md)
+- [`lockstep run` called a folder with a gap complete](run-exits-0-with-a-gap.md)
+- [`run.json` credited steps to the wrong version](run-json-credits-wrong-version.md)
+- [A snapshot could run code in `export`, `render` or a branch](snapshot-runs-code.md)
+- [A status blamed a run that held no core](status-blames-a-suspended-run.md)
+- [The status of a folder did not name its gaps](status-hides-a-folders-gaps.md)
+- [`submit` waited ten minutes for a frozen keeper](submit-hangs-when-a-keeper-goes-silent.md)
+- [Two runs whose `frames/` led to one place overwrote each other](two-folders-share-linked-frames.md)
+- [A request that could not be sent blamed the cluster](unsendable-request-blames-the-cluster.md)
+- [A script's run failed in silence](unwatched-run-fails-in-silence.md)
+- [`verify` ignored the snapshot of a stop](verify-ignores-stopped-snapshot.md)
+
+## Files of atoms
+
+- [A data file could lose its velocities](data-file-cut-before-velocities.md)
+- [`eam` ignored a file's `UNITS`](eam-ignores-the-files-units.md)
+- [`export` dropped the coefficients under a mixing rule](export-drops-coefficients-with-mix.md)
+- [`export` dropped a data file's pair coefficients](export-drops-pair-coefficients.md)
+- [LAMMPS could not read the export of a script with an `s` face](export-of-shrink-wrapped-script-unreadable.md)
+- [The export of a spread script lacked its molecule ids](export-of-spread-script-drops-molecules.md)
+- [Species that are numbers were sorted as text](numeric-species-sort-as-text.md)
+- [Restart and data files lost their type labels](type-labels-lost.md)
+- [`type_names` hid swapped masses](type-names-hide-swapped-masses.md)
+- [United atoms were taken for swapped masses](united-atoms-are-refused.md)
+- [An XYZ file with atomic numbers ran as one element](xyz-atomic-numbers-ignored.md)
+- [Momenta were divided by other masses](xyz-momenta-take-other-masses.md)
+
+## Gangs
+
+- [The check's import of a module repeats what compiled code writes](second-import-repeats-compiled-writes.md)
+
+## LAMMPS scripts
+
+- [An added atom took the starting point of a lost one](added-atom-inherits-an-origin.md)
+- [`fix ave/time` with `start` lacked LAMMPS's first line](average-with-start.md)
+- [A bath heated the atoms that its group had only later](bath-on-later-group.md)
+- [Charges that were set between runs were written as zero](charge-set-between-runs.md)
+- [A valid script with `fix ave/chunk` was refused](chunk-averages-refused.md)
+- [Under `fix deform`, what LAMMPS wrote on the way had other forces and stresses](deform-values-recomputed.md)
+- [Spread scripts knowingly differed from LAMMPS](documented-differences-of-spread-scripts.md)
+- [Under `dt/reset`, what LAMMPS wrote on the way had another timestep](dt-chosen-again-by-lammps.md)
+- [`dt/reset` began a run with the forces of later fixes](dt-reset-before-force-fix.md)
+- [`dt/reset` ignored the forces on atoms that no fix moves](dt-reset-ignores-fixed-atoms.md)
+- [A dump that LAMMPS wrote on the way forgot `thermo_modify`](dump-by-lammps-lacks-thermo-modify.md)
+- [A dump of a selection can outgrow the result (open)](dump-outgrows-the-result.md)
+- [A file that a script emptied kept its old contents](emptied-file-keeps-old-contents.md)
+- [After `minimize` and `reset_timestep`, the first frame had the atoms from before](frame-from-before-minimize.md)
+- [A frame was lost when `run 0` followed `reset_timestep`](frame-lost-at-run-0.md)
+- [Atoms that joined a held group later were held from the start](grip-on-later-group.md)
+- [A group by id or type was empty if LAMMPS had changed atoms earlier](group-emptied-by-handover.md)
+- [The step in which `fix halt` ended a run had the columns of an earlier line](halted-script-publishes-stale-columns.md)
+- [`kinetic_energy` failed for a script in `units real`](kinetic-energy-fails-in-real-units.md)
+- [A thermostat on moved atoms got past the trial of a large system](large-late-group-untried.md)
+- [A linked script read another folder's files](links-make-a-script-read-another-file.md)
+- [Draws in the order of the atoms differ after a spread run](loop-local-after-a-run.md)
+- [A `minimize` was never cut into steps](minimize-is-never-saved.md)
+- [`reset_timestep` under `fix move` could get past the trial](move-and-reset-timestep.md)
+- [A script's `msd` took a stretch for a jump, or a jump for a stretch](msd-lacks-a-remap.md)
+- [On one node, `msd` counted from the end of step 0](msd-origin-on-one-node.md)
+- [`msd` began again when it was switched on at a resume](msd-restarts-after-a-resume.md)
+- [A script's `msd` began again after `delete_atoms` in a tilted box](msd-restarts-after-a-tilt.md)
+- [`msd` jumped in a branch that opened a face](opened-branch-msd-jumps.md)
+- [A dump of `fix property/atom` had only zeros](property-atom-dumped-as-zero.md)
+- [A slab at a periodic face got other atoms after a run](region-group-after-run.md)
+- [A replay that was longer than a batch job never ended](replay-begins-again.md)
+- [`temp/rescale` left out the atoms of `fix move`](rescale-with-moved-atoms.md)
+- [A spread script mixed anew the cross terms of its restart file](restart-cross-terms.md)
+- [Restart files within a `minimize` between runs were not written](restart-in-minimize-lost.md)
+- [An energy that was taken after `run 0` ignored `thermo_modify norm`](run-0-then-energy.md)
+- [A result that was taken after `run 0` came from before it](run-0-then-force.md)
+- [A one-node script's analysis used other masses than LAMMPS](script-analysis-uses-first-masses.md)
+- [A script's `msd` jumped where no atom moved](script-msd-jumps.md)
+- [A script's `msd` began again beside an `s` face, and late after `clear`](script-msd-restarts.md)
+- [A script on one node is not always saved step by step](script-steps-follow-the-rehearsal.md)
+- [A crystal was all `other` if its script enlarged it later](script-that-grows-is-misanalysed.md)
+- [A script that gave up with `quit 3` counted as finished](script-that-quits-succeeds.md)
+- [A script's per-atom values were not those of their step](script-values-of-another-timestep.md)
+- [A script whose later box is small stopped midway](script-with-smaller-box-stops.md)
+- [A second `restart` command lost the files of the first](second-restart-command-drops-first.md)
+- [`set image` after a spread run gave other unwrapped positions](set-image-after-a-run.md)
+- [The analysis of a spread script had the forces without the fixes](spread-analysis-force-lacks-fixes.md)
+- [The log of a spread script lacked LAMMPS's warnings](spread-log-lacks-warnings.md)
+- [A spread script stopped at a random command between its runs](spread-random-command-lacks-definitions.md)
+- [A spread script's `v_name` was NaN in some of its runs](spread-value-is-nan-in-a-later-run.md)
+- [Between runs, a spread script printed the temperature from before `velocity`](stale-temperature-after-a-frame.md)
+- [`steps` did not stop a script with a long `minimize`](steps-ignored-with-long-minimize.md)
+- [Two more kinds of substitution hid that a script's length depends on a result](substituted-style-hides-a-result.md)
+- [Printing the force on a new group kept a script on one node, with no line named](sum-over-a-new-group.md)
+- [A published text was taken for a file](text-taken-for-a-file.md)
+- [A thermostat's energy was printed as 0](thermostat-energy-printed-as-zero.md)
+- [A dump's threshold did not count among what its last frame had computed](thresh-frame-then-velocity.md)
+- [A dump whose `thresh` used a kept result stopped the run](thresh-on-kept-result-stops.md)
+- [`run ... every` went on otherwise than LAMMPS after a `minimize` or a `run` among its commands](time-after-minimize-in-run-every.md)
+- [The time was wrong after a `minimize` between runs](time-after-minimize.md)
+- [The time counted the iterations of a first `minimize`](time-counts-first-minimize.md)
+- [A step could hold two spare copies of LAMMPS's memory](two-copies-of-lammps-at-once.md)
+- [Two files of a script got one published name](two-files-get-one-name.md)
+- [A large system stopped at its second run, where two thermostats overlap](two-thermostats-stop-midway.md)
+- [A branch restarted `msd` in silence](upgrade-branch-restarts-msd.md)
+
+## Molecular dynamics
+
+- [An added stage could give another run](added-stage-differs-from-the-start.md)
+- [The bundled Stillinger-Weber shared energy otherwise](bundled-sw-shares-energy-otherwise.md)
+- [Stochastic rescaling of all atoms was too cold](csvr-too-cold.md)
+- [The default cutoff left out unlike pairs](default-cutoff-ignores-pair-sigmas.md)
+- [The domains decided digits under a short timestep](domains-decide-digits-at-short-timesteps.md)
+- [An escaped atom stopped REBO](escaped-atom-stops-rebo.md)
+- [A file named `meam` got the run refused](file-named-like-the-style.md)
+- [After a very hard collision, the digits followed the cores](hard-collision-digits-follow-cores.md)
+- [One hard collision stopped `md`](hard-collision-stops-md.md)
+- [The Langevin thermostat was too cold](langevin-too-cold.md)
+- [`floor(np.log10(1000))` was 2 in users' functions](logarithms-of-powers.md)
+- [Nodes took LAMMPS's potential file in place of the lab's](md-submit-ignores-lab-potentials.md)
+- [The minimizer swung between two states](minimizer-cycles-for-ever.md)
+- [A potential whose path leads nowhere came from the wheel, and not from the lab](path-to-potential-skips-lab-collection.md)
+- [A short ZBL ignored its factor and `compute no`](short-zbl-escapes-the-kernel-check.md)
+- [A box that shrank stopped `md`](shrinking-box-stops-md.md)
+- [A submitted script ran with the wheel's potential in place of the lab's](submit-ignores-lab-potentials.md)
+- [Tables that a potential's file names were not found](tables-named-by-a-potential-file.md)
+- [A kernel dropped Tersoff's `shift`](tersoff-shift-escapes-the-kernel-check.md)
+- [The analysis did not follow an undivided axis that shrank](thin-box-that-shrinks.md)
+
+## Placement and moving cores
+
+- [The leader's moves overfilled a node](moves-overfill-one-node.md)
+- [A task that waited once hid a slow node](one-wait-hides-a-slow-node.md)
+- [A run on one slow node stayed there](run-stays-on-its-slow-node.md)
+- [Emptying a slow node overfilled the others](slow-node-overfills-the-others.md)
+
+## Programs and their inputs
+
+- [A script's function under `functools.lru_cache` did not load on the nodes](cached-function-does-not-travel.md)
+- [Changed code got the steps that the nodes had finished](changed-code-gets-old-steps.md)
+- [More kinds of a module's setting could be changed unnoticed](changed-number-or-default-is-ignored.md)
+- [A factory's task that held a handle was taken for another, or never shipped](closure-with-a-handle-is-mistaken.md)
+- [A run that had ended early accepted a changed program, and exited with 0](ended-run-accepts-changed-program.md)
+- [An inline run printed "Error in sys.excepthook" at its exit](error-at-the-exit-of-an-inline-run.md)
+- [Tasks from a factory stalled the first step](factory-tasks-stall-the-start.md)
+- [A resume accepted a changed table of a `force` function](force-function-data-is-not-physics.md)
+- [The check of a program's modules emptied a file of the user's](fresh-import-empties-a-file.md)
+- [What a script set on a module's function, or in a `ContextVar`, was dropped](function-settings-do-not-travel.md)
+- [`run --inline` exited with 0 when a task called `sys.exit()`](inline-run-exits-0-with-steps-missing.md)
+- [A module that was rewritten within a second was run in its old version](inline-runs-stale-helper-bytecode.md)
+- [Under a debugger, a program got the modules of the one before](inline-shares-modules-between-programs.md)
+- [`--inline` took the folder of a run that had saved steps and no result](inline-takes-over-failed-runs-folder.md)
+- [`--inline` gave other digits than a cluster](inline-uses-more-threads.md)
+- [An executable input was not executable on the nodes](input-is-not-executable-on-nodes.md)
+- [`input_names` listed other files on the nodes](input-names-differ-on-nodes.md)
+- [A node read an input file that had not travelled](input-that-did-not-travel.md)
+- [Inline runs that took turns ran each other's tasks](interleaved-inline-runs-swap-tasks.md)
+- [A `Program` object ran without its script's library settings](library-settings-do-not-travel.md)
+- [A linked input had two names](linked-input-has-two-names.md)
+- [A `Program` object was refused if its module named an input that is a link](linked-input-in-a-module-is-refused.md)
+- [A linked run file read the inputs beside the link's target](linked-run-file-reads-other-input.md)
+- [A crystal that yielded under a barostat stopped the run](load-stops-midway.md)
+- [A class that no import finds was another class in each worker](local-class-differs-between-workers.md)
+- [Long lists overflowed the identity](long-lists-overflow-the-identity.md)
+- [A package named in `import_module` was not checked](missing-package-found-late.md)
+- [A script that used `mpmath` could not be submitted](module-of-its-own-class-cannot-travel.md)
+- [A value that a script set in its own module was ignored by the run](module-values-do-not-travel.md)
+- [Nodes ran a program with another identity than the submitted one](nodes-run-another-identity.md)
+- [A proxy object in a program with a factory of tasks failed its load](odd-value-stops-the-search-for-tasks.md)
+- [An own package was parted from the file that it names](package-input-misplaced.md)
+- [A prepared input that was named from `__file__` failed on the nodes](prepared-input-beside-file.md)
+- [A changed `Program` object got the old results](program-object-gets-old-results.md)
+- [A program that restored its environment was refused](restored-environment-counts-as-read.md)
+- [A run that began as a `Program` object and went on as a file had each class twice](resume-by-file-splits-classes.md)
+- [A resumed `Program` object ran the old code of its state](resume-keeps-old-class.md)
+- [A resumed `Program` object kept the old code of a function in its state](resumed-object-keeps-old-function.md)
+- [After an inline run, a script's class kept its old parameters](script-class-keeps-old-globals.md)
+- [A script's classes and closures meant something else on the nodes](script-is-rebuilt-differently-on-nodes.md)
+- [The check's import of a module went otherwise than the user's own](second-import-differs-from-the-first.md)
+- [A module that only the script imported changed a setting, and the nodes ignored it](setup-module-is-not-imported-on-nodes.md)
+- [Shipping kept dead blocks, and failed a run that fits](shipped-inputs-stay-held.md)
+- [A shipped task ran another closure](shipped-task-runs-another-closure.md)
+- [`read_snapshot` could not read a class of the program](snapshot-of-own-class.md)
+- [A script's program failed on the nodes if a spawned process submitted it](spawned-script-does-not-travel.md)
+- [`status` looked for the cluster of an inline run](status-of-an-inline-folder.md)
+- [A notebook's run went on with another input file](swapped-input-within-one-process.md)
+- [A run imported the researcher's live module](sys-path-beats-the-bundled-module.md)
+- [A task of the same name in another module got the old run's results](task-of-the-same-name-gets-old-results.md)
+- [Inline runs in two threads got each other's blocks](threaded-inline-runs-swap-inputs.md)
+- [A bad byte in a node's unpacked program gave wrong results](unpacked-input-rots-in-silence.md)
+- [A variable that only the nodes had changed the results](variable-only-on-nodes.md)
+- [`RATE=5 lockstep submit` ran with the default](variables-do-not-travel.md)
+
+## Saving, recovery and sick nodes
+
+- [One bad sector in an archive kept its node down](bad-sector-in-archive-kills-node.md)
+- [A run waited for a link that broke during a repair](broken-link-during-repair.md)
+- [Damage to a segment's newest batch reads as a torn write](damage-in-the-newest-batch.md)
+- [Workers could wait for ever on a broken board's lock](dead-holder-hangs-waiters.md)
+- [A dead home was replaced only when its run finished a step](dead-home-waits-for-a-step.md)
+- [A drain ended before a stopped run's program was copied](drain-loses-a-stopped-runs-program.md)
+- [`drain` called a forgotten node drained while it had the only copies](drain-of-forgotten-node.md)
+- [`drain` called silent nodes drained that had the only copies of results](drain-of-silent-home.md)
+- [A killed `submit` made drains wait for ever](drain-waits-for-abandoned-upload.md)
+- [A drain waits for a run that only an operator can move](drain-waits-for-an-operator.md)
+- [A run waited for a node that had been called drained](drained-node-is-awaited.md)
+- [A run that stopped in its first step could be refused for its own copies](first-step-refused-for-its-own-disk.md)
+- [Blocks that arrived under a `ulimit` failed a run that fits](full-arena-skips-recovery.md)
+- [A run from the time of two machines waited for either one for ever](grown-cluster-waits-for-one-host.md)
+- [A healed node did nothing for over 30 s](healed-node-idle-with-wide-tasks.md)
+- [A healed node missed a step while it loaded the program again](healed-node-misses-step-while-loading.md)
+- [A healed node got no work from a run with one wide task](healed-node-of-one-partition-run-waits.md)
+- [A link was closed as idle with bytes still unsent](idle-link-drops-unsent-bytes.md)
+- [Results that readers had seen were taken back](lone-machine-takes-results-back.md)
+- [A run whose program was lost waited without saying why](lost-program-hangs.md)
+- [Hundreds of stopped runs jammed the leader, and were left out of its list](many-stopped-runs-jam-the-leader.md)
+- [A node whose links lost only large packets forced a recovery every few seconds](mtu-black-hole-never-set-aside.md)
+- [A node behind a firewall forced a recovery every 4 s](one-way-cut-never-set-aside.md)
+- [A passing read error cost a copy, even the last](read-error-drops-last-copy.md)
+- [Nodes that went in turn put off a stopped run's repair](repair-put-off-node-by-node.md)
+- [A disk's rest kept a healed node from working within 30 s](resting-disk-delays-a-heal.md)
+- [Restoring step 0 deleted the run](restoring-step-0-deletes-run.md)
+- [A recovery could publish a result that came from another node's bad file](result-from-another-nodes-bad-file.md)
+- [A run stops for a result that was never published](result-stored-before-its-state.md)
+- [A run that ended in its first step was never searched](run-ended-before-first-step-never-rests.md)
+- [A healthy run was called short of copies](short-of-copies-flickers.md)
+- [A link that was slow for half a minute hung the run for good](slow-link-loses-a-vouch.md)
+- [After one lost result, no snapshot was deleted again](snapshots-never-freed-after-lost-result.md)
+- [A space hid that a script's length depends on a result](space-hides-a-result.md)
+- [A folder's note named silent nodes after they were back](stale-note-of-a-lost-snapshot.md)
+- [A suspended run waited for a leader, and looked idle to one](suspended-runs-are-forgotten.md)
+- [A run on two machines waits for the dead one after a change of leader](two-voters-wait-for-one-machine.md)
+- [The snapshots of an active run that waits were never checked](waiting-run-is-not-scrubbed.md)
+
+## Sharing a cluster
+
+- [A run that waited for silent machines kept its cores idle](a-waiting-run-kept-its-cores.md)
+- [Cores swung between runs whose costs were constant](cores-swing-between-runs.md)
+- [Endless tasks kept all of a node's cores but one](endless-tasks-keep-all-cores-but-one.md)
+- [A run that was losing nodes blamed its program](false-cause-when-sharing.md)
+- [A run was moved to a freed node with too little memory](freed-small-node-fails-a-run.md)
+- [A hung task held up another user's run](hung-task-holds-another-run.md)
+- [Another user's long tasks starved a run on nodes of one core](long-tasks-starve-on-small-nodes.md)
+- [Another user's long tasks took most of a run's fair share](long-tasks-starve-other-user.md)
+- [A large run gets more nodes than `--nodes-max` (open)](memory-overrules-nodes-max.md)
+- [A new leader took nodes whose memory a run needed](new-leader-forgets-a-run-s-size.md)
+- [A new run of long tasks took every core of the cluster](new-run-of-long-tasks-takes-every-core.md)
+- [`checkpoint --no-pause` paused a queued run](no-pause-checkpoint-pauses-queued-run.md)
+- [Passing a node to another run killed its tasks](node-handover-kills-running-tasks.md)
+- [A queued run failed for good while nodes were away](queued-run-fails-while-nodes-return.md)
+- [A queued run waited for nodes that had long been replaced](queued-run-keeps-dead-voters.md)
+- [Short tasks got almost no time on a node with more runs than cores](short-tasks-starved-on-crowded-nodes.md)
+- [A `Snapshot` gave another run's blocks](snapshot-object-reads-another-run.md)
+- [Runs that only stored copies on a node took a share of its memory](storing-runs-take-a-share-of-memory.md)
+- [A node kept its turns out of phase after its clock was put right](turns-keep-old-clock.md)
+- [A run never had its turn on all its nodes at once](turns-out-of-phase.md)
+- [Nodes of unequal size gave users unequal shares](unequal-nodes-gave-unequal-shares.md)
+
+## Slurm jobs
+
+- [A takeover that failed forgot the hosts to which it had moved the run](failed-takeover-forgets-hosts.md)
+- [A batch job called a folder complete that lacked the last snapshot](job-complete-without-last-snapshot.md)
+- [A result that was lost long ago made a takeover go back to its checkpoint](old-gap-costs-a-takeover.md)
+- [A job with some of the hosts spoiled the copies for the job that got all](partial-takeover-spoils-copies.md)
+- [After an error in the analysis, the next Slurm job discarded saved steps](slurm-analysis-error-discards-saved-steps.md)
+- [A job that began at a copied checkpoint and published nothing blocked all later ones](slurm-branch-refused.md)
+- [A job replaced published results whose copies were alive on other hosts](slurm-copies-on-other-hosts.md)
+- [Some damage to the newest checkpoint failed every later job](slurm-damaged-checkpoint-blocks-jobs.md)
+- [One damaged `checkpoint.json` stopped all of a job's checkpoints](slurm-damaged-head-stops-checkpoints.md)
+- [A fenced job could cut a published snapshot in a linked folder](slurm-fenced-job-damages-linked-snapshots.md)
+- [A job did not say why its host could not start](slurm-host-fails-in-silence.md)
+- [A job that another job submitted took itself for that job](slurm-inherited-job-ids.md)
+- [A job asked Slurm for hosts that it could never be given](slurm-job-asks-for-hosts-it-cannot-have.md)
+- [A takeover without the keepers that was killed left the run stuck with two histories](slurm-killed-takeover-leaves-two-histories.md)
+- [A job that ended just after its last result left the run without its last snapshot](slurm-last-snapshot-never-arrives.md)
+- [A takeover with a late host moved the run to hosts that no note named](slurm-late-host-hides-moved-copies.md)
+- [A kept snapshot that was lost long before cost a takeover its saved steps](slurm-lost-snapshot-discards-saved-steps.md)
+- [A passing outage in a takeover made the job discard every saved step](slurm-passing-outage-discards-copies.md)
+- [A second job in one allocation erased the first one's disks](slurm-second-job-erases-first.md)
+- [A takeover on a host that had once crashed gave the run a second history](slurm-stale-host-forks-the-run.md)
+- [A job took over stale disks, and replaced published steps without an order](slurm-stale-hosts-replace-saved-steps.md)
+- [A takeover erased the copies of another job that had had the same id](slurm-takeover-erases-other-jobs-copies.md)
+- [A takeover gave up hosts of its own job](slurm-takeover-gives-up-on-a-blip.md)
+- [A takeover gave up on steps of a few minutes](slurm-takeover-gives-up-on-long-steps.md)
+- [A takeover went past missing results](slurm-takeover-leaves-gaps.md)
+- [`status` failed for the folder of a Slurm job that had ended](status-of-ended-job.md)
+
+## Starting, stopping and upgrading
+
+- [A trial cluster on a copied state folder erased the original](copied-state-erases-original.md)
+- [An operator's `nodes` link that led nowhere gave a raw error](dangling-nodes-link.md)
+- [With a restored state folder, `stop --erase` let a revoked user back in](erase-after-state-restore-unrevokes.md)
+- [An erase deleted the data of a cluster that still ran](erase-deletes-under-running-cluster.md)
+- [`cluster start --foreground` let revoked users back in](foreground-start-forgets-revocation.md)
+- [A host and a container on it counted as two machines](host-and-container-count-as-two.md)
+- [A host that was lent to another cluster deleted the first cluster's runs](lent-host-deletes-runs.md)
+- [A controller of another release took the lead, and refused every node](odd-release-standby-stops-cluster.md)
+- [An operator's own link to the nodes' data was refused](own-nodes-link-refused.md)
+- [`cluster start --foreground` skipped a pending revocation](pending-revocation-in-the-foreground.md)
+- [A node of another release never heard of a revocation](refused-node-misses-revocations.md)
+- [Replacing the keys took a local cluster's runs away](replacing-keys-drops-local-runs.md)
+- [A restored state folder confirmed revocations that had no effect](revoke-after-state-restore.md)
+- [`cluster stop` stopped and erased another cluster](stop-erases-removed-hosts.md)
+- [Every stop failed for a host that had left the file](stop-fails-for-removed-host.md)
+- [`cluster stop` did not wait for a run that waited for cores](stop-gives-up-on-a-waiting-run.md)
+- [`cluster stop` did not say what it had left undone](stop-is-silent.md)
+- [With a restored state folder, `stop` and `stop --erase` missed hosts](stop-misses-forgotten-hosts.md)
+- [`cluster stop FILE` left a host running that had come back into the file](stop-skips-a-host-that-came-back.md)
+- [A task can read the cluster's keys (open)](tasks-read-keys.md)
+- [A third host could not join two running ones](third-host-cannot-be-added.md)
+- [A finished run was refused after an upgrade](upgrade-finished-run-refused.md)
+- [An upgraded run that carries only in some steps failed](upgrade-occasional-carry.md)
+
+## Tasks, blocks and memory
+
+- [A structured array lost `align=True`](aligned-records-lose-alignment.md)
+- [`allsum` of empty lists gave `None`](allsum-of-empty-lists.md)
+- [A cancel or a recovery could leak a run's arena](dropped-arena-leaks.md)
+- [Dropping a large arena got its node evicted](dropped-arena-silences-node.md)
+- [A write far past a shared array goes unnoticed](far-overrun.md)
+- [An interrupt during the load printed a fork server's traceback](fork-server-traceback.md)
+- [A loop was held for good by a few unread bytes](jammed-loop-deadlock.md)
+- [Three legal uses of `carry` stopped the run](legal-carries-refused.md)
+- [Arrays of long doubles kept stray bytes](long-double-padding.md)
+- [Tasks that feed a loop can run ahead until memory is full](loops-run-ahead.md)
+- [A missing key hung the run behind a loop and a `split`](missing-key-hangs.md)
+- [A status said "5 of 3 cores busy"](more-cores-busy-than-held.md)
+- [A `when` inside a question of `when` gave a stale graph](nested-when-reuses-graph.md)
+- [Senders that were a step ahead took their reader's room](next-step-takes-the-readers-room.md)
+- [A NumPy integer as `outputs` killed the worker](numpy-count-of-outputs.md)
+- [NumPy's integers were not taken as counts](numpy-integers-as-counts.md)
+- [One partition's block was published in silence](publish-of-one-partition.md)
+- [`publish` wrote what a value held at the end of `analyse`](publish-reads-value-late.md)
+- [A `np.recarray` from a neighbour failed inside NumPy](recarray-block-is-unusable.md)
+- [A `repeat` deadlocked once blocks took a quarter of the memory](repeat-deadlocks.md)
+- [A running mean in a loop of 24 runs never started](running-mean-hangs.md)
+- [The dashboard died when `results.jsonl` was cut](sigbus.md)
+- [A stall also gave memory to a sender that nobody waited for](stall-widens-other-piles.md)
+- [A sweep stood still for seconds at each partition](sweep-stalls-for-each-partition.md)
+- [Returning free pages made tasks fail for lack of memory](trim-refuses-memory.md)
+
+## Tests and measurements
+
+- [Two tests could be given the same ports](tests-share-ports.md)
+- [Unequal collective calls in `simulate` paired up wrongly](unequal-collectives-in-simulate.md)
+
+## The dashboard
+
+- [The dashboard mixed two runs, and six smaller untruths](dashboard-mixes-two-runs.md)
+- [Three small untruths on the dashboard](dashboard-small.md)
+- [A finished run was given the verdict on its last steps](last-verdict.md)
+- [A folder that begins late had coarse plots](late-folder-coarse-plots.md)
+- [The pace after a resume was far off](pace-after-resume.md)
+- [A slow node stayed named after it was gone](stale-node-banner.md)
+- [The dashboard drew a curve over another measurement](wrong-x-axis.md)
+
+## The ledger and users' orders
+
+- [A backup of the ledger called a run finished that a resume had extended](backup-calls-extended-run-finished.md)
+- [A cancel during the upload was undone](cancel-during-upload-is-undone.md)
+- [`stop --erase` left every run in an existing etcd](erase-leaves-runs-in-existing-etcd.md)
+- [No new leader could load a large ledger](etcd-large-ledger-never-loads.md)
+- [Two living control hosts could wait for each other for good](etcd-rejoin-strands-the-ledger.md)
+- [A member of etcd on a slow disk was wiped again and again](etcd-slow-member-never-rejoins.md)
+- [Python 3.13 refused an existing etcd with an ordinary root certificate](existing-etcd-on-python-3-13.md)
+- [A `resume FILE` that failed undid another order](failed-resume-undoes-another-order.md)
+- [A node accepted a grant of a replaced ledger's leader](grant-of-a-replaced-ledger.md)
+- [After the loss of the ledger, `fetch` went past results on silent nodes](lost-ledger-forgets-silent-homes.md)
+- [A drain after a restore loses to an older order (open)](older-drain-order-wins.md)
+- [A pause during the upload was confirmed and ignored](pause-during-upload-is-ignored.md)
+- [A restored ledger repeated a stop from before its backup](restore-repeats-an-old-stop.md)
+- [A restored ledger took orders before it had heard any node](restored-ledger-answers-before-nodes.md)
+- [A restored ledger let a running run be deleted](restored-ledger-deletes-a-running-run.md)
+- [A new reader could be denied a result that others had seen](restored-ledger-denies-results.md)
+- [An order that a restored ledger had confirmed was dropped](restored-ledger-drops-orders.md)
+- [A restored ledger undid a cancel and a resume](restored-ledger-overrides-later-orders.md)
+- [A plain `resume` on a restored ledger brought back the old program](restored-resume-undoes-a-queued-change.md)
+- [The dashboard took results back while no controller led](results-go-back.md)
+- [`resume` could leave a run stopped](resume-leaves-run-stopped.md)
+- [A run was resumed without its program](resume-of-a-killed-upload.md)
+- [A node's retry wrote an old term over a newer one](retried-term-replaces-a-newer-one.md)
+- [A leader whose clock was behind reordered the queue](set-clock-reorders-the-queue.md)
+- [Results that left no trace were replaced in silence](untraced-results-replaced.md)
+
+## The toolkit and the analysis
+
+- [Under `fix deform`, neighbour computes of atoms at a periodic face differ from serial LAMMPS's](centrosymmetry-at-a-face-under-tension.md)
+- [On one node, `centrosymmetry` was NaN at the defects of a wide lattice](centrosymmetry-is-nan-in-a-wide-lattice.md)
+- [A few atoms had another structure than in OVITO](diamond-differs-from-ovito.md)
+- [g(r) used another volume in an open box](rdf-uses-another-volume-in-open-boxes.md)
+- [Reductions of positions, and thresholds on them, differed from LAMMPS's](reduce-of-wrapped-positions.md)
+- [`render` drew grey atoms for stresses that a snapshot lacked](render-draws-missing-stresses.md)
+- [`render` made nothing if a replica had ended early](render-fails-when-a-replica-ends-early.md)
+- [`render` did not find the modules beside a run file](render-misses-own-modules.md)
+- [`render` overwrote a run's frames](render-overwrites-frames.md)
+- [`save_atoms` lost atoms in a program without `neighbours`](save-atoms-drops-migrating-atoms.md)
+- [Partitions disagreed about the neighbour distance](stale-first-shell.md)
+- [An element that the input lacked shifted the types](toolkit-absent-element-shifts-types.md)
+- [The toolkit dropped atoms outside a file's box](toolkit-drops-atoms-outside-open-box.md)
+- [The toolkit forgot the images of an atom that a neighbour had](toolkit-forgets-images-across-cells.md)
+- [The block `first shell` stopped toolkit programs that loop over `step.names`](toolkit-gap-among-the-names.md)
+- [The toolkit divided ASE's momenta by a mass of 1](toolkit-momenta-give-wrong-velocities.md)
+- [`save_atoms` forgot image flags and types](toolkit-msd-without-images.md)
+- [The toolkit measured every metal with 3.2 Å](toolkit-neighbour-distance-is-fixed.md)
+- [An own array named `energy` was replaced by other numbers](toolkit-own-array-is-shadowed.md)
+- [The toolkit made up velocities](toolkit-reads-cut-file-at-rest.md)
+- [The manual offered `render` for a simulation of one's own](toolkit-snapshot-cannot-be-rendered.md)
+- [The toolkit swapped an XYZ file's elements](toolkit-swaps-elements.md)
+- [`make_system` took a dict's keys for masses](toolkit-takes-type-numbers-for-masses.md)
+- [`save_atoms` turned every own array into floats](toolkit-turns-integers-into-floats.md)
+- [A `total` lost atoms at the longest `reach`](total-drops-atoms-at-full-reach.md)
+- [Users' functions were tested too little](total-is-tested-along-one-axis.md)
+- [A maximum over a solute passed for a sum](total-takes-maximum-for-a-sum.md)
