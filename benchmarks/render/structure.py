@@ -64,13 +64,13 @@ def compare(name, cells, repeats):
     reach, types = Distances(system, AnalysisSettings()).structure(system), np.ones(count, np.int32)
 
     def near():
-        border, _ = halo.find_border(positions, types, system.bounds(0).tolist(), reach)
-        return positions, halo.collect_halo([border], halo.Around(system.grid, 0)), system.lengths
+        border, _ = halo.find_border(positions, types, system.prism, halo.core_of(system, 0, reach))
+        return positions, halo.collect_halo([border], halo.Around(system.grid, 0)), system.prism
 
     def identify():
-        _, ghosts, lengths = near()
-        rows = halo.find_border(positions, types, system.bounds(0).tolist(), reach)[1]
-        *found, arms = structure.identify(positions, ghosts, lengths, rows, reach)
+        _, ghosts, prism = near()
+        rows = halo.find_border(positions, types, system.prism, halo.core_of(system, 0, reach))[1]
+        *found, arms = structure.identify(positions, ghosts, prism, rows, reach)
         return structure.add_diamond(*found, ghosts, [arms])[0]
 
     for compute, distance, ours in [

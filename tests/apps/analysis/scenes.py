@@ -11,7 +11,7 @@ from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.snapshot import System
 
 
-def system_of(lengths, grid=(1, 1, 1), atoms=1, origin=(0, 0, 0), names=("1",)):
+def system_of(lengths, grid=(1, 1, 1), atoms=1, origin=(0, 0, 0), names=("1",), **more):
     return System(
         origin=tuple(map(float, origin)),
         lengths=tuple(map(float, np.broadcast_to(lengths, 3))),
@@ -23,6 +23,7 @@ def system_of(lengths, grid=(1, 1, 1), atoms=1, origin=(0, 0, 0), names=("1",)):
         cutoff=2.5,
         dt=0.005,
         timesteps_per_step=10,
+        **more,
     )
 
 
@@ -30,13 +31,13 @@ def atoms_of(system, unwrapped):
     """All atoms' blocks, with sparse ids that are not in order."""
     count = len(unwrapped)
     random = np.random.default_rng(count)
-    images = np.floor((unwrapped - system.origin) / system.lengths)
+    positions, images = system.prism.wrap(unwrapped, system.periodic)
     return {
         snapshot.IDS: random.permutation(count) * 3 + 7,
         snapshot.TYPES: (np.arange(count) % len(system.masses) + 1).astype(np.int32),
-        snapshot.POSITIONS: unwrapped - images * system.lengths,
+        snapshot.POSITIONS: positions,
         snapshot.VELOCITIES: random.normal(size=(count, 3)),
-        snapshot.IMAGES: images.astype(np.int32),
+        snapshot.IMAGES: images,
         snapshot.ENERGIES: random.normal(size=count),
     }
 
@@ -49,7 +50,7 @@ def program_of(system, trajectory, **settings):
     def simulate(step):
         atoms = steps[step.number]
         low, high = system.bounds(step.partition)
-        positions = atoms[snapshot.POSITIONS]
+        positions = system.prism.upright(atoms[snapshot.POSITIONS])
         mine = ((positions >= low) & (positions < high)).all(axis=1)
         for name, values in atoms.items():
             step.save(name, values[mine])

@@ -58,9 +58,9 @@ def test_the_camera_follows_a_periodic_box_but_not_an_open_one():
     system, settings = system_of(10), AnalysisSettings()
     renderer = frame.Renderer(system, settings, Distances(system, settings))
     taller = dataclasses.replace(system, lengths=(10.0, 10.0, 30.0))
-    camera = renderer.at(0, taller, (True, True, True)).camera
+    camera = renderer.at(0, taller).camera
     assert 0 < camera.project(camera.transform(np.array([5.0, 5, 30])))[1] < 480
-    assert renderer.at(0, taller, (True, True, False)).camera == renderer.camera
+    assert renderer.at(0, dataclasses.replace(taller, boundary="ppf")).camera == renderer.camera
 
 
 @pytest.mark.parametrize("zoom", [[], [[2, 1], [2, 3]], [[0, 0]], [[-1, 1]], [1, 2]])

@@ -161,7 +161,7 @@ def test_own_functions_see_all_atoms_or_add_up(own_code):
         ({"radius": [1, 2]}, "2 radii for 1 types"),
         ({"radius": 11}, "radius is 11, .* allows 10$"),
         ({"rdf_distance": 23}, "rdf_distance is 23, .* allows 22$"),
-        ({"colour": "charge"}, "it can be type, structure"),
+        ({"colour": "spin"}, "it can be type, structure"),
         ({"colour_map": "viridiss"}, "did you mean 'viridis'"),
         ({"colour_range": [1, 1]}, "two different numbers"),
         ({"background": "blurple"}, "no colour"),

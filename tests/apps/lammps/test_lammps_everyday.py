@@ -8,7 +8,6 @@ import pytest
 import lockstep
 from benchmarks.lammps import differential
 from lockstep.apps.lammps import build, image, outputs, stepping
-from tests.apps.lammps import styles
 from tests.apps.lammps.styles import FLUID, NVE, SLAB
 
 pytest.importorskip("lammps")
@@ -149,11 +148,6 @@ def test_a_script_writes_nowhere_but_in_its_results(write, tmp_path):
     files = differential.joined(run(write(f"{NVE}; {tail}"))).files
     assert sorted(data for name, data in files.items() if "txt" in name) == [b"one\n", b"two\n3\n"]
     assert [path.name for path in tmp_path.iterdir()] == ["in.test"]
-
-
-def test_a_tilted_box_runs_and_says_that_it_is_not_analysed(write):
-    last = run(write(styles.THREADED["shear"]))[-1]
-    assert last["not_analysed"] == "the box is tilted" and "rdf" not in last
 
 
 def test_threads_are_used_only_where_they_are_known_to_be_right(write, machines):

@@ -61,7 +61,14 @@ SYSTEMS = {
         "dimension 2; pair_style lj/cut 2.5",
         "lattice hex 0.8; region box prism 0 8 0 5 -0.5 0.5 0 0 0; create_box 1 box; "
         f"create_atoms 1 box; mass 1 1; pair_coeff * * 1 1; {MOVE}; fix 2 all deform 7 xy erate 1",
+        "pair_coeff * * 1 1",
         "",
+    ),
+    "tilted slab": (
+        "boundary p p s; pair_style lj/cut 2.5",
+        "lattice fcc 0.8; region box prism 0 4 0 4 0 4 1 -1 2; create_box 1 box; "
+        f"create_atoms 1 box; mass 1 1; {MOVE}",
+        "pair_coeff * * 1 1",
         "",
     ),
     "spheres": (
@@ -121,8 +128,7 @@ def test_a_state_within_a_run_is_exported_whole(name, tmp_path):
 
 
 def test_bonds_that_shake_holds_are_exported_and_a_dump_has_charges_and_molecules(tmp_path):
-    shaken = WATER.replace("3.2 0 -3.2", "0 0 0")
-    shaken += "; kspace_style ewald 1e-3; fix 2 all shake 1e-6 20 0 b 1 a 1"
+    shaken = f"{WATER}; kspace_style ewald 1e-3; fix 2 all shake 1e-6 20 0 b 1 a 1"
     state = saved(tmp_path, f"{WATER_STYLES}; {shaken}; run 15; clear")
     bonds = state.export("end.data").partition(b"\nBonds\n")[2].partition(b"Angles")[0]
     assert np.array(bonds.split(), int)[1::4].tolist() == [1] * 128

@@ -227,7 +227,6 @@ def test_files_whose_published_names_would_be_equal_are_all_kept(script):
         ("run five", {}, "whole numbers"),
         ("jump SELF nowhere", {}, "no label nowhere"),
         ("print hello", {}, "computes nothing"),
-        ("change_box all triclinic xy final 1\nrun 5", {"analysis": {"dump_every": 1}}, "tilted"),
         ('run 5\nif "$(temp) > 1" then "runn 5"', {}, "line 13 .*has no `runn`"),
         ("run 5\nvariable t equal cpu", {}, "line 13 .*`cpu` is not supported.*Remove it"),
         ("timer timeout 0:10\nrun 5", {}, "line 12 .*`timeout` is not supported"),

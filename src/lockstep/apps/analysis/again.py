@@ -61,7 +61,7 @@ def render_again(
             step.save(name, blocks[name])
 
     def analyse(step: lockstep.AnalysisStep) -> None:
-        analysis.declare_in(step, now.system, now.periodic, now.timestep, now.time, now.number)
+        analysis.declare_at(step, now)
 
     grid = now.system.grid
     [values] = lockstep.run_inline(

@@ -1,6 +1,5 @@
 """Declares one step's analysis: which measurements run, and what each hands to the next."""
 
-import math
 from collections.abc import Container
 from typing import Any
 
@@ -8,11 +7,17 @@ import numpy as np
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.analysis import custom, dump, halo
+from lockstep.apps.analysis import custom, dump, halo, placing
 from lockstep.apps.analysis.custom import UserFunction, Workshop
-from lockstep.apps.analysis.measures import clusters, far_pairs, mechanics, pairs, structure
+from lockstep.apps.analysis.measures import (
+    clusters,
+    displacement,
+    far_pairs,
+    mechanics,
+    pairs,
+    structure,
+)
 from lockstep.apps.analysis.measures.centrosymmetry import centrosymmetry_of
-from lockstep.apps.analysis.measures.displacement import declare_displacement
 from lockstep.apps.analysis.measures.shells import GAP, agree_on_gap, has_gap
 from lockstep.apps.analysis.quantities import Values
 from lockstep.apps.analysis.settings import (
@@ -25,10 +30,13 @@ from lockstep.apps.analysis.settings import (
 from lockstep.apps.analysis.surroundings import Region
 from lockstep.apps.analysis.view import Moment, View
 from lockstep.apps.atoms import snapshot
-from lockstep.apps.atoms.snapshot import System, Vector
+from lockstep.apps.atoms.prism import Prism
+from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.exact_numpy import exact_numpy
 from lockstep.apps.kernels.kernel import Array
 
+_ALWAYS = (snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS)
+_SQUARES = "squared displacements"
 _CLUSTER_ARRAYS = ("cluster", "cluster_size")
 _MADE_OF = {
     "kinetic_energies": (mechanics.kinetic_energies, ("masses", snapshot.VELOCITIES)),
@@ -70,7 +78,9 @@ class Analysis:
                 self._views.append(View(name, system, chosen, own))
             except ProgramError as error:
                 raise in_view(name, error) from None
-        self._has_own_code = bool(own.files)
+        self._functions = own.functions
+        if any(system.tilts):
+            self.check_for_tilts()
 
         self.needs = {name for each in self._measures + self._totals for name in each.parameters}
         self.needs.update(
@@ -89,29 +99,49 @@ class Analysis:
             row_bytes = sum(dump.row_bytes(each.dump_columns) for each in whole)
             dump.check_fits(replicas * system.atoms, row_bytes, replicas * frames + (4 << 20))
 
+    def check_for_tilts(self) -> None:
+        """Refuses what would be wrong in a tilted box. Call it early if one is yet to come."""
+        for function in self._functions:
+            function.check_for_tilts()
+
     def declare(self, step: lockstep.AnalysisStep) -> None:
-        self.declare_in(step, self.system, (True, True, True), self.system.timestep(step.number))
+        """For pieces that have the atoms of their cells, in a box that never changes."""
+        halo.check_partitions(step, self.system)
+        placing.declare_check(step, self.system)
+        self.declare_in(step, self.system, self.system.timestep(step.number))
 
     def declare_in(
-        self,
-        step: lockstep.AnalysisStep,
-        system: System,
-        periodic: halo.Periodic,
-        timestep: int,
-        time: float | None = None,
-        number: int | None = None,
+        self, step: lockstep.AnalysisStep, system: System, timestep: int, time: float | None = None
     ) -> None:
-        """Like `declare`, for a box that changes during the run.
+        """Like `declare`, with the box of this step. `time` is for a timestep that varies."""
+        self.declare_at(step, Moment(step.number, timestep, time, system))
 
-        `time` is for a timestep that varies, and `number` for the snapshot of another run's step.
+    def declare_anywhere(
+        self, step: lockstep.AnalysisStep, system: System, timestep: int, time: float | None = None
+    ) -> None:
+        """Like `declare_in`, for pieces that have any atoms, even beyond the box's faces.
+
+        All pieces must have the same blocks. The grid needs a cell for each partition, and may
+        change from step to step. The fewest atoms travel if the pieces are much like the cells.
         """
+        self.declare_at(step, Moment(step.number, timestep, time, system, is_placed=False))
+
+    def declare_at(self, step: lockstep.AnalysisStep, now: Moment) -> None:
+        system, settings, values = now.system, self._settings, Values(step)
         halo.check_partitions(step, system)
-        settings, values = self._settings, Values(step)
-        time = timestep * system.dt if time is None else time
-        now = Moment(step.number if number is None else number, timestep, time, system, periodic)
-        origin, lengths = system.true_box
-        values |= {"origin": np.array(origin), "lengths": np.array(lengths)}
-        values |= {"step": now.number, "timestep": timestep, "periodic": np.array(periodic)}
+        if any(system.tilts):
+            self.check_for_tilts()
+        prism, box = system.prism, system.true_box
+        follows_atoms = settings.msd or "displacement" in self.needs
+        if not now.is_placed:
+            names = sorted(values.keys() & {*_ALWAYS, *self.needs} - {*custom.CONSTANTS})
+            blocks = {name: values[name] for name in names}
+            if follows_atoms:
+                blocks[_SQUARES] = displacement.declare_squares(step, prism, None)
+            values |= placing.declare(step, system, blocks)
+        values |= {"origin": np.array(box.origin), "lengths": np.array(box.lengths)}
+        values |= {"box_vectors": box.vectors, "periodic": np.array(system.periodic)}
+        values |= {"step": now.number, "timestep": now.timestep}
         values[custom.REGION] = Region.of(system, step.partition, self._distances.reach)
         if "masses" in self.needs and "masses" not in step.names:
             values["masses"] = masses_of(values[snapshot.TYPES], system.masses)
@@ -120,7 +150,6 @@ class Analysis:
             values[name] = make(*(values[part] for part in parts), system.units)
 
         ids, positions = values[snapshot.IDS], values[snapshot.POSITIONS]
-        bounds = system.bounds(step.partition).tolist()
         distances, rule, near_rule = self._distances, self._rule, self._near
         by_gap = has_gap(step) and not settings.neighbour_distance
         neighbour = widest_default(self.system) if by_gap else distances.neighbour  # At most.
@@ -131,25 +160,29 @@ class Analysis:
                 agree_on_gap(step, step.snapshot(GAP)), neighbour, near_rule, distances, system
             )
         reach = max(distances.halo, neighbour, shells, opposite * ("centrosymmetry" in self.needs))
-        around = halo.Around.within(system, step.partition, periodic, reach, self._picture_depth)
-        depth = max(reach, self._picture_depth)
-        border, rows = halo.find_border(positions, values[snapshot.TYPES], bounds, depth)
+        around = halo.Around.within(system, step.partition, reach, self._picture_depth)
+        core = halo.core_of(system, step.partition, max(reach, self._picture_depth))
+        border, rows = halo.find_border(positions, values[snapshot.TYPES], prism, core)
         per_atom = not self.needs.isdisjoint(_CLUSTER_ARRAYS)
         to_label = (ids, rows) if settings.clusters or per_atom else None
         examine = find_neighbours.options(outputs=5 if to_label else 3)
         ghosts, counts, values["coordination"], *labelled = examine(
-            positions, around.swap(step, border), around, system.lengths, near_rule, to_label
+            positions, around.swap(step, border), around, prism, near_rule, to_label
         )
         counts, far = step.reduce(np.add, counts), None
         if self._distances.rdf_is_far:
-            far = far_pairs.declare_histogram(step, system, periodic, rule)
-        step.publish_all(pairs.summarise_pairs(counts, math.prod(lengths), rule, far))
+            far = far_pairs.declare_histogram(step, system, values, rule)
+        step.publish_all(pairs.summarise_pairs(counts, box.lengths[: system.dimensions], rule, far))
         if labelled:
             arrays = clusters.declare_clusters(step, around, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))
-        if (moved := "displacement" in self.needs) or settings.msd:
-            values["displacement"] = declare_displacement(step, around, system.lengths, moved)
-        near = (positions, ghosts, system.lengths)
+        if follows_atoms:
+            if now.is_placed:
+                values[_SQUARES] = displacement.declare_squares(step, prism, around)
+            step.publish("msd", displacement.declare_mean(step, values[_SQUARES]))
+            if "displacement" in self.needs:
+                values["displacement"] = displacement.distances_of(values[_SQUARES])
+        near = (positions, ghosts, prism)
         if shells:
             values["structure"], counts = structure.declare(step, around, near, rows, searched)
             values["structures"] = structure.name_counts(step.reduce(np.add, counts))
@@ -164,27 +197,29 @@ class Analysis:
             view.declare(step, now, values, ghosts, (around, rows))
 
     def _centrosymmetry(self, *near: Any) -> Any:
-        return centrosymmetry_of(*near, self._settings.centrosymmetry_neighbours)
+        usual = 12 if self.system.dimensions == 3 else 6
+        return centrosymmetry_of(*near, self._settings.centrosymmetry_neighbours or usual)
 
     def warm_up(self) -> None:
         """Compiles or loads the kernels, by analysing one atom."""
         ids, types = np.ones(1, np.int64), np.ones(1, np.int32)
-        positions = self.system.bounds(0).mean(axis=0, keepdims=True)
-        border, rows = halo.find_border(positions, types, self.system.bounds(0).tolist(), 0.0)
+        prism = self.system.prism
+        positions = prism.tilted(self.system.bounds(0).mean(axis=0, keepdims=True))
+        border, rows = halo.find_border(positions, types, prism, halo.core_of(self.system, 0, 0))
         around = halo.Around(lockstep.Grid((1, 1, 1)), 0)
         ghosts, _, _, components, labels = find_neighbours(
-            positions, [border], around, self.system.lengths, self._rule, (ids, rows)
+            positions, [border], around, prism, self._rule, (ids, rows)
         )
         clusters.merge_censuses([clusters.take_census(components, ghosts, [labels])], False)
         if self._distances.rdf_is_far:
-            found = far_pairs.gather(positions, [border], around, self.system.lengths, self._rule)
+            found = far_pairs.gather(positions, [border], around, prism, self._rule)
             far_pairs.count_share(found, self._rule, 0, 1)
         if "structure" in self.needs:
-            *found, arms = structure.identify(positions, ghosts, self.system.lengths, rows, 1.0)
+            *found, arms = structure.identify(positions, ghosts, prism, rows, 1.0)
             structure.add_diamond(*found, ghosts, [arms])
         if "centrosymmetry" in self.needs:
-            self._centrosymmetry(positions, ghosts, self.system.lengths, 1.0)
-        if self._has_own_code:
+            self._centrosymmetry(positions, ghosts, prism, 1.0)
+        if self._functions:
             with exact_numpy():
                 pass
         for renderer in filter(None, (each.renderer for each in self._views)):
@@ -196,13 +231,13 @@ def find_neighbours(
     positions: Array,
     borders: list[Array],
     around: halo.Around,
-    lengths: Vector,
+    prism: Prism,
     rule: pairs.PairRule,
     to_label: tuple[Array, Array] | None,
 ) -> tuple[Any, ...]:
     """All that follows from the borders, as one task, because each part alone is too short."""
     ghosts = halo.collect_halo(borders, around)
-    counts, coordination, roots = pairs.count_pairs(positions, ghosts, lengths, rule)
+    counts, coordination, roots = pairs.count_pairs(positions, ghosts, prism, rule)
     labelled = clusters.label_components(roots, *to_label) if to_label else ()
     return ghosts, counts, coordination, *labelled
 

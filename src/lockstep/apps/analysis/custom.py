@@ -21,7 +21,7 @@ PER_ATOM = (
     *(snapshot.ENERGIES, "masses", "coordination", "cluster", "cluster_size", "displacement"),
     *(snapshot.FORCES, "structure", "centrosymmetry", "kinetic_energies", "stresses"),
 )
-CONSTANTS = ("origin", "lengths", "periodic", "step", "timestep")
+CONSTANTS = ("origin", "lengths", "box_vectors", "periodic", "step", "timestep")
 REGION = "region"
 GATHERED_ATOMS_MAX = 10_000_000
 
@@ -33,6 +33,7 @@ class Workshop:
         self.arrays = arrays
         self.files: dict[str, dict[str, Any]] = {}
         self.tasks: dict[str, tuple[Any, ...]] = {}  # By a function's reference.
+        self.functions: list[UserFunction] = []
 
     def find(self, file: str, name: str) -> Any:
         if file not in self.files:
@@ -50,7 +51,7 @@ class UserFunction:
         function = workshop.find(file, self.name)
         if not callable(function):
             raise ProgramError(f"analysis.{key}: {file} has no function {self.name!r}")
-        self.parameters = []
+        self._reference, self.parameters = reference, []
         for name, parameter in inspect.signature(function).parameters.items():
             if name in PER_ATOM + CONSTANTS or name in workshop.arrays:
                 self.parameters.append(name)
@@ -63,6 +64,17 @@ class UserFunction:
             with lockstep.naming(reference):
                 workshop.tasks[reference] = _tasks(_with_exact_numpy(function), reference)
         self._run, self._run_on_all, self._paint, self._add = workshop.tasks[reference]
+        workshop.functions.append(self)
+
+    def check_for_tilts(self) -> None:
+        """One that knows only the lengths would take a tilted box's periodic images wrongly."""
+        asked = {*self.parameters}
+        has_places = not asked.isdisjoint((snapshot.POSITIONS, snapshot.IMAGES))
+        if has_places and "lengths" in asked and "box_vectors" not in asked:
+            raise ProgramError(
+                f"the box is tilted, but {self._reference} asks only for its lengths. Give it the "
+                "parameter box_vectors, whose rows are the box's edges"
+            )
 
     def declare_per_atom(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
         """Its result for one partition's atoms."""

@@ -12,7 +12,8 @@ from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.halo import Periodic
 from lockstep.apps.analysis.quantities import Column, Quantity, Values
 from lockstep.apps.atoms import snapshot
-from lockstep.apps.atoms.snapshot import System, Vector
+from lockstep.apps.atoms.prism import Prism
+from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Array
 
 ROW_BYTES_MAX = 200
@@ -65,7 +66,6 @@ class Dump:
         values: Values,
         shown: Any,
         system: System,
-        periodic: Periodic,
         timestep: int,
     ) -> Any:
         """The file, on partition 0."""
@@ -76,7 +76,7 @@ class Dump:
         ]
         shares = [format_rows(columns, shown, self._elements, at, count) for at in range(count)]
         rows = step.reduce(join_rows, join_shares(shares) if count > 1 else shares[0])
-        return join_dump(rows, system, periodic, timestep, self._titles)
+        return join_dump(rows, system, timestep, self._titles)
 
 
 @lockstep.task
@@ -107,10 +107,8 @@ def join_shares(shares: list[Rows]) -> Rows:
 
 
 @lockstep.task
-def join_dump(
-    rows: Rows, system: System, periodic: Periodic, timestep: int, titles: list[str]
-) -> lockstep.File:
-    header = format_header(timestep, rows.atoms, *system.true_box, periodic, titles, ())
+def join_dump(rows: Rows, system: System, timestep: int, titles: list[str]) -> lockstep.File:
+    header = format_header(timestep, rows.atoms, system.true_box, system.periodic, titles, ())
     return lockstep.File(b"".join([header.encode(), *rows.parts]), ".lammpstrj")
 
 
@@ -122,17 +120,23 @@ def element_symbols(type_names: tuple[str, ...]) -> tuple[str, ...]:
 def format_header(
     timestep: int,
     atoms: int,
-    origin: Vector,
-    lengths: Vector,
+    prism: Prism,
     periodic: Periodic,
     more: list[str],
     first: tuple[str, ...] = _USUAL,
 ) -> str:
+    faces = ["pp" if each else "ff" for each in periodic]
+    bounds = np.column_stack([prism.origin, np.add(prism.origin, prism.lengths)])
+    if any(prism.tilts):  # A dump then has the upright box around it.
+        xy, xz, yz = prism.tilts
+        bounds[0] += min(0, xy, xz, xy + xz), max(0, xy, xz, xy + xz)
+        bounds[1] += min(0, yz), max(0, yz)
+        faces, bounds = ["xy xz yz", *faces], np.column_stack([bounds, prism.tilts])
     lines = [
         f"ITEM: TIMESTEP\n{timestep}",
         f"ITEM: NUMBER OF ATOMS\n{atoms}",
-        "ITEM: BOX BOUNDS " + " ".join("pp" if each else "ff" for each in periodic),
-        *(f"{low} {low + length}" for low, length in zip(origin, lengths, strict=True)),
+        " ".join(["ITEM: BOX BOUNDS", *faces]),
+        *(" ".join(map(str, row)) for row in bounds.tolist()),
         " ".join(["ITEM: ATOMS", *first, *more]),
     ]
     return "\n".join(lines) + "\n"

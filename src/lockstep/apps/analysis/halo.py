@@ -8,6 +8,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.analysis.settings import cell_widths
+from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Array, Kernel, frozen
 
@@ -21,7 +22,7 @@ _NO_FACE = 0x80
 class Halo(NamedTuple):
     positions: Array  # As their owners have them.
     types: Array
-    wraps: Array  # Box lengths to add, to bring them next to this partition.
+    wraps: Array  # Edges of the box to add, to bring them next to this partition.
     rows: Array  # Their places in all neighbours' borders, joined.
 
 
@@ -34,11 +35,10 @@ class Around(NamedTuple):
     layers: tuple[int, ...] = (1, 1, 1)
 
     @classmethod
-    def within(
-        cls, system: System, partition: int, periodic: Periodic, pairs: float, pictures: float = 0
-    ) -> "Around":
+    def within(cls, system: System, partition: int, pairs: float, pictures: float = 0) -> "Around":
         """For those two distances. Only that of `pairs` reaches into periodic images."""
-        layers = []
+        layers, (x, y, z) = [], system.periodic
+        periodic = (x, y, z and system.dimensions == 3)
         for width, count, wraps in zip(
             cell_widths(system)[0], system.grid.shape, periodic, strict=True
         ):
@@ -52,6 +52,15 @@ class Around(NamedTuple):
         return step.exchange(block, to=partners, sources=partners)
 
 
+def core_of(system: System, partition: int, depth: float) -> list[list[float]]:
+    """The corners of the part of a cell that is farther than that from its faces."""
+    margins = np.multiply(system.prism.slants, depth * 1.001)  # Rounding must never drop a pair.
+    low, high = system.bounds(partition)
+    corners = np.array([low + margins, high - margins])
+    corners[:, system.dimensions :] = [[-np.inf], [np.inf]]
+    return [*map(list, corners.tolist())]
+
+
 def check_partitions(step: lockstep.Step, system: System) -> None:
     if step.partitions != system.grid.size:
         raise lockstep.ProgramError(
@@ -62,13 +71,12 @@ def check_partitions(step: lockstep.Step, system: System) -> None:
 
 @lockstep.task(outputs=2)
 def find_border(
-    positions: Array, types: Array, bounds: list[list[float]], depth: float
+    positions: Array, types: Array, prism: Prism, core: list[list[float]]
 ) -> tuple[Array, Array]:
-    depth *= 1.001  # Rounding must never drop a pair.
-    faces = np.zeros(len(positions), np.uint8)
-    for axis, (low, high) in enumerate(zip(*bounds, strict=True)):
-        faces += (positions[:, axis] < low + depth) * np.uint8(1 << 2 * axis)
-        faces += (positions[:, axis] > high - depth) * np.uint8(2 << 2 * axis)
+    upright, faces = prism.upright(positions), np.zeros(len(positions), np.uint8)
+    for axis, (low, high) in enumerate(zip(*core, strict=True)):
+        faces += (upright[:, axis] < low) * np.uint8(1 << 2 * axis)
+        faces += (upright[:, axis] > high) * np.uint8(2 << 2 * axis)
     rows = np.flatnonzero(faces)
     border = lockstep.empty(len(rows), _BORDER)
     border["position"] = positions.take(rows, axis=0)
@@ -94,7 +102,7 @@ class _Directions(NamedTuple):
     partners: list[int]
     sources: Array  # For each direction: the partner that lies there,
     facing: Array  # the bits that face us,
-    wraps: Array  # and the box lengths between.
+    wraps: Array  # and the box's edges between.
 
 
 @functools.lru_cache(maxsize=4096)

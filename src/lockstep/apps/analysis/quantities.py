@@ -46,6 +46,10 @@ _BUILT_IN: dict[str, tuple[str, Part]] = {
         for axis, letter in enumerate("xyz")
     },
 }
+_OF_SOME_SYSTEMS = {
+    **dict.fromkeys(("charge", "q"), snapshot.CHARGES),
+    **dict.fromkeys(("molecule", "mol"), snapshot.MOLECULES),
+}
 TAKEN_NAMES = (
     *_BUILT_IN,
     *CONSTANTS,
@@ -119,11 +123,16 @@ def _locate(key: str, name: str, arrays: Container[str]) -> tuple[str, Part]:
         return _BUILT_IN[name]
     if (match := re.fullmatch(r"(\w+)(?:\[([1-9]\d{0,5})\])?", name)) and match[1] in arrays:
         return match[1], int(match[2]) - 1 if match[2] else None
+    if block := _OF_SOME_SYSTEMS.get(name):
+        if block not in arrays:
+            raise ProgramError(f"analysis.{key} has {name!r}, but these atoms have no {block}")
+        return block, None
     if name.startswith(("c_", "f_", "v_")):
         raise ProgramError(f"analysis.{key} has {name!r}, which only LAMMPS itself can compute")
-    hint = "".join(f" Did you mean {e!r}?" for e in difflib.get_close_matches(name, _BUILT_IN, 1))
+    known = [*_BUILT_IN, *_OF_SOME_SYSTEMS]
+    hint = "".join(f" Did you mean {e!r}?" for e in difflib.get_close_matches(name, known, 1))
     raise ProgramError(
-        f"analysis.{key} has {name!r}; it can be {', '.join(_BUILT_IN)}, "
+        f"analysis.{key} has {name!r}; it can be {', '.join(known)}, "
         f'"file.py:function", or an array of the simulation\'s own.{hint}'
     )
 

@@ -69,9 +69,7 @@ class Selection:
             [(test, quantity.declare(step, values)) for test, quantity in table]
             for table in self._tables
         )
-        origin, lengths = system.true_box
-        centre = tuple(np.add(origin, np.divide(lengths, 2)).tolist())
-        return select(values[snapshot.IDS], show, hide, centre)
+        return select(values[snapshot.IDS], show, hide, system.true_box.centre)
 
 
 def _read(

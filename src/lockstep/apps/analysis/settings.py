@@ -51,9 +51,9 @@ class Slice(Struct, forbid_unknown_fields=True, frozen=True):
 
 
 class CameraSettings(Struct, forbid_unknown_fields=True, frozen=True):
-    azimuth: Number | Schedule[Number] = 30.0
-    elevation: Elevation | Schedule[Elevation] = 20.0
-    field_of_view: Annotated[float, Meta(ge=0, le=90)] = 25.0
+    azimuth: Number | Schedule[Number] | None = None
+    elevation: Elevation | Schedule[Elevation] | None = None
+    field_of_view: Annotated[float, Meta(ge=0, le=90)] | None = None
     """In degrees; 0 gives a parallel projection."""
     zoom: Zoom | Schedule[Zoom] = 1.0
     look_at: Point | None = None
@@ -66,6 +66,12 @@ class CameraSettings(Struct, forbid_unknown_fields=True, frozen=True):
     @property
     def moves(self) -> bool:
         return bool(self._schedules())
+
+    def angles(self, step: int, dimensions: int) -> list[float]:
+        """The azimuth, the elevation and the field of view. A plane is seen from above."""
+        given = (self.azimuth, self.elevation, self.field_of_view)
+        usual = (30.0, 20.0, 25.0) if dimensions == 3 else (0.0, 90.0, 0.0)
+        return [b if a is None else value_at(step, a) for a, b in zip(given, usual, strict=True)]
 
     def _schedules(self) -> list[Schedule[float]]:
         values = self.azimuth, self.elevation, self.zoom
@@ -112,7 +118,7 @@ class AnalysisSettings(ViewSettings, forbid_unknown_fields=True, frozen=True):
     msd: bool = True
     structures: bool = False
     structure_distance: Length | None = None
-    centrosymmetry_neighbours: Annotated[int, Meta(ge=2, le=32, multiple_of=2)] = 12
+    centrosymmetry_neighbours: Annotated[int, Meta(ge=2, le=32, multiple_of=2)] | None = None
 
     measure: str | list[str] = field(default_factory=list)
     total: str | list[str] = field(default_factory=list)
@@ -151,7 +157,7 @@ class Distances:
 
     def __init__(self, system: System, settings: AnalysisSettings) -> None:
         reduced = system.units == "lj"
-        shortest = min(system.lengths)
+        shortest = min(system.sides)
         # Pictures and users' functions get no periodic images, so an undivided axis has all atoms.
         is_divided = [count > 1 for count in system.grid.shape]
         divided = min(itertools.compress(system.lengths, is_divided), default=math.inf)
@@ -185,20 +191,21 @@ class Distances:
 
     def structure(self, system: System, neighbour: float) -> float:
         """How far to look for an atom's nearest neighbours, in the box of one step."""
-        spacing = round((system.volume / max(system.atoms, 1)) ** (1 / 3), 6)
+        spacing = round((system.volume / max(system.atoms, 1)) ** (1 / system.dimensions), 6)
         usual = min(_STRUCTURE_SPACINGS * spacing, _STRUCTURE_NEIGHBOURS * neighbour)
         usual = min(usual, CUTOFFS_MAX * system.cutoff)
         return float(self._structure or usual)
 
 
 def widest_default(system: System) -> float:
-    return min(system.cutoff, min(system.lengths) / 2)
+    return min(system.cutoff, min(system.sides) / 2)
 
 
 @functools.lru_cache(maxsize=4)
 def cell_widths(system: System) -> tuple[list[float], list[float]]:
-    """Along each axis, the narrowest and the widest. Those at an open boundary grow."""
-    widths = [np.diff(system.edges(axis)).tolist() for axis in range(3)]
+    """From face to face, the narrowest and the widest. Those at an open boundary grow."""
+    slants = enumerate(system.prism.slants)
+    widths = [(np.diff(system.edges(axis)) / slant).tolist() for axis, slant in slants]
     return [*map(min, widths)], [*map(max, widths)]
 
 

@@ -18,7 +18,8 @@ from lockstep import ProgramError
 from lockstep.apps.analysis.halo import Around
 from lockstep.apps.analysis.settings import cell_widths
 from lockstep.apps.atoms import snapshot
-from lockstep.apps.atoms.snapshot import System, Vector
+from lockstep.apps.atoms.prism import Prism
+from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Array
 
 Function = Callable[..., Any]
@@ -28,18 +29,24 @@ _TOLERANCE = 1e-5  # Functions may compute in single precision.
 
 
 class Region(NamedTuple):
+    """A cell. All its lengths are at right angles to the faces, like those of `heights`."""
+
     grid: lockstep.Grid
     partition: int
+    prism: Prism
     bounds: list[list[float]]
-    lengths: Vector
+    lengths: list[float]
     reach: float
     narrowest: list[float]  # Of all cells, along each axis.
     widest: list[float]
 
     @classmethod
     def of(cls, system: System, partition: int, reach: float) -> "Region":
-        bounds = system.bounds(partition).tolist()
-        return cls(system.grid, partition, bounds, system.lengths, reach, *cell_widths(system))
+        prism = system.prism
+        *bounds, lengths = np.divide(
+            [*system.bounds(partition), prism.lengths], prism.slants
+        ).tolist()
+        return cls(system.grid, partition, prism, bounds, lengths, reach, *cell_widths(system))
 
     @property
     def cut_axes(self) -> list[int]:
@@ -59,10 +66,14 @@ class Region(NamedTuple):
     def depth(self) -> float:
         return self.reach * 1.000001  # Rounding must never drop a neighbour.
 
+    def heights(self, positions: Array) -> Array:
+        prism = self.prism
+        return prism.upright(positions) / prism.slants if any(prism.tilts) else positions
+
     def offsets(self, positions: Array, axis: int) -> Array:
         """From the cell's middle, to the nearest periodic image."""
         length, middle = self.lengths[axis], (self.bounds[0][axis] + self.bounds[1][axis]) / 2
-        return (positions[:, axis] - middle + length / 2) % length - length / 2
+        return (self.heights(positions)[:, axis] - middle + length / 2) % length - length / 2
 
 
 class Border(NamedTuple):
@@ -206,7 +217,7 @@ def add_totals(a: dict[str, Any], b: dict[str, Any]) -> dict[str, Any]:
 
 
 def _classify(arrays: Arrays, region: Region) -> Border:
-    positions, (low, high) = arrays[snapshot.POSITIONS], np.array(region.bounds)
+    positions, (low, high) = region.heights(arrays[snapshot.POSITIONS]), np.array(region.bounds)
     near = positions < low + region.depth, positions >= high - region.depth
     return Border(region.partition, arrays, *near)
 

@@ -4,7 +4,7 @@ import operator
 from typing import Any, NamedTuple
 
 import lockstep
-from lockstep.apps.analysis import halo, selection
+from lockstep.apps.analysis import selection
 from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.dump import Dump
 from lockstep.apps.analysis.quantities import Values
@@ -22,9 +22,9 @@ class Moment(NamedTuple):
 
     number: int  # Of its step.
     timestep: int
-    time: float
+    time: float | None  # If it does not follow from the timestep.
     system: System
-    periodic: halo.Periodic
+    is_placed: bool = True  # Whether each piece has the atoms of its cell.
 
 
 class View:
@@ -68,11 +68,12 @@ class View:
             atoms = [values[snapshot.POSITIONS], values[snapshot.TYPES], colours]
             if shown is not None:
                 *atoms, ghosts = selection.declare_shown(step, shown, atoms, ghosts, *border)
-            caption = legend.Caption(legend.name_time(now.time, now.system.units), key)
-            renderer = self.renderer.at(now.number, now.system, now.periodic)
+            time = now.timestep * now.system.dt if now.time is None else now.time
+            caption = legend.Caption(legend.name_time(time, now.system.units), key)
+            renderer = self.renderer.at(now.number, now.system, now.is_placed)
             frame = renderer.declare(step, now.system, atoms, ghosts, caption)
             if frame is not None:
                 step.publish(f"{self._prefix}frame", frame)
         if has_dump:
-            dump = self._dump.declare(step, values, shown, now.system, now.periodic, now.timestep)
+            dump = self._dump.declare(step, values, shown, now.system, now.timestep)
             step.publish(f"{self._prefix}dump", dump)

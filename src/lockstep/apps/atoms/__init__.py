@@ -2,7 +2,7 @@
 
 In reading order:
 
-    What is saved  snapshot, box
+    What is saved  snapshot, prism, box
     Constants      units, periodic_table
     Reading files  formats
 """

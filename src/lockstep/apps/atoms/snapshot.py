@@ -6,9 +6,9 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 |--------------|---------|--------|---------------------------------------------------------------|
 | `ids`        | int64   | (n,)   | As in the input: unique, perhaps sparse                       |
 | `types`      | int32   | (n,)   | From 1; `System.masses[type - 1]`                             |
-| `positions`  | float64 | (n, 3) | Inside `System.bounds(partition)`: low <= x < high            |
+| `positions`  | float64 | (n, 3) | If upright, inside `System.bounds(partition)`                 |
 | `velocities` | float64 | (n, 3) | At the same instant as the positions                          |
-| `images`     | int32   | (n, 3) | Unwrapped position = position + image * `System.lengths`      |
+| `images`     | int32   | (n, 3) | Unwrapped position = position + `Prism.shifts(images)`        |
 | `forces`     | float64 | (n, 3) | At these positions; absent in the initial state and in 0.2.0  |
 | `energies`   | float64 | (n,)   | Each atom's share of the potential energy                     |
 | `virials`    | float64 | (n, 6) | Each atom's share of the virial `TENSOR`, if something asks   |
@@ -21,6 +21,8 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 | `starts`     | float64 | (m, 4) | Id and unwrapped position of the atoms that began here        |
 | `domains`    | float64 | (m, 7) | The next step's boxes (see `balance`); may be empty or absent |
 
+Some systems also have `masses`, `charges` (float64) and `molecules` (int64), one for each atom.
+
 `starts` never changes. It is in step 0 if displacements are measured, and in every step if the run
 also has `keep_every`, so that a branch can go on with them.
 
@@ -30,6 +32,7 @@ Those are not read.
 Where a piece has a `box`, its `System` is `Box.enclosing`. A cell may be narrower than the cutoff.
 """
 
+import math
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -37,6 +40,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 import lockstep
+from lockstep.apps.atoms.prism import UPRIGHT, Prism
+from lockstep.apps.atoms.prism import Vector as Vector
 
 ID_MAX = 2**53 - 1  # A double holds each id exactly.
 
@@ -66,8 +71,6 @@ TENSOR = {"xx": (0, 0), "yy": (1, 1), "zz": (2, 2), "xy": (0, 1), "xz": (0, 2), 
 
 BYTES_PER_ATOM = 104
 _BEYOND = 1e15
-
-Vector = tuple[float, float, float]
 
 
 def periodic_axes(boundary: str) -> tuple[bool, bool, bool]:
@@ -100,6 +103,10 @@ class System:
     timesteps_per_step: int
     boundary: str = "ppp"
     """LAMMPS's letter for each axis: p is periodic, and f, s and m are open."""
+    tilts: Vector = UPRIGHT
+    """xy, xz and yz, as in `Prism`. The cells are tilted with the box."""
+    dimensions: int = 3
+    """With two, all atoms lie at z = 0, and the grid has one layer."""
     clearance: Vector | None = None
     """Between a face that follows the atoms and the outermost one, if the input has its own."""
     gridded: tuple[Vector, Vector] | None = None
@@ -108,9 +115,18 @@ class System:
     """The origin and lengths of the true box, if this one has been widened to hold all cells."""
 
     @property
-    def true_box(self) -> tuple[Vector, Vector]:
-        """The origin and lengths that a user sees, as LAMMPS has them."""
-        return self.faces or (self.origin, self.lengths)
+    def prism(self) -> Prism:
+        return Prism(self.origin, self.lengths, self.tilts)
+
+    @property
+    def true_box(self) -> Prism:
+        """The box that a user sees, as LAMMPS has it."""
+        return Prism(*self.faces, self.tilts) if self.faces else self.prism
+
+    @property
+    def sides(self) -> tuple[float, ...]:
+        """The lengths along which the atoms lie."""
+        return self.lengths[: self.dimensions]
 
     @property
     def periodic(self) -> tuple[bool, bool, bool]:
@@ -118,7 +134,8 @@ class System:
 
     @property
     def volume(self) -> float:
-        return self.lengths[0] * self.lengths[1] * self.lengths[2]
+        """In two dimensions, the area."""
+        return math.prod(self.sides)
 
     def timestep(self, step: int) -> int:
         """How many timesteps lie between the input and the snapshot of a step."""
@@ -136,6 +153,12 @@ class System:
         """A partition's cell, with shape (2, 3): the low corner and the high corner."""
         cell = self.grid.cell(partition)
         return np.stack([self.edges(axis)[at : at + 2] for axis, at in enumerate(cell)], axis=1)
+
+    def partitions_of(self, positions: NDArray[np.float64]) -> NDArray[np.intp]:
+        """Whose cells they lie in. The outermost cells take all that lies beyond them."""
+        upright = self.prism.upright(positions)
+        cells = [self.edges(at)[1:-1].searchsorted(upright[:, at], "right") for at in range(3)]
+        return np.asarray(np.ravel_multi_index(cells, self.grid.shape))
 
     def opened(self, boxes: NDArray[np.float64]) -> NDArray[np.float64]:
         """Rows that begin with two corners, with those on an open face moved beyond all atoms."""

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from lockstep import ProgramError
 from lockstep.apps.atoms import snapshot
-from lockstep.apps.atoms.snapshot import Vector
+from lockstep.apps.atoms.prism import UPRIGHT, Prism, Vector
 from lockstep.apps.lammps import library
 from lockstep.apps.lammps.image import ranks
 
@@ -17,7 +17,7 @@ BLOCKS = (
     *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS),
     *(snapshot.VELOCITIES, snapshot.IMAGES, snapshot.ENERGIES),
 )
-_MORE: dict[str, tuple[str, type]] = {
+MORE: dict[str, tuple[str, type]] = {
     snapshot.MASSES: ("rmass", np.float64),
     snapshot.CHARGES: ("q", np.float64),
     snapshot.MOLECULES: ("molecule", np.int64),
@@ -29,6 +29,25 @@ class Box(Struct, frozen=True):
     origin: Vector
     lengths: Vector
     periodic: tuple[bool, bool, bool]
+    tilts: Vector = UPRIGHT
+    dimensions: int = 3
+
+    @property
+    def prism(self) -> Prism:
+        return Prism(self.origin, self.lengths, self.tilts)
+
+    @property
+    def boundary(self) -> str:
+        return "".join("p" if each else "f" for each in self.periodic)
+
+    def spacing(self, count: int) -> float:
+        """The mean distance between so many atoms."""
+        volume = math.prod(self.lengths[: self.dimensions])
+        return float((volume / max(1, count)) ** (1 / self.dimensions))
+
+    def as_of_system(self) -> dict[str, Any]:
+        """The fields that describe it in a `System`."""
+        return self.prism._asdict() | {"boundary": self.boundary, "dimensions": self.dimensions}
 
 
 class Kinds(Struct, frozen=True):
@@ -45,19 +64,15 @@ def read_kinds(lammps: Any) -> Kinds:
 def obstacle_to_analysis(lammps: Any) -> str | None:
     if not lammps.extract_setting("box_exist") or not lammps.get_natoms():
         return "there are no atoms"
-    if lammps.extract_setting("dimension") != 3:
-        return "the system has two dimensions"
-    if any(lammps.extract_box()[2:5]):
-        return "the box is tilted"
     if not have_ids(lammps):
         return "the atoms have no ids"
     return None
 
 
 def read_box(lammps: Any) -> Box:
-    low, high, *_, periodic, _ = lammps.extract_box()
-    lengths = np.subtract(high, low).tolist()
-    return Box(tuple(low), tuple(lengths), tuple(map(bool, periodic)))  # type: ignore[arg-type]
+    low, high, xy, yz, xz, (x, y, z), _ = lammps.extract_box()
+    lengths, periodic = tuple(np.subtract(high, low).tolist()), (bool(x), bool(y), bool(z))
+    return Box(tuple(low), lengths, periodic, (xy, xz, yz), lammps.extract_setting("dimension"))
 
 
 def read_time(lammps: Any) -> float:
@@ -96,7 +111,7 @@ def read_more(lammps: Any) -> dict[str, NDArray[Any]]:
     """The blocks that only some atom styles have."""
     return {
         block: read(lammps, name).astype(kind)
-        for block, (name, kind) in _MORE.items()
+        for block, (name, kind) in MORE.items()
         if lammps.extract_setting(f"{name}_flag")
     }
 
@@ -132,20 +147,12 @@ def unpack_images(packed: NDArray[Any], bits: int) -> NDArray[Any]:
     return np.asarray((packed[:, None] >> bits * np.arange(3) & (1 << bits) - 1) - (1 << bits - 1))
 
 
-def without_tilt(positions: NDArray[Any], origin: Any, lengths: Any, tilts: Any) -> NDArray[Any]:
-    """The same fractions of the edges in an upright box. `tilts` are xy, yz and xz."""
-    (x, y, z), (xy, yz, xz) = positions.T, tilts
-    up = (z - origin[2]) / lengths[2]
-    y = y - yz * up
-    return np.column_stack([x - xy * (y - origin[1]) / lengths[1] - xz * up, y, z])
-
-
 def read_starts(lammps: Any) -> NDArray[np.float64] | None:
     """The block `starts`, from which displacements count."""
     if obstacle_to_analysis(lammps):
         return None
     images = unpack_images(read(lammps, "image"), lammps.extract_setting("IMGBITS"))
-    unwrapped = read(lammps, "x") + images * read_box(lammps).lengths
+    unwrapped = read(lammps, "x") + read_box(lammps).prism.shifts(images)
     return np.column_stack([read(lammps, "id"), unwrapped])
 
 
@@ -157,7 +164,6 @@ def read_atoms(lammps: Any, box: Box) -> list[NDArray[Any]]:
     if ranks.anywhere(not np.isfinite(positions).all()):
         raise ProgramError("the simulation has blown up: some positions are not finite")
     images = unpack_images(packed, lammps.extract_setting("IMGBITS"))
-    strayed = np.floor((positions - box.origin) / box.lengths) * box.periodic
-    positions -= strayed * box.lengths
+    positions, strayed = box.prism.wrap(positions, box.periodic)
     images = (images + strayed).astype(np.int32)
     return [ids.astype(np.int64), types, positions, velocities, images, read_energies(lammps)]

@@ -15,6 +15,7 @@ import lockstep
 from lockstep import LockstepError
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats.kept import HEADER, Header
+from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.lammps import atoms, children, whole_state
 from lockstep.apps.lammps.gang import pieces
 from lockstep.apps.lammps.stepping import Report
@@ -57,17 +58,18 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
             f"{name} would lack some of the atoms' values, which releases before 0.8.0 did not "
             "save for export: resume the run for a step, and export that"
         )
-    origin, lengths = _enclosing(box, piece[snapshot.POSITIONS])
+    origin, lengths, tilts = _enclosing(box, piece[snapshot.POSITIONS])
     header = Header(
         timestep=report.timestep,
         origin=origin,
         lengths=lengths,
+        tilts=tilts,
         units=kinds.units,
         masses=kinds.masses,
         type_names={},
         pair_style=None,
         pairs=[],
-        boundary="".join("p" if each else "f" for each in box.periodic),
+        boundary=box.boundary,
     )
     blocks[HEADER] = np.frombuffer(msgspec.json.encode(header), np.uint8)
     return exporting.export(cast(lockstep.Snapshot, _AsOfMd(stored.path, blocks)), name)
@@ -86,13 +88,16 @@ def _written_by_lammps(whole: dict[str, Any], name: str) -> Iterator[bytes]:
         yield from exporting.in_parts(read, offsets, name, f"Writing {name}")
 
 
-def _enclosing(box: atoms.Box, positions: Any) -> tuple[snapshot.Vector, snapshot.Vector]:
+def _enclosing(box: atoms.Box, positions: Any) -> Prism:
     """Between two rebuilds of its lists, LAMMPS lets atoms stray beyond an open face."""
-    origin, lengths = [*box.origin], [*box.lengths]
+    origin, lengths, positions = [*box.origin], [*box.lengths], box.prism.upright(positions)
     for axis in (at for at, is_periodic in enumerate(box.periodic) if not is_periodic):
         along, low, high = positions[:, axis], origin[axis], origin[axis] + lengths[axis]
         if along.min() < low or along.max() >= high:
             room = _CLEARANCE * lengths[axis]
             origin[axis] = min(low, float(along.min()) - room)
             lengths[axis] = max(high, float(along.max()) + room) - origin[axis]
-    return (origin[0], origin[1], origin[2]), (lengths[0], lengths[1], lengths[2])
+    # The edges keep their directions.
+    tilts = box.tilts * np.divide(lengths, box.lengths)[[1, 2, 2]]
+    corner = box.prism.tilted(np.array(origin)) if origin != [*box.origin] else origin
+    return Prism(*map(tuple, np.array([corner, lengths, tilts]).tolist()))

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 import lockstep
+from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.lammps import atoms
 
 Array = NDArray[Any]
@@ -46,17 +47,20 @@ class Placed(NamedTuple):
         return np.asarray(self.high - self.low)
 
     @property
+    def prism(self) -> Prism:
+        xy, yz, xz = self.tilts
+        return Prism(tuple(self.low), tuple(self.lengths), (xy, xz, yz))
+
+    @property
     def edges(self) -> Array:
-        """A row for each."""
-        (x, y, z), (xy, yz, xz) = self.lengths, self.tilts
-        return np.array([[x, 0, 0], [xy, y, 0], [xz, yz, z]])
+        return self.prism.vectors
 
     @property
     def unwrapped(self) -> Array:
         return np.asarray(self.positions + _times(self.images, self.edges))
 
     def upright(self, positions: Array) -> Array:
-        return atoms.without_tilt(positions, self.low, self.lengths, self.tilts)
+        return self.prism.upright(positions)
 
 
 def may_cause(words: list[str]) -> bool:

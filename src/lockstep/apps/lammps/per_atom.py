@@ -17,6 +17,8 @@ from lockstep.apps.lammps.image import Instance, Span
 MASSES = "masses"
 """Among the values of a step, if its masses belong to atoms and not to types."""
 
+OF_SOME_SYSTEMS = (snapshot.CHARGES, snapshot.MOLECULES)
+
 _KINDS = {"c": "compute", "f": "fix", "v": "variable"}
 _NAME = re.compile(r"[cfv]_\w+")
 _NOT_NOW = r"tallied|compatible\s+time"
@@ -24,10 +26,10 @@ _PROBE = "lockstep_probe"
 
 
 class AnyName:
-    """Holds every name of that form."""
+    """Holds every name of that form, and those of the blocks that only some systems have."""
 
     def __contains__(self, name: object) -> bool:
-        return bool(_NAME.fullmatch(str(name)))
+        return name in OF_SOME_SYSTEMS or bool(_NAME.fullmatch(str(name)))
 
 
 def among(needs: Iterable[str]) -> tuple[str, ...]:
@@ -35,7 +37,8 @@ def among(needs: Iterable[str]) -> tuple[str, ...]:
 
 
 def defined_in(lammps: Any) -> set[str]:
-    return {f"{key}_{name}" for key, kind in _KINDS.items() for name in lammps.available_ids(kind)}
+    own = {f"{key}_{name}" for key, kind in _KINDS.items() for name in lammps.available_ids(kind)}
+    return own | atoms.read_more(lammps).keys()
 
 
 def read(
@@ -50,7 +53,7 @@ def read(
     found = {MASSES: atoms.read(lammps, "rmass")} if lammps.extract_setting("rmass_flag") else {}
     if snapshot.FORCES in names:
         found[snapshot.FORCES] = atoms.read(lammps, "f")
-    own = [e for e in names if e in AnyName() and lammps.has_id(_KINDS[e[0]], e[2:])]
+    own = [e for e in names if _NAME.fullmatch(e) and lammps.has_id(_KINDS[e[0]], e[2:])]
     if not own:
         return found
     undo = instance.undoer()

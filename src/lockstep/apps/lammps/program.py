@@ -49,6 +49,9 @@ _OPEN_STEPS = 1_000_000
 """The most steps of a script whose length depends on its results. The run ends when it does."""
 _MINIMISED_PER_STEP = 2_000_000
 """Atoms times iterations. Fewer are quick to repeat, and belong to the step of the next run."""
+_SKIPPED = ("the box is tilted", "the system has two dimensions")
+"""Why a release before 0.8.0 did not analyse a step, nor note where its atoms began."""
+_WAS_SKIPPED = "follows a skipped analysis"
 _SPREAD = "change what the run's first line names, so that it runs across nodes"
 _MORE_REPLICAS = "run more replicas at once, in [variables]"
 
@@ -117,6 +120,8 @@ def _on_one_node(
             f"\nIts length may depend on a result, at {open_at}. So the run counts up to "
             f"{replicas[0].steps:,} steps, and is finished when the script ends"
         )
+    if obstacle := next(filter(None, (each.obstacle for each in surveys)), None):
+        description += f"\n{obstacle}, so they get no frames or measurements"
     analyses = [_analysis_of(survey, settings, len(surveys)) for survey in surveys]
     wanted = per_atom.among(analyses[0].needs)
     follows = settings.analysis.msd or "displacement" in analyses[0].needs
@@ -164,6 +169,8 @@ def _on_one_node(
             made = tasks[is_wide](step.partition, step.number, before)
             blocks = dict(zip(stepping.BLOCKS, made, strict=True))
             survey = surveys[step.partition]
+            if "report" in before and before["report"].value.values.get("not_analysed") in _SKIPPED:
+                blocks[_WAS_SKIPPED] = True
             # To render again.
             blocks["sample"] = [msgspec.to_builtins(survey.sample), survey.sampled_atoms]
         for name, block in blocks.items():
@@ -232,6 +239,9 @@ def _analyse(
     elif STARTS in step.names:  # The first run has not begun before this step.
         solo.replace_carried(ORIGINS, None)
         solo.replace_carried(CHANGES, None)
+    if _WAS_SKIPPED in step.names:
+        solo.replace_carried(ORIGINS, _unless_empty(carried_origins(alone)))
+        solo.replace_carried(CHANGES, None)
     solo.publish_all(({} if report.time is None else {"time": report.time}) | report.values)
     for name, follow in (("renumbered", renumbering.renumber), ("jumps", jumps.move_origins)):
         if follows_atoms and name in step.names and step.snapshot(name).value is not None:
@@ -245,17 +255,23 @@ def _analyse(
             if any(map(math.isnan, system.masses)):
                 names += (per_atom.MASSES,) * (per_atom.MASSES in analysis.needs)
             solo.add_to_snapshot({name: per_atom.pick(found, name, ids) for name in names})
-        analysis.declare_in(alone, system, box.periodic, report.timestep, report.time)
+        analysis.declare_in(alone, system, report.timestep, report.time)
     else:
         step.carry(ORIGINS, carried_origins(alone))
     solo.publish_all(files)
     solo.finish()
 
 
+@lockstep.task
+def _unless_empty(origins: Any) -> Any:
+    """Without any, `msd` is NaN. With an empty list it would count from this step."""
+    return origins if origins is not None and len(origins) else None
+
+
 def as_reported(first: System, box: atoms.Box, report: Report) -> System:
     """A script may change its atoms and masses between runs, and with `clear` its units too."""
     count = report.values.get("atoms", first.atoms)
-    system = dataclasses.replace(first, origin=box.origin, lengths=box.lengths, atoms=count)
+    system = dataclasses.replace(first, **box.as_of_system(), atoms=count)
     if (kinds := report.kinds) is None:
         return system
     masses = kinds.masses + first.masses[len(kinds.masses) :]
@@ -331,13 +347,12 @@ def _useful_threads(survey: Survey) -> int:
 
 def _check(survey: Survey, settings: Settings) -> None:
     """Refuses what the run file asks for, if this script cannot have it."""
-    asked = settings.analysis
-    wishes = (asked.measure, asked.total, asked.dump_every, asked.colour, asked.structures)
-    if survey.obstacle and any((*wishes, asked.views, asked.show, asked.hide)):
+    asked, usual = map(msgspec.structs.asdict, (settings.analysis, AnalysisSettings()))
+    wishes = [key for key, value in asked.items() if value and value != usual[key]]
+    if survey.obstacle and wishes:
         raise ProgramError(
-            f"{survey.obstacle}, and Lockstep analyses only upright boxes in three dimensions. "
-            "Remove measure, total, colour, dump_every, structures, show, hide and views "
-            "from [analysis]"
+            f"{survey.obstacle}, so they cannot be analysed. "
+            f"Remove {', '.join(wishes)} from [analysis]"
         )
     if (settings.threads or 1) > 1 and (line := survey.obstacle_to_threads):
         raise ProgramError(
@@ -372,11 +387,13 @@ def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
             f"{settings.input} stays on one node, where [analysis] has no stresses of its own. "
             "Define a `compute stress/atom`, and name its columns, such as c_stress[1]"
         )
+    if survey.may_tilt:
+        analysis.check_for_tilts()
     for name in per_atom.among(analysis.needs):
         if name in per_atom.AnyName() and name not in survey.defined and survey.has_ended:
+            what = "any" if name in per_atom.OF_SOME_SYSTEMS else "such a compute, fix or variable"
             raise ProgramError(
-                f"[analysis] names {name}, but no run of {settings.input} has such a compute, "
-                "fix or variable"
+                f"[analysis] names {name}, but no run of {settings.input} has {what}"
             )
     return analysis
 
@@ -385,8 +402,7 @@ def analysed_as(
     sample: Sample, count: int, timesteps_per_step: int, settings: AnalysisSettings
 ) -> tuple[System, AnalysisSettings]:
     system = System(
-        origin=sample.box.origin,
-        lengths=sample.box.lengths,
+        **sample.box.as_of_system(),
         grid=lockstep.Grid((1, 1, 1)),
         atoms=count,
         masses=sample.masses,
@@ -403,7 +419,7 @@ def _with_neighbours(
     settings: AnalysisSettings, system: System, gap: float | None
 ) -> AnalysisSettings:
     """A script may yet enlarge its box, so half of that must not cut through the first shell."""
-    shortest = min(system.lengths)
+    shortest = min(system.sides)
     roomy = dataclasses.replace(system, lengths=(2 * shortest, 2 * shortest, 2 * shortest))
     wanted = Distances(roomy, with_gap(AnalysisSettings(), roomy, gap)).neighbour
     if settings.neighbour_distance or wanted <= shortest / 2:

@@ -46,6 +46,7 @@ _MISTAKE = (
     "compatible(?! ways)"  # A fix that has skipped samples still holds its lock on the chunks.
 )
 """In LAMMPS's messages: the script is wrong whatever its results, or wherever its atoms are."""
+_TILTING = re.compile(r"(?<! couple) (xy|xz|yz|tri) ")
 _SHORT_RANGE = {"lj": 2.5, "metal": 5.0, "real": 5.0}
 _SPACINGS = 2.3  # The same range in other units, in mean distances between atoms.
 _REMEMBERING = {"voronoi/atom": "occupation", "chunk/atom": "once"}  # By their keywords.
@@ -79,7 +80,7 @@ class Sample(Struct, frozen=True):
 
     def short_range(self, count: int, neighbour_distance: float | None = None) -> float:
         """What the analysis takes for the cutoff, with so many atoms in the box."""
-        spacing = (math.prod(self.box.lengths) / max(1, count)) ** (1 / 3)
+        spacing = self.box.spacing(count)
         scaled = 5 / 3 * neighbour_distance if neighbour_distance else _SPACINGS * spacing
         return float(_SHORT_RANGE.get(self.units) or scaled)
 
@@ -102,6 +103,7 @@ class Survey(Struct):
     keywords: dict[str, Line] = {}  # Likewise.
     names_omp: bool = False
     has_all_groups_at: Line | None = None  # The first run that leaves none of LAMMPS's free.
+    may_tilt: bool = False  # Its box is tilted in some run, or a fix is there to tilt it.
     remembers: bool = False  # A compute keeps something of its first evaluation.
     defined: set[str] = set()  # Computes, fixes and variables, as `c_ID`, `f_ID` and `v_name`.
 
@@ -243,6 +245,8 @@ class _Rehearsal(Interpreter):
     def check(self, words: list[str]) -> None:
         super().check(words)
         self._note_features(words)
+        if words[:1] == ["fix"] and self.lammps.extract_setting("triclinic"):
+            self._survey.may_tilt |= bool(_TILTING.search(" ".join(words[3:])))
         if any(word.endswith("/omp") for word in words) and not self._survey.names_omp:
             raise _NeedsOmp
 
@@ -307,6 +311,7 @@ class _Rehearsal(Interpreter):
         if lammps.extract_global("pair_style") == "none":  # Then threads drop the bonds' forces.
             self._note_features(["pair_style", "none"])
         self._note_sample(is_analysed=not obstacle)
+        survey.may_tilt |= any(atoms.read_box(lammps).tilts)
         if lammps.get_natoms() > survey.atoms:
             survey.atoms, survey.memory_bytes = lammps.get_natoms(), self.instance.image_bytes()
         if not newcomers.free_bits(lammps):

@@ -32,7 +32,7 @@ def _render(step: int, piece: Mapping[str, Any], run_file: Mapping[str, Any]) ->
     sample, count = msgspec.convert(piece["sample"], tuple[Sample, int])
     first, settings = analysed_as(sample, count, 1, read_table(run_file))
     system = as_reported(first, box, report)
-    now = Moment(step, report.timestep, report.time or 0.0, system, box.periodic)
+    now = Moment(step, report.timestep, report.time or 0.0, system)
     blocks = {name: piece[name] for name in atoms.BLOCKS} | piece["per_atom"]
     return render_again(
         first, now, lambda _: blocks, settings, piece["per_atom"], sample.outer_shells

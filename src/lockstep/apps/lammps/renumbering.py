@@ -22,8 +22,7 @@ def places_of(lammps: Any, box: atoms.Box | None) -> tuple[NDArray[Any], NDArray
     """
     if box is None or not lammps.get_natoms() or not atoms.have_ids(lammps):
         return np.empty(0, "V24"), np.empty(0, np.int64)
-    tilts = lammps.extract_box()[2:5]
-    upright = atoms.without_tilt(atoms.read_all(lammps, "x"), box.origin, box.lengths, tilts)
+    upright = box.prism.upright(atoms.read_all(lammps, "x"))
     cells = np.rint((upright - box.origin) / box.lengths * _CELLS) % _CELLS
     return cells.astype(np.int64).view("V24").ravel(), atoms.read_all(lammps, "id").astype(np.int64)
 

@@ -6,7 +6,6 @@ whether the replay has found the trajectory that the run published.
 
 import contextlib
 import hashlib
-import math
 import os
 import sys
 import tempfile
@@ -127,7 +126,7 @@ def _difference(saved: Mapping[str, Any], replayed: Mapping[str, Any]) -> str:
     if not has_atoms:
         return ""
     distance = float(np.linalg.norm(_unwrapped(saved) - _unwrapped(replayed), axis=1).max())
-    spacing = (math.prod(was.box.lengths) / len(saved[snapshot.IDS])) ** (1 / 3)
+    spacing = was.box.spacing(len(saved[snapshot.IDS]))
     if distance <= _TOLERANCE * spacing:
         return ""
     return f"atoms are up to {distance:.3g} from their saved places"
@@ -141,7 +140,7 @@ def _is_close(old: float, new: float) -> bool:
 
 def _unwrapped(blocks: Mapping[str, Any]) -> NDArray[np.float64]:
     ids, positions, images = (blocks[name] for name in BLOCKS)
-    places: NDArray[np.float64] = positions + images * blocks["report"].box.lengths
+    places: NDArray[np.float64] = positions + blocks["report"].box.prism.shifts(images)
     return places[np.argsort(ids)]
 
 

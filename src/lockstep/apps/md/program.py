@@ -130,7 +130,7 @@ def assemble(
         if not observer or observer.declare(step, system, stage, piece):
             found, (shown, time) = box.saved(step, system), clock(stage, step.number)
             time += found.ahead
-            analysis.declare_in(step, found.enclosing(system), system.periodic, shown, time)
+            analysis.declare_in(step, found.enclosing(system), shown, time)
 
     def warm_up() -> None:
         for staging in stagings:

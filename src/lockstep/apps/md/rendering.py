@@ -33,8 +33,7 @@ def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, 
         gridded=header.gridded,
         faces=header.faces,
     )
-    time = header.timestep * dt if header.time is None else header.time
-    now = Moment(stored.step, header.timestep, time, system, system.periodic)
+    now = Moment(stored.step, header.timestep, header.time, system)
     origin, lengths = header.first or header.gridded or (header.origin, header.lengths)
     first = dataclasses.replace(system, origin=origin, lengths=lengths, gridded=None, faces=None)
     settings = with_gap(read_table(run_file), first, first_shell.recall(identity))

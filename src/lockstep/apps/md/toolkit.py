@@ -51,6 +51,8 @@ class Input:
             [(-np.inf, system.edges(axis)[0]), own, (system.edges(axis)[-1], np.inf)]
             for axis, own in enumerate(system.bounds(partition).T)
         ]
+        if any(system.tilts):  # Only z then says which cells an atom may lie in.
+            spans[:2] = [[(-np.inf, np.inf)]] * 2
         source = self._as_in(system)
         parts = [source.atoms_within(np.array(box).T) for box in itertools.product(*spans)]
         found = Atoms(*map(np.concatenate, zip(*parts, strict=True)))
@@ -135,10 +137,20 @@ def make_system(
     units: str = "lj",
     dt: float = 1.0,
     timesteps_per_step: int = 1,
+    tilts: Sequence[float] = (0, 0, 0),
+    dimensions: int = 3,
 ) -> System:
     """A periodic box, and its grid of partitions. `cutoff` is the analysis's usual range."""
-    if not len(lengths) == len(origin) == len(grid) == 3:
-        raise ProgramError("lengths, origin and grid each need three numbers")
+    if not len(lengths) == len(origin) == len(grid) == len(tilts) == 3:
+        raise ProgramError("lengths, origin, tilts and grid each need three numbers")
+    if not all(map(math.isfinite, (*origin, *tilts))):
+        raise ProgramError("origin and tilts must be finite")
+    if dimensions not in (2, 3):
+        raise ProgramError(f"dimensions is 2 or 3, not {dimensions!r}")
+    if dimensions == 2 and (grid[2] != 1 or any(tilts[1:]) or not 0 <= -origin[2] < lengths[2]):
+        raise ProgramError(
+            "in two dimensions the box holds z = 0, has one partition along z, and tilts only by xy"
+        )
     if not all(0 < each < math.inf for each in (*lengths, *grid, cutoff)):
         raise ProgramError("lengths, grid and cutoff must be positive")
     if units not in UNITS:
@@ -148,7 +160,7 @@ def make_system(
         raise ProgramError(f"masses needs a positive number for each type, not {masses}")
     if type_names and len(type_names) != len(masses):
         raise ProgramError(f"there are {len(type_names)} type_names for {len(masses)} masses")
-    (x, y, z), (a, b, c) = map(float, origin), map(float, lengths)
+    (x, y, z), (a, b, c), (xy, xz, yz) = (map(float, each) for each in (origin, lengths, tilts))
     return System(
         origin=(x, y, z),
         lengths=(a, b, c),
@@ -160,6 +172,8 @@ def make_system(
         cutoff=cutoff,
         dt=dt,
         timesteps_per_step=timesteps_per_step,
+        tilts=(xy, xz, yz),
+        dimensions=dimensions,
     )
 
 
@@ -247,7 +261,8 @@ def _recall(arrays: Arrays, given: Container[str], before: Arrays, system: Syste
     if snapshot.TYPES not in given:
         arrays[snapshot.TYPES][rows] = before[snapshot.TYPES][old]
     if snapshot.IMAGES not in given:
-        moves = arrays[snapshot.POSITIONS][rows] - before[snapshot.POSITIONS][old]
+        now, was = arrays[snapshot.POSITIONS][rows], before[snapshot.POSITIONS][old]
+        moves = system.prism.upright(now) - system.prism.upright(was)
         arrays[snapshot.IMAGES][rows] = before[snapshot.IMAGES][old] - np.round(
             moves / system.lengths
         )
@@ -255,14 +270,11 @@ def _recall(arrays: Arrays, given: Container[str], before: Arrays, system: Syste
 
 def _wrapped(positions: Array, system: System) -> tuple[Array, Array, Array]:
     """The positions inside the box, how often each has crossed it, and its partition."""
-    laps = np.floor((positions - system.origin) / system.lengths)
-    positions, cells = positions - laps * system.lengths, []
-    for axis in range(3):
+    positions, laps = system.prism.wrap(positions, system.periodic)
+    for axis in () if any(system.tilts) else range(3):  # Or rounding could leave one outside.
         edges = system.edges(axis)
         positions[:, axis] = positions[:, axis].clip(edges[0], np.nextafter(edges[-1], -np.inf))
-        cells.append(edges.searchsorted(positions[:, axis], "right") - 1)
-    homes = np.asarray(np.ravel_multi_index(cells, system.grid.shape))
-    return positions, laps.astype(np.int32), homes
+    return positions, laps, system.partitions_of(positions)
 
 
 def _completed(given: Arrays, system: System) -> Arrays:
@@ -277,6 +289,8 @@ def _completed(given: Arrays, system: System) -> Arrays:
             raise ProgramError(f"save_atoms() has {count} ids, and {name} of shape {array.shape}")
     if not np.isfinite(arrays[snapshot.POSITIONS]).all():
         raise ProgramError("the simulation has blown up: some positions are not finite")
+    if arrays[snapshot.POSITIONS][:, system.dimensions :].any():
+        raise ProgramError("in two dimensions, all atoms lie at z = 0")
     if not np.isin(arrays[snapshot.TYPES], range(1, len(system.masses) + 1)).all():
         raise ProgramError(f"types count from 1 to {len(system.masses)}, the number of masses")
     return arrays

@@ -6,17 +6,17 @@ import lockstep
 from lockstep.apps.analysis.halo import Halo
 from lockstep.apps.analysis.measures.nearest import Search, prepare_search, rank_neighbours
 from lockstep.apps.analysis.measures.pairs import gap_along
-from lockstep.apps.atoms.snapshot import Vector
+from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.kernels.kernel import Array, Kernel, unsigned
 
 
 @lockstep.task
 def centrosymmetry_of(
-    positions: Array, halo: Halo, lengths: Vector, reach: float, neighbours: int
+    positions: Array, halo: Halo, prism: Prism, reach: float, neighbours: int
 ) -> Array:
     """NaN for an atom with too few neighbours within `reach`: it is far from symmetric."""
     values = np.empty(len(positions))
-    search = prepare_search(positions, halo, lengths, reach)
+    search = prepare_search(positions, halo, prism, reach)
     _measure(search, np.empty((neighbours, 3)), np.empty(neighbours // 2), values)
     return values
 

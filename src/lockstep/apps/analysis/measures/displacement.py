@@ -2,7 +2,8 @@
 
 Each partition carries its own atoms' starting points from step to step. When an atom leaves, its
 starting point is offered to the neighbours. The few that none of them claims, because the atom
-crossed a whole partition between two snapshots, go to all partitions.
+crossed a whole partition between two snapshots, go to all partitions. Where pieces have no cells,
+and so no neighbours, a starting point meets the request for it at a partition that its id names.
 
 They are carried as a block that stays the same for many steps, and so is not sent to the partner
 again, and as the changes since. A step that does not measure drops them. They are then taken from
@@ -14,9 +15,11 @@ from typing import Any
 import numpy as np
 
 import lockstep
+from lockstep.apps.analysis import routing
 from lockstep.apps.analysis.halo import Around, join_records
+from lockstep.apps.analysis.routing import Parcel
 from lockstep.apps.atoms import snapshot
-from lockstep.apps.atoms.snapshot import Vector
+from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.kernels.kernel import Array
 
 ORIGINS = "msd origins"
@@ -36,28 +39,28 @@ def carried_origins(step: lockstep.AnalysisStep) -> Any:
     return np.empty(0, _ORIGIN) if step.number == 0 else carried
 
 
-def declare_displacement(
-    step: lockstep.AnalysisStep, around: Around, lengths: Vector, per_atom: bool
-) -> Any:
-    """Publishes `msd`. With `per_atom`, returns a block of how far each atom has moved."""
+def declare_squares(step: lockstep.AnalysisStep, prism: Prism, around: Around | None) -> Any:
+    """The squared displacements of the piece's atoms. Without `around`, pieces have no cells."""
     base, changes = step.carried(ORIGINS), step.carried(CHANGES)
     ids, carried = step.snapshot(snapshot.IDS), carried_origins(step)
     rows, newcomers, leavers = match_origins(carried, ids)
-    arrivals, claimed = claim_origins(around.swap(step, leavers), newcomers)
-    strays = step.allreduce(join_records, find_strays(leavers, around.swap(step, claimed)))
-    origins, distances, sums = measure_displacement(
-        carried,
-        rows,
-        [arrivals, strays],
-        *map(step.snapshot, (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES)),
-        lengths,
-        per_atom,
-    )
+    if around:
+        arrivals, claimed = claim_origins(around.swap(step, leavers), newcomers)
+        strays = find_strays(leavers, around.swap(step, claimed))
+        found = [arrivals, step.allreduce(join_records, strays)]
+    else:
+        met = routing.route(step, to_meeting(leavers, newcomers, step.partition, step.partitions))
+        found = [origins_in(routing.route(step, from_meeting(met)))]
+    atoms = map(step.snapshot, (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES))
+    origins, squares = measure_displacement(carried, rows, found, *atoms, prism)
     base, changes = find_changes(base, changes, rows, origins)
     step.carry(ORIGINS, base)
     step.carry(CHANGES, changes)
-    step.publish("msd", mean_of(step.reduce(np.add, sums)))
-    return distances
+    return squares
+
+
+def declare_mean(step: lockstep.AnalysisStep, squares: Any) -> Any:
+    return mean_of(step.reduce(np.add, add_squares(squares)))
 
 
 @lockstep.task
@@ -115,7 +118,30 @@ def find_strays(leavers: Array, claimed: list[Array]) -> Array:
     return leavers[~np.isin(leavers["id"], np.concatenate(claimed))]
 
 
-@lockstep.task(outputs=3)
+@lockstep.task
+def to_meeting(leavers: Array, newcomers: Array, partition: int, partitions: int) -> Parcel:
+    """Offers, which have no asker, and requests."""
+    requests = np.zeros(len(newcomers), _ORIGIN)
+    requests["id"] = newcomers
+    origins = join_records(leavers, requests)
+    askers = np.repeat([-1, partition], [len(leavers), len(requests)])
+    return Parcel(origins["id"] % partitions, {"origins": origins, "askers": askers})
+
+
+@lockstep.task
+def from_meeting(parcels: list[Parcel]) -> Parcel:
+    origins, askers = routing.join(parcels).arrays.values()
+    asks, offers = askers >= 0, origins[askers < 0]
+    here, there = _common(origins["id"][asks], offers["id"])
+    return Parcel(askers[asks][here], {"origins": offers.take(there)})
+
+
+@lockstep.task
+def origins_in(parcels: list[Parcel]) -> Array:
+    return routing.join(parcels).arrays["origins"]
+
+
+@lockstep.task(outputs=2)
 def measure_displacement(
     carried: Array | None,
     rows: Array,
@@ -123,10 +149,9 @@ def measure_displacement(
     ids: Array,
     positions: Array,
     images: Array,
-    lengths: Vector,
-    per_atom: bool,
-) -> tuple[Array, Array | None, Array]:
-    unwrapped, unknown = positions + images * lengths, np.flatnonzero(rows < 0)
+    prism: Prism,
+) -> tuple[Array, Array]:
+    unwrapped, unknown = positions + prism.shifts(images), np.flatnonzero(rows < 0)
     origins = lockstep.empty(len(ids), _ORIGIN)
     if carried is not None and len(carried):
         carried.take(rows, out=origins, mode="clip")
@@ -137,8 +162,17 @@ def measure_displacement(
     here, there = _common(ids[unknown], offered["id"])
     origins.put(unknown[here], offered.take(there))
     x, y, z = np.square(unwrapped - origins["position"]).T
-    squared = x + y + z
-    return origins, np.sqrt(squared) if per_atom else None, np.array([squared.sum(), len(squared)])
+    return origins, x + y + z
+
+
+@lockstep.task
+def distances_of(squares: Array) -> Array:
+    return np.asarray(np.sqrt(squares))
+
+
+@lockstep.task
+def add_squares(squares: Array) -> Array:
+    return np.array([squares.sum(), len(squares)])
 
 
 @lockstep.task

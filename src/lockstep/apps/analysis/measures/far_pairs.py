@@ -11,8 +11,10 @@ import lockstep
 from lockstep.apps.analysis import halo
 from lockstep.apps.analysis.cells import Cells, find_near, room_for_near
 from lockstep.apps.analysis.measures.pairs import PairRule, sort_points, squared_gap
+from lockstep.apps.analysis.quantities import Values
 from lockstep.apps.atoms import snapshot
-from lockstep.apps.atoms.snapshot import System, Vector
+from lockstep.apps.atoms.prism import Prism
+from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Array, Kernel, frozen, unsigned
 
 TASK_S = 0.025
@@ -29,15 +31,15 @@ class Points(NamedTuple):
 
 
 def declare_histogram(
-    step: lockstep.AnalysisStep, system: System, periodic: halo.Periodic, rule: PairRule
+    step: lockstep.AnalysisStep, system: System, values: Values, rule: PairRule
 ) -> Any:
     """The sum over all partitions, with a last bin for pairs beyond its range."""
-    positions, types = step.snapshot(snapshot.POSITIONS), step.snapshot(snapshot.TYPES)
-    bounds = system.bounds(step.partition).tolist()
-    border, _ = halo.find_border(positions, types, bounds, rule.rdf_distance)
-    around = halo.Around.within(system, step.partition, periodic, rule.rdf_distance)
-    points = gather(positions, around.swap(step, border), around, system.lengths, rule)
-    cost_s = _estimate_pairs(positions.value, rule.rdf_distance) * _PAIR_S
+    positions, types = values[snapshot.POSITIONS], values[snapshot.TYPES]
+    core = halo.core_of(system, step.partition, rule.rdf_distance)
+    border, _ = halo.find_border(positions, types, system.prism, core)
+    around = halo.Around.within(system, step.partition, rule.rdf_distance)
+    points = gather(positions, around.swap(step, border), around, system.prism, rule)
+    cost_s = _estimate_pairs(step.snapshot(snapshot.POSITIONS).value, rule.rdf_distance) * _PAIR_S
     shares = min(max(round(cost_s / TASK_S), 1), _TASKS_MAX)
     parts = [count_share(points, rule, share, shares) for share in range(shares)]
     return step.reduce(np.add, add_shares(parts) if shares > 1 else parts[0])
@@ -56,13 +58,13 @@ def gather(
     positions: Array,
     borders: list[Array],
     around: halo.Around,
-    lengths: Vector,
+    prism: Prism,
     rule: PairRule,
 ) -> Points:
     ghosts = halo.collect_halo(
         borders if len(positions) else [b[:0] for b in borders], around, True
     )
-    return Points(*sort_points(positions, ghosts, lengths, rule.rdf_distance), len(positions))
+    return Points(*sort_points(positions, ghosts, prism, rule.rdf_distance), len(positions))
 
 
 @lockstep.task

@@ -7,7 +7,7 @@ import numpy as np
 from lockstep.apps.analysis.cells import Cells, find_near, room_for_near
 from lockstep.apps.analysis.halo import Halo
 from lockstep.apps.analysis.measures.pairs import gap_along, sort_points
-from lockstep.apps.atoms.snapshot import Vector
+from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import Array, inlined, signed, unsigned
 
@@ -30,8 +30,8 @@ class Search(NamedTuple):
     which: Array  # Their points.
 
 
-def prepare_search(positions: Array, halo: Halo, lengths: Vector, reach: float) -> Search:
-    cells, points = sort_points(positions, halo, lengths, reach)
+def prepare_search(positions: Array, halo: Halo, prism: Prism, reach: float) -> Search:
+    cells, points = sort_points(positions, halo, prism, reach)
     # No atom has more neighbours than the 27 fullest cells hold.
     most = min(27 * int(np.diff(cells.starts).max()), len(points))
     return Search(

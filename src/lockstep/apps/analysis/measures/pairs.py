@@ -1,5 +1,6 @@
 """One pass over a partition's pairs gives their radial distribution, coordination and clusters."""
 
+import math
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -8,7 +9,7 @@ import lockstep
 from lockstep.apps.analysis.cells import Cells, find_near, room_for_near, sort_into_cells
 from lockstep.apps.analysis.halo import Halo
 from lockstep.apps.analysis.measures.clusters import find_root, flatten, join
-from lockstep.apps.atoms.snapshot import Vector
+from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.kernels.kernel import Array, Kernel, inlined, signed, unsigned
 
 _ATOMS, _BONDS, _BINS = 0, 1, 2
@@ -21,7 +22,7 @@ class PairRule(NamedTuple):
 
 
 def count_pairs(
-    positions: Array, halo: Halo, lengths: Vector, rule: PairRule
+    positions: Array, halo: Halo, prism: Prism, rule: PairRule
 ) -> tuple[Array, Array, Array]:
     """Returns counts to add up over partitions, each atom's coordination, and its component.
 
@@ -30,7 +31,7 @@ def count_pairs(
     """
     owned = len(positions)
     reach = max(rule.rdf_distance if rule.rdf_bins else 0, rule.neighbour_distance)
-    cells, points = sort_points(positions, halo, lengths, reach)
+    cells, points = sort_points(positions, halo, prism, reach)
     counts = np.zeros(_BINS + rule.rdf_bins + 1, np.int64)
     coordination = np.zeros(len(points), np.int32)
     parents = np.arange(len(points))
@@ -50,32 +51,35 @@ def count_pairs(
     return counts, coordination[:owned], parents
 
 
-def sort_points(positions: Array, halo: Halo, lengths: Vector, reach: float) -> tuple[Cells, Array]:
+def sort_points(positions: Array, halo: Halo, prism: Prism, reach: float) -> tuple[Cells, Array]:
     """The cells, and in their order rows of a position and a periodic shift."""
     owned = len(positions)
     points = np.zeros((owned + len(halo.positions), 6))
     points[:owned, :3], points[owned:, :3] = positions, halo.positions
-    points[owned:, 3:] = halo.wraps * lengths
+    points[owned:, 3:] = prism.shifts(halo.wraps)
     # Single precision only proposes pairs, with room for its rounding.
     rough = np.empty((len(points), 3), np.float32)
     _shift(points, rough)
-    cells = sort_into_cells(rough, reach * 1.0001 + 1e-6 * max(lengths))
+    extent = max(prism.lengths) + sum(map(abs, prism.tilts))
+    cells = sort_into_cells(rough, reach * 1.0001 + 1e-6 * extent)
     return cells, points.take(cells.order, axis=0)
 
 
 @lockstep.task
 def summarise_pairs(
-    counts: Array, volume: float, rule: PairRule, histogram: Array | None = None
+    counts: Array, sides: tuple[float, ...], rule: PairRule, histogram: Array | None = None
 ) -> dict[str, Any]:
-    """`histogram` stands in for the one in `counts`."""
+    """The box has a side for each dimension. `histogram` stands in for the one in `counts`."""
     atoms = int(counts[_ATOMS])
     values: dict[str, Any] = {"mean_coordination": int(counts[_BONDS]) / max(atoms, 1)}
     if rule.rdf_bins:
         histogram = counts[_BINS:] if histogram is None else histogram
         edges = np.arange(rule.rdf_bins + 1) * (rule.rdf_distance / rule.rdf_bins)
         shells = 4 / 3 * np.pi * np.diff(edges * edges * edges)
+        if len(sides) == 2:
+            shells = np.pi * np.diff(edges * edges)
         values["rdf_r"] = [float(f"{r:.10g}") for r in (edges[1:] + edges[:-1]) / 2]
-        values["rdf"] = histogram[:-1] / (shells * (max(atoms * (atoms - 1), 1) / volume))
+        values["rdf"] = histogram[:-1] / (shells * (max(atoms * (atoms - 1), 1) / math.prod(sides)))
     return values
 
 

@@ -50,7 +50,7 @@ def _nearest_to(point: Array, positions: Array) -> Array:
 
 def with_gap(settings: AnalysisSettings, system: System, gap: float | None) -> AnalysisSettings:
     """In reduced units the potential sets the scale, even where the atoms start as a lattice."""
-    limit = min(CUTOFFS_MAX * system.cutoff, min(system.lengths) / 2)
+    limit = min(CUTOFFS_MAX * system.cutoff, min(system.sides) / 2)
     if settings.neighbour_distance or system.units == "lj" or gap is None or gap > limit:
         return settings
     return msgspec.structs.replace(settings, neighbour_distance=gap)
@@ -69,7 +69,7 @@ def declare_gap(step: lockstep.SimulationStep, system: System, positions: Any) -
     """The block `GAP`, for a program that shows no atoms while it loads."""
     if has_gap(step):
         return _for_each(agree_on_gap(step, step.previous(GAP)), positions)
-    middle = np.add(system.origin, np.divide(system.lengths, 2)).tolist()
+    middle = [*system.prism.centre]
     # The atoms round a void are one thin layer, so the sample is centred on an atom.
     centre = step.broadcast(_first(step.reduce(_nearest, _sample(positions, middle)), middle))
     gap = step.broadcast(_gap_of(step.reduce(_nearest, _sample(positions, centre))))

@@ -23,7 +23,7 @@ from lockstep.apps.analysis.measures.nearest import (
     prepare_search,
     rank_neighbours,
 )
-from lockstep.apps.atoms.snapshot import Vector
+from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined, signed, unsigned
 
@@ -43,7 +43,7 @@ def declare(
 ) -> tuple[Any, Any]:
     """Each atom's structure, and how many atoms have each. Neighbours lie within `reach`.
 
-    `near` are the positions, the halo and the box's lengths. `rows` are those of the border.
+    `near` are the positions, the halo and the box. `rows` are those of the border.
     """
     structures, arms, ends, on_border = identify(*near, rows, reach)
     structures, counts = add_diamond(structures, arms, ends, near[1], around.swap(step, on_border))
@@ -52,7 +52,7 @@ def declare(
 
 @lockstep.task(outputs=4)
 def identify(
-    positions: Array, halo: Halo, lengths: Vector, rows: Array, reach: float
+    positions: Array, halo: Halo, prism: Prism, rows: Array, reach: float
 ) -> tuple[Array, ...]:
     """All structures but diamond, and each atom's *arms*: the vectors to its nearest four.
 
@@ -60,7 +60,7 @@ def identify(
     """
     structures, count = np.empty(len(positions), np.int32), len(positions)
     arms, ends = np.full((count, 4, 3), np.nan, F), np.zeros((count, 4), np.int32)
-    search = prepare_search(positions, halo, lengths, reach)
+    search = prepare_search(positions, halo, prism, reach)
     _identify(search, np.empty(simd.FLOATS, np.int64), structures, arms, ends)
     return structures, arms, ends, arms.take(rows, axis=0)
 

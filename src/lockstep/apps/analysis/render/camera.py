@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lockstep.apps.analysis.settings import AnalysisSettings, value_at
+from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.atoms.snapshot import System, Vector
 from lockstep.apps.kernels.kernel import Array
 
@@ -37,27 +38,38 @@ class Camera(NamedTuple):
         return pixels
 
 
+def drawn_box(system: System) -> Prism:
+    """That of a plane is as good as flat."""
+    if system.dimensions == 3:
+        return system.prism
+    (x, y, _), (a, b, _) = system.origin, system.lengths
+    return Prism((x, y, 0.0), (a, b, 1e-9 * a), system.tilts)
+
+
 def aim(system: System, settings: AnalysisSettings, radius: float, step: int = 0) -> Camera:
     """The camera stands outside the box, and at zoom 1 it sees all of it."""
     view, size = settings.camera, np.array([settings.width, settings.height])
-    azimuth, elevation = (math.radians(value_at(step, a)) for a in (view.azimuth, view.elevation))
+    *angles, field_of_view = view.angles(step, system.dimensions)
+    azimuth, elevation = map(math.radians, angles)
     # Rounded, because maths libraries disagree about the last digit.
     sin_a, cos_a, sin_e, cos_e, sin_half = (
         round(value, 9)
         for value in (
             *(math.sin(azimuth), math.cos(azimuth), math.sin(elevation), math.cos(elevation)),
-            math.sin(math.radians(max(view.field_of_view, 5) / 2)),
+            math.sin(math.radians(max(field_of_view, 5) / 2)),
         )
     )
     right = (cos_a, sin_a, 0.0)
     down = (sin_e * sin_a, -sin_e * cos_a, -cos_e)
     forward = (-cos_e * sin_a, cos_e * cos_a, -sin_e)
 
-    corners = np.subtract(system.origin, radius) + CORNERS * np.add(system.lengths, 2 * radius)
+    prism = drawn_box(system)
+    margins = np.multiply(prism.slants, radius)
+    corners = prism.tilted(prism.origin - margins + CORNERS * (prism.lengths + 2 * margins))
     target = corners.mean(axis=0) if view.look_at is None else np.array(view.look_at)
     span = math.sqrt(np.square(corners - target).sum(axis=1).max())
     eye = tuple((target - np.multiply(forward, span / sin_half)).tolist())
-    axes, perspective = (right, down, forward), view.field_of_view > 0
+    axes, perspective = (right, down, forward), field_of_view > 0
     camera = Camera(settings.width, settings.height, axes, eye, 1, perspective, (0, 0), 0, 0)
 
     seen = camera.transform(corners)

@@ -14,7 +14,7 @@ from lockstep.apps.analysis.measures import structure
 from lockstep.apps.analysis.quantities import Column, Quantity, Values
 from lockstep.apps.analysis.render.legend import Bar, Swatches
 from lockstep.apps.analysis.settings import AnalysisSettings
-from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.atoms.snapshot import MOLECULES, System
 from lockstep.apps.kernels.kernel import Array
 
 _BLUE, _ORANGE, _GREEN, _RED = "#0072b2", "#e69f00", "#009e73", "#d55e00"
@@ -28,6 +28,7 @@ _PALE_TO_DEEP = ("#bcd4ee", "#7db6e6", "#ffd98a", "#fb9a3c", "#e8552d", "#b3203f
 """Vapour recedes into a white page, and what is dense stands out."""
 _LONE = "#c4c8d0"
 _CLUSTER_ATOMS_MIN = 5
+_BY_MOLECULE = "one colour for each molecule"
 
 _OF_STRUCTURES = ("#d5d8de", _GREEN, _RED, _BLUE, _YELLOW, _SKY, _ORANGE)
 _NAMED_TYPES_MAX = len(_DISTINCT)
@@ -57,7 +58,8 @@ class Colouring:
         unit = _METAL_UNITS.get(self._by) if system.units == "metal" else None
         title = "log10 of cluster size" if self._by == "cluster_size" else self._quantity.title
         self._title = f"{title} ({unit})" if unit else title
-        self._range = settings.colour_range or ((0, 14) if self._by == "coordination" else None)
+        neighbours = (0, 14 if system.dimensions == 3 else 8)
+        self._range = settings.colour_range or (neighbours if self._by == "coordination" else None)
         if self._range and self._range[0] == self._range[1]:
             raise ProgramError("analysis.colour_range needs two different numbers")
         names = settings.type_colours or _DISTINCT
@@ -65,7 +67,10 @@ class Colouring:
             raise ProgramError(
                 f"analysis.type_colours lists {len(names)} colours for {len(system.masses)} types"
             )
-        kinds = {"type": names, "cluster": _DISTINCT, "structure": _OF_STRUCTURES}
+        if self._by in ("molecule", "mol") and self.needs == [MOLECULES]:
+            self._by = _BY_MOLECULE
+        kinds = {"type": names, "structure": _OF_STRUCTURES}
+        kinds |= dict.fromkeys(("cluster", _BY_MOLECULE), _DISTINCT)
         if self._by in kinds:
             self._palette = np.array([parse_colour("type_colours", n) for n in kinds[self._by]])
         else:
@@ -87,6 +92,8 @@ class Colouring:
         if self._by == "cluster":
             colours = paint_clusters(column.array, values["cluster_size"], palette)
             return colours, "one colour for each cluster"
+        if self._by == _BY_MOLECULE:
+            return paint_molecules(column.array, palette), _BY_MOLECULE
         limits: Any = self._range
         if not limits:
             limits = step.allreduce(widen, extremes_of(column, shown))
@@ -131,8 +138,18 @@ def key_to_structures(counts: dict[str, int], palette: Array) -> Swatches:
 
 @lockstep.task
 def paint_clusters(labels: Array, sizes: Array, palette: Array) -> Array:
+    return _paint_labels(labels, sizes < _CLUSTER_ATOMS_MIN, palette)
+
+
+@lockstep.task
+def paint_molecules(molecules: Array, palette: Array) -> Array:
+    labels = np.nan_to_num(molecules).astype(np.int64)
+    return _paint_labels(labels, labels == 0, palette)
+
+
+def _paint_labels(labels: Array, is_lone: Array, palette: Array) -> Array:
     colours = palette[labels % 1_000_003 * 7919 % 1009 % len(palette)]
-    return np.where(sizes < _CLUSTER_ATOMS_MIN, parse_colour("colour", _LONE), colours)
+    return np.where(is_lone, parse_colour("colour", _LONE), colours)
 
 
 def _numbers_of(column: Column) -> Array:

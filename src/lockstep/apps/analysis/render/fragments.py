@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lockstep.apps.analysis.render.camera import CORNERS, Camera
-from lockstep.apps.atoms.snapshot import Vector
+from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined
 
 SAMPLE_OFFSETS = {
@@ -94,9 +94,9 @@ def _average(nearest: Array, background: int, image: Array) -> None:
 
 
 @functools.lru_cache(maxsize=4)
-def outline(camera: Camera, origin: Vector, lengths: Vector, samples: int, colour: int) -> Array:
+def outline(camera: Camera, prism: Prism, samples: int, colour: int) -> Array:
     """The box's twelve edges, as fragments in order of their pixels."""
-    corners = camera.transform(np.add(origin, CORNERS * lengths))
+    corners = camera.transform(prism.origin + prism.shifts(CORNERS))
     edges = [corners[[a, a | bit]] for a in range(8) for bit in (1, 2, 4) if not a & bit]
     fragments = np.concatenate([_line(camera, ends, samples, colour) for ends in edges])
     return frozen(fragments[np.argsort(fragments[:, 0])], np.uint32)

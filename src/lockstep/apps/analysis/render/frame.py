@@ -16,23 +16,30 @@ import msgspec
 import numpy as np
 
 import lockstep
-from lockstep.apps.analysis.halo import Halo, Periodic
+from lockstep.apps.analysis.halo import Halo
 from lockstep.apps.analysis.render import fragments, legend, png, tracer
-from lockstep.apps.analysis.render.camera import CORNERS, Camera, aim
+from lockstep.apps.analysis.render.camera import CORNERS, Camera, aim, drawn_box
 from lockstep.apps.analysis.render.colours import parse_colour
 from lockstep.apps.analysis.render.fragments import Band
 from lockstep.apps.analysis.render.tracer import SQUARE, Look
 from lockstep.apps.analysis.settings import AnalysisSettings, Distances
 from lockstep.apps.atoms import snapshot
-from lockstep.apps.atoms.snapshot import System, Vector
+from lockstep.apps.atoms.prism import Prism
+from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Array
 
 FAN_IN = 32
 TASK_S = 0.05
 _BAND_PIXELS = 1 << 17
 _ATOM_S, _PIXEL_S = 8e-8, 1.6e-7  # Typical costs. The graph must not depend on real timings.
+_STRAY = 0.25  # Of its length: how far atoms are drawn beyond a box that was not fitted to them.
 
-Box = tuple[Vector, Vector]
+
+class _Reach(NamedTuple):
+    """How far from its cell a partition may draw."""
+
+    radius: float
+    stray: float  # More at an open face, as a share of the box's length.
 
 
 class _Team(NamedTuple):
@@ -61,7 +68,7 @@ class Renderer:
     def __init__(
         self, system: System, settings: AnalysisSettings, distances: Distances, name: str = ""
     ) -> None:
-        self._name = name
+        self._name, self._is_placed = name, True
         self._legend_rows = legend.rows_for(settings.width, settings.height) * settings.legend
         settings = msgspec.structs.replace(settings, height=settings.height - self._legend_rows)
         self._system, self._settings = system, settings
@@ -76,17 +83,18 @@ class Renderer:
             for top in range(0, settings.height, rows)
         ]
 
-    def at(self, step: int, system: System, periodic: Periodic) -> "Renderer":
+    def at(self, step: int, system: System, is_placed: bool = True) -> "Renderer":
         """With the camera of that step. It follows a box that stretches, but no atom that flees."""
-        origin, lengths = (
-            tuple(a if follows else b for a, b, follows in zip(now, first, periodic, strict=True))
-            for now, first in zip(_box_of(system), _box_of(self._system), strict=True)
+        first, moved = self._system, copy.copy(self)
+        origin, lengths = map(
+            tuple, np.where(system.periodic, system.prism[:2], first.prism[:2]).tolist()
         )
-        if not self._settings.camera.moves and (origin, lengths) == _box_of(self._system):
-            return self
-        moved = copy.copy(self)
-        framed = dataclasses.replace(self._system, origin=origin, lengths=lengths)  # type: ignore[arg-type]
-        moved.camera = aim(framed, self._settings, max(self._radii), step)
+        framed = dataclasses.replace(
+            first, origin=origin, lengths=lengths, tilts=system.tilts, dimensions=system.dimensions
+        )
+        moved._is_placed = is_placed
+        if self._settings.camera.moves or framed != first:
+            moved.camera = aim(framed, self._settings, max(self._radii), step)
         return moved
 
     def declare(
@@ -98,10 +106,11 @@ class Renderer:
         caption: legend.Caption,
     ) -> Any:
         """`atoms` are blocks of positions, types and colours. Partition 0 gets the frame."""
-        areas = _screen_areas(self.camera, system, max(self._radii))
+        reach = _Reach(max(self._radii), 0 if self._is_placed else _STRAY)
+        areas = _screen_areas(self.camera, system, reach)
         tiles = self._declare_tiles(step, areas[step.partition], atoms, halo)
-        box = _box_of(system) if self._outline else None
-        teams = _teams(self.camera, system, max(self._radii), self._band_rows)
+        box = drawn_box(system) if self._outline else None
+        teams = _teams(self.camera, system, reach, self._band_rows)
         top, bottom = areas[step.partition, :, 1].tolist()
         crossed = range(top // self._band_rows, math.ceil(bottom / self._band_rows))
         for number in [*crossed, *teams.empty_bands.get(step.partition, ())]:
@@ -119,9 +128,12 @@ class Renderer:
         return join_bands(finished, self.camera.width, self.camera.height + rows)
 
     def cut(self, positions: Array, area: Array) -> list[int]:
-        """The rows at which to cut a partition's tile into tasks. Dense rows make thin strips."""
+        """The rows at which to cut a partition's tile into tasks. Dense rows make thin strips.
+
+        The positions are those of its piece, and only a guess if that is not its cell's.
+        """
         (left, top), (right, bottom) = area.tolist()
-        if not len(positions) or top == bottom:
+        if top == bottom or (self._is_placed and not len(positions)):
             return []
         camera = self.camera
         scale = camera.focal / ((camera.near + camera.far) / 2 if camera.perspective else 1)
@@ -165,22 +177,21 @@ class Renderer:
         rows = [band.top, band.bottom]
         [scene] = stage(positions, types, [0], halo, self._radii, self.camera, self.look, [rows])
         tiles = render(scene, self.camera, self.look, rows)
-        box = _box_of(system) if self._outline else None
+        box = drawn_box(system) if self._outline else None
         finish_band([fragments.merge(tiles, band)], band, self.camera, self.look, box)
         if self._legend_rows:
             draw_legend(legend.Caption("t", ""), self.camera.width, self._legend_rows, 0)
 
 
-def _box_of(system: System) -> Box:
-    return system.origin, system.lengths
-
-
 @functools.lru_cache(maxsize=4)
-def _screen_areas(camera: Camera, system: System, radius: float) -> Array:
+def _screen_areas(camera: Camera, system: System, reach: _Reach) -> Array:
     """For each partition, the pixels that its spheres can reach: [[left, top], [right, bottom]]."""
     cells = np.indices(system.grid.shape).reshape(3, -1, 1) + CORNERS.T[:, None].astype(int)
-    corners = np.stack([system.edges(axis)[cells[axis]] for axis in range(3)], axis=-1)
-    corners = camera.transform(corners + (2 * CORNERS - 1) * radius)
+    prism, radius, edges = system.prism, reach.radius, [*map(system.edges, range(3))]
+    for each, length, is_periodic in zip(edges, system.lengths, system.periodic, strict=True):
+        each[[0, -1]] += np.array([-1, 1]) * (0 if is_periodic else reach.stray * length)
+    corners = np.stack([edges[axis][cells[axis]] for axis in range(3)], axis=-1)
+    corners = camera.transform(prism.tilted(corners + (2 * CORNERS - 1) * radius * prism.slants))
     corners[..., 2] = corners[..., 2].clip(radius)  # A box that grows may reach the eye.
     pixels = camera.project(corners)
     areas = np.stack([pixels.min(axis=1) - 1, pixels.max(axis=1) + 2], axis=1)
@@ -190,9 +201,9 @@ def _screen_areas(camera: Camera, system: System, radius: float) -> Array:
 
 
 @functools.lru_cache(maxsize=4)
-def _teams(camera: Camera, system: System, radius: float, rows: int) -> _Teams:
+def _teams(camera: Camera, system: System, reach: _Reach, rows: int) -> _Teams:
     """Found once, so that unfolding a partition does not cost more when there are more of them."""
-    tops, bottoms = _screen_areas(camera, system, radius)[:, :, 1].T
+    tops, bottoms = _screen_areas(camera, system, reach)[:, :, 1].T
     teams, count = _Teams([], {}), math.ceil(camera.height / rows)
     for number in range(count):
         members = np.flatnonzero((tops < (number + 1) * rows) & (bottoms > number * rows))
@@ -271,11 +282,11 @@ def composite(tiles: list[Array], band: Band) -> Array:
 
 @lockstep.task
 def finish_band(
-    tiles: list[Array], band: Band, camera: Camera, look: Look, box: Box | None
+    tiles: list[Array], band: Band, camera: Camera, look: Look, box: Prism | None
 ) -> png.Compressed:
     if box:
         is_light = legend.is_light(look.background)
-        edges = fragments.outline(camera, *box, band.samples, 0x505560 if is_light else 0x9095A0)
+        edges = fragments.outline(camera, box, band.samples, 0x505560 if is_light else 0x9095A0)
         first, last = np.searchsorted(edges[:, 0], np.multiply(band[:2], band.width))
         tiles = [*tiles, edges[first:last]]
     return png.compress(fragments.resolve(tiles, band, look.background))

@@ -6,13 +6,14 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 import lockstep
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.formats.source import Atoms, Source
 from lockstep.apps.atoms.formats.table import InputError
+from lockstep.apps.atoms.prism import UPRIGHT, Prism
 from lockstep.apps.atoms.snapshot import System, Vector, periodic_axes
 from lockstep.apps.kernels.kernel import Reals
 
@@ -38,10 +39,15 @@ class Header(Struct, frozen=True, kw_only=True):
     pair_style: str | None
     pairs: list[tuple[tuple[int, int], list[float]]]  # From a data file, for a branch to inherit.
     boundary: str = "ppp"
+    tilts: Vector | UnsetType = UNSET  # Never stored, for md has none.
     time: float | None = None  # Releases before 0.3.0 did not note it.
     gridded: tuple[Vector, Vector] | None = None  # As in `System`.
     faces: tuple[Vector, Vector] | None = None  # Likewise. Not noted before 0.8.0.
     first: tuple[Vector, Vector] | None = None  # The run's first box. Not noted before 0.4.0.
+
+    @property
+    def prism(self) -> Prism:
+        return Prism(self.origin, self.lengths, self.tilts or UPRIGHT)
 
     @property
     def periodic(self) -> tuple[bool, bool, bool]:

@@ -275,6 +275,8 @@ class Translator(Interpreter):
         self.first_line, self.pieces = line, timings.zeroed(self.instance.files.take_pieces())
         with blamed_on(line):
             obstacle = atoms.obstacle_to_analysis(lammps)
+        if not obstacle and lammps.extract_setting("dimension") != 3:
+            obstacle = "the system has two dimensions"
         if not obstacle and lammps.extract_setting("rmass_flag"):
             obstacle = "md has a mass for each type, and not for each atom"
         if not obstacle and lammps.extract_setting("triclinic"):
