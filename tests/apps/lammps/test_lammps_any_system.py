@@ -93,3 +93,14 @@ def test_msd_is_nan_if_an_earlier_release_did_not_note_the_start(tmp_path, monke
         earlier.setattr(atoms, "obstacle_to_analysis", lambda _: "the system has two dimensions")
         assert "msd" not in next(results)
     assert [each["msd"] for each in results] == [None, None]
+
+
+@pytest.mark.parametrize("newton", ["on", "off"])
+def test_every_bond_of_a_script_is_found_also_if_shake_holds_it(newton, tmp_path):
+    script = f"newton on {newton}; {WATER_STYLES}; {WATER}; kspace_style ewald 0.01"
+    script += "; fix 2 all shake 1e-6 20 0 b 1 a 1; run 2"
+    [drawn], [none] = (
+        lockstep.run_inline(program_of(tmp_path, script, longest_bond=each)) for each in (1.1, 0.9)
+    )
+    assert "bonds_not_drawn" not in drawn and drawn["frame"] != none["frame"]
+    assert none["bonds_not_drawn"] == {"on": 128, "off": 256}[newton]

@@ -20,6 +20,7 @@ from lockstep.apps.analysis.measures import (
 from lockstep.apps.analysis.measures.centrosymmetry import centrosymmetry_of
 from lockstep.apps.analysis.measures.shells import GAP, agree_on_gap, has_gap
 from lockstep.apps.analysis.quantities import Values
+from lockstep.apps.analysis.render import bonds
 from lockstep.apps.analysis.settings import (
     AnalysisSettings,
     Distances,
@@ -160,6 +161,7 @@ class Analysis:
                 agree_on_gap(step, step.snapshot(GAP)), neighbour, near_rule, distances, system
             )
         reach = max(distances.halo, neighbour, shells, opposite * ("centrosymmetry" in self.needs))
+        reach = max(reach, distances.longest_bond * any(each.has_bonds for each in self._views))
         around = halo.Around.within(system, step.partition, reach, self._picture_depth)
         core = halo.core_of(system, step.partition, max(reach, self._picture_depth))
         border, rows = halo.find_border(positions, values[snapshot.TYPES], prism, core)
@@ -188,6 +190,9 @@ class Analysis:
             values["structures"] = structure.name_counts(step.reduce(np.add, counts))
             step.publish("structures", values["structures"])
         values.makers["centrosymmetry"] = lambda: self._centrosymmetry(*near, opposite)
+        values.makers[bonds.FOUND] = lambda: bonds.declare_bonds(
+            step, values, near, (around, rows), distances.longest_bond
+        )
 
         for function in self._measures:
             function.declare_measure(step, values)

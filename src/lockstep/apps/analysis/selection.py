@@ -133,18 +133,11 @@ def select(ids: Array, show: Declared, hide: Declared, centre: Vector) -> tuple[
     return shown, int(shown.sum())
 
 
-def declare_shown(
-    step: lockstep.AnalysisStep,
-    shown: Any,
-    arrays: list[Any],
-    ghosts: Any,
-    around: Around,
-    border_rows: Any,
-) -> list[Any]:
-    """The arrays and then the halo, without the hidden atoms, which must cast no shade."""
-    theirs = around.swap(step, shown_on_border(shown, border_rows))
-    kept: list[Any] = drop_hidden.options(outputs=len(arrays) + 1)(shown, arrays, ghosts, theirs)
-    return kept
+def declare_seen(
+    step: lockstep.AnalysisStep, shown: Any, ghosts: Any, around: Around, border_rows: Any
+) -> Any:
+    """`shown`, and then the same for the halo."""
+    return with_halo(shown, ghosts, around.swap(step, shown_on_border(shown, border_rows)))
 
 
 @lockstep.task
@@ -153,7 +146,13 @@ def shown_on_border(shown: Array, rows: Array) -> Array:
 
 
 @lockstep.task
-def drop_hidden(shown: Array, arrays: list[Array], ghosts: Halo, around: list[Array]) -> list[Any]:
-    theirs = np.concatenate(around).take(ghosts.rows)
+def with_halo(shown: Array, ghosts: Halo, around: list[Array]) -> Array:
+    return np.concatenate([shown, np.concatenate(around).take(ghosts.rows)])
+
+
+@lockstep.task(outputs=4)
+def drop_hidden(seen: Array, arrays: list[Array], ghosts: Halo) -> list[Any]:
+    """Three arrays and the halo, without the hidden atoms, which must cast no shade."""
+    shown, theirs = np.split(seen, [len(arrays[0])])
     ghosts = Halo._make(each.compress(theirs, axis=0) for each in ghosts)
     return [*(each.compress(shown, axis=0) for each in arrays), ghosts]

@@ -92,6 +92,7 @@ class ViewSettings(Struct, forbid_unknown_fields=True, frozen=True):
     samples: Literal[1, 2, 4, 8] = 4
     camera: CameraSettings = field(default_factory=CameraSettings)
     radius: Length | list[Length] | None = None
+    bond_radius: Annotated[float, Meta(ge=0, le=1e9)] | None = None
     occlusion_distance: Length | None = None
     colour: str | None = None
     colour_map: str | Annotated[list[str], Meta(min_length=2)] | None = None
@@ -111,6 +112,7 @@ class ViewSettings(Struct, forbid_unknown_fields=True, frozen=True):
 class AnalysisSettings(ViewSettings, forbid_unknown_fields=True, frozen=True):
     views: Annotated[dict[str, dict[str, Any]], Meta(max_length=64)] = field(default_factory=dict)
 
+    longest_bond: Length | None = None
     rdf_bins: Annotated[int, Meta(ge=0, le=100_000)] = 100
     rdf_distance: Length | None = None
     clusters: bool = True
@@ -169,7 +171,18 @@ class Distances:
 
         self.rdf = settings.rdf_distance or widest
         self.neighbour = settings.neighbour_distance or min(1.5 if reduced else 3.2, widest)
-        radius = settings.radius or min(0.5 if reduced else 1.25, system.cutoff / TOUCHING / 1.01)
+        full = min(0.5 if reduced else 1.25, system.cutoff / TOUCHING / 1.01)
+        small = full * (0.6 if reduced else 0.3)  # It leaves a bond in sight.
+        if not system.bonded_types and (settings.bond_radius or settings.longest_bond):
+            raise ProgramError("analysis.bond_radius and longest_bond need atoms that have bonds")
+        usual = 0.42 * small * bool(system.bonded_types)
+        self.bond_radius = usual if settings.bond_radius is None else settings.bond_radius
+        self.longest_bond = settings.longest_bond or system.cutoff
+        _check("longest_bond", settings.longest_bond or 0, shortest)
+        radius = settings.radius or [
+            small if self.bond_radius and kind + 1 in system.bonded_types else full
+            for kind in range(len(system.masses))
+        ]
         self.radii = radius if isinstance(radius, list) else [radius] * len(system.masses)
         if len(self.radii) != len(system.masses):
             raise ProgramError(
@@ -185,7 +198,13 @@ class Distances:
         _check("rdf_distance", self.rdf * bool(settings.rdf_bins), shortest)
         _check("neighbour_distance", self.neighbour, shortest)
         self.picture = max(self.occlusion, TOUCHING * max(self.radii))
+        self.drawn = max(self.radii)
+        """How far from an atom its ball and its sticks reach."""
+        if self.bond_radius:
+            self.drawn = max(self.drawn, self.longest_bond / 2 + self.bond_radius)
+            self.picture = max(self.occlusion + self.longest_bond / 4, TOUCHING * self.drawn)
         if settings.frame_every:
+            _check("bond_radius", self.bond_radius, divided / TOUCHING)
             _check("occlusion_distance", settings.occlusion_distance or 0, divided)
             _check("radius", max(self.radii), divided / TOUCHING)
 

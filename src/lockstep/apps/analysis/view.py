@@ -8,7 +8,7 @@ from lockstep.apps.analysis import selection
 from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.dump import Dump
 from lockstep.apps.analysis.quantities import Values
-from lockstep.apps.analysis.render import legend
+from lockstep.apps.analysis.render import bonds, legend
 from lockstep.apps.analysis.render.colours import Colouring
 from lockstep.apps.analysis.render.frame import Renderer
 from lockstep.apps.analysis.selection import Selection
@@ -37,6 +37,7 @@ class View:
         self.needs: set[str] = set()
         self.depth = 0.0
         """How far beyond its partition a frame must see."""
+        self.has_bonds = False
         self.renderer: Renderer | None = None
         if settings.frame_every:
             distances = Distances(system, settings)
@@ -46,6 +47,8 @@ class View:
                 distances.picture,
             )
             self.needs.update(self._colouring.needs, self._selection.needs)
+            self.has_bonds = distances.bond_radius > 0
+            self.needs.update([snapshot.BONDED_TO] * self.has_bonds)
         if settings.dump_every:
             self._dump = Dump(system, settings.dump_columns, workshop)
             self.needs.update(self._dump.needs, self._selection.needs)
@@ -66,12 +69,18 @@ class View:
         if self.renderer and has_frame:
             colours, key = self._colouring.declare(step, values, shown, self._prefix)
             atoms = [values[snapshot.POSITIONS], values[snapshot.TYPES], colours]
-            if shown is not None:
-                *atoms, ghosts = selection.declare_shown(step, shown, atoms, ghosts, *border)
+            seen = None if shown is None else selection.declare_seen(step, shown, ghosts, *border)
+            sticks = None
+            if self.has_bonds:
+                sticks = bonds.declare_sticks(
+                    step, values[bonds.FOUND], atoms, seen, ghosts, border
+                )
+            if seen is not None:
+                *atoms, ghosts = selection.drop_hidden(seen, atoms, ghosts)
             time = now.timestep * now.system.dt if now.time is None else now.time
             caption = legend.Caption(legend.name_time(time, now.system.units), key)
             renderer = self.renderer.at(now.number, now.system, now.is_placed)
-            frame = renderer.declare(step, now.system, atoms, ghosts, caption)
+            frame = renderer.declare(step, now.system, atoms, ghosts, sticks, caption)
             if frame is not None:
                 step.publish(f"{self._prefix}frame", frame)
         if has_dump:

@@ -22,6 +22,7 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 | `domains`    | float64 | (m, 7) | The next step's boxes (see `balance`); may be empty or absent |
 
 Some systems also have `masses`, `charges` (float64) and `molecules` (int64), one for each atom.
+`bonded_to` has a row of ids for each, filled up with -1. Either atom of a bond, or both, lists it.
 
 `starts` never changes. It is in step 0 if displacements are measured, and in every step if the run
 also has `keep_every`, so that a branch can go on with them.
@@ -58,6 +59,7 @@ VIRIALS = "virials"
 MASSES = "masses"
 CHARGES = "charges"
 MOLECULES = "molecules"
+BONDED_TO = "bonded_to"
 STARTS = "starts"
 SUMS = "sums"
 DOMAINS = "domains"
@@ -107,6 +109,8 @@ class System:
     """xy, xz and yz, as in `Prism`. The cells are tilted with the box."""
     dimensions: int = 3
     """With two, all atoms lie at z = 0, and the grid has one layer."""
+    bonded_types: tuple[int, ...] = ()
+    """Those that have bonds, which pictures then show."""
     clearance: Vector | None = None
     """Between a face that follows the atoms and the outermost one, if the input has its own."""
     gridded: tuple[Vector, Vector] | None = None

@@ -17,7 +17,7 @@ BLOCKS = (
     *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS),
     *(snapshot.VELOCITIES, snapshot.IMAGES, snapshot.ENERGIES),
 )
-MORE: dict[str, tuple[str, type]] = {
+_MORE: dict[str, tuple[str, type]] = {
     snapshot.MASSES: ("rmass", np.float64),
     snapshot.CHARGES: ("q", np.float64),
     snapshot.MOLECULES: ("molecule", np.int64),
@@ -109,11 +109,41 @@ def have_ids(lammps: Any) -> bool:
 
 def read_more(lammps: Any) -> dict[str, NDArray[Any]]:
     """The blocks that only some atom styles have."""
-    return {
+    bonds = {snapshot.BONDED_TO: _read_bonds(lammps)} if _has_bonds(lammps) else {}
+    return bonds | {
         block: read(lammps, name).astype(kind)
-        for block, (name, kind) in MORE.items()
+        for block, (name, kind) in _MORE.items()
         if lammps.extract_setting(f"{name}_flag")
     }
+
+
+def read_bonded_types(lammps: Any) -> tuple[int, ...]:
+    """All of them, if bonds are yet to be made."""
+    if not _has_bonds(lammps):
+        return ()
+    partners = _read_bonds(lammps)
+    is_bonded = (partners > 0).any(axis=1) | np.isin(read(lammps, "id"), partners)
+    found = np.unique(read(lammps, "type")[is_bonded]).tolist()
+    return tuple(found or range(1, lammps.extract_setting("ntypes") + 1))
+
+
+def _has_bonds(lammps: Any) -> bool:
+    """Listed by the atoms. With `atom_style template` only the template has them."""
+    return all(lammps.extract_setting(name) > 0 for name in ("nbondtypes", "bond_per_atom"))
+
+
+def _read_bonds(lammps: Any) -> NDArray[np.int64]:
+    """A type is negative where `fix shake` holds the bond, and 0 once it has broken."""
+    count, width = map(lammps.extract_setting, ("nlocal", "bond_per_atom"))
+    if not count:
+        return np.empty((0, width), np.int64)
+    # LAMMPS's own NumPy interface does not know these arrays' shapes.
+    listed = np.ctypeslib.as_array(lammps.extract_atom("num_bond"), (count, 1))
+    types, partners = (
+        np.ctypeslib.as_array(lammps.extract_atom(name)[0], (count, width))
+        for name in ("bond_type", "bond_atom")
+    )
+    return np.where((np.arange(width) < listed) & (types != 0), partners, -1).astype(np.int64)
 
 
 def ask_for_energies(lammps: Any, timestep: int) -> None:

@@ -17,7 +17,7 @@ from lockstep.apps.lammps.image import Instance, Span
 MASSES = "masses"
 """Among the values of a step, if its masses belong to atoms and not to types."""
 
-OF_SOME_SYSTEMS = (snapshot.CHARGES, snapshot.MOLECULES)
+OF_SOME_SYSTEMS = (snapshot.CHARGES, snapshot.MOLECULES, snapshot.BONDED_TO)
 
 _KINDS = {"c": "compute", "f": "fix", "v": "variable"}
 _NAME = re.compile(r"[cfv]_\w+")

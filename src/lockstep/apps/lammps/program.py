@@ -407,6 +407,7 @@ def analysed_as(
         atoms=count,
         masses=sample.masses,
         type_names=tuple(str(kind + 1) for kind in range(len(sample.masses))),
+        bonded_types=sample.bonded_types,
         units=sample.units,
         cutoff=sample.short_range(count, settings.neighbour_distance),
         dt=sample.dt,

@@ -72,6 +72,7 @@ class Sample(Struct, frozen=True):
     units: str
     dt: float
     gap: float | None  # Behind the first shell of neighbours.
+    bonded_types: tuple[int, ...] = ()
 
     @property
     def outer_shells(self) -> float:
@@ -329,9 +330,11 @@ class _Rehearsal(Interpreter):
             first, survey.density = None, 0
         if first is None:
             gap = find_gap(atoms.read(lammps, "x")) if is_analysed and units != "lj" else None
-            first = survey.sample = Sample(box, masses, units, dt, gap)
+            first = survey.sample = Sample(
+                box, masses, units, dt, gap, atoms.read_bonded_types(lammps)
+            )
         if len(masses) > len(first.masses):  # After a `clear`.
-            survey.sample = Sample(first.box, masses, units, dt, first.gap)
+            survey.sample = Sample(first.box, masses, units, dt, first.gap, first.bonded_types)
         if units == first.units and count:
             survey.density = max(survey.density, count / math.prod(box.lengths))
 

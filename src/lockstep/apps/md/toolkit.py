@@ -4,6 +4,7 @@ docs/guide/own-simulation.md describes these names, and later releases keep them
 """
 
 import copy
+import dataclasses
 import itertools
 import math
 import os
@@ -193,6 +194,8 @@ def make_analysis(system: System, arrays: Container[str] = (), **table: Any) -> 
             f"the analysis has a {taken[0]!r} of its own, so give your array another name"
         )
     settings = lockstep.read_settings(table, AnalysisSettings)
+    if snapshot.BONDED_TO in arrays:
+        system = dataclasses.replace(system, bonded_types=tuple(range(1, len(system.masses) + 1)))
     return Analysis(system, settings, arrays=arrays)
 
 
@@ -283,6 +286,7 @@ def _completed(given: Arrays, system: System) -> Arrays:
     vectors = (snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.FORCES, snapshot.IMAGES)
     kinds: dict[str, type] = dict.fromkeys((*vectors, snapshot.ENERGIES), np.float64)
     kinds |= {snapshot.IDS: np.int64, snapshot.TYPES: np.int32, snapshot.IMAGES: np.int32}
+    kinds[snapshot.BONDED_TO] = np.int64
     for name, values in arrays.items():
         array = arrays[name] = np.asarray(values, kinds.get(name))
         if array.shape[:1] != (count,) or (name in vectors and array.shape[1:] != (3,)):

@@ -18,6 +18,7 @@ import numpy as np
 import lockstep
 from lockstep.apps.analysis.halo import Halo
 from lockstep.apps.analysis.render import fragments, legend, png, tracer
+from lockstep.apps.analysis.render.bonds import Sticks
 from lockstep.apps.analysis.render.camera import CORNERS, Camera, aim, drawn_box
 from lockstep.apps.analysis.render.colours import parse_colour
 from lockstep.apps.analysis.render.fragments import Band
@@ -72,11 +73,13 @@ class Renderer:
         self._legend_rows = legend.rows_for(settings.width, settings.height) * settings.legend
         settings = msgspec.structs.replace(settings, height=settings.height - self._legend_rows)
         self._system, self._settings = system, settings
-        self._radii = tuple(distances.radii)
+        self._radii, self._drawn = tuple(distances.radii), distances.drawn
         self._outline = settings.outline
         self.camera = aim(system, settings, max(self._radii))
         background = parse_colour("background", settings.background)
-        self.look = Look(settings.samples, distances.occlusion, background, settings.fog)
+        self.look = Look(
+            settings.samples, distances.occlusion, background, settings.fog, distances.bond_radius
+        )
         self._band_rows = rows = max(_BAND_PIXELS // settings.width // SQUARE, 1) * SQUARE
         self.bands = [
             Band(top, min(top + rows, settings.height), settings.width, settings.samples)
@@ -103,12 +106,13 @@ class Renderer:
         system: System,
         atoms: list[Any],
         halo: Any,
+        sticks: Any,
         caption: legend.Caption,
     ) -> Any:
         """`atoms` are blocks of positions, types and colours. Partition 0 gets the frame."""
-        reach = _Reach(max(self._radii), 0 if self._is_placed else _STRAY)
+        reach = _Reach(self._drawn, 0 if self._is_placed else _STRAY)
         areas = _screen_areas(self.camera, system, reach)
-        tiles = self._declare_tiles(step, areas[step.partition], atoms, halo)
+        tiles = self._declare_tiles(step, areas[step.partition], atoms, halo, sticks)
         box = drawn_box(system) if self._outline else None
         teams = _teams(self.camera, system, reach, self._band_rows)
         top, bottom = areas[step.partition, :, 1].tolist()
@@ -156,13 +160,13 @@ class Renderer:
         return bands, [top, *(band.top for band in bands[1:]), bottom]
 
     def _declare_tiles(
-        self, step: lockstep.AnalysisStep, area: Array, atoms: list[Any], halo: Any
+        self, step: lockstep.AnalysisStep, area: Array, atoms: list[Any], halo: Any, sticks: Any
     ) -> dict[Band, list[Any]]:
         strips = list(itertools.pairwise(self.cut(step.snapshot(snapshot.POSITIONS).value, area)))
         if not strips:
             return {}
         scenes = stage.options(outputs=len(strips))(
-            *atoms, halo, self._radii, self.camera, self.look, strips
+            *atoms, halo, self._radii, self.camera, self.look, strips, sticks
         )
         tiles: dict[Band, list[Any]] = {}
         for scene, (top, bottom) in zip(scenes, strips, strict=True):
@@ -241,6 +245,7 @@ def stage(
     camera: Camera,
     look: Look,
     strips: list[tuple[int, int]],
+    sticks: tuple[Sticks, Sticks] | None = None,
 ) -> list[Array]:
     """For each strip, the spheres that can show in it or shade those that do."""
     inside = np.flatnonzero((halo.wraps[:, 0] | halo.wraps[:, 1] | halo.wraps[:, 2]) == 0)
@@ -249,11 +254,20 @@ def stage(
     tracer.place(camera, positions, types, radii, own)
     tracer.place(camera, halo.positions.take(inside, axis=0), halo.types[inside], radii, others)
     own[:, tracer.COLOUR], others[:, tracer.COLOUR] = colours, tracer.UNDRAWN
+    if sticks:
+        drawn, undrawn = sticks
+        spheres = np.concatenate(
+            [
+                np.pad(spheres, [(0, 0), (0, tracer.STICK_COLUMNS)]),
+                tracer.place_sticks(camera, look, *drawn),
+                tracer.place_sticks(camera, look, *undrawn[:2], tracer.UNDRAWN),
+            ]
+        )
     if len(strips) == 1:
         return [spheres]
 
     y, z = spheres[:, tracer.Y].copy(), spheres[:, tracer.Z].copy()
-    margin = 1.01 * (look.occlusion_distance + max(radii))
+    margin = 1.01 * (look.occlusion_distance + float(spheres[:, tracer.RADIUS].max(initial=0)))
 
     def below(row: int) -> Array:
         """How far each sphere lies under the plane of a row's rays."""

@@ -11,9 +11,11 @@ import numpy as np
 
 from lockstep.apps.analysis.cells import Cells, find_near, room_for_near
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import Array, inlined, unsigned
+from lockstep.apps.kernels.kernel import Array, inlined, signed, unsigned
 
 F = np.float32
+GIRTH = 5
+"""A column that only a scene with sticks has: their radius, and 0 for a sphere."""
 
 
 def _unit(*vector: Any) -> tuple[np.float32, ...]:
@@ -59,14 +61,20 @@ def make_lighting(distance: float, spheres: int) -> Lighting:
 
 
 @inlined
+def is_stick(spheres: Array, sphere: int) -> bool:
+    return spheres.shape[1] > GIRTH and bool(spheres[sphere, GIRTH] > 0)
+
+
+@inlined
 def gather_blockers(lighting: Lighting, cells: Cells, spheres: Array, sphere: int) -> int:
-    count = find_near(cells, sphere, False, lighting.found)
-    blockers = lighting.blockers
-    for index in range(count):
+    """Sticks are too thin to cast shade."""
+    count, blockers = signed(0), lighting.blockers
+    for index in range(find_near(cells, sphere, False, lighting.found)):
         other = lighting.found[index]
         for axis in range(3):
-            blockers[axis, index] = spheres[other, axis] - spheres[sphere, axis]
-        blockers[3, index] = spheres[other, 3]
+            blockers[axis, unsigned(count)] = spheres[other, axis] - spheres[sphere, axis]
+        blockers[3, unsigned(count)] = spheres[other, 3]
+        count += not is_stick(spheres, other)
     for start in range(0, count, simd.FLOATS):
         x = simd.load_at(blockers, 0, start)
         y = simd.load_at(blockers, 1, start)
@@ -79,9 +87,9 @@ def gather_blockers(lighting: Lighting, cells: Cells, spheres: Array, sphere: in
 
 @inlined
 def illuminate(
-    lighting: Lighting, count: int, radius: F, nx: F, ny: F, nz: F
+    lighting: Lighting, count: int, point: tuple[F, F, F], nx: F, ny: F, nz: F
 ) -> tuple[np.float32, np.float32]:
-    """The diffuse light and the highlight, at the point of the lit sphere with this normal."""
+    """The diffuse light and the highlight, at a point with this normal, from the lit centre."""
     rays, blockers, cones = lighting.rays, lighting.blockers, lighting.cones
     # The surface's frame turns smoothly everywhere but on the side that faces away.
     bend = F(1) / max(F(1) - nz, F(0.01))
@@ -94,9 +102,9 @@ def illuminate(
 
     blocked = simd.floats(0)  # A maximum, which unlike a sum does not depend on the order.
     for start in range(0, count, simd.FLOATS):
-        x = simd.load_at(blockers, 0, start) - nx * radius
-        y = simd.load_at(blockers, 1, start) - ny * radius
-        z = simd.load_at(blockers, 2, start) - nz * radius
+        x = simd.load_at(blockers, 0, start) - point[0]
+        y = simd.load_at(blockers, 1, start) - point[1]
+        z = simd.load_at(blockers, 2, start) - point[2]
         size = simd.load_at(blockers, 3, start)
         above = simd.less_bits(0, x * nx + y * ny + z * nz + size)
         above &= (1 << min(count - start, simd.FLOATS)) - 1

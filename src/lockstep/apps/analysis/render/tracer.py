@@ -6,6 +6,8 @@ remains visible is lit once for each pixel and sphere.
 
 The halo's spheres block rays like any other but are not drawn, because their owners draw them.
 So a partition inside a liquid finds itself hidden, and lights almost nothing.
+
+A stick, which is a cylinder with round ends, is sorted and composited as the sphere around it.
 """
 
 import itertools
@@ -18,10 +20,12 @@ from lockstep.apps.analysis.cells import Cells, counting_sort, sort_into_cells
 from lockstep.apps.analysis.render.camera import Camera
 from lockstep.apps.analysis.render.fragments import SAMPLE_OFFSETS
 from lockstep.apps.analysis.render.shading import (
+    GIRTH,
     F,
     Lighting,
     gather_blockers,
     illuminate,
+    is_stick,
     make_lighting,
 )
 from lockstep.apps.kernels import simd
@@ -30,6 +34,8 @@ from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined, signed
 X, Y, Z, RADIUS, COLOUR = range(5)
 """The float32 columns of a sphere, in camera space. The colour is 0xRRGGBB, or `UNDRAWN`."""
 UNDRAWN = -1
+AXIS, STICK_COLUMNS = GIRTH + 1, 4
+"""A scene with sticks also has `GIRTH`, and the vector from a stick's centre to one end."""
 
 SQUARE = 32
 _PACKET = 4
@@ -43,6 +49,7 @@ class Look(NamedTuple):
     occlusion_distance: float
     background: int
     fog: float
+    bond_radius: float = 0
 
 
 class _Lens(NamedTuple):
@@ -76,6 +83,17 @@ def place(
     """Fills in the spheres' centres and radii."""
     axes, eye, sizes = (frozen(each, np.float64) for each in (camera.axes, camera.eye, radii))
     _place(frozen(positions, np.float64), frozen(types, np.int32), axes, eye, sizes, spheres)
+
+
+def place_sticks(
+    camera: Camera, look: Look, starts: Array, vectors: Array, colours: Array | int
+) -> Array:
+    spheres = np.empty((len(starts), GIRTH + STICK_COLUMNS), F)
+    centres, (x, y, z) = camera.transform(starts + vectors / 2), np.square(vectors).T
+    spheres[:, :RADIUS], spheres[:, AXIS:] = centres, centres - camera.transform(starts)
+    spheres[:, RADIUS] = np.sqrt(x + y + z) / 2 + look.bond_radius
+    spheres[:, COLOUR], spheres[:, GIRTH] = colours, look.bond_radius
+    return spheres
 
 
 def trace(spheres: Array, camera: Camera, look: Look, cuts: list[int]) -> list[Array]:
@@ -223,21 +241,46 @@ def _trace_row(
 
 
 @inlined
+def _aim(spheres: Array, sphere: int, lens: _Lens, x: Array, y: Array) -> tuple[Array, ...]:
+    """Where the rays through points of the screen pass a sphere's centre, and their slopes."""
+    x, y = (x - lens.centre_x) * lens.pixel, (y - lens.centre_y) * lens.pixel
+    # Starting in the plane of the centre keeps single precision exact enough far from the eye.
+    stretch = spheres[sphere, Z] * lens.perspective + (F(1) - lens.perspective)
+    a, b = x * stretch - spheres[sphere, X], y * stretch - spheres[sphere, Y]
+    return a, b, x * lens.perspective, y * lens.perspective
+
+
+@inlined
+def _on_axis(spheres: Array, stick: int, rays: tuple[Array, ...]) -> tuple[Array, ...]:
+    """A stick is a row of spheres. This finds the centre of the one that each ray meets first."""
+    a, b, u, v = rays
+    x, y, z = spheres[stick, AXIS], spheres[stick, AXIS + 1], spheres[stick, AXIS + 2]
+    inverse = F(1) / (x * x + y * y + z * z)
+    start, pace = a * x + b * y, u * x + v * y + z
+    slope = simd.maximum(1 + u * u + v * v - pace * inverse * pace, 1e-6)
+    along = a * u + b * v - start * inverse * pace
+    outside = a * a + b * b - start * inverse * start - spheres[stick, GIRTH] ** 2
+    depth = (0 - along - simd.sqrt(simd.maximum(along * along - slope * outside, 0))) / slope
+    share = simd.clamp((start + depth * pace) * inverse, -1, 1)
+    return share * x, share * y, share * z
+
+
+@inlined
 def _cast(spheres: Array, sphere: int, lens: _Lens, x: Array, y: Array) -> tuple[Array, ...]:
     """Casts rays through points of the screen. Gives the hits relative to the sphere's centre.
 
     The fourth value is negative for a miss, and the "hit" is then the ray's closest point.
+    A stick's hits are relative to points on its axis, and the fifth value is their depth.
     """
-    radius, flat = spheres[sphere, RADIUS], F(1) - lens.perspective
-    x, y = (x - lens.centre_x) * lens.pixel, (y - lens.centre_y) * lens.pixel
-    u, v = x * lens.perspective, y * lens.perspective
-    # Starting in the plane of the centre keeps single precision exact enough far from the eye.
-    stretch = spheres[sphere, Z] * lens.perspective + flat
-    a, b = x * stretch - spheres[sphere, X], y * stretch - spheres[sphere, Y]
+    radius, depth = spheres[sphere, RADIUS], simd.floats(spheres[sphere, Z])
+    a, b, u, v = _aim(spheres, sphere, lens, x, y)
+    if is_stick(spheres, sphere):
+        dx, dy, dz = _on_axis(spheres, sphere, (a, b, u, v))
+        a, b, radius, depth = a + dz * u - dx, b + dz * v - dy, spheres[sphere, GIRTH], depth + dz
     slope, along = 1 + u * u + v * v, a * u + b * v
     inside = along * along - slope * (a * a + b * b - radius * radius)
     z = (0 - along - simd.sqrt(simd.maximum(inside, 0))) / slope
-    return a + z * u, b + z * v, z, inside
+    return a + z * u, b + z * v, z, inside, depth
 
 
 @inlined
@@ -260,8 +303,8 @@ def _intersect(
     for sample in range(len(lens.offsets)):
         ray = sample * simd.FLOATS
         dx, dy = lens.offsets[sample, 0], lens.offsets[sample, 1]
-        _, _, z, inside = _cast(spheres, sphere, lens, xs + dx, ys + dy)
-        depth = simd.if_less(0, inside, z + spheres[sphere, Z], np.nan)
+        _, _, z, inside, base = _cast(spheres, sphere, lens, xs + dx, ys + dy)
+        depth = simd.if_less(0, inside, z + base, np.nan)
         before, nearest = simd.load_at(square.depth, packet, ray), square.nearest
         simd.store_at(
             nearest,
@@ -316,7 +359,7 @@ def _light(
     nx = ny = nz = simd.floats(0)
     for sample in range(len(lens.offsets)):
         dx, dy = lens.offsets[sample, 0], lens.offsets[sample, 1]
-        a, b, c, inside = _cast(spheres, sphere, lens, xs + dx, ys + dy)
+        a, b, c, inside, _ = _cast(spheres, sphere, lens, xs + dx, ys + dy)
         hit = simd.if_less(0, inside, 1, 0)
         nx, ny, nz = nx + a * hit, ny + b * hit, nz + c * hit
     scale = 1 / simd.sqrt(nx * nx + ny * ny + nz * nz + 1e-30)
@@ -327,14 +370,20 @@ def _light(
     distance = np.sqrt(cx * cx + cy * cy + cz * cz - r * r) if lens.perspective else cz
     fog = min(max((cz - lens.near) * lens.fog_per_depth, F(0)), F(1))
     colour = int(spheres[sphere, COLOUR])
+    px, py, pz = nx * r, ny * r, nz * r
+    if is_stick(spheres, sphere):
+        px, py, pz = _on_axis(spheres, sphere, _aim(spheres, sphere, lens, xs + 0.5, ys + 0.5))
+        girth = spheres[sphere, GIRTH]
+        px, py, pz = px + nx * girth, py + ny * girth, pz + nz * girth
     while pixels:
         at = simd.lowest_bit(pixels)
         pixels &= pixels - 1
         column, row = x * _PACKET + at % _PACKET, y * _PACKET + at // _PACKET
         if column >= lens.width or row < lens.top or row >= lens.bottom:
             continue
+        point = simd.lane(px, at), simd.lane(py, at), simd.lane(pz, at)
         diffuse, glint = illuminate(
-            lighting, blockers, r, simd.lane(nx, at), simd.lane(ny, at), simd.lane(nz, at)
+            lighting, blockers, point, simd.lane(nx, at), simd.lane(ny, at), simd.lane(nz, at)
         )
         word = 0
         for shift in (16, 8, 0):  # Colours are stored as the square root of the light.
