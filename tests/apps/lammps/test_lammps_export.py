@@ -123,6 +123,7 @@ def test_a_state_within_a_run_is_exported_whole(name, tmp_path):
     styles, made, rest, options = SYSTEMS[name]
     state = saved(tmp_path, f"{styles}; {made}; {rest}; {THERMO}; run 50", steps=2)
     found = read_back(tmp_path, state.export("end.data"), styles, rest, options)
+    assert f"ATOMS\n{state.result['atoms']}\n".encode() in state.export("end.dump")
     del found["Step"]
     assert found == pytest.approx({key: state.result[key] for key in found}, rel=1e-7)
 

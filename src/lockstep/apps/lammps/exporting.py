@@ -65,7 +65,7 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
         lengths=lengths,
         tilts=tilts,
         units=kinds.units,
-        masses=kinds.masses,
+        masses=tuple(np.nan_to_num(kinds.masses).tolist()),  # JSON has no NaN.
         type_names={},
         pair_style=None,
         pairs=[],
