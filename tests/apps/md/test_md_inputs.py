@@ -95,6 +95,7 @@ FORMS = {
     "scaled dump": SCALED,
     "unwrapped dump with flags": UNWRAPPED_WITH_FLAGS,
     "second frame": DUMP.replace("2.5", "2.75") + DUMP,
+    "rounded tilt": DATA.replace("\nMasses", "0 1e-15 0 xy xz yz\n\nMasses"),
     "zero tilt": DUMP.replace(
         "pp pp pp\n-1.0 3.0\n0.0 8.0\n2.0 4.0", "xy xz yz pp pp pp\n-1 3 0\n0 8 0\n2 4 0"
     ),

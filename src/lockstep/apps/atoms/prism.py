@@ -16,6 +16,11 @@ Array = NDArray[Any]
 UPRIGHT = (0.0, 0.0, 0.0)
 
 
+def is_tilt(tilts: Any, lengths: Any) -> bool:
+    """More than the rounding of cos(90 degrees), which a box that was made from angles has."""
+    return bool(np.abs(tilts).max(initial=0) > 1e-14 * np.abs(lengths).max())
+
+
 class Prism(NamedTuple):
     """Its methods take points along the last axis. They avoid `@`, whose rounding varies."""
 

@@ -9,6 +9,7 @@ from lockstep.apps.atoms.formats.frame import Batch, Columns, Frame, batches, re
 from lockstep.apps.atoms.formats.source import TYPES_MAX
 from lockstep.apps.atoms.formats.table import Rows, Table
 from lockstep.apps.atoms.formats.text import Text
+from lockstep.apps.atoms.prism import is_tilt
 
 _STYLES = {
     "atomic": ["id", "type"],
@@ -62,6 +63,7 @@ class _Reader:
         self._box = np.full((2, 3), np.nan)
         self._sections: dict[str, tuple[Table, str]] = {}
         self._labels: dict[str, int] = {}
+        self._tilts = [0.0], 0  # With their line.
 
     def read(self) -> Frame:
         title = self._text.raw()
@@ -105,7 +107,7 @@ class _Reader:
         if keyword in _AXES:
             self._box[:, _AXES[keyword]] = text.numbers(values, 2)
         elif keyword == "xy xz yz":
-            refuse_tilt(text, text.numbers(values, 3))
+            self._tilts = text.numbers(values, 3), text.line
         elif keyword in ("avec", "bvec", "cvec", "abc origin"):
             refuse_tilt(text, True)
         elif keyword in ("atoms", "atom types"):
@@ -128,6 +130,7 @@ class _Reader:
         missing += [key for key, axis in _AXES.items() if np.isnan(self._box[0, axis])]
         if missing:
             raise text.error(f"the header has no {missing[0]!r} line (line 1 is always a title)")
+        refuse_tilt(text, is_tilt(self._tilts[0], np.diff(self._box.T)), self._tilts[1])
         count = self._counts["atoms" if name in ("Atoms", "Velocities") else "atom types"]
         if name == "PairIJ Coeffs":
             count = count * (count + 1) // 2

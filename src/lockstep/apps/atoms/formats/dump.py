@@ -9,6 +9,7 @@ import numpy as np
 from lockstep.apps.atoms.formats.frame import Columns, Frame, Names, batches, refuse_tilt
 from lockstep.apps.atoms.formats.table import Rows, Table
 from lockstep.apps.atoms.formats.text import Text
+from lockstep.apps.atoms.prism import is_tilt
 from lockstep.apps.kernels.kernel import Reals
 
 _SCALARS = {"id": "id", "type": "type", "mass": "mass", "q": "charge"}
@@ -104,5 +105,5 @@ def _box(text: Text, flags: list[str]) -> tuple[Reals, str]:
         )
     line, width = text.line, 3 if "xy" in flags else 2
     bounds = np.array([text.numbers(text.expect("the box").split(), width) for _ in range(3)])
-    refuse_tilt(text, bounds[:, 2:], line)
+    refuse_tilt(text, is_tilt(bounds[:, 2:], np.diff(bounds[:, :2])), line)
     return bounds[:, :2].T, "".join(low if low == high else "m" for low, high in map(list, sides))

@@ -6,8 +6,6 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-import numpy as np
-
 from lockstep.apps.atoms.formats.table import Places, Rows, Table
 from lockstep.apps.atoms.formats.text import Text
 from lockstep.apps.kernels.kernel import Reals
@@ -51,6 +49,6 @@ class Names(dict[str, int]):
         return self[word]
 
 
-def refuse_tilt(text: Text, tilts: Any, line: int | None = None) -> None:
-    if np.any(tilts):
+def refuse_tilt(text: Text, is_tilted: bool, line: int | None = None) -> None:
+    if is_tilted:
         raise text.error("the box is tilted (triclinic); only orthogonal boxes are supported", line)

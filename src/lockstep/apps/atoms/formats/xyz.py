@@ -11,6 +11,7 @@ from lockstep.apps.atoms.formats.frame import Columns, Frame, Names, batches, re
 from lockstep.apps.atoms.formats.table import Rows, Table, is_number
 from lockstep.apps.atoms.formats.text import Text
 from lockstep.apps.atoms.periodic_table import by_number
+from lockstep.apps.atoms.prism import is_tilt
 from lockstep.apps.atoms.units import UNITS
 
 _ENTRY = re.compile(
@@ -91,8 +92,7 @@ def _box(text: Text, entries: dict[str, str]) -> Any:
         raise text.error(f"Lattice must be nine numbers, not {entries['lattice'][:80]!r}")
     cell = np.reshape(text.numbers(words("lattice")), (3, 3))
     lengths = cell.diagonal()
-    # Cells that were made from lengths and angles carry the rounding error of cos(90 degrees).
-    refuse_tilt(text, abs(cell - np.diag(lengths)) > 1e-14 * abs(lengths).max())
+    refuse_tilt(text, is_tilt(cell - np.diag(lengths), lengths))
     # Any other origin is a remark, such as where the structure came from.
     is_point = len(words("origin")) == 3 and all(map(is_number, words("origin")))
     origin = np.array(text.numbers(words("origin"))) if is_point else np.zeros(3)

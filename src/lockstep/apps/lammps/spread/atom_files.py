@@ -69,10 +69,11 @@ def join_frame(frame: Frame, parts: list[list[Rows]], values: Values, given: Con
     (count, rows), timestep = _in_order(parts), values["timestep"]
     head = [str(count), f" Atoms. Timestep: {timestep}"]
     if frame.style != "xyz":
+        names, tilt = ("xy xz yz ", f" {0:.16e}") if given.is_triclinic else ("", "")
         head = [
             f"ITEM: TIMESTEP\n{timestep}\nITEM: NUMBER OF ATOMS\n{count}",
-            "ITEM: BOX BOUNDS " + " ".join(face * 2 for face in given.boundary),
-            *(f"{low:.16e} {high:.16e}" for _, low, high in _sides(values)),
+            f"ITEM: BOX BOUNDS {names}" + " ".join(face * 2 for face in given.boundary),
+            *(f"{low:.16e} {high:.16e}{tilt}" for _, low, high in _sides(values)),
             " ".join(["ITEM: ATOMS", *frame.headings]),
         ]
     text = "\n".join([*head, ""]).encode() + rows

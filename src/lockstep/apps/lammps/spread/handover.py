@@ -138,7 +138,8 @@ def _perform(
         lammps.commands_list(["log none", f"units {given.units}", *handover.before_box])
         instance.files.remove("log.lammps")
         lammps.command(f"boundary {' '.join(given.boundary)}")
-        lammps.command(f"region lockstep_box block {corners} units box")
+        shape = f"prism {corners} 0 0 0" if given.is_triclinic else f"block {corners}"
+        lammps.command(f"region lockstep_box {shape} units box")
         lammps.command(f"create_box {len(given.masses)} lockstep_box")
         lammps.commands_list([f"group {name} empty" for name in handover.groups])
         _create_atoms(lammps, whole, given.groups)

@@ -40,6 +40,7 @@ class Constants(NamedTuple):
     boundary: str
     groups: tuple[str, ...]
     clearance: snapshot.Vector | None
+    is_triclinic: bool
 
 
 def blocks_for(group: str, *wanted: Formula) -> set[str]:

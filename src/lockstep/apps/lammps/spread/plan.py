@@ -7,8 +7,8 @@ from msgspec import Struct, field
 
 from lockstep.apps.analysis import AnalysisSettings
 
-FORMAT = 5
-"""It only adds to formats 1 to 4."""
+FORMAT = 6
+"""It only adds to formats 1 to 5."""
 
 Formula = Any
 """A number, the name of one of md's values, or a list of an operator and its operands.
@@ -215,6 +215,7 @@ class Plan(Struct, kw_only=True):
     format: int = FORMAT
     start: Start
     boundary: str
+    is_triclinic: bool = False  # Its tilts are zero, and its files say so.
     clearance: tuple[float, float, float]  # Between the atoms and a face that follows them.
     potential: dict[str, Any]  # Keys of md.
     seed: int = 0  # Of `Run.random`.

@@ -66,6 +66,7 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
             start.members_of(lammps, groups, translator.defined.groups),
             translator.pieces,
         )
+        is_triclinic = bool(lammps.extract_setting("triclinic"))
         begun = start.write(lammps, translator.defined.boundary, groups, members, pieces, target)
         with interpreter.blamed_on(translator.first_line, "in a trial of the first timesteps: "):
             tried = trial.perform(translator, groups, members, sample)
@@ -79,6 +80,7 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
         plan = Plan(
             start=begun,
             boundary=translator.defined.boundary,
+            is_triclinic=is_triclinic,
             clearance=tried.clearance,
             potential=potential.keys(instance.lammps, named),
             runs=translator.runs,

@@ -8,6 +8,7 @@ import copy
 import re
 from pathlib import Path
 
+from lockstep.apps.atoms.prism import is_tilt
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.image import Image, Instance, Piece
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
@@ -279,8 +280,9 @@ class Translator(Interpreter):
             obstacle = "the system has two dimensions"
         if not obstacle and lammps.extract_setting("rmass_flag"):
             obstacle = "md has a mass for each type, and not for each atom"
-        if not obstacle and lammps.extract_setting("triclinic"):
-            obstacle = "the box is triclinic"
+        box = atoms.read_box(lammps)
+        if not obstacle and is_tilt(box.tilts, box.lengths):
+            obstacle = "the box is tilted"
         for name, allowed in (("units", ("lj", "metal")), ("atom_style", _ATOM_STYLES)):
             if (found := lammps.extract_global(name)) not in allowed:
                 obstacle = obstacle or f"md has no {name} {found}"

@@ -120,7 +120,7 @@ class Writer(Observer):
         groups: tuple[str, ...],
         held: Any,
     ) -> Any:
-        opening, given = self._plan.runs[number].opening, _constants(frame, groups)
+        opening, given = self._plan.runs[number].opening, _constants(self._plan, frame, groups)
         assert opening is not None
         shares = handover.change(opening, pieces, values, given, self._files, frame, held)
         return shares if len(shares) > 1 else shares[0]
@@ -168,7 +168,9 @@ class Writer(Observer):
         known, found = self._plan.runs[step.when(lambda each: self._place(each)[0])].per_atom, {}
         for name in (name for name in self._used if name in known):
             blocks = {each: piece[each] for each in sorted(per_atom.blocks_for("all", known[name]))}
-            found[name] = per_atom.column(known[name], blocks, _constants(system, stage.groups))
+            found[name] = per_atom.column(
+                known[name], blocks, _constants(self._plan, system, stage.groups)
+            )
         return found
 
     def measure(
@@ -181,7 +183,7 @@ class Writer(Observer):
             values = _with_dense(values, step.reduce(np.add, piece[snapshot.DENSE]))
         if not run.reductions:
             return values
-        given = _constants(system, stage.groups)
+        given = _constants(self._plan, system, stage.groups)
         return per_atom.declare_reduced(step, run.reductions, piece, values, given)
 
     def failure(
@@ -261,7 +263,7 @@ class Writer(Observer):
         failure: Failure | None,
     ) -> None:
         number, run, _, _ = self._place(step.number)
-        given, entries = _constants(system, groups), []
+        given, entries = _constants(self._plan, system, groups), []
         for counted, piece in pieces.items():
             now = _pick(values, counted)
             due: list[Any] = [*run.due(run.first + counted - self._counted[number])]
@@ -461,8 +463,10 @@ class Writer(Observer):
                 )
 
 
-def _constants(system: System, groups: tuple[str, ...]) -> Constants:
-    return Constants(system.masses, system.units, system.boundary, groups, system.clearance)
+def _constants(plan: Plan, system: System, groups: tuple[str, ...]) -> Constants:
+    return Constants(
+        system.masses, system.units, system.boundary, groups, system.clearance, plan.is_triclinic
+    )
 
 
 def _loss(system: System, block: Any, stray: float | None) -> str:
